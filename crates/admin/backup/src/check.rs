@@ -1,12 +1,12 @@
 //! Checks a backup offline, by building from it the same ledger that a restore would start from.
 //!
-//! Every byte must pass a checksum, all snapshots must belong to one cut, and every transfer that
-//! was in flight must complete. The check then runs the same proof as `meridian verify`: every
+//! Every byte must pass a checksum, and all snapshots must belong to one cut.
+//! The check then runs the same proof as `meridian verify`: every
 //! balance follows from its postings, every transfer has both legs and a decision, and all balances
 //! add up to zero.
 
 use anyhow::Result;
-use ledger::{ArchiveBatch, AuditLog, Evidence, Legs, Partition, PartitionId, Proof, Rebuild};
+use ledger::{AuditLog, Evidence, Legs, Partition, PartitionId, Proof, Rebuild};
 use serde::Serialize;
 
 use crate::archive::Archive;
@@ -26,8 +26,6 @@ pub struct Contents {
     pub accounts: u64,
     /// The number of transfers that were settled or declined.
     pub transfers: u64,
-    /// How many of those transfers had committed at the cut, but were not yet fully recorded.
-    pub finished_after_the_cut: u64,
     pub postings: u64,
     pub cutoffs: u64,
     pub audit_entries: u64,
@@ -40,7 +38,7 @@ impl BackupDirectory {
         let manifest = self.manifest(number)?;
         let backup_defect = |what: String| Defect::new(&self.subdirectory(number).0, what);
         let ids = || (0..manifest.partitions.len() as u16).map(PartitionId);
-        let mut archives =
+        let archives =
             ids().map(|id| Archive::open(self, &manifest, id)).collect::<Result<Vec<_>, _>>()?;
 
         let rebuild = |id: PartitionId, pool: &WorkerPool| {
@@ -48,25 +46,22 @@ impl BackupDirectory {
         };
         let rebuilt =
             WorkerPool::new("reading records", manifest.bytes()).run(ids(), progress, rebuild)?;
-        let (mut ledgers, decided): (Vec<_>, Vec<u64>) = rebuilt.into_iter().unzip();
-        Partition::finish_cut(&mut ledgers).map_err(|why| backup_defect(why.to_string()))?;
-        for (ledger, archive) in ledgers.iter_mut().zip(&mut archives) {
-            archive.tail = ledger.take_records().unwrap_or(ArchiveBatch::at(ledger.archive_end()));
+        let (ledgers, decided): (Vec<_>, Vec<u64>) = rebuilt.into_iter().unzip();
+        if ledgers.iter().any(|ledger| ledger.epoch() != ledgers[0].epoch()) {
+            return Err(backup_defect("its snapshots are from different cuts".into()).into());
         }
 
         let jobs = ledgers.iter().map(Partition::image).zip(&archives);
         let prove =
-            |(image, archive), pool: &WorkerPool| prove(Proof::of_image(image), archive, pool);
+            |(image, archive), pool: &WorkerPool| prove(Proof::begin(image, || {}), archive, pool);
         let evidence =
             WorkerPool::new("proving balances", manifest.bytes()).run(jobs, progress, prove)?;
         check_totals(&evidence).map_err(backup_defect)?;
 
         let audit_log = ledgers[AuditLog::ADMIN_PARTITION.index()].audit_log();
-        let finished_after_the_cut = archives.iter().map(|it| it.tail.decisions.len() as u64).sum();
         let contents = Contents {
             accounts: evidence.iter().map(|it| it.accounts).sum(),
-            transfers: decided.iter().sum::<u64>() + finished_after_the_cut,
-            finished_after_the_cut,
+            transfers: decided.iter().sum(),
             postings: evidence.iter().map(|it| it.postings).sum(),
             cutoffs: audit_log.cutoff(None).map_or(0, |latest| latest.number.0),
             audit_entries: audit_log.entries_after(0).count() as u64,

@@ -46,20 +46,13 @@ impl Source {
     /// Returns every partition's snapshot of one cut. Everything that was acknowledged before this
     /// call has committed in that cut.
     pub fn cut(&mut self, progress: Progress) -> Result<Vec<BackupCut>> {
-        let (started, mut first) = (Instant::now(), None::<Vec<BackupCut>>);
+        let started = Instant::now();
         loop {
-            let error = match (self.try_cut(), &first) {
-                (Ok(cut), Some(first)) if BackupCut::covers(&cut, first) => return Ok(cut),
-                (Ok(_), Some(_)) => {
-                    anyhow!("a partition has not yet applied the messages from the others")
-                }
-                (Ok(cut), None) => {
-                    first = Some(cut);
-                    continue;
-                }
+            let error = match self.try_cut() {
+                Ok(cut) => return Ok(cut),
                 // Retrying cannot help if the cluster file names an old ledger.
-                (Err(error), _) if error.is::<config::Error>() => return Err(error),
-                (Err(error), _) => error,
+                Err(error) if error.is::<config::Error>() => return Err(error),
+                Err(error) => error,
             };
             ensure!(
                 started.elapsed() < self.timeout,
@@ -77,9 +70,9 @@ impl Source {
         let tag = CutTag(rand::random());
         self.try_each_node(CUT_TIMEOUT, async |client| Ok(client.begin_cut(tag).await?))?;
         let admin = self.snapshot(AuditLog::ADMIN_PARTITION, |snapshot| snapshot.tag() == tag)?;
-        let (partitions, cut) = (admin.placement().all(), admin.cut());
+        let (partitions, cut) = (admin.placement().all(), admin.epoch());
         let others =
-            partitions.skip(1).map(|it| self.snapshot(it, |snapshot| snapshot.cut() == cut));
+            partitions.skip(1).map(|it| self.snapshot(it, |snapshot| snapshot.epoch() == cut));
         std::iter::once(Ok(admin)).chain(others).collect()
     }
 
