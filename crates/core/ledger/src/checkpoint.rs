@@ -1,4 +1,4 @@
-//! A partition's whole state at one point in its log, which is what Raft calls a snapshot.
+//! A partition's whole state at the end of one epoch, which is what Raft calls a snapshot.
 //!
 //! An image shares the pages of accounts instead of copying them, so the partition carries on while
 //! another thread writes the image out. The bytes are the same on every replica. The store adds the
@@ -19,9 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::account_table::{AccountTable, Page, Row, Rows};
 use crate::partition::State;
-use crate::{ArchiveBatch, ArchiveDigest, ArchiveOffset, Partition, PartitionId};
+use crate::{ArchiveOffset, Epoch, Partition, PartitionId};
 
-pub(crate) const VERSION: u8 = 9;
+pub(crate) const VERSION: u8 = 10;
 
 #[derive(Clone, Debug)]
 pub struct CheckpointImage {
@@ -33,7 +33,6 @@ pub struct CheckpointImage {
 struct Header {
     state: State,
     archive_end: ArchiveOffset,
-    archive_digest: ArchiveDigest,
     pages: usize,
 }
 
@@ -43,7 +42,11 @@ impl CheckpointImage {
     }
 
     pub fn partition(&self) -> PartitionId {
-        self.header.state.channels.id
+        self.header.state.id
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.header.state.epoch
     }
 
     pub(crate) fn state(&self) -> &State {
@@ -121,21 +124,13 @@ fn apply_changes(mut page: Page, changes: Changes) -> io::Result<Page> {
 
 impl From<CheckpointImage> for Partition {
     fn from(CheckpointImage { header, rows }: CheckpointImage) -> Self {
-        let Header { state, archive_end, archive_digest, .. } = *header;
         let accounts = AccountTable::from_pages(rows.into_pages().collect());
-        Self {
-            accounts,
-            state,
-            records: ArchiveBatch::at(archive_end),
-            archive_digest,
-            verify_image: None,
-            backup_cut: None,
-        }
+        Self::of(accounts, header.state, header.archive_end)
     }
 }
 
 impl Partition {
-    /// Takes an image. Call [`Self::take_records`] first: the image assumes that the archive holds
+    /// Takes an image between two epochs. Call [`Self::take_records`] first: the image assumes that the archive holds
     /// every record so far, so a replica loaded from it would never write the ones left out.
     pub fn image(&self) -> CheckpointImage {
         assert!(self.records.bytes.is_empty(), "an image would leave records out of the archive");
@@ -144,13 +139,8 @@ impl Partition {
 
     pub(crate) fn freeze(&self) -> CheckpointImage {
         let rows = self.accounts.share();
-        let (archive_end, archive_digest) = self.archive_so_far();
-        let header = Header {
-            state: self.state.clone(),
-            archive_end,
-            archive_digest,
-            pages: rows.page_count(),
-        };
+        let (state, archive_end) = (self.state.clone(), self.archive_end());
+        let header = Header { state, archive_end, pages: rows.page_count() };
         CheckpointImage { header: Box::new(header), rows }
     }
 

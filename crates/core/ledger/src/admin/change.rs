@@ -1,25 +1,16 @@
 //! An operator's change to an account or a member, and the reasons for refusing one.
 //!
-//! A change takes effect when a barrier closes, so that it cannot decline a credit that was
-//! acknowledged early. A debit that is reserved by then still settles, because its credit may have
-//! been acknowledged too.
+//! A change takes effect between two epochs, when no transfer is half done.
 //!
-//! If the change's result depends on such debits, it halts the account's queue, waits for them to
-//! finish, and goes through one more barrier. Reserved debits never wait for a change, so this
-//! cannot deadlock.
-//!
-//! Invariant: no change leaves a reservation without funds to cover it, or money in a closed
-//! account.
+//! Invariant: no change leaves an account past its limit, or money in a closed account.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::admin::AdminMessage;
 use crate::model::booking::{PostingSource, book};
 use crate::{
-    Account, AccountId, AccountStatus, AdminOpId, Amount, MemberId, OverdraftLimit, Partition,
-    Record,
+    AccountId, AccountStatus, AdminOpId, Amount, MemberId, OverdraftLimit, Partition, Record,
 };
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -90,44 +81,11 @@ pub enum Refusal {
 }
 
 impl Partition {
-    pub(crate) fn make_change(&mut self, id: AdminOpId, change: Change) {
-        let account = change.account().and_then(|account| self.account(account));
-        if let Some(account) =
-            account.filter(|&account| self.depends_on_reservations(change, account))
-        {
-            return self.state.reservations.halt(account.id, id, change);
+    /// Makes the change, unless it is to an account of another partition.
+    pub(crate) fn make_change(&mut self, id: AdminOpId, change: Change) -> Result<(), Refusal> {
+        if change.account().is_some_and(|it| self.placement().of_account(it) != self.id()) {
+            return Ok(());
         }
-        let refusal = self.change(id, change).err();
-        self.send_to_admin_partition(AdminMessage::Changed(id, refusal));
-        let touched = change
-            .account()
-            .map_or_else(|| self.state.reservations.accounts_with_queues(), |it| vec![it]);
-        for account in touched {
-            self.state.reservations.resume(account, id);
-            if let Some(account) = self.account(account) {
-                self.state.reservations.review(account, self.state.channels.debit_votes());
-            }
-        }
-    }
-
-    /// Whether the change's result depends on how the account's open reservations end. Each may
-    /// already have committed in its credit partition, so the true balance is anywhere from `least`
-    /// to `most`.
-    fn depends_on_reservations(&self, change: Change, account: Account) -> bool {
-        let most = i128::from(account.balance.0);
-        let least = most - self.state.reservations.reserved(account.id);
-        let straddles = |bound: i128| least < bound && bound <= most;
-        match change {
-            Change::Close(_) => straddles(0) || straddles(1),
-            Change::SetLimit(_, limit) => straddles(-i128::from(limit.get())),
-            Change::Fund(_, amount) => straddles(i128::from(i64::MAX) - amount.wide() + 1),
-            Change::Block(_) | Change::Unblock(_) | Change::Suspend(_) | Change::Reinstate(_) => {
-                false
-            }
-        }
-    }
-
-    fn change(&mut self, id: AdminOpId, change: Change) -> Result<(), Refusal> {
         match change {
             Change::Block(account) => self.set_status(account, AccountStatus::Blocked)?,
             Change::Unblock(account) => self.set_status(account, AccountStatus::Open)?,
@@ -159,11 +117,6 @@ impl Partition {
     fn close(&mut self, id: AccountId) -> Result<(), Refusal> {
         let account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
         require(account.balance.0 == 0, Refusal::NotEmpty)?;
-        assert_eq!(
-            self.state.reservations.reserved(id),
-            0,
-            "a closed account could still be debited"
-        );
         account.status = AccountStatus::Closed;
         Ok(())
     }
@@ -172,10 +125,6 @@ impl Partition {
         let account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
         require(account.status != AccountStatus::Closed, Refusal::AccountClosed)?;
         require(account.balance.spendable(limit) >= 0, Refusal::LimitInUse)?;
-        assert!(
-            account.balance.spendable(limit) >= self.state.reservations.reserved(id),
-            "the new limit must cover the open reservations"
-        );
         account.limit = limit;
         Ok(())
     }
@@ -187,7 +136,6 @@ impl Partition {
         require(status == AccountStatus::Open, Refusal::AccountBlocked)?;
         let balance = account.balance.credit(amount).ok_or(Refusal::Overflow)?;
         book(account, PostingSource::Funding(order), balance, &mut self.state, &mut self.records);
-        self.state.reservations.note_credit(id, amount);
         Ok(())
     }
 }

@@ -1,25 +1,15 @@
-//! Cut-offs: every member's position at one instant, taken while transfers continue. The algorithm
-//! is a Chandy-Lamport snapshot over the channels.
+//! Cut-offs: every member's position at the end of one epoch.
 //!
-//! Each partition has one *open* cut-off, and cut-off N holds everything that happened while N or
-//! an earlier one was open. Both legs of a transfer belong to the cut-off that was open in the
-//! credit partition when it committed. Otherwise a cut-off could hold one leg without the other,
-//! and would not add up to zero.
-//!
-//! A partition that hears of a new cut-off opens it at once, and says so on every channel before it
-//! sends anything else. Channels keep their order, so nothing in the old cut-off can depend on the
-//! new one. Once a partition has heard from all the others, no debit of the old cut-off is still to
-//! come.
-//!
-//! No transfer waits and no account is visited, because each member's sum is updated with every
-//! posting.
+//! No transfer is half done between two epochs, so a cut-off holds both legs of a transfer or
+//! neither, and adds up to zero. No transfer waits for it and no account is visited, because each
+//! member's sum is updated with every posting.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Map, MemberId, PartitionId, Placement};
+use crate::{Map, MemberId};
 
 /// The number of a cut-off. The first is 1.
 #[derive(
@@ -53,97 +43,62 @@ pub struct Position {
 }
 
 impl Cutoff {
+    /// Adds up the shares of all the partitions.
+    pub(crate) fn sum<'a>(shares: impl Iterator<Item = &'a Positions>, asked_at_unix_ms: u64) -> Self {
+        let mut cutoff = Self { asked_at_unix_ms, ..Self::default() };
+        for share in shares {
+            cutoff.number = share.closed;
+            cutoff.total += share.issuer;
+            *cutoff.issuer.get_or_insert(0) += share.issuer;
+            for (&member, part) in &share.members {
+                cutoff.total += part.balance;
+                let position = cutoff.positions.entry(member).or_default();
+                position.balance += part.balance;
+                position.opening_balance += part.opening_balance;
+            }
+        }
+        cutoff
+    }
+
     pub fn as_shown_to(&self, member: MemberId) -> Self {
         let own = self.positions.get(&member).map(|&position| (member, position));
         Self { issuer: None, positions: own.into_iter().collect(), ..*self }
     }
 }
 
-/// One partition's sums: the current ones, and those of each earlier cut-off for which debits may
-/// still arrive.
-#[derive(Clone, Debug, Deserialize, Serialize)]
+/// One partition's running sums.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct Positions {
-    now: Sums,
-    /// Oldest first.
-    closing: VecDeque<Sums>,
-    /// For each partition, the cut-off that was open there when it sent the last message applied
-    /// here.
-    heard: Vec<CutoffNumber>,
-}
-
-#[derive(Clone, Debug, Deserialize, Serialize)]
-pub(crate) struct Sums {
-    pub cutoff_number: CutoffNumber,
+    /// The latest cut-off that has been taken, or 0.
+    pub closed: CutoffNumber,
     pub members: Map<MemberId, Position>,
     pub issuer: i128,
 }
 
 impl Positions {
-    pub fn new(placement: Placement) -> Self {
-        let now = Sums { cutoff_number: CutoffNumber(1), members: Map::default(), issuer: 0 };
-        Self {
-            heard: placement.all().map(|_| now.cutoff_number).collect(),
-            now,
-            closing: VecDeque::new(),
-        }
-    }
-
+    /// The first cut-off that will include a posting that is made now.
     pub fn open_cutoff(&self) -> CutoffNumber {
-        self.now.cutoff_number
+        CutoffNumber(self.closed.0 + 1)
     }
 
-    pub fn cutoff_of(&self, sender: PartitionId) -> CutoffNumber {
-        self.heard[sender.index()]
-    }
-
-    /// The latest cut-off that will get no more postings here, or 0.
-    pub fn closed_cutoff(&self) -> CutoffNumber {
-        CutoffNumber(self.closing.front().unwrap_or(&self.now).cutoff_number.0 - 1)
-    }
-
-    pub fn issuer(&self) -> i128 {
-        self.now.issuer
-    }
-
-    pub fn members(&self) -> impl Iterator<Item = (MemberId, Position)> {
-        self.now.members.iter().map(|(&member, &position)| (member, position))
-    }
-
-    /// Adds a posting to the given cut-off and to every later one.
-    pub fn post(&mut self, member: MemberId, change: i64, cutoff_number: CutoffNumber) {
-        assert!(cutoff_number > self.closed_cutoff(), "a posting would change a finished cut-off");
-        for sums in self
-            .closing
-            .iter_mut()
-            .filter(|sums| sums.cutoff_number >= cutoff_number)
-            .chain([&mut self.now])
-        {
-            sums.members.entry(member).or_default().balance += i128::from(change);
-        }
+    pub fn post(&mut self, member: MemberId, change: i64) {
+        self.members.entry(member).or_default().balance += i128::from(change);
     }
 
     /// Moves money from the issuer to a member.
     pub fn issue(&mut self, member: MemberId, change: i64) {
-        self.post(member, change, self.now.cutoff_number);
-        self.now.issuer -= i128::from(change);
+        self.post(member, change);
+        self.issuer -= i128::from(change);
     }
 
     pub fn open(&mut self, member: MemberId, balance: i64) {
         self.issue(member, balance);
-        self.now.members[&member].opening_balance += i128::from(balance);
+        self.members[&member].opening_balance += i128::from(balance);
     }
 
-    /// Opens the next cut-off. The caller must announce it to every partition, including this one.
-    pub fn begin_next_cutoff(&mut self) -> CutoffNumber {
-        self.closing.push_back(self.now.clone());
-        self.now.cutoff_number.0 += 1;
-        self.now.cutoff_number
-    }
-
-    /// Notes that `sender` has opened this cut-off. Returns the final sums of an earlier one, if
-    /// `sender` was the last partition to leave it.
-    pub fn hear(&mut self, sender: PartitionId, cutoff_number: CutoffNumber) -> Option<Sums> {
-        self.heard[sender.index()] = cutoff_number;
-        self.closing.pop_front_if(|sums| self.heard.iter().all(|&heard| heard > sums.cutoff_number))
+    /// Takes the next cut-off, and returns this partition's share of it.
+    pub fn cut_off(&mut self) -> Self {
+        self.closed = self.open_cutoff();
+        self.clone()
     }
 }

@@ -1,13 +1,14 @@
 //! How an admin operation, which is a change or a cut-off, travels through the partitions.
 //!
 //! ```text
-//!  gateway --> admin partition --> each partition concerned --> admin partition --> answer
-//!              is the ID new?      a `change` or a `cutoff`     writes the audit log
+//!  epoch e        the admin partition logs it, and sends it with its votes if its ID is new
+//!  end of e       every partition that it concerns carries it out
+//!  epoch e + 1    they report with their votes, and the admin partition writes the audit log
 //! ```
 //!
-//! Every step between partitions goes over a channel. An operation is therefore carried out exactly
-//! once, whichever nodes fail, and all partitions see the operations that concern them in the same
-//! order.
+//! All partitions act at the end of the same epoch, when no transfer is half done. A change
+//! therefore never contradicts a vote, and a cut-off never holds one leg of a transfer alone. A
+//! verification and a backup begin in the same way.
 
 pub(crate) mod admin_op;
 pub(crate) mod audit_log;
@@ -15,170 +16,166 @@ pub(crate) mod change;
 pub(crate) mod cutoff;
 pub(crate) mod operator;
 
+use std::mem;
+
 use serde::{Deserialize, Serialize};
 
-use crate::admin::audit_log::Intake;
-use crate::command::Message;
-use crate::commit::barrier::BarrierAction;
+use crate::admin::cutoff::Positions;
+use crate::commit::message::Votes;
 use crate::{
-    AccountId, AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditLog, CallRef,
-    Change, CutoffNumber, Event, MemberId, Opening, OpeningResult, Partition, PartitionId,
-    Position, Refusal,
+    AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditLog, CallRef, Command, CutTag,
+    Cutoff, CutoffNumber, Entry, Event, Opening, OpeningResult, Partition, Refusal, VerifyId,
 };
 
+/// What the admin partition tells every partition to do at the end of an epoch.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub(crate) enum AdminMessage {
-    Change(AdminOpId, Change),
-    Changed(AdminOpId, Option<Refusal>),
-    /// Everything that the sender sends from now on belongs to the cut-off with this number.
-    Entered(PartitionId, CutoffNumber),
-    /// A partition's share of a cut-off is one of these for each member, and then the issuer's.
-    Position(CutoffNumber, MemberId, Position),
-    Issuer(CutoffNumber, i128),
-    Opened {
-        attribution: Attribution,
-        count: u32,
-        lowest: AccountId,
-        highest: AccountId,
-    },
+pub(crate) enum Directive {
+    Op(AdminOpId, AdminAction),
+    Verify(VerifyId),
+    Cut(CutTag),
+}
+
+/// What a partition tells the admin partition in the epoch after that. A change that was made needs
+/// no report.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) enum Report {
+    Refused(AdminOpId, Refusal),
+    CutOff(AdminOpId, Positions),
+    /// Openings come by the million, so they are logged directly in their own partitions, and the
+    /// audit log only hears of them.
+    Opened(Attribution, AuditAction),
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct AdminState {
+    /// What came of the last finished epoch.
+    reports: Vec<Report>,
+    /// Only in the admin partition: the operations that it logged in that epoch, with any repeats.
+    submitted: Vec<(CallRef, AdminOp)>,
+    audit_log: AuditLog,
 }
 
 impl Partition {
     /// The audit log. It is empty except in the admin partition.
     pub fn audit_log(&self) -> &AuditLog {
-        &self.state.audit_log
-    }
-
-    /// The number of the cut-off to which a transfer would belong if it committed here now.
-    pub fn epoch(&self) -> CutoffNumber {
-        self.state.positions.open_cutoff()
+        &self.state.admin.audit_log
     }
 
     /// The latest cut-off that is complete here, or 0. All its postings, and those of earlier ones,
     /// lie below [`Self::archive_end`].
     pub fn closed_cutoff(&self) -> CutoffNumber {
-        self.state.positions.closed_cutoff()
+        self.state.positions.closed
     }
 
-    pub(crate) fn submit_admin_op(
-        &mut self,
-        origin: CallRef,
-        order: AdminOp,
-        events: &mut Vec<Event>,
-    ) {
-        let AdminOp { id, action, .. } = order;
-        let placement = self.state.channels.placement;
-        let account =
-            if let AdminAction::Change(change) = action { change.account() } else { None };
-        let concerned =
-            account.map_or_else(|| placement.all().collect(), |it| vec![placement.of_account(it)]);
-        match (
-            self.state.audit_log.take(
-                origin,
-                order,
-                concerned.len(),
-                self.state.positions.open_cutoff(),
-            ),
-            action,
-        ) {
-            (Intake::New, AdminAction::CutOff) => self.begin_next_cutoff(),
-            (Intake::New, AdminAction::Change(change)) => {
-                self.send_to_each(concerned, AdminMessage::Change(id, change))
-            }
-            (Intake::Finished, _) => events.push(Event::AdminOpFinished { id, tell: origin }),
-            (Intake::Waits, _) => {}
+    /// Whether another epoch must be executed before the audit log is complete.
+    pub fn has_unfinished_admin_work(&self) -> bool {
+        !self.state.admin.reports.is_empty() || !self.state.admin.submitted.is_empty()
+    }
+
+    pub(crate) fn add_admin_messages(&self, entry: &Entry, votes: &mut [Votes]) {
+        votes[AuditLog::ADMIN_PARTITION.index()].reports = self.state.admin.reports.clone();
+        if self.id() == AuditLog::ADMIN_PARTITION {
+            let directives = self.directives(entry);
+            votes.iter_mut().for_each(|votes| votes.directives = directives.clone());
         }
     }
 
-    pub(crate) fn receive_admin_message(&mut self, message: AdminMessage, events: &mut Vec<Event>) {
-        match message {
-            AdminMessage::Change(id, change) => {
-                self.open_barrier(Some(BarrierAction::Change(id, change)))
+    /// Passes each operation on only the first time that its ID is seen. Otherwise a retried funding
+    /// would credit the account twice.
+    fn directives(&self, entry: &Entry) -> Vec<Directive> {
+        let AdminState { submitted, audit_log, .. } = &self.state.admin;
+        let mut seen: Vec<_> = submitted.iter().map(|(_, op)| op.id).collect();
+        let directive = |command: &Command| match *command {
+            Command::AdminOp(_, ref op) => {
+                let is_new = !seen.contains(&op.id) && audit_log.outcome(op.id).is_none();
+                seen.push(op.id);
+                is_new.then_some(Directive::Op(op.id, op.action))
             }
-            AdminMessage::Changed(id, refusal) => self.count_report(id, refusal, events),
-            AdminMessage::Entered(sender, cutoff_number) => {
-                self.receive_entered(sender, cutoff_number)
+            Command::Verify(id) => Some(Directive::Verify(id)),
+            Command::Cut(tag) => Some(Directive::Cut(tag)),
+            _ => None,
+        };
+        entry.commands.iter().filter_map(directive).collect()
+    }
+
+    /// Does everything in an epoch that is not a transfer, once its transfers are complete.
+    pub(crate) fn run_admin_work(&mut self, entry: Entry, votes: &[Votes], events: &mut Vec<Event>) {
+        self.state.admin.reports.clear();
+        self.write_audit_log(votes, events);
+        for command in entry.commands {
+            match command {
+                Command::Open(origin, openings, attribution) => {
+                    events.push(Event::Opened(origin, self.open_all(&openings, attribution)));
+                }
+                Command::AdminOp(origin, op) if self.id() == AuditLog::ADMIN_PARTITION => {
+                    self.state.admin.submitted.push((origin, *op));
+                }
+                _ => {}
             }
-            AdminMessage::Position(cutoff_number, member, share) => {
-                self.state.audit_log.add_position(cutoff_number, member, share)
-            }
-            AdminMessage::Issuer(cutoff_number, share) => {
-                let id = self.state.audit_log.add_issuer(cutoff_number, share);
-                self.count_report(id, None, events);
-            }
-            AdminMessage::Opened { attribution, count, lowest, highest } => {
-                self.state
-                    .audit_log
-                    .write(attribution, AuditAction::Opened { count, lowest, highest });
-            }
+        }
+        for &directive in &votes[AuditLog::ADMIN_PARTITION.index()].directives {
+            let report = match directive {
+                Directive::Op(id, AdminAction::Change(change)) => {
+                    self.make_change(id, change).err().map(|refusal| Report::Refused(id, refusal))
+                }
+                Directive::Op(id, AdminAction::CutOff) => {
+                    Some(Report::CutOff(id, self.state.positions.cut_off()))
+                }
+                Directive::Verify(id) => {
+                    self.state.verify.begin(id, entry.epoch);
+                    None
+                }
+                Directive::Cut(tag) => {
+                    self.state.cut.begin(tag, entry.epoch);
+                    None
+                }
+            };
+            self.state.admin.reports.extend(report);
         }
     }
 
-    /// Tells the audit log which accounts were opened. Openings come by the million, so they go
-    /// straight to their partitions and the admin partition hears of them afterwards.
-    pub(crate) fn report_openings(
-        &mut self,
-        openings: &[Opening],
-        results: &[OpeningResult],
-        attribution: Attribution,
-    ) {
-        let opened =
-            openings.iter().zip(results).filter(|(_, result)| **result == OpeningResult::Opened);
+    fn open_all(&mut self, openings: &[Opening], attribution: Attribution) -> Vec<OpeningResult> {
+        self.accounts.prefetch(openings.iter().map(|opening| opening.account));
+        let results: Vec<_> = openings.iter().map(|&terms| self.open(terms)).collect();
+        let opened = openings.iter().zip(&results).filter(|it| *it.1 == OpeningResult::Opened);
         let opened = opened.map(|(opening, _)| opening.account);
         if let Some((lowest, highest)) = opened.clone().min().zip(opened.clone().max()) {
-            self.send_to_admin_partition(AdminMessage::Opened {
-                attribution,
-                count: opened.count() as u32,
-                lowest,
-                highest,
-            });
+            let action = AuditAction::Opened { count: opened.count() as u32, lowest, highest };
+            self.state.admin.reports.push(Report::Opened(attribution, action));
         }
+        results
     }
 
-    fn count_report(&mut self, id: AdminOpId, refusal: Option<Refusal>, events: &mut Vec<Event>) {
-        events.extend(
-            self.state
-                .audit_log
-                .report(id, refusal)
-                .map(|tell| Event::AdminOpFinished { id, tell }),
-        );
-    }
-
-    fn begin_next_cutoff(&mut self) {
-        let cutoff_number = self.state.positions.begin_next_cutoff();
-        self.send_to_each(
-            self.state.channels.placement.all(),
-            AdminMessage::Entered(self.id(), cutoff_number),
-        );
-    }
-
-    fn receive_entered(&mut self, sender: PartitionId, cutoff_number: CutoffNumber) {
-        if cutoff_number > self.state.positions.open_cutoff() {
-            self.begin_next_cutoff();
-        }
-        if let Some(sums) = self.state.positions.hear(sender, cutoff_number) {
-            for (&member, &share) in &sums.members {
-                self.send_to_admin_partition(AdminMessage::Position(
-                    sums.cutoff_number,
-                    member,
-                    share,
-                ));
+    /// Records what came of the previous epoch. Only the admin partition is sent any reports.
+    fn write_audit_log(&mut self, votes: &[Votes], events: &mut Vec<Event>) {
+        let AdminState { submitted, audit_log, .. } = &mut self.state.admin;
+        let reports = || votes.iter().flat_map(|votes| &votes.reports);
+        for report in reports() {
+            if let Report::Opened(attribution, action) = *report {
+                audit_log.write(attribution, action);
             }
-            self.send_to_admin_partition(AdminMessage::Issuer(sums.cutoff_number, sums.issuer));
         }
-    }
-
-    fn send_to_each(
-        &mut self,
-        partitions: impl IntoIterator<Item = PartitionId>,
-        message: AdminMessage,
-    ) {
-        partitions
-            .into_iter()
-            .for_each(|to| self.state.channels.send_to(to, Message::Admin(message)));
-    }
-
-    pub(crate) fn send_to_admin_partition(&mut self, message: AdminMessage) {
-        self.state.channels.send(Message::Admin(message));
+        for (origin, AdminOp { id, action, attribution }) in mem::take(submitted) {
+            match action {
+                _ if audit_log.outcome(id).is_some() => {}
+                AdminAction::Change(change) => {
+                    let refusal = reports().find_map(|report| match *report {
+                        Report::Refused(refused, refusal) if refused == id => Some(refusal),
+                        _ => None,
+                    });
+                    let action = AuditAction::Changed { id, change, refusal };
+                    audit_log.write_outcome(id, origin, attribution, action);
+                }
+                AdminAction::CutOff => {
+                    let shares = reports().filter_map(|report| match report {
+                        Report::CutOff(of, share) if *of == id => Some(share),
+                        _ => None,
+                    });
+                    let cutoff = Cutoff::sum(shares, attribution.at_unix_ms);
+                    audit_log.write_cutoff(id, origin, attribution, cutoff);
+                }
+            }
+            events.push(Event::AdminOpFinished(origin, id));
+        }
     }
 }

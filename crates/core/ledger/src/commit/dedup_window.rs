@@ -1,7 +1,7 @@
 //! The deduplication window: the most recent decisions, kept in memory.
 //!
-//! A transfer ID is looked up in the archive before its claim is logged. This window covers the
-//! decisions made between that lookup and the moment when the claim is applied. It has two
+//! A transfer ID is looked up in the archive before its request is logged. This window covers the
+//! decisions made between that lookup and the moment when the request is executed. It has two
 //! generations, and the older is dropped when the newer is full.
 //!
 //! The window holds megabytes, and copying or growing that much at once would stall the partition.

@@ -1,24 +1,35 @@
-//! Two-phase commit of a transfer across partitions.
+//! The atomic commit of transfers across partitions, by deterministic execution in epochs.
 //!
-//! - **Prepare.** The ID's partition claims the ID (`id_claims`, `dedup_window`), and the debit
-//!   partition sets the amount aside (`reservations`). Each sends a vote to the credit partition.
-//! - **Commit or abort.** The credit partition is the `coordinator`. When it has both votes, it
-//!   posts the credit or declines the transfer, and sends a finish message to each partition that
-//!   holds something for it.
+//! A transfer is logged once, in the partition of its debit account. All logs advance through the
+//! same numbered epochs, and the partitions execute each epoch together, in three `passes`:
 //!
-//! Every role is part of a replicated state machine, so the crash of a node does not lose the
-//! coordinator, as it would in classic two-phase commit. Votes and finish messages travel over a
-//! `channel`, which delivers each exactly once.
+//! ```text
+//!                        requests          votes             verdicts
+//!  debit partition  ---------------+     +----> 2. decides ------+
+//!                                  v     |      and debits       v
+//!  ID's partition                  1. is the ID new?             3. stores the decision
+//!  credit partition                1. can the account receive?   3. posts the credit
+//! ```
 //!
-//! The client is usually answered before the second phase has been logged (`early_ack`).
-//! `expected_credits` and `barrier` are what make that safe.
+//! This has the shape of two-phase commit, but every message follows deterministically from
+//! committed log entries. Any replica can therefore compute it again, and no answer waits for a
+//! vote to be logged. Nothing is locked, reserved or undone.
+//!
+//! | Module | Subject |
+//! |---|---|
+//! | `passes` | The rules that decide a transfer. Start here |
+//! | `message` | What the partitions send each other |
+//! | `executor` | Runs the passes as log entries and messages arrive |
+//! | `mailboxes` | The messages that an executor has received, and those that it has sent |
+//! | `receipt` | How a replica replays its log alone, and how a wrong result is caught |
+//! | `dedup_window` | The latest decisions, kept in memory |
+//!
+//! See docs/design/transfers.md.
 
-pub(crate) mod barrier;
-pub(crate) mod channel;
-pub(crate) mod channels;
-pub(crate) mod coordinator;
 pub(crate) mod dedup_window;
-pub(crate) mod early_ack;
-pub(crate) mod expected_credits;
-pub(crate) mod id_claims;
-pub(crate) mod reservations;
+pub(crate) mod epoch;
+pub(crate) mod executor;
+pub(crate) mod mailboxes;
+pub(crate) mod message;
+pub(crate) mod passes;
+pub(crate) mod receipt;

@@ -33,7 +33,6 @@ pub(crate) type Page = Arc<Vec<Row>>;
 pub(crate) struct Row {
     pub id: AccountId,
     pub member: MemberId,
-    /// Includes every posted credit. Debits that are only reserved have not been subtracted.
     pub balance: Balance,
     pub limit: OverdraftLimit,
     pub status: AccountStatus,

@@ -9,13 +9,13 @@
 use crate::model::account_table::Row;
 use crate::partition::State;
 use crate::{
-    AdminOpId, ArchiveBatch, Balance, CutoffNumber, FeedChecksum, Opening, OpeningResult,
-    Partition, Posting, Record, Transfer,
+    AccountId, AdminOpId, ArchiveBatch, Balance, FeedChecksum, Opening, OpeningResult,
+    Partition, Posting, Record, TransferId,
 };
 
 impl Partition {
     pub(crate) fn open(&mut self, opening: Opening) -> OpeningResult {
-        let row = Row::opened(opening, self.records.end(), &self.state.channels.placement);
+        let row = Row::opened(opening, self.records.end(), &self.state.placement);
         match self.accounts.get(row.id) {
             Some(known) if (known.member, known.terms) == (row.member, row.terms) => {
                 OpeningResult::AlreadyOpen
@@ -33,8 +33,8 @@ impl Partition {
 
 /// Why a balance changes.
 pub(crate) enum PostingSource {
-    /// A transfer, with the number of the cut-off that was open when it committed.
-    Transfer(Transfer, CutoffNumber),
+    /// One leg of a transfer, with the account of its other leg.
+    Transfer(TransferId, AccountId),
     Funding(AdminOpId),
 }
 
@@ -48,36 +48,27 @@ pub(crate) fn book(
     records: &mut ArchiveBatch,
 ) {
     let Row { id, member, last_record: previous, .. } = *account;
-    let change = balance.0 - account.balance.0;
-    let (transfer, epoch, counterparty) = match source {
-        PostingSource::Transfer(transfer, epoch) => {
-            let leg =
-                if transfer.debit == id { -transfer.amount.wide() } else { transfer.amount.wide() };
-            assert_eq!(i128::from(change), leg, "each leg must move exactly the transfer's amount");
-            positions.post(member, change, epoch);
-            (
-                transfer.id,
-                epoch,
-                Some(if transfer.debit == id { transfer.credit } else { transfer.debit }),
-            )
+    let (change, cutoff) = (balance.0 - account.balance.0, positions.open_cutoff());
+    let (transfer, counterparty) = match source {
+        PostingSource::Transfer(transfer, counterparty) => {
+            positions.post(member, change);
+            (transfer, Some(counterparty))
         }
-        PostingSource::Funding(id) => {
+        PostingSource::Funding(op) => {
             positions.issue(member, change);
-            (id, positions.open_cutoff(), None)
+            (op, None)
         }
     };
-    let late = epoch < positions.open_cutoff();
     let posting = Posting {
         transfer,
         account: id,
         member,
         change,
         balance,
-        cutoff: epoch,
-        late,
+        cutoff,
         counterparty,
         previous,
-        skip_link: skip_links.for_posting(id, epoch, previous, records.end()),
+        skip_link: skip_links.for_posting(id, cutoff, previous, records.end()),
         mark: FeedChecksum::default(),
     };
     account.last_record = feeds.write(posting, records);

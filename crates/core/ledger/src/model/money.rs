@@ -47,6 +47,11 @@ impl Balance {
         self.0.checked_sub_unsigned(amount.0).map(Self).filter(|after| after.spendable(limit) >= 0)
     }
 
+    /// The most that could arrive without an overflow.
+    pub(crate) fn room(self) -> i128 {
+        i128::from(i64::MAX) - i128::from(self.0)
+    }
+
     /// The most that could leave without passing `limit`.
     pub fn spendable(self, limit: OverdraftLimit) -> i128 {
         i128::from(self.0) + i128::from(limit.0)

@@ -48,8 +48,6 @@ pub struct Posting {
     pub balance: Balance,
     /// The first cut-off that includes it. Both legs of a transfer have the same.
     pub cutoff: CutoffNumber,
-    /// Whether this is a debit that was posted after its partition had moved on to a later cut-off.
-    pub late: bool,
     /// The transfer's other account. A funding has none, and its `transfer` is the ID of the admin
     /// operation.
     pub counterparty: Option<AccountId>,
@@ -89,7 +87,7 @@ fn checksum(framed: &[u8], at: ArchiveOffset) -> [u8; CHECKSUM_LEN] {
 
 /// A running digest of an archive's records, which tells a copy of it from a different history.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct ArchiveDigest(u64);
+pub struct ArchiveDigest(pub(crate) u64);
 
 impl ArchiveDigest {
     /// Adds whole, valid records by mixing in their checksums. A CRC over their bytes would not

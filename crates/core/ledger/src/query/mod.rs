@@ -1,9 +1,8 @@
 //! Reads. None of them is logged or changes a partition.
 //!
-//! `balance` gives linearizable balances from memory. `scan` reads postings from the archive, for a
-//! member's `feed` or an account's `statement`.
+//! A balance is read from memory. `scan` reads postings from the archive, for a member's `feed` or an
+//! account's `statement`.
 
-pub(crate) mod balance;
 pub(crate) mod feed;
 pub(crate) mod scan;
 pub(crate) mod skip_links;

@@ -1,11 +1,5 @@
 //! A statement: one account's postings between two cut-offs, newest first. Each posting points to
-//! the one before it.
-//!
-//! A debit is posted a little after its transfer commits, so it may be *late*: written after
-//! postings of the next cut-off. The balance stored with a late debit then includes postings that
-//! the statement leaves out. A statement therefore first works out the closing balance, and
-//! computes its own running balance backwards from there. It passes over later cut-offs by
-//! `skip_links`.
+//! the one before it, and `skip_links` lead past the postings of later cut-offs.
 //!
 //! Invariant: the opening balance plus the postings shown equals the closing balance.
 
@@ -13,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::account_table::Row;
 use crate::{
-    AccountId, ArchiveOffset, Balance, CutoffNumber, MemberId, Movement, Partition, Posting, Record,
+    AccountId, ArchiveOffset, Balance, CutoffNumber, MemberId, Movement, Partition, Record,
 };
 
 /// The most records that one page visits, which bounds how long it occupies the disk.
@@ -29,19 +23,7 @@ pub struct Period {
 /// The cursor from which the next page continues. It holds a raw offset in the archive, so one that
 /// comes from a client must be authenticated before it is used.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct StatementCursor {
-    at: ArchiveOffset,
-    stage: Stage,
-}
-
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-enum Stage {
-    /// Looking for a stored balance that includes nothing from after the period. This keeps the sum
-    /// of the late debits passed on the way, and the offset of the newest.
-    Seeking { late: i64, newest: Option<ArchiveOffset> },
-    /// Listing postings. This is the running balance after the next one to be listed.
-    Listing(Balance),
-}
+pub struct StatementCursor(ArchiveOffset);
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub struct StatementRequest {
@@ -78,8 +60,7 @@ impl Partition {
     pub fn plan_statement(&self, request: StatementRequest) -> Option<StatementScan> {
         let Period { after, through } = request.period;
         let Row { member, last_record: at, .. } = *self.accounts.get(request.account)?;
-        let first = StatementCursor { at, stage: Stage::Seeking { late: 0, newest: None } };
-        let place = request.from.unwrap_or(first);
+        let place = request.from.unwrap_or(StatementCursor(at));
         let is_complete = after.max(through.unwrap_or_default()) <= self.closed_cutoff();
         is_complete.then_some(StatementScan { member, request, place })
     }
@@ -91,74 +72,27 @@ impl StatementScan {
         record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
     ) -> Option<StatementScanResult> {
         let StatementRequest { account, period, limit, .. } = self.request;
-        let (mut place, mut movements) = (self.place, Vec::new());
+        let (StatementCursor(mut at), mut movements) = (self.place, Vec::new());
+        let end = |movements, balance| {
+            Some(StatementScanResult { movements, rest: Rest::OpeningBalance(balance) })
+        };
         for _ in 0..STEPS_MAX {
-            let step = match record_at(place.at)? {
-                Record::Opened(opening) if opening.account == account => {
-                    place.stop(opening.balance)
-                }
-                Record::Posted(posting) if posting.account == account => {
-                    place.pass(posting, period)
-                }
+            let posting = match record_at(at)? {
+                Record::Opened(it) if it.account == account => return end(movements, it.balance),
+                Record::Posted(posting) if posting.account == account => posting,
                 _ => return None,
             };
-            match step {
-                Step::End(balance) => {
-                    return Some(StatementScanResult {
-                        movements,
-                        rest: Rest::OpeningBalance(balance),
-                    });
-                }
-                Step::On(_, Some(_)) if movements.len() == usize::from(limit) => break,
-                Step::On(next, shown) => {
-                    place = next;
-                    movements.extend(shown);
-                }
+            if period.through.is_some_and(|through| posting.cutoff > through) {
+                at = ArchiveOffset(posting.previous.0.saturating_sub(posting.skip_link));
+            } else if posting.cutoff <= period.after {
+                return end(movements, posting.balance);
+            } else if movements.len() < usize::from(limit) {
+                movements.push(posting.into());
+                at = posting.previous;
+            } else {
+                break;
             }
         }
-        Some(StatementScanResult { movements, rest: Rest::From(place) })
-    }
-}
-
-enum Step {
-    On(StatementCursor, Option<Movement>),
-    End(Balance),
-}
-
-/// The sums wrap, since only their results are balances, and those fit.
-impl StatementCursor {
-    fn pass(self, posting: Posting, period: Period) -> Step {
-        let movement = Movement::from(posting);
-        let on = |stage, shown| Step::On(Self { at: posting.previous, stage }, shown);
-        match self.stage {
-            _ if period.through.is_some_and(|through| movement.cutoff > through) => Step::On(
-                Self {
-                    at: ArchiveOffset(posting.previous.0.saturating_sub(posting.skip_link)),
-                    ..self
-                },
-                None,
-            ),
-            Stage::Seeking { late, newest } if posting.late => {
-                let (late, newest) = (late.wrapping_add(posting.change), newest.or(Some(self.at)));
-                on(Stage::Seeking { late, newest }, None)
-            }
-            Stage::Listing(balance) if movement.cutoff > period.after => {
-                let before = Balance(balance.0.wrapping_sub(posting.change));
-                on(Stage::Listing(before), Some(Movement { balance, ..movement }))
-            }
-            stage if posting.late => on(stage, None),
-            _ => self.stop(posting.balance),
-        }
-    }
-
-    /// Ends a stage at a record with this balance, before which the stage has nothing to find.
-    fn stop(self, balance: Balance) -> Step {
-        match self.stage {
-            Stage::Seeking { late, newest } => {
-                let closing = Stage::Listing(Balance(balance.0.wrapping_add(late)));
-                Step::On(Self { at: newest.unwrap_or(self.at), stage: closing }, None)
-            }
-            Stage::Listing(opening) => Step::End(opening),
-        }
+        Some(StatementScanResult { movements, rest: Rest::From(StatementCursor(at)) })
     }
 }

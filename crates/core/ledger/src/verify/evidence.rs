@@ -19,8 +19,8 @@ const DIGEST_STEP_LEN: usize = 16 << 10;
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Evidence {
     pub partition: PartitionId,
-    /// How many verifications had begun. If two operators verify at once, one ID can stand for two
-    /// instants, and this tells them apart.
+    /// The epoch at whose end it was taken. If two operators verify at once, one ID can stand for two
+    /// epochs, and this tells them apart.
     pub round: u64,
     pub accounts: u64,
     pub postings: u64,
@@ -28,8 +28,8 @@ pub struct Evidence {
     /// Empty if the balances follow from the postings.
     pub discrepancies: Vec<Discrepancy>,
     pub rows: Sketch,
-    /// A digest of everything in memory besides the accounts, such as the dedup window, the work in
-    /// flight and the audit log.
+    /// A digest of everything in memory besides the accounts, such as the dedup window and the
+    /// audit log.
     pub state: u64,
     pub archive: Milestones,
     pub legs: Legs,
@@ -40,13 +40,13 @@ impl Evidence {
         let (state, partition, archive_end) =
             (image.state(), image.partition(), image.archive_end());
         let digest = Digest {
-            hasher: SipHasher13::new_with_key(&state.channels.placement.key),
+            hasher: SipHasher13::new_with_key(&state.placement.key),
             len: 0,
             rest,
         };
         let digest =
             postcard::to_io(state, digest).expect("a digest takes any state").hasher.finish();
-        let round = state.verify.round_number();
+        let round = image.epoch().0;
         let (discrepancies, rows, archive, legs) = Default::default();
         Self {
             partition,
@@ -102,11 +102,11 @@ pub enum Discrepancy {
     Issuer,
 }
 
-/// One partition's share of the transfers that had committed by some instant. Double-entry
+/// One partition's share of the transfers up to the end of some epoch. Double-entry
 /// bookkeeping requires each field to add up to zero over all partitions.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Legs {
-    /// The balances, the issuer's included, without the legs of later transfers.
+    /// The balances, the issuer's included.
     pub net: i128,
     /// Credit postings minus debit postings, filed under the debit account.
     pub unmatched: Sketch,

@@ -15,12 +15,11 @@ use std::ops::Range;
 
 use crate::model::account_table::Row;
 use crate::partition::State;
-use crate::verify::VerifyCut;
 use crate::verify::evidence::{Discrepancy, Evidence};
 use crate::verify::sketch::Fact;
 use crate::{
     AccountId, ArchiveOffset, Balance, CheckpointImage, DamagedRecord, MemberId, Outcome,
-    PartitionId, Placement, Position, Posting, Record, Sketch, TransferId, VerifyImage,
+    PartitionId, Placement, Position, Posting, Record, Sketch, TransferId,
 };
 
 const STEP_LEN: u64 = 64 << 10;
@@ -30,7 +29,6 @@ const STEP_LEN: u64 = 64 << 10;
 #[derive(Debug)]
 pub struct Proof {
     key: Placement,
-    cut: VerifyCut,
     next: ArchiveOffset,
     links: Sketch,
     /// The part of the partition's running sums that the rows and the archive have not yet
@@ -41,33 +39,16 @@ pub struct Proof {
 }
 
 impl Proof {
-    /// Starts a proof by visiting every account, and releases the image. The whole archive counts
-    /// towards the [`Legs`](crate::Legs).
-    pub fn of_image(image: CheckpointImage) -> Self {
-        let (end, placement) = (image.archive_end(), image.state().channels.placement);
-        let cut = VerifyCut {
-            credits_below: end,
-            finishes_below: placement.all().map(|_| end).collect(),
-        };
-        Self::begin(image, cut, || {})
-    }
-
-    /// Starts a proof in which only the transfers that had committed at the verification's instant
-    /// count towards the [`Legs`](crate::Legs), so that they match over all partitions. It calls
-    /// `rest` after each fraction of a millisecond's work.
-    pub fn of_verify_image(sample: VerifyImage, rest: impl FnMut()) -> Self {
-        Self::begin(sample.image, sample.cut, rest)
-    }
-
-    fn begin(image: CheckpointImage, cut: VerifyCut, mut rest: impl FnMut()) -> Self {
-        let State { channels, positions, .. } = image.state();
+    /// Starts a proof by visiting every account, and releases the image. It calls `rest` after each
+    /// fraction of a millisecond's work.
+    pub fn begin(image: CheckpointImage, mut rest: impl FnMut()) -> Self {
+        let State { placement, positions, .. } = image.state();
         let mut proof = Self {
-            key: channels.placement,
-            cut,
+            key: *placement,
             next: ArchiveOffset(0),
             links: Sketch::default(),
-            positions: positions.members().collect(),
-            issuer: positions.issuer(),
+            positions: positions.members.iter().map(|(&member, &sums)| (member, sums)).collect(),
+            issuer: positions.issuer,
             evidence: Evidence::of(&image, &mut rest),
         };
         proof.evidence.legs.net = proof.issuer;
@@ -158,7 +139,7 @@ impl Proof {
             Record::Posted(posting) => self.take_posting(posting, at),
             Record::Decided(decision) => {
                 let transfer = decision.transfer;
-                if decision.outcome == Outcome::Settled && self.had_committed(transfer.credit, at) {
+                if decision.outcome == Outcome::Settled {
                     let fact = self.leg(
                         transfer.id,
                         [transfer.debit, transfer.credit],
@@ -181,24 +162,18 @@ impl Proof {
         self.evidence.postings += 1;
         match posting.counterparty {
             None => self.issuer += i128::from(change),
-            Some(debit) if change > 0 && at < self.cut.credits_below => {
+            Some(debit) if change > 0 => {
                 let fact = self.leg(transfer, [debit, account], change.unsigned_abs());
                 self.evidence.legs.unmatched.add(fact);
                 self.evidence.legs.undecided.add(fact);
             }
-            Some(credit) if change <= 0 && self.had_committed(credit, at) => {
+            Some(credit) => {
                 let fact = self.leg(transfer, [account, credit], change.unsigned_abs());
                 self.evidence.legs.unmatched.remove(fact);
             }
-            Some(_) => self.evidence.legs.net -= i128::from(change),
         }
     }
 
-    /// Whether the debit or the decision at this offset belongs to a transfer that committed before
-    /// the cut.
-    fn had_committed(&self, credit: AccountId, at: ArchiveOffset) -> bool {
-        at < self.cut.finishes_below[self.key.of_account(credit).index()]
-    }
 
     fn link(
         &self,

@@ -1,0 +1,268 @@
+//! One replica's execution of its partition: it runs the `passes` as its log's entries and the other
+//! partitions' messages arrive.
+//!
+//! Invariant: every epoch is executed, in order, and only from committed entries. An epoch that the
+//! log skips is executed as an empty entry, but only once a later entry has committed. Until then a
+//! new leader could still log transfers in it.
+
+use std::collections::VecDeque;
+
+use crate::commit::epoch::{Phase, Step};
+use crate::commit::mailboxes::{Inbox, Outbox};
+use crate::commit::message::{Body, Checksum};
+use crate::commit::passes::{self, Route};
+use crate::commit::receipt::{Consumed, EpochChecksums};
+use crate::{
+    AuditLog, Command, Divergence, Entry, Epoch, Event, ExecutionDigest, Partition, PartitionId,
+    PassMessage, Receipt,
+};
+
+#[derive(Debug)]
+pub struct Executor {
+    partition: Partition,
+    /// The committed entries whose requests have not been sent.
+    entries: VecDeque<Entry>,
+    /// The epochs whose requests have been sent and that have not finished. There are at most two.
+    running: VecDeque<RunningEpoch>,
+    inbox: Inbox,
+    outbox: Outbox,
+    /// The committed receipts of epochs that have not finished here.
+    receipts: VecDeque<Receipt>,
+    /// The epochs that have finished here, and whose receipts have not committed.
+    unreceipted: VecDeque<FinishedEpoch>,
+    /// The epochs of the last committed entry, and of the last committed receipt.
+    logged: Epoch,
+    receipted: Epoch,
+    stable: Epoch,
+}
+
+#[derive(Debug)]
+struct RunningEpoch {
+    entry: Entry,
+    routes: Vec<Route>,
+    /// The sum of the checksums of the messages that have been sent in it.
+    sent: u64,
+}
+
+#[derive(Debug)]
+struct FinishedEpoch {
+    epoch: Epoch,
+    checksums: EpochChecksums,
+    consumed: Consumed,
+}
+
+/// What one call of [`Executor::advance`] has done.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Advance {
+    /// Nothing, because it waits for an entry or a message.
+    Blocked,
+    /// It has sent one message to each partition.
+    Sent,
+    /// It has finished an epoch, which was about as much work as this many transfers.
+    Finished { weight: usize },
+}
+
+impl Executor {
+    /// The partition must be empty, or come from a checkpoint. Its epoch is therefore stable.
+    pub fn new(partition: Partition) -> Self {
+        let (epoch, partitions) = (partition.epoch(), partition.placement().all().count());
+        Self {
+            entries: VecDeque::new(),
+            running: VecDeque::new(),
+            inbox: Inbox::new(partition.id(), partitions, epoch.next()),
+            outbox: Outbox::new(epoch.next()),
+            receipts: VecDeque::new(),
+            unreceipted: VecDeque::new(),
+            logged: epoch,
+            receipted: epoch,
+            stable: epoch,
+            partition,
+        }
+    }
+
+    pub fn partition(&self) -> &Partition {
+        &self.partition
+    }
+
+    /// For taking the partition's records and images.
+    pub fn partition_mut(&mut self) -> &mut Partition {
+        &mut self.partition
+    }
+
+    pub fn into_partition(self) -> Partition {
+        self.partition
+    }
+
+    /// The epoch of the last entry that has been given to [`Self::commit`].
+    pub fn logged(&self) -> Epoch {
+        self.logged
+    }
+
+    /// The epoch of the last receipt in those entries.
+    pub fn receipted(&self) -> Epoch {
+        self.receipted
+    }
+
+    /// The latest epoch that is known here to be stable: see [`Receipt`].
+    pub fn stable(&self) -> Epoch {
+        self.stable
+    }
+
+    /// Whether the partition's state is exactly that at the end of its last finished epoch.
+    pub fn is_between_epochs(&self) -> bool {
+        self.sent() <= Step::of(self.partition.epoch().next(), Phase::Votes)
+    }
+
+    /// Takes the log's next committed entry.
+    pub fn commit(&mut self, entry: Entry) -> Result<(), Divergence> {
+        if entry.epoch <= self.logged {
+            return Err(Divergence::Log(entry.epoch));
+        }
+        self.logged = entry.epoch;
+        // After a start from a checkpoint, the first entries hold receipts from before it.
+        let known = self.receipted;
+        for receipt in entry.receipts.iter().filter(|receipt| receipt.epoch > known) {
+            if receipt.epoch != self.receipted.next() {
+                return Err(Divergence::Log(receipt.epoch));
+            }
+            self.receipted = receipt.epoch;
+            match self.unreceipted.pop_front() {
+                Some(finished) if finished.checksums == receipt.checksums => {}
+                Some(finished) => return Err(Divergence::Receipt(finished.epoch)),
+                None => self.receipts.push_back(receipt.clone()),
+            }
+        }
+        self.entries.push_back(entry);
+        Ok(())
+    }
+
+    /// The next message that this replica needs from `sender`, if it has room for one.
+    pub fn awaited(&self, sender: PartitionId) -> Option<Step> {
+        self.inbox.awaited(sender)
+    }
+
+    /// Takes a message from any replica of another partition. It ignores any but the awaited one.
+    pub fn receive(&mut self, sender: PartitionId, step: Step, message: PassMessage) {
+        if sender != self.partition.id() {
+            self.inbox.receive(sender, step, message.0);
+        }
+    }
+
+    /// The step of the next message that this replica will send.
+    pub fn sent(&self) -> Step {
+        self.outbox.end()
+    }
+
+    /// A message that this replica has sent. It has none from a stable epoch, because the receiver's
+    /// own log then holds it.
+    pub fn message(&self, receiver: PartitionId, step: Step) -> Option<&PassMessage> {
+        self.outbox.get(receiver, step)
+    }
+
+    /// Runs one pass if it can, and appends the answers that it gives to `events`. After an error,
+    /// the executor must not be used again.
+    pub fn advance(&mut self, events: &mut Vec<Event>) -> Result<Advance, Divergence> {
+        let step = self.sent();
+        let is_previous_finished = step.epoch() == self.partition.epoch().next();
+        // The next epoch's requests depend on no state, so they need not wait for the third pass.
+        // That saves a hop in each epoch when the partitions are on different machines.
+        if step.phase() == Phase::Requests && step.epoch() <= self.logged {
+            self.send_requests(step.epoch());
+            return Ok(Advance::Sent);
+        }
+        if self.running.is_empty() {
+            return Ok(Advance::Blocked);
+        }
+        self.use_receipt()?;
+        if !is_previous_finished {
+            return self.finish_epoch(events);
+        }
+        let RunningEpoch { entry, routes, .. } = &self.running[0];
+        if step.phase() == Phase::Votes {
+            let Some(received) = self.inbox.complete(Phase::Requests) else {
+                return Ok(Advance::Blocked);
+            };
+            let votes = self.partition.vote(entry, &received.requests)?;
+            self.send(votes.into_iter().map(Body::Votes));
+        } else {
+            let Some(received) = self.inbox.complete(Phase::Votes) else {
+                return Ok(Advance::Blocked);
+            };
+            let verdicts = self.partition.decide(entry, routes, &received.votes, events)?;
+            self.send(verdicts.into_iter().map(Body::Verdicts));
+        }
+        Ok(Advance::Sent)
+    }
+
+    fn send_requests(&mut self, epoch: Epoch) {
+        let entry = self.entries.pop_front_if(|entry| entry.epoch == epoch);
+        let entry = entry.unwrap_or(Entry { epoch, ..Entry::default() });
+        let (requests, routes) = passes::split(&entry, &self.partition.placement());
+        self.running.push_back(RunningEpoch { entry, routes, sent: 0 });
+        self.send(requests.into_iter().map(Body::Requests));
+    }
+
+    fn send(&mut self, bodies: impl Iterator<Item = Body>) {
+        let (me, step) = (self.partition.id(), self.sent());
+        let messages: Vec<_> = bodies.map(PassMessage).collect();
+        let sent = &mut self.running.back_mut().expect("only a running epoch sends").sent;
+        for (receiver, PassMessage(body)) in (0..).map(PartitionId).zip(&messages) {
+            *sent = sent.wrapping_add(body.checksum(me, receiver, step));
+        }
+        self.inbox.receive(me, step, messages[me.index()].0.clone());
+        self.outbox.push(messages);
+    }
+
+    /// Takes the current epoch's messages from its receipt, if that has committed.
+    fn use_receipt(&mut self) -> Result<(), Divergence> {
+        if let Some(receipt) = self.receipts.front_mut().filter(|it| !it.messages.is_empty()) {
+            let consumed = postcard::from_bytes(&std::mem::take(&mut receipt.messages));
+            self.inbox.receive_consumed(consumed.map_err(|_| Divergence::Log(receipt.epoch))?);
+        }
+        Ok(())
+    }
+
+    fn finish_epoch(&mut self, events: &mut Vec<Event>) -> Result<Advance, Divergence> {
+        let Some(received) = self.inbox.take() else { return Ok(Advance::Blocked) };
+        let RunningEpoch { entry, sent, .. } = self.running.pop_front().expect("an epoch runs");
+        let (epoch, partition) = (entry.epoch, &mut self.partition);
+        let weight = entry.commands.iter().map(Command::weight).sum::<usize>()
+            + received.requests.iter().map(|it| it.credits.len()).sum::<usize>();
+
+        partition.finish(&received.requests, &received.verdicts)?;
+        partition.run_admin_work(entry, &received.votes, events);
+        let traffic = sent.wrapping_sub(received.checksum);
+        let checksums = EpochChecksums { digest: partition.end_epoch(Checksum(traffic)), traffic };
+
+        if let Some(stable) = received.votes[AuditLog::ADMIN_PARTITION.index()].stable {
+            self.stable = self.stable.max(stable);
+            self.outbox.forget_through(self.stable);
+        }
+        match self.receipts.pop_front() {
+            Some(receipt) if receipt.checksums == checksums => {}
+            Some(_) => return Err(Divergence::Receipt(epoch)),
+            None => {
+                let consumed = received.into_consumed(partition.id());
+                self.unreceipted.push_back(FinishedEpoch { epoch, checksums, consumed });
+            }
+        }
+        Ok(Advance::Finished { weight })
+    }
+
+    /// The digest after this epoch, if it has finished here and its receipt has not committed.
+    pub fn digest_at(&self, epoch: Epoch) -> Option<ExecutionDigest> {
+        self.finished(epoch).map(|finished| finished.checksums.digest)
+    }
+
+    /// The receipt to log for this epoch, under the same condition.
+    pub fn receipt(&self, epoch: Epoch) -> Option<Receipt> {
+        let FinishedEpoch { checksums, consumed, .. } = self.finished(epoch)?;
+        let messages = postcard::to_stdvec(consumed).expect("a vector takes any message");
+        Some(Receipt { epoch, checksums: *checksums, messages })
+    }
+
+    fn finished(&self, epoch: Epoch) -> Option<&FinishedEpoch> {
+        let place = epoch.0.checked_sub(self.unreceipted.front()?.epoch.0)?;
+        self.unreceipted.get(usize::try_from(place).ok()?)
+    }
+}

@@ -1,0 +1,120 @@
+//! The messages that partitions exchange in an epoch.
+//!
+//! Each partition sends three to every partition, including itself, even if they are empty. Votes
+//! and verdicts name no transfer. They are lists in the order of the requests that they answer.
+
+use serde::{Deserialize, Serialize};
+
+use crate::admin::{Directive, Report};
+use crate::commit::epoch::{Phase, Step};
+use crate::commit::receipt::ReceiptChecksums;
+use crate::{DeclineReason, Epoch, Outcome, PartitionId, Request, Transfer};
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct PassMessage(pub(crate) Body);
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) enum Body {
+    Requests(Requests),
+    Votes(Votes),
+    Verdicts(Verdicts),
+}
+
+/// The part of a log entry that concerns the receiver. It depends on no state.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) struct Requests {
+    /// The transfers whose IDs belong to the receiver.
+    pub ids: Vec<Request>,
+    /// The transfers that credit the receiver's accounts.
+    pub credits: Vec<Transfer>,
+    /// For the admin partition: the receipts that the entry holds.
+    pub receipts: Option<Box<ReceiptChecksums>>,
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) struct Votes {
+    /// Whether each ID is new.
+    pub ids: Vec<bool>,
+    pub credits: Vec<CreditVote>,
+    /// From the admin partition: what every partition must do at the end of this epoch.
+    pub directives: Vec<Directive>,
+    /// From the admin partition: the stable epoch, if it has advanced.
+    pub stable: Option<Epoch>,
+    /// For the admin partition: what came of the previous epoch's directives and openings.
+    pub reports: Vec<Report>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) enum CreditVote {
+    Accept,
+    Decline(DeclineReason),
+    /// The amount fits alone, but might overflow together with the epoch's other credits.
+    Postpone,
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) struct Verdicts {
+    /// The outcome to store under each ID, or `None` if the request stays undecided.
+    pub ids: Vec<Option<Outcome>>,
+    /// Whether each credit must be posted.
+    pub credits: Vec<bool>,
+}
+
+impl Body {
+    pub fn phase(&self) -> Phase {
+        match self {
+            Self::Requests(_) => Phase::Requests,
+            Self::Votes(_) => Phase::Votes,
+            Self::Verdicts(_) => Phase::Verdicts,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        match self {
+            Self::Requests(it) => *it == Requests::default(),
+            Self::Votes(it) => *it == Votes::default(),
+            Self::Verdicts(it) => *it == Verdicts::default(),
+        }
+    }
+
+    /// A checksum of the message and of its place in the exchange. It is 0 for an empty message.
+    ///
+    /// Every replica must compute the same value, so it is part of the log's format.
+    pub fn checksum(&self, from: PartitionId, to: PartitionId, step: Step) -> u64 {
+        if self.is_empty() {
+            return 0;
+        }
+        let place = Checksum(step.0).with(u64::from(from.0) << 16 | u64::from(to.0));
+        postcard::serialize_with_flavor(self, place).expect("a checksum takes any message")
+    }
+}
+
+/// A fast checksum that detects accidents. It is no defence against a forger.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Checksum(pub u64);
+
+impl Checksum {
+    pub fn with(self, word: u64) -> Self {
+        Self((self.0 ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29).wrapping_add(1))
+    }
+}
+
+impl postcard::ser_flavors::Flavor for Checksum {
+    type Output = u64;
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        *self = self.with(byte.into());
+        Ok(())
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        for chunk in bytes.chunks(8) {
+            *self = self.with(chunk.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)));
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<u64> {
+        Ok(self.0)
+    }
+}

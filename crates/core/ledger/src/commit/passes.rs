@@ -1,0 +1,225 @@
+//! The three passes in which a partition executes an epoch. These are the rules that decide every
+//! transfer.
+//!
+//! Each pass takes one message from every partition, indexed by the sender. Requests are therefore
+//! considered in the order of their logs, and then of their places in the entry, on every replica.
+//!
+//! Invariant (double-entry): both legs of a transfer are posted in the same epoch, or neither is.
+//! Between two epochs, all balances and the issuer's add up to zero.
+//!
+//! Nothing that a client sends may cause a panic here, because that would stop every replica, and
+//! would stop it again at each restart. A message that contradicts this replica's own state can only
+//! come from corruption, and is reported as a [`Divergence`].
+
+use std::collections::HashSet;
+
+use foldhash::fast::RandomState;
+
+use crate::commit::message::{CreditVote, Requests, Verdicts, Votes};
+use crate::commit::receipt::ReceiptChecksums;
+use crate::model::booking::{PostingSource, book};
+use crate::{
+    AuditLog, Command, Decision, DecisionNotice, DeclineReason, Divergence, Entry, Event, Outcome,
+    Partition, PartitionId, Placement, Record, Request, Transfer,
+};
+
+/// The partitions other than the debit's that a transfer involves. They need not differ.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Route {
+    id: PartitionId,
+    credit: PartitionId,
+}
+
+/// Splits an entry into one message for each partition. Also returns each transfer's route.
+pub(crate) fn split(entry: &Entry, placement: &Placement) -> (Vec<Requests>, Vec<Route>) {
+    let mut messages: Vec<_> = placement.all().map(|_| Requests::default()).collect();
+    let route = |&request: &Request| {
+        let Transfer { id, credit, .. } = request.transfer;
+        let route = Route { id: placement.of_id(id), credit: placement.of_account(credit) };
+        messages[route.id.index()].ids.push(request);
+        messages[route.credit.index()].credits.push(request.transfer);
+        route
+    };
+    let routes = entry.commands.iter().filter_map(Command::request).map(route).collect();
+    messages[AuditLog::ADMIN_PARTITION.index()].receipts = ReceiptChecksums::of(&entry.receipts);
+    (messages, routes)
+}
+
+impl Partition {
+    /// The first pass votes on each ID and each credit, from the state in which the epoch began.
+    pub(crate) fn vote(
+        &mut self,
+        entry: &Entry,
+        requests: &[Requests],
+    ) -> Result<Vec<Votes>, Divergence> {
+        let debits = entry.commands.iter().filter_map(Command::request).map(|it| it.transfer.debit);
+        let credits = requests.iter().flat_map(|it| &it.credits).map(|transfer| transfer.credit);
+        self.accounts.prefetch(debits.chain(credits));
+
+        let mut votes: Vec<_> = requests.iter().map(|_| Votes::default()).collect();
+        self.vote_on_ids(requests, &mut votes);
+        self.vote_on_credits(requests, &mut votes);
+        self.add_admin_messages(entry, &mut votes);
+        if self.id() == AuditLog::ADMIN_PARTITION {
+            let stable = self.state.stability.count(requests)?;
+            votes.iter_mut().for_each(|votes| votes.stable = stable);
+        }
+        Ok(votes)
+    }
+
+    /// Deduplication, which makes a transfer idempotent (P2). An ID is new only for its first
+    /// request in the epoch, whatever the content. Otherwise two debit partitions could both settle
+    /// it.
+    fn vote_on_ids(&self, requests: &[Requests], votes: &mut [Votes]) {
+        let window = &self.state.dedup_window;
+        let count = requests.iter().map(|it| it.ids.len()).sum();
+        let mut taken = HashSet::with_capacity_and_hasher(count, RandomState::default());
+        let mut is_new = |&Request { transfer, absent_below, .. }: &Request| {
+            // If the gateway's lookup ended before the window begins, the ID may have been decided
+            // in between, and would move money a second time.
+            absent_below >= window.since()
+                && window.get(transfer.id).is_none()
+                && taken.insert(transfer.id)
+        };
+        for (requests, votes) in requests.iter().zip(votes) {
+            votes.ids = requests.ids.iter().map(&mut is_new).collect();
+        }
+    }
+
+    /// A credit that is accepted here must fit in the third pass, whichever other credits settle.
+    ///
+    /// If an account lacks the room for all of its credits, the smallest get it, and the others are
+    /// postponed. Declining those would let unfunded transfers cause a false `overflow`, and giving
+    /// out the room in log order would let them starve a small credit for ever.
+    fn vote_on_credits(&self, requests: &[Requests], votes: &mut [Votes]) {
+        let total: i128 = requests.iter().flat_map(|it| &it.credits).map(|it| it.amount.wide()).sum();
+        let mut contested = Vec::new();
+        for (sender, requests) in requests.iter().enumerate() {
+            let vote = |(place, transfer): (usize, &Transfer)| match self.room_for(transfer) {
+                Ok(room) => {
+                    if room < total {
+                        contested.push((transfer.credit, transfer.amount, sender, place, room));
+                    }
+                    CreditVote::Accept
+                }
+                Err(reason) => CreditVote::Decline(reason),
+            };
+            votes[sender].credits = requests.credits.iter().enumerate().map(vote).collect();
+        }
+        contested.sort_unstable();
+        for credits_to_one_account in contested.chunk_by(|one, other| one.0 == other.0) {
+            let mut sum = 0;
+            for &(_, amount, sender, place, room) in credits_to_one_account {
+                sum += amount.wide();
+                if sum > room {
+                    votes[sender].credits[place] = CreditVote::Postpone;
+                }
+            }
+        }
+    }
+
+    /// How much the credit account can receive, provided that it can receive this transfer.
+    fn room_for(&self, transfer: &Transfer) -> Result<i128, DeclineReason> {
+        let account = self.account(transfer.credit).ok_or(DeclineReason::UnknownAccount)?;
+        account.status.refusal().map_or(Ok(()), Err)?;
+        account.balance.credit(transfer.amount).ok_or(DeclineReason::Overflow)?;
+        Ok(account.balance.room())
+    }
+
+    /// The second pass decides this partition's transfers in log order, and posts their debits.
+    ///
+    /// Clients may be answered from here. Every partition has sent its requests, so every log has
+    /// committed this epoch, and whatever a client does next falls into a later one. That is what
+    /// keeps reads fresh (P4) and declines true (P6).
+    pub(crate) fn decide(
+        &mut self,
+        entry: &Entry,
+        routes: &[Route],
+        votes: &[Votes],
+        events: &mut Vec<Event>,
+    ) -> Result<Vec<Verdicts>, Divergence> {
+        let mut verdicts: Vec<_> = votes.iter().map(|_| Verdicts::default()).collect();
+        let transfers = entry.commands.iter().filter_map(|command| {
+            Some((command.request()?, matches!(command, Command::Chained(_))))
+        });
+        let mut previous_is_decided = true;
+        for ((&Request { transfer, origin, .. }, is_chained), route) in transfers.zip(routes) {
+            let (id, credit) = (route.id.index(), route.credit.index());
+            let is_new = votes[id].ids.get(verdicts[id].ids.len());
+            let credit_vote = votes[credit].credits.get(verdicts[credit].credits.len());
+            let (&is_new, &credit_vote) = is_new.zip(credit_vote).ok_or(Divergence::Message)?;
+
+            let may_run = is_new && (previous_is_decided || !is_chained);
+            let outcome = if may_run { self.debit(transfer, credit_vote) } else { None };
+            previous_is_decided = outcome.is_some();
+            verdicts[id].ids.push(outcome);
+            verdicts[credit].credits.push(outcome == Some(Outcome::Settled));
+            events.push(match outcome {
+                Some(outcome) => Event::Decided(origin, Decision { transfer, outcome }),
+                None => Event::Undecided(origin, transfer.id, entry.epoch),
+            });
+        }
+        Ok(verdicts)
+    }
+
+    /// Decides a transfer whose ID is new, and posts its debit if it settles. The epoch's own
+    /// credits do not count as funds. Returns `None` if the credit is postponed.
+    fn debit(&mut self, transfer: Transfer, credit_vote: CreditVote) -> Option<Outcome> {
+        let decline = |reason| Some(Outcome::Declined(reason));
+        let Some(row) = self.accounts.get_mut(transfer.debit) else {
+            return decline(DeclineReason::UnknownAccount);
+        };
+        if let Some(reason) = row.account(&self.state.suspended).status.refusal() {
+            return decline(reason);
+        }
+        let Some(balance) = row.balance.debit(transfer.amount, row.limit) else {
+            return decline(DeclineReason::InsufficientFunds);
+        };
+        match credit_vote {
+            CreditVote::Accept => {
+                let source = PostingSource::Transfer(transfer.id, transfer.credit);
+                book(row, source, balance, &mut self.state, &mut self.records);
+                Some(Outcome::Settled)
+            }
+            CreditVote::Decline(reason) => decline(reason),
+            CreditVote::Postpone => None,
+        }
+    }
+
+    /// The third pass posts the credits and stores the decisions. Admin operations come after it,
+    /// because closing or funding an account any earlier could invalidate a vote.
+    pub(crate) fn finish(
+        &mut self,
+        requests: &[Requests],
+        verdicts: &[Verdicts],
+    ) -> Result<(), Divergence> {
+        for (requests, verdicts) in requests.iter().zip(verdicts) {
+            if (requests.ids.len(), requests.credits.len())
+                != (verdicts.ids.len(), verdicts.credits.len())
+            {
+                return Err(Divergence::Message);
+            }
+            for (&transfer, _) in requests.credits.iter().zip(&verdicts.credits).filter(|it| *it.1) {
+                self.credit(transfer).ok_or(Divergence::Message)?;
+            }
+            for (request, &outcome) in requests.ids.iter().zip(&verdicts.ids) {
+                outcome.into_iter().for_each(|outcome| self.store_decision(request, outcome));
+            }
+        }
+        Ok(())
+    }
+
+    fn credit(&mut self, transfer: Transfer) -> Option<()> {
+        let row = self.accounts.get_mut(transfer.credit)?;
+        let balance = row.balance.credit(transfer.amount)?;
+        let source = PostingSource::Transfer(transfer.id, transfer.debit);
+        book(row, source, balance, &mut self.state, &mut self.records);
+        Some(())
+    }
+
+    fn store_decision(&mut self, &Request { transfer, origin, .. }: &Request, outcome: Outcome) {
+        let decision = Decision { transfer, outcome };
+        let offset = self.records.push(&Record::Decided(decision));
+        self.state.dedup_window.push(DecisionNotice { decision, origin: Some(origin) }, offset);
+    }
+}

@@ -1,0 +1,130 @@
+//! Receipts, which log the messages that a partition consumed in an epoch, and a checksum of what it
+//! did with them.
+//!
+//! A leader logs an epoch's receipt in a later entry, so no client waits for it. It has two uses:
+//!
+//! - **A partition's state follows from its own log.** A replica that restarts or catches up takes
+//!   the messages from the receipts, and needs no other partition.
+//! - **A wrong result is caught.** A replica that computes another receipt than the committed one
+//!   has diverged, and must stop.
+//!
+//! An epoch is *stable* once every partition has committed its receipt for it, and the receipts
+//! agree with each other. The admin partition works that out, and tells the others with its votes.
+//!
+//! Invariant: a replica keeps the messages that it sent in an epoch until that epoch is stable, and
+//! only a stable epoch reaches a checkpoint. Otherwise a power loss could leave one partition
+//! waiting for ever for votes that no replica of another can compute any more.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use crate::commit::message::{Body, Requests};
+use crate::{Epoch, PartitionId, Placement};
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Receipt {
+    pub epoch: Epoch,
+    pub(crate) checksums: EpochChecksums,
+    /// The encoded [`Consumed`]. A replica that has already executed the epoch never decodes it.
+    #[serde(with = "serde_bytes")]
+    pub(crate) messages: Vec<u8>,
+}
+
+/// The messages of an epoch that came from other partitions and were not empty.
+pub(crate) type Consumed = Vec<(PartitionId, Body)>;
+
+impl Receipt {
+    pub fn len_in_bytes(&self) -> usize {
+        size_of::<Self>() + self.messages.len()
+    }
+}
+
+/// A running checksum of everything that a partition has archived, sent and received. Two replicas
+/// that have the same one after an epoch have executed all epochs up to it alike.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ExecutionDigest(#[serde(with = "postcard::fixint::le")] pub(crate) u64);
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) struct EpochChecksums {
+    pub digest: ExecutionDigest,
+    /// The checksums of the messages that were sent, less those of the messages that were received.
+    #[serde(with = "postcard::fixint::le")]
+    pub traffic: u64,
+}
+
+/// Proof that some replica has computed a wrong result, most likely because its memory is corrupt.
+/// The replica that finds it must stop, and start again from its checkpoint.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum Divergence {
+    #[error("another partition's message contradicts this replica's state")]
+    Message,
+    #[error("this replica's result for epoch {0} differs from the one in its log")]
+    Receipt(Epoch),
+    #[error("this replica's result for epoch {0} differs from those of two other replicas")]
+    Outvoted(Epoch),
+    #[error("the messages that the partitions received in epoch {0} are not those that were sent")]
+    Traffic(Epoch),
+    #[error("the log's epochs or receipts are out of order at epoch {0}")]
+    Log(Epoch),
+}
+
+/// What the admin partition is told of the receipts in another partition's entry.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) struct ReceiptChecksums {
+    first: Epoch,
+    traffic: Vec<u64>,
+}
+
+impl ReceiptChecksums {
+    pub fn of(receipts: &[Receipt]) -> Option<Box<Self>> {
+        let traffic = receipts.iter().map(|receipt| receipt.checksums.traffic);
+        Some(Box::new(Self { first: receipts.first()?.epoch, traffic: traffic.collect() }))
+    }
+}
+
+/// The admin partition's count of the receipts that have been logged.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub(crate) struct Stability {
+    stable: Epoch,
+    /// For each partition, the epoch of its last receipt.
+    receipted: Vec<Epoch>,
+    /// For each epoch after the stable one, the sum of `traffic` over its receipts so far.
+    traffic: VecDeque<u64>,
+}
+
+impl Stability {
+    pub fn at(stable: Epoch, placement: &Placement) -> Self {
+        let receipted = placement.all().map(|_| stable).collect();
+        Self { stable, receipted, traffic: VecDeque::new() }
+    }
+
+    /// Counts the receipts in one epoch's entries. Returns the stable epoch if it has advanced.
+    ///
+    /// The traffic of all partitions must add up to zero. Otherwise two replicas of a partition that
+    /// took a message from the same corrupt sender would confirm each other, and could store a
+    /// credit that has no debit.
+    pub fn count(&mut self, requests: &[Requests]) -> Result<Option<Epoch>, Divergence> {
+        for (requests, receipted) in requests.iter().zip(&mut self.receipted) {
+            let Some(receipts) = &requests.receipts else { continue };
+            if receipts.first != receipted.next() {
+                return Err(Divergence::Log(receipts.first));
+            }
+            for &traffic in &receipts.traffic {
+                match self.traffic.get_mut(receipted.since(self.stable) as usize) {
+                    Some(sum) => *sum = sum.wrapping_add(traffic),
+                    None => self.traffic.push_back(traffic),
+                }
+                *receipted = receipted.next();
+            }
+        }
+        let (before, complete) = (self.stable, self.receipted.iter().copied().min());
+        while Some(self.stable) < complete {
+            self.stable = self.stable.next();
+            if self.traffic.pop_front() != Some(0) {
+                return Err(Divergence::Traffic(self.stable));
+            }
+        }
+        Ok((self.stable > before).then_some(self.stable))
+    }
+}
