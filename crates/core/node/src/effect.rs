@@ -1,11 +1,11 @@
-//! The output of a node: what it asks its host to do.
+//! What a node asks of the program that runs it.
 
-use ledger::{Partition, VerifyImage};
+use ledger::{Divergence, Executor, PartitionId, VerifyImage};
 use replication::NodeId;
 use service::Reply;
 
+use crate::Message;
 use crate::disk::Job;
-use crate::{ApplyTask, Message};
 
 /// Identifies a call. Whoever submits the call chooses it, and uses it to match the reply.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -16,11 +16,12 @@ pub enum Effect {
     Reply(CallId, Reply),
     Send(NodeId, Message),
     Disk(Job),
-    /// Run the task on another thread, and return it with [`Input::Applied`](crate::Input::Applied).
-    Apply(ApplyTask),
-    /// A ledger state that is no longer needed. Drop it on another thread, because freeing it would
-    /// stall the event loop.
-    Discard(Box<Partition>),
+    /// A partition's state that is no longer needed. Drop it on another thread, because freeing it
+    /// would stall the event loop.
+    Discard(Box<Executor>),
     /// An image for a verification. Check it or drop it on another thread.
     VerifyImage(Box<VerifyImage>),
+    /// This node's replica of the partition may have computed a wrong result. Stop the process, and
+    /// do not use the node again. A restart executes the log afresh from the last checkpoint.
+    Halt(PartitionId, Divergence),
 }

@@ -7,39 +7,31 @@
 //!
 //! A transfer passes through these modules:
 //!
-//! - `gateway` checks the caller and the ID, and sends the claim and the reservation to their
-//!   partitions' leaders.
-//! - `leader` proposes each of them to its log, and every `replica` applies what commits.
-//! - `channel_sender` carries the resulting votes to the credit partition, which sends the decision
-//!   to the gateway.
-//! - `resolver` sends the claim or the reservation again if its vote does not arrive.
+//! - `gateway` checks the caller and the ID, and sends the transfer to the leader of the debit
+//!   account's partition.
+//! - `replica::leader` logs it in an epoch, and the other leaders log the same epoch.
+//! - Each `replica` executes the epoch once it has committed, and one of them answers the gateway.
+//! - `exchange` carries the partitions' votes, if their replicas are on different machines.
+//!
+//! `barriers` makes reads linearizable.
 
-mod admin;
-mod apply;
-mod channel_sender;
+mod barriers;
 mod config;
 pub mod disk;
-mod duplicate_waiters;
 mod effect;
-mod entry;
+pub mod entry;
+mod exchange;
 mod gateway;
-mod leader;
 mod message;
 mod node;
 mod outbox;
-mod query;
-mod query_handler;
-mod read_index;
 mod replica;
-mod resolver;
 mod status;
 mod tuning;
 
-pub use apply::ApplyTask;
 pub use config::Config;
 pub use effect::{CallId, Effect};
-pub use entry::commands;
-pub use message::{LeaderRequest, Message};
+pub use message::{Delivery, Message, Progress, Query, Request, Response, Stream};
 pub use node::{Input, Node};
 pub use replication::Time;
 pub use tuning::{Bounds, Tuning};

@@ -4,93 +4,146 @@
 //! client's call that it belongs to. The response is sent there.
 
 use ledger::{
-    Account, AccountId, AdminOp, ArchiveLookup, ArchiveOffset, Attribution, CallRef, CutTag,
-    DecisionNotice, Delivery, FeedRequest, MemberId, Opening, OpeningResult, PartitionId, Request,
-    Transfer, TransferId, VerifyId,
+    Account, AccountId, ArchiveOffset, AuditAction, AuditEntry, CallRef, Command, Cutoff,
+    CutoffNumber, DecisionNotice, Epoch, ExecutionDigest, FeedRequest, MemberId, OpeningResult,
+    PartitionId, PassMessage, ScanResult, StatementRequest, Step, TransferId,
 };
-use replication::{CommitDependency, NodeId, Packet};
+use replication::{NodeId, Packet};
 use serde::{Deserialize, Serialize};
 use service::CatchUp;
-
-use crate::query::{AdminQuery, AdminResult, LeaderQuery, QueryResult};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Message {
     Replication(Packet),
+    /// A gateway's batch for the partition's leader, which logs it whole or not at all.
+    Commands(PartitionId, Vec<Command>),
     /// A request that any replica of the partition may answer.
-    ReplicaRequest(PartitionId, CallRef, ReplicaRequest),
-    /// A request that only the partition's leader may act on.
-    LeaderRequest(PartitionId, LeaderRequest),
+    Request(PartitionId, Request),
     /// A response, for the gateway and the call that the [`CallRef`] names.
     Response(CallRef, Response),
+    /// A leader has logged this epoch, so the other leaders must log it too.
+    EpochStarted(Epoch),
+    /// Messages between partitions, for the receiver's replicas that have subscribed to them.
+    Deliveries(Vec<Delivery>),
+    Progress(Box<Progress>),
     /// The progress of the sender's state transfers. Only `status` uses it.
     Copying(CatchUp),
 }
 
-/// A request that a stale replica may answer, because a positive answer to it never changes.
-#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
-pub enum ReplicaRequest {
-    /// Asks which member owns the account.
-    Owner(AccountId),
-    /// Asks whether the transfer ID has been claimed or decided.
-    Decision(TransferId),
-    /// Asks for the next postings of a member's feed in this partition.
-    Feed(FeedRequest),
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Request {
+    pub origin: CallRef,
+    /// The replica must finish this epoch before it answers. That makes a read linearizable if the
+    /// epoch comes from a barrier. Without it, the answer may be stale.
+    pub after: Option<Epoch>,
+    pub query: Query,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
-pub enum LeaderRequest {
-    /// Claims the transfer's ID. The lookup says what a replica found in the archive for that ID.
-    Claim(Request, ArchiveLookup),
-    /// Reserves the amount on the debit account.
-    Reserve(Request),
-    /// Announces a credit to this account, so that it can be acknowledged early. If this message is
-    /// lost, the transfer may take two Raft rounds instead of one.
-    Expect(AccountId),
-    /// A claim for which the leader searches the archive itself. The limits on new work do not
-    /// apply to it, since it may be needed to finish a transfer that has begun.
-    ClaimAgain(Request),
-    /// A reservation to which the limits on new work do not apply, and which the leader does not
-    /// drop as a duplicate.
-    ReserveAgain(Request),
-    /// Carries messages on the channel from another partition.
-    Deliver(Delivery, CommitDependency),
-    /// Opens accounts.
-    Open(CallRef, Vec<Opening>, Attribution),
-    AdminOp(CallRef, Box<AdminOp>),
-    AdminQuery(CallRef, AdminQuery),
-    /// A linearizable read of an account.
-    Read(CallRef, AccountId),
-    Query(CallRef, LeaderQuery),
-    /// Starts a backup cut.
-    Cut(CutTag),
-    /// Starts a verification.
-    Verify(VerifyId),
+pub enum Query {
+    /// Asks which member owns the account. An owner never changes, so it needs no barrier.
+    Owner(AccountId),
+    Account(AccountId),
+    Decision(TransferId),
+    /// Asks for the next postings of a member's feed in this partition.
+    Feed(FeedRequest),
+    Statement(Box<StatementRequest>),
+    /// Asks for the cut-off with this number, or else the latest. If a member is given, the result
+    /// holds only what that member may see.
+    Cutoff(Option<CutoffNumber>, Option<MemberId>),
+    Audit {
+        after: u64,
+        limit: u32,
+    },
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Response {
+    /// The barrier with this [`CallRef`] has committed in this epoch.
+    Barrier(Epoch),
     /// The account's owner. `None` does not prove that there is no such account, because the
     /// replica may be behind.
     Owner(Option<MemberId>),
-    /// The replica found no decision for the ID in its archive below this offset. The offset is
-    /// `None` if the archive could not be read.
-    Undecided(Option<ArchiveOffset>),
-    /// This transfer has claimed the ID, and is certain to be decided.
-    Claimed(Transfer),
+    /// The account, or `None` if it does not exist.
+    Account(AccountId, Option<Account>),
+    /// The replica knows of no decision for the ID, and has searched its archive up to this offset.
+    Unused(TransferId, ArchiveOffset),
     Decided(DecisionNotice),
-    /// The account as it was at some instant after the read was sent, or `None` if it did not
-    /// exist.
-    Account(Option<Account>),
+    /// See [`ledger::Event::Undecided`].
+    Undecided(TransferId, Epoch),
     Opened(PartitionId, Vec<OpeningResult>),
-    Admin(AdminResult),
-    Query(Box<QueryResult>),
+    Scanned(Box<ScanResult>),
+    /// `None` if the cut-off that was asked for, or that bounds a statement, has not been taken.
+    Cutoff(Option<Box<Cutoff>>),
+    Audit(Vec<AuditEntry>),
+    /// What was done under an admin operation's ID, the call that caused it, and the cut-off if it
+    /// took one.
+    AdminOpFinished(Box<AuditAction>, CallRef, Option<Box<Cutoff>>),
+}
+
+/// The messages that one partition sends to another.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct Stream {
+    pub from: PartitionId,
+    pub to: PartitionId,
+}
+
+/// Consecutive messages of one stream.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Delivery {
+    pub stream: Stream,
+    pub first: Step,
+    pub messages: Vec<PassMessage>,
+}
+
+/// How far a node has executed, and what it needs from the receiver. Each one replaces the last.
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
+pub struct Progress {
+    pub goals: EpochGoals,
+    pub replicas: Vec<ReplicaProgress>,
+    /// The partitions whose answers to the sender's gateway must come from the receiver.
+    pub answers_from: Vec<PartitionId>,
+    /// The streams that the sender takes from the receiver, each with the first message it lacks.
+    pub subscriptions: Vec<(Stream, Step)>,
+}
+
+/// What the leaders must log, as far as a node knows. Both only rise, and spread by gossip.
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
+pub struct EpochGoals {
+    /// Every log must reach this epoch, because some log has.
+    pub logged: Epoch,
+    /// Every log must hold its receipts through this epoch, because some replica is waiting for the
+    /// epoch to become stable.
+    pub stable: Epoch,
+}
+
+impl EpochGoals {
+    pub(crate) fn raise(&mut self, other: Self) {
+        self.stable = self.stable.max(other.stable);
+        self.logged = self.logged.max(other.logged).max(self.stable);
+    }
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub struct ReplicaProgress {
+    pub partition: PartitionId,
+    /// The next message that the replica will send.
+    pub sent: Step,
+    /// The last epoch that it has finished, and its digest then.
+    pub epoch: Epoch,
+    pub digest: ExecutionDigest,
 }
 
 /// Builds a [`CallRef`] from the gateway's node, in the top byte, and the call's number.
 pub(crate) fn origin(gateway: NodeId, number: u64) -> CallRef {
     assert!(number < 1 << 56, "the call's number would overwrite the gateway's node");
     CallRef(u64::from(gateway.0) << 56 | number)
+}
+
+/// The first [`CallRef`] of a process. It is random, because a late response from before a restart
+/// could otherwise be taken for the response to a new call or a new barrier.
+pub(crate) fn first_origin(gateway: NodeId, incarnation: u64) -> CallRef {
+    origin(gateway, incarnation % (1 << 55))
 }
 
 pub(crate) fn gateway_of(origin: CallRef) -> NodeId {

@@ -5,23 +5,28 @@
 //! whether a replica is local.
 
 use std::collections::VecDeque;
+use std::mem;
 
-use ledger::{CallRef, PartitionId, Scan};
+use ledger::{CallRef, Command, Epoch, PartitionId, Scan};
 use replication::{NodeId, Route};
 
+use crate::barriers::Barriers;
 use crate::disk::{ArchiveRead, Job, Lookup};
-use crate::message::{LeaderRequest, ReplicaRequest, Response, gateway_of};
-use crate::{Effect, Message, Time};
+use crate::message::{Message, Query, Request, Response, first_origin, gateway_of};
+use crate::{Effect, Time};
 
 pub(crate) struct Outbox {
     pub me: NodeId,
     pub now: Time,
     /// For each partition, its leader or the reason why there is none.
     pub routes: Vec<Route>,
-    /// For each partition, the closest replica that is caught up. Drained replicas are chosen last.
+    /// For each partition, the replica that answers this node's gateway: see `exchange`.
     pub nearest: Vec<Option<NodeId>>,
     /// The messages that this node has sent to itself.
     pub local: VecDeque<Message>,
+    /// For each partition, the commands that go to its leader as one batch in this poll.
+    batches: Vec<Vec<Command>>,
+    pub barriers: Barriers,
     /// The ID lookups and the archive scans that go to the disk as two batches, at the end of the
     /// poll.
     pub lookups: Vec<Lookup>,
@@ -30,13 +35,15 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(me: NodeId, partitions: usize, now: Time) -> Self {
+    pub fn new(me: NodeId, incarnation: u64, partitions: usize, now: Time) -> Self {
         Self {
             me,
             now,
             routes: vec![Route::Pending; partitions],
             nearest: vec![None; partitions],
             local: VecDeque::new(),
+            batches: vec![Vec::new(); partitions],
+            barriers: Barriers::new(first_origin(me, incarnation)),
             lookups: Vec::new(),
             scans: Vec::new(),
             effects: Vec::new(),
@@ -50,22 +57,44 @@ impl Outbox {
         }
     }
 
-    /// Drops the request if the partition has no leader. Senders retry when a route changes.
-    pub fn send_to_leader(&mut self, partition: PartitionId, request: LeaderRequest) {
-        if let Some(leader) = self.leader(partition) {
-            self.send(leader, Message::LeaderRequest(partition, request));
+    /// Adds a command to this poll's batch for the partition's log.
+    pub fn log(&mut self, partition: PartitionId, command: Command) {
+        self.batches[partition.index()].push(command);
+    }
+
+    /// Sends each batch to its leader, with any barrier that is due. A batch is dropped if its
+    /// partition has no leader, and the gateway retries when the route changes.
+    pub fn send_batches(&mut self) {
+        if let Some((barrier, partitions)) = self.barriers.take_due() {
+            partitions.into_iter().for_each(|it| self.log(it, Command::Barrier(barrier)));
+        }
+        for partition in (0..self.batches.len() as u16).map(PartitionId) {
+            let batch = mem::take(&mut self.batches[partition.index()]);
+            if let Some(leader) = self.leader(partition).filter(|_| !batch.is_empty()) {
+                self.send(leader, Message::Commands(partition, batch));
+            }
         }
     }
 
-    /// Sends the request to the nearest replica that is caught up, or else to the leader.
-    pub fn send_to_replica(
-        &mut self,
-        partition: PartitionId,
-        origin: CallRef,
-        request: ReplicaRequest,
-    ) {
+    /// Asks the nearest replica at once, so the answer may be stale.
+    pub fn ask(&mut self, partition: PartitionId, origin: CallRef, query: Query) {
+        self.send_request(partition, Request { origin, after: None, query });
+    }
+
+    /// Asks the nearest replica after a barrier, so the answer is linearizable.
+    pub fn read(&mut self, partition: PartitionId, origin: CallRef, query: Query) {
+        self.barriers.push(partition, origin, query, self.now);
+    }
+
+    pub fn barrier_committed(&mut self, barrier: CallRef, epoch: Epoch) {
+        while let Some((partition, request)) = self.barriers.release(barrier, epoch) {
+            self.send_request(partition, request);
+        }
+    }
+
+    pub fn send_request(&mut self, partition: PartitionId, request: Request) {
         if let Some(replica) = self.nearest[partition.index()].or(self.leader(partition)) {
-            self.send(replica, Message::ReplicaRequest(partition, origin, request));
+            self.send(replica, Message::Request(partition, request));
         }
     }
 

@@ -6,22 +6,19 @@ use std::time::Duration;
 #[derive(Clone, Debug)]
 pub struct Tuning {
     pub replication: replication::Tuning,
-    /// The least time between two log entries of a partition. Commands that arrive sooner are
-    /// batched into the next entry.
-    pub entry_gap: Duration,
-    /// The least time between two [`ApplyTask`](crate::ApplyTask)s of a follower that has no
-    /// backlog.
-    pub apply_gap: Duration,
-    /// The interval of periodic work, such as writing to the archive, acknowledging channel
-    /// messages and resending requests.
+    /// The least time between two epochs, if this node holds every partition. Commands that arrive
+    /// sooner are batched into the next epoch.
+    pub epoch_interval: Duration,
+    /// The same if partitions are on other machines. Each epoch then takes two hops within a site.
+    pub epoch_interval_apart: Duration,
+    /// The interval of periodic work, such as writing to the archive, reporting progress to the
+    /// other nodes and resending requests.
     pub tick: Duration,
-    /// How long the votes may take to follow a credit's announcement, if the credit is to be
-    /// acknowledged early.
-    pub expect_for: Duration,
-    /// How long one of a transfer's two votes waits for the other, before the missing claim or
-    /// reservation is sent again.
-    pub chase_after: Duration,
-    /// How long any other request may go unanswered before it is sent again.
+    /// How often a node repeats its progress while nothing happens.
+    pub idle_progress_every: Duration,
+    /// How long the messages between partitions may go unacknowledged before they are sent again.
+    pub redeliver_after: Duration,
+    /// How long a request may go unanswered before it is sent again.
     pub resend_after: Duration,
     /// How long a call may go unanswered before it gets `retry`. It must be shorter than a client's
     /// timeout of two seconds.
@@ -37,9 +34,6 @@ pub struct Tuning {
     /// The lower bound of the gateway's concurrency limit. This many calls may run at a time,
     /// however slow the cluster is.
     pub concurrency_min: usize,
-    /// A partition with this much work in flight takes no new transfers. It still finishes those
-    /// that have begun.
-    pub work_in_flight_max: usize,
     /// A checkpoint is due after about this many bytes of log. A partition with many accounts waits
     /// for more.
     pub checkpoint_after_bytes: u64,
@@ -54,35 +48,26 @@ pub struct Tuning {
 /// None of these changes what a log entry does, so nodes need not agree on them.
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
-    /// An entry of this length takes no more commands, so that applying one never stalls the event
-    /// loop for long.
-    pub full_entry_bytes: usize,
-    /// How many bytes of entries a leader applies in one poll, so that a backlog or a bulk import
-    /// does not stall other work.
-    pub apply_bytes: usize,
-    /// A leader drops new transfers and openings while this many bytes wait to be proposed.
-    pub backlog_bytes_for_new_work: usize,
-    /// Beyond this many bytes, a leader drops all requests except a channel's new messages, which
-    /// their sender limits.
-    pub backlog_bytes: usize,
-    /// How many of its latest reservations a leader is sure to remember, so that it does not log a
-    /// duplicate.
-    pub reserves_remembered: usize,
-    /// The most missing claims and reservations that a leader resends in one tick. A vote is also
-    /// missing when the other partition is merely behind, and resending them all would overload it.
-    pub chases_a_sweep: usize,
-    /// The most messages in one delivery to another partition.
-    pub delivery_messages: u64,
-    /// The most reads that may wait for a quorum to confirm the leader.
-    pub queries: usize,
-    /// The most requests that may wait for a new leader to be ready.
-    pub early_requests: usize,
-    /// The most requests that may wait while another thread applies the log to the ledger.
-    pub deferred_requests: usize,
+    /// An entry with this much work, in transfers, takes no more batches, so that executing one never
+    /// stalls the event loop for long.
+    pub full_entry_weight: usize,
+    /// An entry with this many bytes of receipts takes no more of them.
+    pub receipt_bytes: usize,
+    /// How much work a node executes in one poll, so that a replay or a bulk import does not stall
+    /// other work.
+    pub execute_weight: usize,
+    /// A leader drops batches while this much work waits to be logged.
+    pub backlog_weight: usize,
+    /// A leader logs no commands while this many of its committed epochs have not been executed.
+    pub unexecuted_epochs: u64,
+    /// A leader logs no commands while this many of its epochs are not stable.
+    pub unstable_epochs: u64,
+    /// How many epochs' receipts a replica that replays its log reads ahead.
+    pub replay_epochs: u64,
+    /// The most requests that may wait for an epoch to finish.
+    pub waiting_requests: usize,
     /// The most ID lookups that may wait for the archive.
     pub lookups: usize,
-    /// The most claimed IDs for whose decisions duplicate calls may wait.
-    pub duplicate_waiter_ids: usize,
 }
 
 impl Tuning {
@@ -97,18 +82,17 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             replication: replication::Tuning::default(),
-            entry_gap: Duration::from_micros(200),
-            apply_gap: Duration::from_millis(5),
+            epoch_interval: Duration::from_micros(250),
+            epoch_interval_apart: Duration::from_millis(1),
             tick: Duration::from_millis(10),
-            expect_for: Duration::from_millis(50),
-            chase_after: Duration::from_millis(100),
+            idle_progress_every: Duration::from_millis(100),
+            redeliver_after: Duration::from_millis(30),
             resend_after: Duration::from_millis(200),
             call_deadline: Duration::from_millis(1500),
             hand_over_within: Duration::from_secs(3),
             shutdown_notice: Duration::from_millis(150),
             calls_max: 16_384,
             concurrency_min: 1024,
-            work_in_flight_max: 200_000,
             checkpoint_after_bytes: 64 << 20,
             dedup_window: ledger::Partition::DEDUP_WINDOW,
             bounds: Bounds::default(),
@@ -119,18 +103,15 @@ impl Default for Tuning {
 impl Default for Bounds {
     fn default() -> Self {
         Self {
-            full_entry_bytes: 32 << 10,
-            apply_bytes: 64 << 10,
-            backlog_bytes_for_new_work: 2 << 20,
-            backlog_bytes: 8 << 20,
-            reserves_remembered: 1 << 13,
-            chases_a_sweep: 64,
-            delivery_messages: 512,
-            queries: 1 << 16,
-            early_requests: 1 << 13,
-            deferred_requests: 1 << 15,
+            full_entry_weight: 1024,
+            receipt_bytes: 128 << 10,
+            execute_weight: 2048,
+            backlog_weight: 1 << 15,
+            unexecuted_epochs: 32,
+            unstable_epochs: 2048,
+            replay_epochs: 16,
+            waiting_requests: 1 << 16,
             lookups: 1 << 15,
-            duplicate_waiter_ids: 1 << 15,
         }
     }
 }

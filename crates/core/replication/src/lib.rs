@@ -63,6 +63,7 @@ pub use status::overview::{GroupOverview, Mode, NodeOverview, Overview};
 pub use status::routes::Route;
 pub use topology::drain::{DrainState, Maintenance};
 pub use topology::group_config::Move;
+pub use topology::voters::NodeSet;
 pub use topology::{
     Address, GroupId, Location, Machine, NODES_MAX, NodeId, Site, Topology, TopologyError,
 };

@@ -15,10 +15,8 @@ pub(super) struct Calls<T> {
 }
 
 impl<T> Calls<T> {
-    /// The calls' numbers start at a random value. Otherwise a late response to a call from before
-    /// a restart could be taken for the response to a new call.
     pub fn new(me: NodeId, incarnation: u64) -> Self {
-        Self { oldest: message::origin(me, incarnation % (1 << 55)), slots: VecDeque::new() }
+        Self { oldest: message::first_origin(me, incarnation), slots: VecDeque::new() }
     }
 
     pub fn oldest(&self) -> CallRef {

@@ -10,6 +10,7 @@
 //! and the retries would then keep it overloaded. A call that has been queued for too long is
 //! refused, since work that starts just before its deadline is wasted.
 
+mod admin;
 mod calls;
 mod concurrency_limit;
 mod fair_queue;
@@ -17,19 +18,19 @@ mod queries;
 mod task;
 #[cfg(test)]
 mod tests;
+mod transfer;
 
-use ledger::{CallRef, DecisionNotice, PartitionId, TransferId};
+use ledger::{CallRef, PartitionId};
 use replication::{NodeId, Route};
 use service::{Call, Caller, Reply, RetryReason};
-use smallvec::SmallVec;
 
 use self::calls::Calls;
 use self::concurrency_limit::ConcurrencyLimit;
 use self::fair_queue::{FairQueue, Kind, QueueId};
-use self::task::{Step, Task};
+use self::task::Task;
 use crate::message::Response;
 use crate::outbox::Outbox;
-use crate::{CallId, Config, Effect, Map, Message, Time};
+use crate::{CallId, Config, Effect, Time};
 
 /// The search for late calls pauses for one tick for each this many calls that it has visited, up
 /// to ten ticks.
@@ -39,9 +40,6 @@ pub(crate) struct Gateway {
     calls: Calls<Pending>,
     fair_queue: FairQueue,
     limit: ConcurrencyLimit,
-    /// For each transfer ID, the calls that wait for its decision. A call is listed only once its
-    /// caller is known to be allowed to debit the account.
-    listeners: Map<TransferId, SmallVec<[CallRef; 2]>>,
     /// The sum of the weights of all the calls, running or not.
     total_weight: usize,
     /// When to search for late calls again. In an overload many calls are late, and searching them
@@ -57,9 +55,6 @@ struct Pending {
     stage: Stage,
     weight: usize,
     task: Task,
-    /// A response about the ID that came before the caller's permission was known. It is delivered
-    /// again once the caller is permitted.
-    early: Option<Box<Message>>,
 }
 
 #[derive(Clone, Copy)]
@@ -85,7 +80,6 @@ impl Gateway {
             calls: Calls::new(me, incarnation),
             fair_queue: FairQueue::default(),
             limit: ConcurrencyLimit::default(),
-            listeners: Map::default(),
             total_weight: 0,
             next_search: Time::ZERO,
         }
@@ -104,7 +98,7 @@ impl Gateway {
             Ok(task) if self.total_weight < config.tuning.calls_max => {
                 let weight = task.weight();
                 self.total_weight += weight;
-                let kind = if task.transfer().is_some() { Kind::Transfers } else { Kind::Reads };
+                let kind = if matches!(task, Task::Transfer(_)) { Kind::Transfers } else { Kind::Reads };
                 let queue = self.fair_queue.queue_of(caller, kind);
                 let origin = self.calls.push(Pending {
                     call: id,
@@ -114,7 +108,6 @@ impl Gateway {
                     stage: Stage::Queued { since: outbox.now },
                     weight,
                     task,
-                    early: None,
                 });
                 return self.fair_queue.push(queue, origin);
             }
@@ -130,8 +123,7 @@ impl Gateway {
 
     /// Starts queued calls while the concurrency limit allows.
     ///
-    /// A call starts only once all its partitions have leaders. Otherwise an outage of one
-    /// partition would fill the others with claims and reservations that cannot finish.
+    /// A call starts only once all its partitions have leaders, since it could not finish sooner.
     pub fn start_waiting_calls(&mut self, config: &Config, outbox: &mut Outbox) {
         let least = config.tuning.concurrency_min;
         while let Some(origin) =
@@ -155,43 +147,9 @@ impl Gateway {
     }
 
     pub fn on_response(&mut self, origin: CallRef, response: Response, outbox: &mut Outbox) {
-        if let Some(pending) =
-            self.calls.get(origin).filter(|pending| pending.task.is_early(&response))
+        if let Some(Pending { task, caller, .. }) = self.calls.get(origin)
+            && let Some(reply) = task.on_response(response, origin, *caller, outbox)
         {
-            pending.early = Some(Box::new(Message::Response(origin, response)));
-            return;
-        }
-        if let Response::Decided(notice) = response {
-            return self.decided(notice, outbox);
-        }
-        let Some(Pending { task, caller, early, .. }) = self.calls.get(origin) else { return };
-        match task.on_response(response, origin, *caller, outbox) {
-            Step::Wait => {}
-            Step::Permitted(id) => {
-                self.listeners.entry(id).or_default().push(origin);
-                outbox.local.extend(early.take().map(|message| *message));
-            }
-            Step::Reply(reply) => self.finish(origin, reply, outbox),
-        }
-    }
-
-    /// Replies to the calls that wait for this decision. A decision never changes, so it may come
-    /// from a leader, from a follower on this node or from an archive.
-    ///
-    /// A call that used the ID for a different transfer gets a conflict.
-    pub fn decided(
-        &mut self,
-        DecisionNotice { decision, origin: first_call }: DecisionNotice,
-        outbox: &mut Outbox,
-    ) {
-        for origin in self.listeners.swap_remove(&decision.transfer.id).unwrap_or_default() {
-            let asked = self.calls.get(origin).and_then(|pending| pending.task.transfer());
-            let asked = asked.expect("a listener is a transfer that has not been answered");
-            let reply = if asked == decision.transfer {
-                Reply::Decided { outcome: decision.outcome, replayed: first_call != Some(origin) }
-            } else {
-                Reply::Conflict
-            };
             self.finish(origin, reply, outbox);
         }
     }
@@ -199,6 +157,9 @@ impl Gateway {
     /// Queues again, in their order of arrival, the calls that involve a changed partition and the
     /// calls that have not started.
     pub fn routes_changed(&mut self, changed: &[PartitionId], now: Time) {
+        if changed.is_empty() {
+            return;
+        }
         let mut cursor = self.calls.oldest();
         self.fair_queue.clear_queues();
         while let Some((origin, pending)) = self.calls.next_from(&mut cursor) {
@@ -247,15 +208,6 @@ impl Gateway {
         }
         pending.enter(Stage::Inactive, &mut self.fair_queue);
         self.total_weight -= pending.weight;
-        if let Some(transfer) = pending.task.transfer()
-            && let indexmap::map::Entry::Occupied(mut listeners) = self.listeners.entry(transfer.id)
-        {
-            listeners.get_mut().retain(|&mut listener| listener != origin);
-            if listeners.get().is_empty() {
-                listeners.swap_remove();
-            }
-        }
-        assert!(!self.is_idle() || self.listeners.is_empty(), "a listener outlived its call");
         outbox.effects.push(Effect::Reply(pending.call, reply));
     }
 }

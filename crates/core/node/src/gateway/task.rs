@@ -1,46 +1,27 @@
 //! The steps of each kind of call.
-//!
-//! Two checks come before anything is logged for a transfer:
-//!
-//! - The caller must own the debit account. An owner never changes, so the gateway can check this
-//!   and the ledger need not know about callers. A transfer that is answered `forbidden` has left
-//!   nothing behind that could settle later.
-//! - If the ID has been decided already, the stored decision is the answer, so a retry writes
-//!   nothing.
-//!
-//! Both requests are sent at once, since either replica may be on another machine. The response
-//! about the ID is held back until the caller is permitted. Otherwise a member could learn the
-//! outcome of another member's transfer.
 
 use ledger::{
-    AccountId, ArchiveLookup, Attribution, CallRef, MemberId, Opening, OpeningResult, PartitionId,
-    Request, Transfer, TransferId,
+    AccountId, Attribution, AuditLog, CallRef, Command, Opening, OpeningResult, PartitionId,
 };
 use service::{Call, Caller, Reply};
 
-use super::queries::{Feed, Lookup, Query, Statement};
+use super::admin::AdminTask;
+use super::queries::{Feed, HistoryQuery, Lookup, Statement};
+use super::transfer::TransferTask;
 use crate::Config;
-use crate::admin::AdminTask;
-use crate::message::{LeaderRequest, ReplicaRequest, Response};
+use crate::message::{Query, Response};
 use crate::outbox::Outbox;
 
 /// This many account openings take about as much memory and work as one transfer.
 const OPENINGS_PER_WEIGHT: usize = 8;
 
 pub(super) enum Task {
-    Transfer {
-        transfer: Transfer,
-        id_partition: PartitionId,
-        debit: PartitionId,
-        credit: PartitionId,
-        /// Whether the caller is known to be allowed to debit the account.
-        permitted: bool,
-    },
+    Transfer(TransferTask),
     Balance {
         account: AccountId,
         partition: PartitionId,
     },
-    Query(Box<dyn Query>),
+    Query(Box<dyn HistoryQuery>),
     /// Opens accounts. `shares` holds the openings whose results have yet to come, and `results`
     /// has a slot for every opening of the call.
     Open {
@@ -58,26 +39,12 @@ pub(super) struct Share {
     places: Vec<usize>,
 }
 
-/// What the gateway must do after a task has taken a response.
-pub(super) enum Step {
-    Wait,
-    /// The caller may debit the account, so the call may now be told the decision for this ID.
-    Permitted(TransferId),
-    Reply(Reply),
-}
-
 impl Task {
     /// Returns the reply as the error, if the call can be answered without any work.
     pub fn new(call: Call, caller: Caller, config: &Config) -> Result<Self, Reply> {
         let placement = &config.placement;
         match call {
-            Call::Transfer(transfer) => Ok(Self::Transfer {
-                transfer,
-                id_partition: placement.of_id(transfer.id),
-                debit: placement.of_account(transfer.debit),
-                credit: placement.of_account(transfer.credit),
-                permitted: false,
-            }),
+            Call::Transfer(transfer) => Ok(Self::Transfer(TransferTask::new(transfer, placement))),
             Call::Balance(account) => {
                 Ok(Self::Balance { account, partition: placement.of_account(account) })
             }
@@ -110,7 +77,7 @@ impl Task {
                     attribution: attribution.into(),
                 })
             }
-            Call::AdminOp(op) => Ok(Self::Admin(AdminTask::op(op, placement))),
+            Call::AdminOp(op) => Ok(Self::Admin(AdminTask::Op(op))),
             Call::Cutoff(number) => Ok(Self::Admin(AdminTask::cutoff(number, caller))),
             Call::Audit { after, limit } => Ok(Self::Admin(AdminTask::audit(after, limit))),
             Call::Status | Call::ChangeMachines(_) => {
@@ -133,142 +100,61 @@ impl Task {
         self.weight() == 1
     }
 
-    pub fn transfer(&self) -> Option<Transfer> {
-        match *self {
-            Self::Transfer { transfer, .. } => Some(transfer),
-            _ => None,
-        }
-    }
 
     /// Whether `test` holds for any partition that the task still needs.
     pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
         match self {
-            Self::Transfer { id_partition, debit, credit, .. } => {
-                test(*id_partition) || test(*debit) || test(*credit)
-            }
+            Self::Transfer(task) => task.involves(test),
             Self::Balance { partition, .. } => test(*partition),
             Self::Query(query) => query.involves(&test),
             Self::Open { shares, .. } => shares.iter().any(|share| test(share.partition)),
-            Self::Admin(task) => task.involves(test),
+            Self::Admin(_) => test(AuditLog::ADMIN_PARTITION),
         }
     }
 
     /// Sends the task's requests. It is safe to repeat at any step.
     pub fn start(&self, origin: CallRef, outbox: &mut Outbox) {
-        match *self {
-            Self::Transfer { transfer, id_partition, debit, permitted, .. } => {
-                if !permitted {
-                    outbox.send_to_replica(debit, origin, ReplicaRequest::Owner(transfer.debit));
-                }
-                outbox.send_to_replica(id_partition, origin, ReplicaRequest::Decision(transfer.id));
+        match self {
+            Self::Transfer(task) => task.start(origin, outbox),
+            &Self::Balance { account, partition } => {
+                outbox.read(partition, origin, Query::Account(account))
             }
-            Self::Balance { account, partition } => {
-                outbox.send_to_leader(partition, LeaderRequest::Read(origin, account))
-            }
-            Self::Query(ref query) => query.start(origin, outbox),
-            Self::Open { ref shares, ref attribution, .. } => {
-                for share in shares {
-                    outbox.send_to_leader(
-                        share.partition,
-                        LeaderRequest::Open(origin, share.openings.clone(), **attribution),
-                    );
+            Self::Query(query) => query.start(origin, outbox),
+            Self::Open { shares, attribution, .. } => {
+                for Share { partition, openings, .. } in shares {
+                    outbox.log(*partition, Command::Open(origin, openings.clone(), **attribution));
                 }
             }
-            Self::Admin(ref task) => task.start(origin, outbox),
+            Self::Admin(task) => task.start(origin, outbox),
         }
     }
 
-    /// Whether this is a response about the ID, and the caller is not yet known to be permitted.
-    pub fn is_early(&self, response: &Response) -> bool {
-        matches!(self, Self::Transfer { permitted: false, .. })
-            && matches!(
-                response,
-                Response::Undecided(_) | Response::Claimed(_) | Response::Decided(_)
-            )
-    }
-
+    /// Returns the reply to the caller, if this response completes the call.
     pub fn on_response(
         &mut self,
         response: Response,
         origin: CallRef,
         caller: Caller,
         outbox: &mut Outbox,
-    ) -> Step {
+    ) -> Option<Reply> {
         match (self, response) {
-            (Self::Transfer { transfer, debit, permitted: permitted @ false, .. }, response) => {
-                let owner = match response {
-                    // The replica may be behind. Only a linearizable read can show that the account
-                    // does not exist.
-                    Response::Owner(None) if caller != Caller::Operator => {
-                        outbox.send_to_leader(*debit, LeaderRequest::Read(origin, transfer.debit));
-                        return Step::Wait;
-                    }
-                    Response::Owner(owner) => owner,
-                    Response::Account(account) => account.map(|account| account.member),
-                    _ => return Step::Wait,
-                };
-                *permitted = may_debit(caller, owner);
-                if *permitted {
-                    Step::Permitted(transfer.id)
-                } else {
-                    Step::Reply(Reply::Forbidden)
-                }
-            }
-            (
-                &mut Self::Transfer { transfer, id_partition, debit, credit, .. },
-                Response::Undecided(searched),
-            ) => {
-                let request = Request { transfer, origin };
-                let claim =
-                    |position| LeaderRequest::Claim(request, ArchiveLookup::AbsentBelow(position));
-                outbox.send_to_leader(
-                    id_partition,
-                    searched.map_or(LeaderRequest::ClaimAgain(request), claim),
-                );
-                outbox.send_to_leader(debit, LeaderRequest::Reserve(request));
-                outbox.send_to_leader(credit, LeaderRequest::Expect(transfer.credit));
-                Step::Wait
-            }
-            (&mut Self::Transfer { transfer, debit, .. }, Response::Claimed(holder))
-                if holder == transfer =>
-            {
-                outbox.send_to_leader(debit, LeaderRequest::Reserve(Request { transfer, origin }));
-                Step::Wait
-            }
-            (Self::Balance { .. }, Response::Account(account)) => Step::Reply(match account {
+            (Self::Transfer(task), response) => task.on_response(response, origin, caller, outbox),
+            (Self::Balance { .. }, Response::Account(_, account)) => Some(match account {
                 Some(account) if caller.acts_for(account.member) => Reply::Account(account),
                 Some(_) => Reply::Forbidden,
                 None => Reply::UnknownAccount,
             }),
-            (Self::Query(query), response) => {
-                query.on_response(response, origin, outbox).map_or(Step::Wait, Step::Reply)
-            }
+            (Self::Query(query), response) => query.on_response(response, origin, outbox),
             (Self::Open { shares, results, .. }, Response::Opened(partition, opened)) => {
                 for share in shares.extract_if(.., |share| share.partition == partition) {
-                    share
-                        .places
-                        .iter()
-                        .zip(&opened)
-                        .for_each(|(&place, &result)| results[place] = result);
+                    for (&place, &result) in share.places.iter().zip(&opened) {
+                        results[place] = result;
+                    }
                 }
-                if shares.is_empty() {
-                    Step::Reply(Reply::Opened(std::mem::take(results)))
-                } else {
-                    Step::Wait
-                }
+                shares.is_empty().then(|| Reply::Opened(std::mem::take(results)))
             }
-            (Self::Admin(task), Response::Admin(result)) => {
-                task.on_response(result, origin, outbox).map_or(Step::Wait, Step::Reply)
-            }
-            // This is a late response to an earlier step, or else a different transfer has claimed
-            // the ID and its decision will follow.
-            _ => Step::Wait,
+            (Self::Admin(task), response) => task.on_response(response, origin),
+            _ => None,
         }
     }
-}
-
-/// Whether the caller may debit an account with this owner. An operator may even name an account
-/// that does not exist, and the transfer is then declined.
-fn may_debit(caller: Caller, owner: Option<MemberId>) -> bool {
-    owner.map_or(caller == Caller::Operator, |owner| caller.acts_for(owner))
 }

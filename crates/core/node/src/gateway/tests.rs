@@ -21,7 +21,7 @@ impl Fixture {
         let placement = Placement { key: [0; 16], partitions: NonZeroU16::MIN };
         let tuning = Tuning { concurrency_min: 1, ..Tuning::default() };
         let (config, mut outbox) =
-            (Config { me, ledger_id: 0, placement, tuning }, Outbox::new(me, 1, Time::ZERO));
+            (Config { me, ledger_id: 0, placement, tuning }, Outbox::new(me, 1, 1, Time::ZERO));
         outbox.routes[0] = route;
         let mut gateway = Gateway::new(me, 1);
         for id in 0..count {

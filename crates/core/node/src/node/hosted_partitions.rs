@@ -1,34 +1,29 @@
 //! Starts and drops replicas as the topology moves partitions to and from this node.
 //!
-//! Invariant: a replica is dropped only once no lookup, scan, checkpoint, state transfer or apply
-//! task is in flight for it. Otherwise the result would arrive for a replica that no longer exists.
-
-use std::mem;
+//! Invariant: a replica is dropped only once no lookup, scan, checkpoint or state transfer
+//! is in flight for it. Otherwise the result would arrive for a replica that no longer exists.
 
 use ledger::{Partition, PartitionId};
 use replication::{Address, Change, Site};
 use service::{MachineChange, Reply, RetryReason};
 
-use super::{Effect, Node};
+use super::Node;
 use crate::disk::Job;
-use crate::group;
+use crate::{Effect, group};
 use crate::replica::Replica;
 
 impl Node {
     pub(super) fn follow_topology(&mut self) {
-        let version = self.replicator.topology().version();
-        if mem::replace(&mut self.topology_followed, version) != version {
-            self.find_nearest();
-        }
         let is_done = |partition: &mut PartitionId| {
-            let is_idle = self.replicas.get(partition).is_none_or(Replica::is_idle);
-            is_idle
-                && !self.state_transfers.is_copying(*partition)
-                && self.checkpointing != Some(*partition)
+            let is_idle = self.replicas.get_mut(partition).is_none_or(|replica| {
+                replica.drop_waiting_scans(&mut self.outbox);
+                replica.is_idle()
+            });
+            is_idle && !self.state_transfers.is_copying(*partition)
         };
         for partition in self.leaving.extract_if(.., is_done).collect::<Vec<_>>() {
-            let ledger = self.replicas.remove(&partition).and_then(Replica::into_ledger);
-            self.outbox.effects.extend(ledger.map(Effect::Discard));
+            let executor = self.replicas.remove(&partition).map(Replica::into_executor);
+            self.outbox.effects.extend(executor.map(Effect::Discard));
             self.outbox.disk(Job::Release(partition));
         }
     }
@@ -42,7 +37,8 @@ impl Node {
                 self.config.placement,
                 self.config.tuning.dedup_window,
             );
-            self.replicas.insert(partition, Replica::new(ledger, self.config.tuning.bounds));
+            let replica = Replica::new(ledger, self.config.tuning.bounds, self.config.me);
+            self.replicas.insert(partition, replica);
         }
     }
 

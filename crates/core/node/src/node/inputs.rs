@@ -1,11 +1,13 @@
 //! Dispatches each call, message and disk result to the part of the node that handles it.
 
+use ledger::{Executor, Step};
 use replication::{Location, NodeId};
 use service::{Call, Caller, Reply, RetryReason};
 
-use super::{CallId, Effect, Node, hosted};
+use super::{Node, hosted};
 use crate::disk::{Checkpoint, Done};
-use crate::{Message, group};
+use crate::message::{Delivery, Message, Progress, Response};
+use crate::{CallId, Effect, group};
 
 impl Node {
     pub(super) fn call(&mut self, id: CallId, caller: Caller, call: Call) {
@@ -24,29 +26,57 @@ impl Node {
     }
 
     pub(super) fn receive(&mut self, from: NodeId, message: Message) {
-        let Self { replicator, replicas, config, outbox, .. } = self;
+        let Self { replicator, replicas, outbox, .. } = self;
         match message {
             Message::Replication(packet) => replicator.receive(outbox.now, from, packet),
             _ if replicator.is_retired() => {}
             // The witness runs at a less trusted location, so it may take part in replication but
             // must never read or change the ledger.
             _ if replicator.topology().location(from) == Location::Witness => {}
-            Message::ReplicaRequest(partition, origin, request) => {
+            Message::Commands(partition, batch) => {
                 if let Some(replica) = replicas.get_mut(&partition) {
-                    replica.on_replica_request(origin, request, outbox);
+                    replica.receive_commands(batch, outbox.now);
                 }
             }
-            Message::LeaderRequest(partition, request) => {
+            Message::Request(partition, request) => {
                 if let Some(replica) = replicas.get_mut(&partition) {
-                    replica.reconcile_role(replicator, config, outbox);
-                    replica.on_leader_request(request, replicator, config, outbox);
+                    replica.receive_request(request, outbox);
                 }
+            }
+            Message::EpochStarted(epoch) => {
+                self.announced = self.announced.max(epoch);
+                self.exchange.goals.logged = self.exchange.goals.logged.max(epoch);
+            }
+            Message::Deliveries(deliveries) => {
+                for Delivery { stream, first, messages } in deliveries {
+                    let Some(replica) = replicas.get_mut(&stream.to) else { continue };
+                    let steps = std::iter::successors(Some(first), |step| Some(Step::next(*step)));
+                    for (step, message) in steps.zip(messages) {
+                        replica.receive_message(stream.from, step, message);
+                    }
+                }
+            }
+            Message::Progress(progress) => self.receive_progress(from, *progress),
+            Message::Response(barrier, Response::Barrier(epoch)) => {
+                outbox.barrier_committed(barrier, epoch)
             }
             Message::Response(origin, response) => {
                 self.gateway.on_response(origin, response, outbox)
             }
             Message::Copying(progress) => self.state_transfers.heard(from, progress, outbox.now),
         }
+    }
+
+    fn receive_progress(&mut self, from: NodeId, progress: Progress) {
+        for reported in &progress.replicas {
+            if let Some(replica) = self.replicas.get_mut(&reported.partition) {
+                replica.receive_progress(from, reported);
+            }
+        }
+        for (partition, replica) in &mut self.replicas {
+            replica.set_answering(from, progress.answers_from.contains(partition));
+        }
+        self.exchange.receive(from, progress, self.outbox.now);
     }
 
     pub(super) fn disk_done(&mut self, done: Done) {
@@ -64,22 +94,17 @@ impl Node {
             Done::Released(partition) => replicator.released(group(partition)),
             Done::LookedUp(results) => {
                 for (lookup, result) in results {
-                    hosted(replicas, lookup.partition).looked_up(lookup.token, result, outbox);
+                    hosted(replicas, lookup.partition).looked_up(lookup, result, outbox);
                 }
             }
             Done::ArchiveRead(results) => {
                 for (read, scanned) in results {
                     hosted(replicas, read.partition)
-                        .query_handler
                         .scan_finished(read, scanned, outbox);
                 }
             }
             Done::Checkpointed { partition, index } => {
-                assert_eq!(
-                    self.checkpointing.take(),
-                    Some(partition),
-                    "the disk finished a checkpoint that the node had not started"
-                );
+                hosted(replicas, partition).checkpoint_written();
                 replicator.checkpointed(group(partition), index);
             }
             Done::Fetching { partition, bytes_done, bytes_total } => {
@@ -91,7 +116,7 @@ impl Node {
                 if replicator.checkpoint_fetched(outbox.now, group(ledger.id()), applied) {
                     hosted(replicas, ledger.id()).install(ledger, outbox);
                 } else {
-                    outbox.effects.push(Effect::Discard(Box::new(ledger)));
+                    outbox.effects.push(Effect::Discard(Box::new(Executor::new(ledger))));
                 }
             }
             Done::FetchFailed(partition) => {

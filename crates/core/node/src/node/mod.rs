@@ -8,28 +8,26 @@ mod inputs;
 mod poll;
 mod shutdown;
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use ledger::{AuditLog, CutTag, Partition, PartitionId, VerifyId};
+use ledger::{AuditLog, BackupCut, Command, CutTag, Epoch, Executor, Partition, PartitionId, VerifyId};
 use replication::{Maintenance, NodeId, Replicator, Topology};
 use service::{Call, Caller, Status};
 
 use self::shutdown::Shutdown;
 use crate::disk::{Checkpoint, Done, Stored};
+use crate::exchange::Exchange;
 use crate::gateway::Gateway;
-use crate::message::LeaderRequest;
 use crate::outbox::Outbox;
-use crate::replica::Replica;
+use crate::replica::{Replica, Replicas};
 use crate::status::{self, StateTransfers};
-use crate::{ApplyTask, CallId, Config, Effect, Message, Time, Tuning, group};
+use crate::{CallId, Config, Message, Time, Tuning, group};
 
 #[derive(Debug)]
 pub enum Input {
     Call(CallId, Caller, Call),
     Message(NodeId, Message),
     Disk(Done),
-    /// Returns a task from [`Effect::Apply`] after it has been run.
-    Applied(ApplyTask),
     /// Asks for a backup cut. The request may be lost, so check whether the admin partition has
     /// recorded a cut with this tag.
     Cut(CutTag),
@@ -38,7 +36,7 @@ pub enum Input {
     Maintenance(Maintenance),
     /// Begins a graceful shutdown. See [`Node::has_stopped`].
     Stop,
-    /// Asks every replica in the cluster to produce an [`Effect::VerifyImage`]. The request may be
+    /// Asks every replica in the cluster to produce an [`crate::Effect::VerifyImage`]. The request may be
     /// lost, and is idempotent.
     Verify(VerifyId),
 }
@@ -46,9 +44,10 @@ pub enum Input {
 pub struct Node {
     config: Config,
     replicator: Replicator,
-    /// The version of the topology at the last poll.
-    topology_followed: u64,
-    replicas: BTreeMap<PartitionId, Replica>,
+    replicas: Replicas,
+    exchange: Exchange,
+    /// The latest epoch that the other leaders have been told of, by this node or by one of them.
+    announced: Epoch,
     /// The partitions that have moved off this node, and whose replicas have yet to be dropped.
     leaving: Vec<PartitionId>,
     gateway: Gateway,
@@ -59,8 +58,6 @@ pub struct Node {
     next_tick: Time,
     /// Whether the last poll left work that can be done without further input.
     unfinished: bool,
-    /// The partition whose checkpoint is being written. A node writes one at a time.
-    checkpointing: Option<PartitionId>,
     /// The urgency, from 70 to 100, at which this node takes a checkpoint. It is random, so that
     /// the replicas of a partition do not all write theirs at the same moment.
     checkpoint_at: u64,
@@ -87,35 +84,29 @@ impl Node {
         let replicator =
             Replicator::start(config.me, topology, tuning, incarnation, stored.log, applied, now);
         let Tuning { dedup_window, bounds, .. } = config.tuning;
-        let empty = |id| {
-            (
-                id,
-                Replica::new(
-                    Partition::with_dedup_window(id, config.placement, dedup_window),
-                    bounds,
-                ),
-            )
-        };
-        let mut replicas: BTreeMap<_, _> =
+        let replica = |ledger| Replica::new(ledger, bounds, config.me);
+        let empty =
+            |id| (id, replica(Partition::with_dedup_window(id, config.placement, dedup_window)));
+        let mut replicas: Replicas =
             config.partitions_held(replicator.topology()).map(empty).collect();
         for Checkpoint { ledger, .. } in stored.checkpoints {
             replicas
                 .entry(ledger.id())
-                .and_modify(|replica| *replica = Replica::new(ledger, bounds));
+                .and_modify(|empty| *empty = replica(ledger));
         }
         Self {
-            topology_followed: replicator.topology().version(),
             replicator,
             replicas,
+            exchange: Exchange::default(),
+            announced: Epoch::default(),
             leaving: Vec::new(),
             gateway: Gateway::new(config.me, incarnation),
             state_transfers: StateTransfers::default(),
             shutdown: Shutdown::NotPlanned,
-            outbox: Outbox::new(config.me, config.placement.all().count(), now),
+            outbox: Outbox::new(config.me, incarnation, config.placement.all().count(), now),
             replication_effects: Vec::new(),
             next_tick: now,
             unfinished: true,
-            checkpointing: None,
             checkpoint_at: 70 + incarnation % 31,
             config,
         }
@@ -127,20 +118,11 @@ impl Node {
         match input {
             Input::Call(id, caller, call) => self.call(id, caller, call),
             Input::Message(from, message) => self.receive(from, message),
-            Input::Cut(tag) => {
-                self.outbox.send_to_leader(AuditLog::ADMIN_PARTITION, LeaderRequest::Cut(tag))
-            }
-            Input::Verify(id) => {
-                self.outbox.send_to_leader(AuditLog::ADMIN_PARTITION, LeaderRequest::Verify(id))
-            }
+            Input::Cut(tag) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Cut(tag)),
+            Input::Verify(id) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Verify(id)),
             Input::Disk(done) => self.disk_done(done),
             Input::Maintenance(maintenance) => self.replicator.set_maintenance(maintenance),
             Input::Stop => self.begin_shutdown(),
-            Input::Applied(task) => {
-                let notices = hosted(&mut self.replicas, task.partition())
-                    .finish_async_apply(task, &mut self.outbox);
-                notices.for_each(|notice| self.gateway.decided(notice, &mut self.outbox));
-            }
         }
     }
 
@@ -154,10 +136,14 @@ impl Node {
         )
     }
 
-    /// Returns the partition's state. It is `None` if this node has no replica of it, or if an
-    /// [`ApplyTask`] has the state at present.
-    pub fn ledger(&self, partition: PartitionId) -> Option<&Partition> {
-        self.replicas.get(&partition)?.ledger()
+    /// This node's replica of the partition, if it has one.
+    pub fn executor(&self, partition: PartitionId) -> Option<&Executor> {
+        self.replicas.get(&partition).map(Replica::executor)
+    }
+
+    /// That replica's part of the latest backup cut, if it has taken part in one since it started.
+    pub fn backup_cut(&self, partition: PartitionId) -> Option<&Arc<BackupCut>> {
+        self.replicas.get(&partition)?.backup_cut()
     }
 
     pub fn replicator(&self) -> &Replicator {
@@ -172,6 +158,6 @@ impl Node {
 
 /// Returns a replica that must exist, because a replica is dropped only once nothing is in flight
 /// for it.
-fn hosted(replicas: &mut BTreeMap<PartitionId, Replica>, partition: PartitionId) -> &mut Replica {
+fn hosted(replicas: &mut Replicas, partition: PartitionId) -> &mut Replica {
     replicas.get_mut(&partition).expect("a result arrived for a partition that has no replica here")
 }

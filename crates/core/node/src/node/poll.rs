@@ -2,12 +2,13 @@
 
 use std::mem;
 
-use ledger::PartitionId;
+use ledger::{Divergence, PartitionId, Step};
+use replication::{Location, NodeSet};
 
-use super::{Effect, Node, hosted};
+use super::Node;
 use crate::disk::Job;
 use crate::replica::Replica;
-use crate::{Message, Time, group};
+use crate::{Effect, Message, Time, group};
 
 impl Node {
     /// Runs one iteration, and appends the effects of that iteration and of the steps before it.
@@ -16,32 +17,22 @@ impl Node {
         self.unfinished = false;
         self.replicate();
         self.follow_topology();
-        self.apply();
+        if let Err((partition, divergence)) = self.execute() {
+            return effects.push(Effect::Halt(partition, divergence));
+        }
+        self.exchange.deliver(&self.replicas, &mut self.outbox);
         self.follow_routes();
         if now >= self.next_tick {
             self.tick();
         }
-        // Local messages are delivered before the leaders propose, so that a request for a
+        // Local messages are delivered before the leaders propose, so that a command for a
         // partition that this node leads gets into this iteration's entry.
         self.deliver_local();
-        for replica in self.replicas.values_mut() {
-            replica.reconcile_role(&mut self.replicator, &self.config, &mut self.outbox);
-            if let Some((leader, ledger)) = replica.leading() {
-                leader.begin_reads(ledger, &self.replicator, &mut self.outbox);
-                leader.propose(ledger.id(), &mut self.replicator, &self.config, now);
-            }
-        }
-        self.checkpoint();
-        // Followers give up their ledgers only now, so that the requests above did not have to wait
-        // for an apply task.
-        self.start_async_apply();
-        self.replicate();
+        self.outbox.send_batches();
         self.deliver_local();
-        if !self.outbox.lookups.is_empty() {
-            let lookups = mem::take(&mut self.outbox.lookups);
-            self.outbox.disk(Job::LookUp(lookups));
-        }
-        self.submit_scans();
+        self.propose();
+        self.replicate();
+        self.submit_archive_reads();
         effects.append(&mut self.outbox.effects);
     }
 
@@ -50,14 +41,12 @@ impl Node {
         if self.unfinished {
             return self.outbox.now;
         }
-        let replicas =
-            self.replicas.values().filter_map(|it| it.wake_at(&self.replicator, self.outbox.now));
-        replicas.fold(self.next_tick.min(self.replicator.wake_at()), Time::min)
+        self.epoch_due().into_iter().fold(self.next_tick.min(self.replicator.wake_at()), Time::min)
     }
 
     /// Runs replication, and turns its effects into the node's.
     fn replicate(&mut self) {
-        let Self { replicator, replicas, config, outbox, .. } = self;
+        let Self { replicator, outbox, .. } = self;
         replicator.poll(outbox.now, &mut self.replication_effects);
         for effect in self.replication_effects.drain(..) {
             match effect {
@@ -72,33 +61,86 @@ impl Node {
                 }
                 replication::Effect::Hold(group) => outbox.disk(Job::Hold(PartitionId(group.0))),
                 replication::Effect::Release(group) => self.leaving.push(PartitionId(group.0)),
-                replication::Effect::ReadsConfirmed { group, through } => {
-                    let replica = hosted(replicas, PartitionId(group.0));
-                    replica.reconcile_role(replicator, config, outbox);
-                    replica.reads_confirmed(through, outbox);
-                }
+                replication::Effect::ReadsConfirmed { .. } => {}
             }
         }
     }
 
-    /// Applies committed entries in the partitions that this node leads.
-    fn apply(&mut self) {
-        let Self { replicator, gateway, config, outbox, .. } = self;
+    /// Runs the replicas in turn until none can go on, or until the poll has done its share of work.
+    fn execute(&mut self) -> Result<(), (PartitionId, Divergence)> {
+        let mut work = 0;
+        while work < self.config.tuning.bounds.execute_weight {
+            let mut has_advanced = false;
+            for replica in self.replicas.values_mut() {
+                let taken = replica.take_committed(&mut self.replicator, &mut self.outbox);
+                let done = taken.and_then(|()| replica.execute(&mut self.outbox));
+                if let Some(weight) = done.map_err(|divergence| (replica.id, divergence))? {
+                    (work, has_advanced) = (work + weight, true);
+                }
+            }
+            if !self.pass_local_messages() && !has_advanced {
+                return Ok(());
+            }
+        }
+        self.unfinished = true;
+        Ok(())
+    }
+
+    /// Gives each replica the next messages from the other replicas on this node. Returns whether
+    /// there were any.
+    fn pass_local_messages(&mut self) -> bool {
+        let mut messages = Vec::new();
+        for (&to, receiver) in &self.replicas {
+            for (&from, sender) in self.replicas.iter().filter(|(from, _)| **from != to) {
+                let Some(Step(first)) = receiver.executor().awaited(from) else { continue };
+                // A replica that is behind takes one epoch's messages at a time.
+                messages.extend((first..first + 3).map(Step).map_while(|step| {
+                    Some((to, from, step, sender.executor().message(to, step)?.clone()))
+                }));
+            }
+        }
+        let any = !messages.is_empty();
+        for (to, from, step, message) in messages {
+            super::hosted(&mut self.replicas, to).receive_message(from, step, message);
+        }
+        any
+    }
+
+    /// When a leader on this node should start a new epoch.
+    fn epoch_due(&self) -> Option<Time> {
+        let tuning = &self.config.tuning;
+        let holds_all = self.replicas.len() == self.outbox.routes.len();
+        let interval = if holds_all { tuning.epoch_interval } else { tuning.epoch_interval_apart };
+        let due = |it: &Replica| it.epoch_due(self.exchange.goals, interval, &self.replicator);
+        self.replicas.values().filter_map(due).min()
+    }
+
+    /// Has the leaders on this node log the latest epoch, or start the next one if that is due.
+    fn propose(&mut self) {
         for replica in self.replicas.values_mut() {
-            replica.reconcile_role(replicator, config, outbox);
-            self.unfinished |= replica.apply(replicator, config, outbox, |notice, outbox| {
-                gateway.decided(notice, outbox)
-            });
+            replica.reconcile_role(&self.replicator);
+            self.exchange.goals.raise(replica.goals());
+        }
+        if !self.propose_latest_epoch() && self.epoch_due().is_some_and(|it| it <= self.outbox.now) {
+            self.exchange.goals.logged = self.exchange.goals.logged.next();
+            self.propose_latest_epoch();
         }
     }
 
-    /// Starts an apply task for each follower that has committed entries to apply.
-    fn start_async_apply(&mut self) {
+    /// Returns whether any leader on this node had yet to log the latest epoch.
+    fn propose_latest_epoch(&mut self) -> bool {
+        let (epoch, mut has_proposed) = (self.exchange.goals.logged, false);
         for replica in self.replicas.values_mut() {
-            replica.start_async_apply(&mut self.replicator, &self.config, &mut self.outbox);
-            // A new leader is ready once it has applied the entry that opened its term.
-            self.unfinished |= replica.is_due_to_lead(&self.replicator);
+            has_proposed |= replica.propose(epoch, &mut self.replicator, self.outbox.now);
         }
+        if has_proposed && epoch > self.announced {
+            self.announced = epoch;
+            let leaders = self.config.placement.all().filter_map(|it| self.outbox.leader(it));
+            for leader in leaders.collect::<NodeSet>().without(self.config.me).iter() {
+                self.outbox.send(leader, Message::EpochStarted(epoch));
+            }
+        }
+        has_proposed
     }
 
     /// Notices changes of leader, and has the requests that may have been lost sent again.
@@ -110,55 +152,44 @@ impl Node {
                 changed.push(partition);
             }
         }
-        if changed.is_empty() {
-            return;
-        }
-        self.find_nearest();
-        for (leader, ledger) in self.replicas.values_mut().filter_map(Replica::leading) {
-            leader.routes_changed(&changed, ledger, &mut self.outbox);
-        }
         self.gateway.routes_changed(&changed, self.outbox.now);
-    }
-
-    /// Chooses for each partition the replica that is asked when any replica will do.
-    pub(super) fn find_nearest(&mut self) {
-        for partition in self.config.placement.all() {
-            let replicas = self
-                .replicator
-                .topology()
-                .replicas_by_distance(self.config.me, group(partition))
-                .into_iter();
-            let caught_up =
-                replicas.filter(|&node| self.replicator.is_caught_up(node, group(partition)));
-            self.outbox.nearest[partition.index()] =
-                caught_up.min_by_key(|&node| self.replicator.drain_state(node));
-        }
     }
 
     fn tick(&mut self) {
         self.next_tick = self.outbox.now + self.config.tuning.tick;
         self.advance_shutdown();
-        self.find_nearest();
-        self.gateway.tick(&self.config, &mut self.outbox);
-        self.state_transfers.announce(self.replicator.topology(), &mut self.outbox);
-        self.replicas.values_mut().for_each(|replica| replica.tick(&self.config, &mut self.outbox));
+        let Self { replicas, replicator, config, outbox, .. } = self;
+        replicas.values_mut().for_each(|replica| replica.tick(&config.tuning, outbox));
+        if replicator.topology().location(config.me) != Location::Witness {
+            replicas.values().for_each(|replica| self.exchange.goals.raise(replica.goals()));
+            // A new nearest replica does not repeat the answers that the old one failed to give.
+            let changed = self.exchange.tick(replicas, replicator, &config.tuning, outbox);
+            self.gateway.routes_changed(&changed, outbox.now);
+        }
+        outbox.barriers.expire(outbox.now.saturating_sub(config.tuning.call_deadline));
+        self.gateway.tick(config, outbox);
+        self.state_transfers.announce(replicator.topology(), outbox);
+        self.checkpoint();
     }
 
-    /// Starts the most urgent checkpoint, if it is due and no other is being written.
+    /// Starts the most urgent checkpoint, if it is due and no other is under way.
     fn checkpoint(&mut self) {
-        let urgency =
-            |replica: &Replica| replica.checkpoint_urgency(&self.replicator, &self.config);
+        if self.replicas.values().any(Replica::is_checkpointing) {
+            return;
+        }
+        let (tuning, now) = (&self.config.tuning, self.outbox.now);
+        let urgency = |replica: &Replica| replica.checkpoint_urgency(&self.replicator, tuning, now);
         let most_urgent = self.replicas.values_mut().max_by_key(|replica| urgency(replica));
-        if let Some(replica) = most_urgent
-            && urgency(replica) >= self.checkpoint_at
-            && self.checkpointing.is_none()
-        {
-            self.checkpointing = Some(replica.id);
-            replica.checkpoint(&self.replicator, &mut self.outbox);
+        if let Some(replica) = most_urgent.filter(|it| urgency(it) >= self.checkpoint_at) {
+            replica.begin_checkpoint(now);
         }
     }
 
-    fn submit_scans(&mut self) {
+    fn submit_archive_reads(&mut self) {
+        if !self.outbox.lookups.is_empty() {
+            let lookups = mem::take(&mut self.outbox.lookups);
+            self.outbox.disk(Job::LookUp(lookups));
+        }
         if !self.outbox.scans.is_empty() {
             let scans = mem::take(&mut self.outbox.scans);
             self.outbox.disk(Job::ReadArchive(scans));

@@ -1,143 +1,215 @@
-//! The requests that any replica may answer, from its ledger state or from its archive.
+//! Answers reads and lookups, from the partition's state or from its archive. Any replica may.
+//!
+//! Nothing here writes to the log. A request that exceeds a limit is dropped, and the gateway
+//! retries it.
 
 use std::collections::VecDeque;
+use std::mem;
 
 use ledger::{
-    ArchiveLookup, CallRef, Command, DecisionNotice, IdState, Partition, Request, TransferId,
+    ArchiveOffset, CallRef, DecisionNotice, FeedRequest, MemberId, Scan, ScanResult, TransferId,
 };
 
 use super::Replica;
-use crate::Message;
-use crate::disk::{Lookup, LookupResult};
-use crate::message::{ReplicaRequest, Response};
+use crate::disk::{ArchiveRead, Lookup, LookupResult};
+use crate::message::{Message, Query, Request, Response};
 use crate::outbox::Outbox;
-use crate::query_handler::{QueryHandler, Search};
+use crate::{Map, Time};
 
-/// Who is waiting for an archive lookup.
+/// The most live scans, and the most other scans, that one member may have in flight on a replica.
+/// They are counted apart, so that neither a flood nor a long scan delays a client that keeps up
+/// with its feed.
+const LIVE_SCANS_MAX: u8 = 2;
+const OTHER_SCANS_MAX: u8 = 16;
+
+#[derive(Debug, Default)]
+pub(super) struct Requests {
+    /// The requests that wait for an epoch to finish, each with its time of arrival.
+    waiting: Vec<(Time, Request)>,
+    /// The lookups that must be made again, once more of the archive has been written.
+    repeats: Vec<(Time, Request)>,
+    /// The archive lookups that are in flight, by token.
+    lookups: Map<u64, Search>,
+    next_lookup: u64,
+    scans: Map<MemberId, ScansInFlight>,
+}
+
+/// A lookup that the archive must answer. The dedup window has shown that the ID has no decision
+/// from the offset `since` onwards.
 #[derive(Debug)]
-pub(super) enum Asker {
-    Gateway(CallRef),
-    /// This replica, which as leader needs the result before it logs the claim.
-    Claim(Request),
-    Query(Search),
+struct Search {
+    arrived: Time,
+    request: Request,
+    since: ArchiveOffset,
+}
+
+/// The number of one member's scans that have not finished.
+#[derive(Debug, Default)]
+struct ScansInFlight {
+    live: u8,
+    others: u8,
+}
+
+impl Requests {
+    pub fn is_idle(&self) -> bool {
+        self.lookups.is_empty() && self.scans.values().all(|it| it.live == 0 && it.others == 0)
+    }
+
+    /// Counts a scan against its member's limits, unless it exceeds them. Returns whether it counts
+    /// as live.
+    fn admit_scan(&mut self, member: MemberId, is_live: bool) -> Option<bool> {
+        let ScansInFlight { live, others } = self.scans.entry(member).or_default();
+        let is_live = is_live && *live < LIVE_SCANS_MAX;
+        (is_live || *others < OTHER_SCANS_MAX).then(|| {
+            *(if is_live { live } else { others }) += 1;
+            is_live
+        })
+    }
 }
 
 impl Replica {
-    /// Prefetches into the CPU's cache the accounts whose owners these messages ask for.
+    /// Warms the CPU's cache with the accounts that these messages ask about.
     pub fn prefetch(&self, messages: &VecDeque<Message>) {
         let accounts = messages.iter().filter_map(|message| match *message {
-            Message::ReplicaRequest(partition, _, ReplicaRequest::Owner(account))
-                if partition == self.id =>
-            {
-                Some(account)
-            }
+            Message::Request(
+                partition,
+                Request { query: Query::Owner(account) | Query::Account(account), .. },
+            ) if partition == self.id => Some(account),
             _ => None,
         });
-        if let Some(ledger) = &self.ledger {
-            ledger.prefetch_accounts(accounts);
+        self.ledger().prefetch_accounts(accounts);
+    }
+
+    pub fn receive_request(&mut self, request: Request, outbox: &mut Outbox) {
+        if self.is_ready_for(&request) {
+            self.serve(outbox.now, request, outbox);
+        } else if self.requests.waiting.len() < self.bounds.waiting_requests {
+            self.requests.waiting.push((outbox.now, request));
         }
     }
 
-    pub fn on_replica_request(
-        &mut self,
-        origin: CallRef,
-        request: ReplicaRequest,
-        outbox: &mut Outbox,
-    ) {
-        let Some(ledger) = &self.ledger else {
-            return self.async_apply.defer(origin, request, self.bounds.deferred_requests);
-        };
-        match request {
-            ReplicaRequest::Owner(account) => {
-                outbox.respond(
-                    origin,
-                    Response::Owner(ledger.account(account).map(|account| account.member)),
-                );
-            }
-            ReplicaRequest::Decision(id) => match ledger.id_state(id) {
-                IdState::Claimed(holder) => {
-                    self.duplicate_waiters.add(id, origin, self.bounds.duplicate_waiter_ids);
-                    outbox.respond(origin, Response::Claimed(holder));
-                }
-                IdState::Decided(notice) => outbox.respond(origin, Response::Decided(notice)),
-                IdState::NotRecent => self.look_up(id, Asker::Gateway(origin), outbox),
+    /// A balance may be read in the middle of an epoch, because an account's debits in an epoch come
+    /// before its credits. A scan may not, because only whole epochs go to the archive.
+    fn is_ready_for(&self, request: &Request) -> bool {
+        let is_scan = matches!(request.query, Query::Feed(_) | Query::Statement(_));
+        request.after <= Some(self.ledger().epoch())
+            && (!is_scan || self.executor.is_between_epochs())
+    }
+
+    pub(super) fn serve_waiting_requests(&mut self, outbox: &mut Outbox) {
+        let mut waiting = mem::take(&mut self.requests.waiting);
+        let ready: Vec<_> = waiting.extract_if(.., |(_, it)| self.is_ready_for(it)).collect();
+        self.requests.waiting = waiting;
+        ready.into_iter().for_each(|(arrived, request)| self.serve(arrived, request, outbox));
+    }
+
+    /// Drops the requests that arrived before this time, and makes the other repeats due.
+    pub(super) fn expire_requests(&mut self, before: Time) {
+        let Requests { waiting, repeats, .. } = &mut self.requests;
+        waiting.append(repeats);
+        waiting.retain(|(arrived, _)| *arrived >= before);
+    }
+
+    fn serve(&mut self, arrived: Time, request: Request, outbox: &mut Outbox) {
+        let (ledger, origin) = (self.ledger(), request.origin);
+        let response = match request.query {
+            Query::Owner(account) => Response::Owner(ledger.account(account).map(|it| it.member)),
+            Query::Account(account) => Response::Account(account, ledger.account(account)),
+            Query::Decision(id) => match ledger.recent_decision(id) {
+                Some(notice) => Response::Decided(notice),
+                None => return self.look_up(id, arrived, request, outbox),
             },
-            ReplicaRequest::Feed(request) => {
-                self.with_query_handler(outbox, |query_handler, ledger, outbox| {
-                    query_handler.feed(origin, request, ledger, outbox)
-                });
+            Query::Feed(feed) => return self.serve_feed(feed, &request, outbox),
+            Query::Statement(statement) => match ledger.plan_statement(*statement) {
+                Some(scan) => return self.scan(origin, Scan::Statement(scan), outbox),
+                None => Response::Cutoff(None),
+            },
+            Query::Cutoff(number, member) => {
+                Response::Cutoff(ledger.audit_log().cutoff(number).map(|cutoff| {
+                    Box::new(member.map_or_else(|| cutoff.clone(), |it| cutoff.as_shown_to(it)))
+                }))
             }
-        }
-    }
-
-    /// Starts a search of the archive for an ID. If too many are in flight, it is dropped and the
-    /// asker retries.
-    pub(super) fn look_up(&mut self, id: TransferId, asker: Asker, outbox: &mut Outbox) {
-        // Claims get extra room. If clients' retries could use it all, a transfer whose funds are
-        // reserved but whose ID is not claimed might never finish.
-        let extra = if matches!(asker, Asker::Claim(_)) { self.bounds.chases_a_sweep } else { 0 };
-        if self.lookups.len() < self.bounds.lookups + extra {
-            self.next_lookup += 1;
-            self.lookups.insert(self.next_lookup, asker);
-            outbox.lookups.push(Lookup { partition: self.id, id, token: self.next_lookup });
-        }
-    }
-
-    pub fn looked_up(&mut self, token: u64, result: LookupResult, outbox: &mut Outbox) {
-        let asker =
-            self.lookups.swap_remove(&token).expect("the disk answers each lookup exactly once");
-        let (request, lookup) = match (asker, result) {
-            (Asker::Gateway(origin), LookupResult::Decided(decision)) => {
-                return outbox
-                    .respond(origin, Response::Decided(DecisionNotice { decision, origin: None }));
-            }
-            (Asker::Gateway(origin), LookupResult::AbsentBelow(position)) => {
-                return outbox.respond(origin, Response::Undecided(Some(position)));
-            }
-            (Asker::Gateway(origin), LookupResult::Unreadable) => {
-                return outbox.respond(origin, Response::Undecided(None));
-            }
-            (Asker::Query(search), result) => return search.end(result, outbox),
-            (Asker::Claim(_), LookupResult::Unreadable) => return,
-            (Asker::Claim(request), LookupResult::AbsentBelow(position)) => {
-                (request, ArchiveLookup::AbsentBelow(position))
-            }
-            (Asker::Claim(request), LookupResult::Decided(decision)) => {
-                // A decision that is still in the dedup window is sent when the claim is applied.
-                // That notice names the call that caused it, which the archive does not keep, and
-                // the gateway needs it to set `replayed`.
-                if self
-                    .ledger()
-                    .is_some_and(|it| it.id_state(decision.transfer.id) == IdState::NotRecent)
-                {
-                    outbox.respond(
-                        request.origin,
-                        Response::Decided(DecisionNotice { decision, origin: None }),
-                    );
-                }
-                (request, ArchiveLookup::Decided)
-            }
+            Query::Audit { after, limit } => Response::Audit(
+                ledger.audit_log().entries_after(after).take(limit as usize).collect(),
+            ),
         };
-        if let Some(leader) = &mut self.leader {
-            leader.log(Command::Claim(request, lookup));
+        outbox.respond(origin, response);
+    }
+
+    fn serve_feed(&mut self, feed: FeedRequest, request: &Request, outbox: &mut Outbox) {
+        let origin = request.origin;
+        let scanned = match self.ledger().plan_feed(feed) {
+            Some(scan) if !scan.is_empty() => return self.scan(origin, Scan::Feed(scan), outbox),
+            Some(scan) => Scan::Feed(scan).run(&mut |_| None),
+            // Only a linearizable read can tell a lost cursor from a replica that is behind.
+            None if request.after.is_none() => return outbox.read(self.id, origin, Query::Feed(feed)),
+            None => Some(ScanResult::CursorLost),
+        };
+        scanned.into_iter().for_each(|it| outbox.respond(origin, Response::Scanned(it.into())));
+    }
+
+    fn scan(&mut self, origin: CallRef, scan: Scan, outbox: &mut Outbox) {
+        let member = scan.member();
+        if let Some(live) = self.requests.admit_scan(member, scan.is_live()) {
+            self.submit_scan(ArchiveRead { partition: self.id, origin, member, live }, scan, outbox);
         }
     }
 
-    /// Runs `work` on the query handler, and submits the lookups that it asks for. If it starts a
-    /// scan, the ledger's newest records are first sent to the archive, or the scan would miss
-    /// them.
-    pub(super) fn with_query_handler(
+    pub fn scan_finished(
         &mut self,
+        read: ArchiveRead,
+        scanned: Option<ScanResult>,
         outbox: &mut Outbox,
-        work: impl FnOnce(&mut QueryHandler, &Partition, &mut Outbox),
     ) {
-        let (Some(ledger), scans) = (&self.ledger, outbox.scans.len()) else { return };
-        work(&mut self.query_handler, ledger, outbox);
-        if outbox.scans.len() > scans {
-            self.archive(outbox);
+        let ScansInFlight { live, others } = &mut self.requests.scans[&read.member];
+        *(if read.live { live } else { others }) -= 1;
+        if let Some(scanned) = scanned {
+            outbox.respond(read.origin, Response::Scanned(scanned.into()));
         }
-        while let Some(search) = self.query_handler.searches.pop() {
-            self.look_up(search.id, Asker::Query(search), outbox);
+    }
+
+    fn look_up(&mut self, id: TransferId, arrived: Time, request: Request, outbox: &mut Outbox) {
+        let since = self.ledger().dedup_window_start();
+        let Requests { lookups, next_lookup, repeats, .. } = &mut self.requests;
+        if lookups.len() + repeats.len() < self.bounds.lookups {
+            *next_lookup += 1;
+            lookups.insert(*next_lookup, Search { arrived, request, since });
+            outbox.lookups.push(Lookup { partition: self.id, id, token: *next_lookup });
         }
+    }
+
+    pub fn looked_up(&mut self, lookup: Lookup, result: LookupResult, outbox: &mut Outbox) {
+        let search = self.requests.lookups.swap_remove(&lookup.token);
+        let Search { arrived, request, since } = search.expect("each lookup is answered once");
+        match result {
+            LookupResult::Decided(decision) => {
+                let notice = DecisionNotice { decision, origin: None };
+                outbox.respond(request.origin, Response::Decided(notice));
+            }
+            LookupResult::AbsentBelow(searched) if searched >= since => {
+                outbox.respond(request.origin, Response::Unused(lookup.id, searched));
+            }
+            // A decision could lie between the end of the search and the start of the dedup window.
+            LookupResult::AbsentBelow(_) => self.requests.repeats.push((arrived, request)),
+            LookupResult::Unreadable => {
+                if let Some(leader) = outbox.leader(self.id).filter(|&it| it != outbox.me) {
+                    outbox.send(leader, Message::Request(self.id, request));
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_members_flood_of_scans_leaves_room_for_anothers() {
+        let [flooder, other] = [1, 2].map(|number: u64| MemberId::try_from(number).unwrap());
+        let mut requests = Requests::default();
+        let admitted = (0..1_000).filter_map(|_| requests.admit_scan(flooder, false)).count();
+        assert_eq!(admitted, OTHER_SCANS_MAX.into());
+        assert!(requests.admit_scan(other, false).is_some());
     }
 }

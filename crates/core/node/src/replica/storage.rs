@@ -1,19 +1,28 @@
-//! What a replica sends to its disk, and when: records for the archive, and checkpoints.
+//! What a replica sends to its disk, and when: records for the archive, scans, and checkpoints.
 //!
-//! Invariant: the disk gets the records before any checkpoint or verification image that includes
-//! their effects. Otherwise a restart from that checkpoint would leave a gap in the archive.
+//! Invariant: nothing leaves the replica for the archive, a checkpoint, a backup or a verification
+//! until its epoch is stable. A checkpoint of a later epoch would skip messages that another
+//! partition may still need after a power loss. See [`ledger::Receipt`].
+//!
+//! Invariant: the disk gets the records before anything that depends on them. Otherwise a scan would
+//! miss them, and a restart from a checkpoint would leave a gap in the archive.
 
-use bytes::Bytes;
-use ledger::{ArchiveOffset, Partition};
-use replication::Replicator;
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+
+use ledger::{
+    ArchiveBatch, ArchiveOffset, BackupCut, CheckpointImage, Epoch, Partition, Scan, VerifyImage,
+};
+use replication::{Applied, Replicator};
 
 use super::Replica;
-use crate::disk::Job;
-use crate::duplicate_waiters::DuplicateWaiters;
+use crate::disk::{ArchiveRead, Job};
 use crate::outbox::Outbox;
-use crate::{Config, Effect, group};
+use crate::{Effect, Time, Tuning, group};
 
-/// Backpressure: a replica stops applying entries while its archive is this far behind.
+/// Backpressure: a replica stops executing while its disk has this much of the archive to write.
+/// Records that are not stable do not count, because only executing makes them stable.
 const UNARCHIVED_BYTES_MAX: u64 = 32 << 20;
 /// What a log entry counts for towards a checkpoint, in addition to its payload.
 const ENTRY_OVERHEAD_BYTES: u64 = 48;
@@ -22,84 +31,222 @@ const ACCOUNT_BYTES: u64 = 32;
 /// The cost of a checkpoint grows with the number of accounts, so the log between two checkpoints
 /// grows by this much for each account.
 const LOG_BYTES_PER_ACCOUNT: u64 = 12;
+/// A checkpoint that cannot be taken within this time gives way to those of other partitions.
+const CHECKPOINT_PATIENCE: Time = Time::from_secs(2);
+
+#[derive(Debug)]
+pub(super) struct Storage {
+    /// What waits for its epoch to become stable, in the order in which it must reach the disk.
+    unstable: VecDeque<(Epoch, Output)>,
+    /// Whether the new records should be taken as soon as no epoch is half executed.
+    is_flush_due: bool,
+    /// How much of the archive has been sent to the disk, and how much the disk has written.
+    submitted: ArchiveOffset,
+    archived: ArchiveOffset,
+    checkpoint: Checkpoint,
+    /// When the last checkpoint was asked for, if it has not been written.
+    checkpoint_asked_at: Option<Time>,
+    /// The bytes of log that have been taken since the last checkpoint, and its number of accounts.
+    bytes_since_checkpoint: u64,
+    accounts_checkpointed: u64,
+    backup_cut: Option<Arc<BackupCut>>,
+}
+
+#[derive(Debug)]
+enum Output {
+    Records(ArchiveBatch),
+    Scan(ArchiveRead, Scan),
+    VerifyImage(Box<VerifyImage>),
+    BackupCut(Box<BackupCut>),
+}
+
+/// The steps of a checkpoint. It is taken at the end of an epoch in which the log has an entry, so
+/// that a log index names the same state on every replica.
+#[derive(Debug, Default)]
+enum Checkpoint {
+    #[default]
+    None,
+    AwaitsEntry,
+    AwaitsExecution(Epoch, Applied),
+    AwaitsStability(Applied, CheckpointImage),
+    Writing,
+}
+
+impl Storage {
+    pub fn new(ledger: &Partition) -> Self {
+        Self {
+            unstable: VecDeque::new(),
+            is_flush_due: false,
+            submitted: ledger.archive_end(),
+            archived: ledger.archive_end(),
+            checkpoint: Checkpoint::None,
+            checkpoint_asked_at: None,
+            bytes_since_checkpoint: 0,
+            accounts_checkpointed: ledger.account_count() as u64,
+            backup_cut: None,
+        }
+    }
+}
 
 impl Replica {
-    /// Takes about `bytes_max` of committed entries, which the caller must apply. Also returns
-    /// whether more may be waiting.
-    pub(super) fn take_committed(
-        &mut self,
-        replicator: &mut Replicator,
-        bytes_max: usize,
-    ) -> (Vec<Bytes>, bool) {
-        let has_room = self
-            .ledger()
-            .is_some_and(|it| it.archive_end().0 < self.archived.0 + UNARCHIVED_BYTES_MAX);
-        let (mut entries, mut bytes) = (Vec::new(), 0);
-        while has_room
-            && bytes < bytes_max
-            && let Some((_, payload)) = replicator.next_committed(group(self.id))
-        {
-            bytes += payload.len();
-            self.bytes_since_checkpoint += payload.len() as u64 + ENTRY_OVERHEAD_BYTES;
-            entries.push(payload);
+    /// Starts again from a peer's checkpoint, which came with all the records up to it.
+    pub(super) fn replace_storage(&mut self, ledger: &Partition, outbox: &mut Outbox) {
+        self.drop_waiting_scans(outbox);
+        let replaced = mem::replace(&mut self.storage, Storage::new(ledger));
+        if matches!(replaced.checkpoint, Checkpoint::Writing) {
+            self.storage.checkpoint = Checkpoint::Writing;
         }
-        (entries, bytes >= bytes_max)
     }
 
-    /// Sends the ledger's new records to the archive, and then passes on any verification image.
-    pub(super) fn archive(&mut self, outbox: &mut Outbox) {
-        let Some(ledger) = &mut self.ledger else { return };
-        if let Some(records) = ledger.take_records() {
-            outbox.disk(Job::Archive(self.id, records));
+    /// Gives up the scans that wait for an epoch to become stable, which may never happen here.
+    pub fn drop_waiting_scans(&mut self, outbox: &mut Outbox) {
+        for (epoch, output) in mem::take(&mut self.storage.unstable) {
+            match output {
+                Output::Scan(read, _) => self.scan_finished(read, None, outbox),
+                other => self.storage.unstable.push_back((epoch, other)),
+            }
         }
-        outbox.effects.extend(ledger.take_verify_image().map(Effect::VerifyImage));
+    }
+
+    /// The epoch that must become stable for everything here to reach the disk.
+    pub(super) fn stable_epoch_for_storage(&self) -> Option<Epoch> {
+        let for_checkpoint = match &self.storage.checkpoint {
+            Checkpoint::None | Checkpoint::AwaitsExecution(..) | Checkpoint::Writing => None,
+            Checkpoint::AwaitsEntry => Some(self.ledger().epoch().next()),
+            Checkpoint::AwaitsStability(_, image) => Some(image.epoch()),
+        };
+        self.storage.unstable.back().map(|&(epoch, _)| epoch).max(for_checkpoint)
+    }
+
+    pub(super) fn is_archive_behind(&self) -> bool {
+        self.storage.submitted.0 >= self.storage.archived.0 + UNARCHIVED_BYTES_MAX
     }
 
     pub fn archived(&mut self, end: ArchiveOffset) {
-        self.archived = self.archived.max(end);
+        self.storage.archived = self.storage.archived.max(end);
+    }
+
+    /// This replica's part of the latest backup cut, unless it has loaded a checkpoint since.
+    pub fn backup_cut(&self) -> Option<&Arc<BackupCut>> {
+        self.storage.backup_cut.as_ref()
+    }
+
+    pub(super) fn note_committed(&mut self, epoch: Epoch, len: usize, replicator: &Replicator) {
+        self.storage.bytes_since_checkpoint += len as u64 + ENTRY_OVERHEAD_BYTES;
+        if matches!(self.storage.checkpoint, Checkpoint::AwaitsEntry) {
+            let applied = replicator.applied(group(self.id));
+            self.storage.checkpoint = Checkpoint::AwaitsExecution(epoch, applied);
+        }
+    }
+
+    pub(super) fn store_finished_epoch(&mut self, outbox: &mut Outbox) {
+        let ledger = self.executor.partition_mut();
+        let images = [
+            ledger.take_verify_image().map(Output::VerifyImage),
+            ledger.take_backup_cut().map(Output::BackupCut),
+        ];
+        images.into_iter().flatten().for_each(|image| self.push_after_records(image));
+        if let Checkpoint::AwaitsExecution(epoch, applied) = &self.storage.checkpoint
+            && *epoch == self.ledger().epoch()
+        {
+            let applied = applied.clone();
+            self.take_records();
+            self.storage.checkpoint = Checkpoint::AwaitsStability(applied, self.ledger().image());
+        }
+        if self.storage.is_flush_due {
+            self.take_records();
+        }
+        self.release_stable(outbox);
+    }
+
+    /// Takes the new records about once in each tick, so that the disk gets them in large batches.
+    pub(super) fn tick_storage(&mut self, outbox: &mut Outbox) {
+        self.storage.is_flush_due = true;
+        if self.executor.is_between_epochs() {
+            self.take_records();
+            self.release_stable(outbox);
+        }
+        let Storage { checkpoint, checkpoint_asked_at, .. } = &mut self.storage;
+        if checkpoint_asked_at.is_some_and(|at| outbox.now >= at + CHECKPOINT_PATIENCE) {
+            *checkpoint = Checkpoint::None;
+        }
+    }
+
+    pub(super) fn submit_scan(&mut self, read: ArchiveRead, scan: Scan, outbox: &mut Outbox) {
+        self.take_records();
+        let epoch = self.storage.unstable.back().map(|&(epoch, _)| epoch).unwrap_or_default();
+        self.storage.unstable.push_back((epoch, Output::Scan(read, scan)));
+        self.release_stable(outbox);
+    }
+
+    fn push_after_records(&mut self, output: Output) {
+        self.take_records();
+        self.storage.unstable.push_back((self.executor.partition().epoch(), output));
+    }
+
+    fn take_records(&mut self) {
+        let ledger = self.executor.partition_mut();
+        let records = ledger.take_records().map(|it| (ledger.epoch(), Output::Records(it)));
+        self.storage.unstable.extend(records);
+        self.storage.is_flush_due = false;
+    }
+
+    fn release_stable(&mut self, outbox: &mut Outbox) {
+        let (stable, storage) = (self.executor.stable(), &mut self.storage);
+        while let Some((_, output)) = storage.unstable.pop_front_if(|(epoch, _)| *epoch <= stable) {
+            match output {
+                Output::Records(records) => {
+                    storage.submitted = records.end();
+                    outbox.disk(Job::Archive(self.id, records));
+                }
+                Output::Scan(read, scan) => outbox.scans.push((read, scan)),
+                Output::VerifyImage(image) => outbox.effects.push(Effect::VerifyImage(image)),
+                Output::BackupCut(cut) => storage.backup_cut = Some(cut.into()),
+            }
+        }
+        storage.checkpoint = match mem::take(&mut storage.checkpoint) {
+            Checkpoint::AwaitsStability(applied, image) if image.epoch() <= stable => {
+                (storage.bytes_since_checkpoint, storage.checkpoint_asked_at) = (0, None);
+                storage.accounts_checkpointed = image.account_count() as u64;
+                outbox.disk(Job::Checkpoint { partition: self.id, applied, image });
+                Checkpoint::Writing
+            }
+            other => other,
+        };
     }
 
     /// Returns how much a restart would have to replay, as a percentage of the amount that calls
-    /// for a checkpoint. It is 0 while a checkpoint cannot be taken.
-    pub fn checkpoint_urgency(&self, replicator: &Replicator, config: &Config) -> u64 {
-        let Some(ledger) = self.ledger().filter(|_| replicator.holds_group(group(self.id))) else {
+    /// for a checkpoint. It is 0 for a while after an attempt that gave up.
+    pub fn checkpoint_urgency(&self, replicator: &Replicator, tuning: &Tuning, now: Time) -> u64 {
+        let Storage { checkpoint_asked_at, accounts_checkpointed, .. } = self.storage;
+        if !replicator.holds_group(group(self.id))
+            || checkpoint_asked_at.is_some_and(|at| now < at + 2 * CHECKPOINT_PATIENCE)
+        {
             return 0;
-        };
+        }
         if replicator.wants_checkpoint(group(self.id)) {
             return u64::MAX;
         }
-        let opened = ledger.account_count() as u64 - self.accounts_checkpointed;
-        let worth = config
-            .tuning
-            .checkpoint_after_bytes
-            .max(self.accounts_checkpointed * LOG_BYTES_PER_ACCOUNT);
-        100 * (self.bytes_since_checkpoint + opened * ACCOUNT_BYTES) / worth
+        let opened = self.ledger().account_count() as u64 - accounts_checkpointed;
+        let worth = tuning.checkpoint_after_bytes.max(accounts_checkpointed * LOG_BYTES_PER_ACCOUNT);
+        100 * (self.storage.bytes_since_checkpoint + opened * ACCOUNT_BYTES) / worth
     }
 
-    /// Starts a checkpoint. Call it only if [`Self::checkpoint_urgency`] is above 0.
-    pub fn checkpoint(&mut self, replicator: &Replicator, outbox: &mut Outbox) {
-        self.archive(outbox);
-        let partition = self.id;
-        // During an apply task, the applied index is ahead of any state that could be saved.
-        let ledger = self.ledger().expect("no checkpoint is due during an apply task");
-        outbox.disk(Job::Checkpoint {
-            partition,
-            applied: replicator.applied(group(partition)),
-            image: ledger.image(),
-        });
-        (self.bytes_since_checkpoint, self.accounts_checkpointed) =
-            (0, ledger.account_count() as u64);
+    pub fn is_checkpointing(&self) -> bool {
+        !matches!(self.storage.checkpoint, Checkpoint::None)
     }
 
-    /// Replaces the ledger with a peer's checkpoint, at once or when the apply task returns.
-    pub fn install(&mut self, ledger: Partition, outbox: &mut Outbox) {
-        assert_eq!(ledger.id(), self.id, "the checkpoint is of another partition");
-        self.archived(ledger.archive_end());
-        (self.bytes_since_checkpoint, self.accounts_checkpointed) =
-            (0, ledger.account_count() as u64);
-        (self.leader, self.duplicate_waiters) = (None, DuplicateWaiters::default());
-        let place =
-            if self.ledger.is_some() { &mut self.ledger } else { &mut self.async_apply.successor };
-        outbox.effects.extend(place.replace(Box::new(ledger)).map(Effect::Discard));
+    pub(super) fn is_writing_checkpoint(&self) -> bool {
+        matches!(self.storage.checkpoint, Checkpoint::Writing)
+    }
+
+    pub fn begin_checkpoint(&mut self, now: Time) {
+        self.storage.checkpoint = Checkpoint::AwaitsEntry;
+        self.storage.checkpoint_asked_at = Some(now);
+    }
+
+    pub fn checkpoint_written(&mut self) {
+        assert!(self.is_writing_checkpoint(), "the disk finished a checkpoint that was not begun");
+        self.storage.checkpoint = Checkpoint::None;
     }
 }

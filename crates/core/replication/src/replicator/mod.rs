@@ -220,6 +220,17 @@ impl Replicator {
         self.cluster.is_caught_up(node, group)
     }
 
+    /// Whether `node` is this node, or has lately completed a round trip of heartbeats with it.
+    pub fn is_alive(&self, node: NodeId) -> bool {
+        self.cluster.peers.alive().has(node)
+    }
+
+    /// Whether `node` is alive, has finished restart recovery in the group, and has a disk that
+    /// works.
+    pub fn is_listening(&self, node: NodeId, group: GroupId) -> bool {
+        self.cluster.listening(group).has(node)
+    }
+
     /// A record of how current this disk is at the time `at`, for use in a disaster recovery.
     /// Returns `None` unless every group has a leader that can commit, and this node is caught up
     /// in its own groups.

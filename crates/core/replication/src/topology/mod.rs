@@ -213,13 +213,22 @@ impl Topology {
         Site::BOTH.map(|site| self.group_config(group).ranked(site)).concat()
     }
 
-    /// The group's replicas, nearest first: `me`, then those in its site, then the rest. A replica
-    /// that is about to move comes last.
+    /// The group's replicas, nearest first: `me`, then those in its lane, then those in its site,
+    /// and then the rest. A replica that is about to move comes last.
+    ///
+    /// Every third machine of a site is in the same *lane*. If the site has a multiple of three
+    /// machines, the initial placement gives each lane one replica of every group. Keeping to the
+    /// lane limits the machines that a node depends on.
     pub fn replicas_by_distance(&self, me: NodeId, group: GroupId) -> Vec<NodeId> {
+        let lane = |node: NodeId| {
+            let site = self.at(self.location(node)).iter();
+            site.take_while(|&other| other < node).count() % REPLICAS_PER_SITE
+        };
         let mut replicas = self.replicas(group);
-        replicas.sort_by_key(|&node| self.location(node) != self.location(me));
-        // Spreads a site's gateways over its replicas, which matters where a hot account lives.
-        replicas[..REPLICAS_PER_SITE].rotate_left(usize::from(me.0) % REPLICAS_PER_SITE);
+        replicas.sort_by_cached_key(|&node| {
+            let lanes_apart = (REPLICAS_PER_SITE + lane(node) - lane(me)) % REPLICAS_PER_SITE;
+            (self.location(node) != self.location(me), lanes_apart)
+        });
         let leaver = self.moving(group).map(|moving| moving.from);
         replicas.sort_by_key(|&node| (Some(node) == leaver, node != me));
         replicas

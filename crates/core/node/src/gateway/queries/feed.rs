@@ -12,11 +12,10 @@ use ledger::{
 };
 use service::{BadCursor, Caller, FeedPage, FeedQuery, Reply};
 
-use super::Query;
+use super::HistoryQuery;
 use super::cursor::CursorCodec;
-use crate::message::{ReplicaRequest, Response};
+use crate::message::{Query, Response};
 use crate::outbox::Outbox;
-use crate::query::QueryResult;
 
 pub(in crate::gateway) struct Feed {
     member: MemberId,
@@ -84,7 +83,7 @@ impl Feed {
     }
 }
 
-impl Query for Feed {
+impl HistoryQuery for Feed {
     fn involves(&self, test: &dyn Fn(PartitionId) -> bool) -> bool {
         (0..self.stages.len() as u16).map(PartitionId).any(test)
     }
@@ -98,7 +97,7 @@ impl Query for Feed {
         for (partition, _) in asked() {
             let request =
                 FeedRequest { member, after: self.places[partition.index()], room, share };
-            outbox.send_to_replica(partition, origin, ReplicaRequest::Feed(request));
+            outbox.ask(partition, origin, Query::Feed(request));
         }
     }
 
@@ -108,13 +107,13 @@ impl Query for Feed {
         origin: CallRef,
         outbox: &mut Outbox,
     ) -> Option<Reply> {
-        let Response::Query(result) = response else { return None };
+        let Response::Scanned(result) = response else { return None };
         match *result {
-            QueryResult::Scan(ScanResult::Feed(scanned)) => self.take(scanned),
-            QueryResult::Scan(ScanResult::CursorLost) => {
+            ScanResult::Feed(scanned) => self.take(scanned),
+            ScanResult::CursorLost => {
                 return Some(Reply::BadCursor(BadCursor::Lost));
             }
-            _ => {}
+            ScanResult::Statement(_) => {}
         }
         if self.stages.contains(&Stage::Asked) {
             return None;

@@ -1,13 +1,12 @@
 //! Looks up a transfer by its ID. The ID's partition gives the decision. A member may see it only
 //! if it owns one of the two accounts, so their owners are read next.
 
-use ledger::{AccountId, CallRef, Decision, PartitionId, Placement, TransferId};
+use ledger::{AccountId, CallRef, Decision, DecisionNotice, PartitionId, Placement, TransferId};
 use service::{Caller, Reply};
 
-use super::Query;
-use crate::message::{LeaderRequest, Response};
+use super::HistoryQuery;
+use crate::message::{Query, Response};
 use crate::outbox::Outbox;
-use crate::query::{LeaderQuery, QueryResult};
 
 pub(in crate::gateway) struct Lookup {
     id: TransferId,
@@ -23,24 +22,24 @@ impl Lookup {
         Self { id, caller, placement, decision: None, parties: Vec::new() }
     }
 
-    fn open_queries(&self) -> impl Iterator<Item = (PartitionId, LeaderQuery)> {
+    fn open_queries(&self) -> impl Iterator<Item = (PartitionId, Query)> {
         let id_partition = self
             .decision
             .is_none()
-            .then(|| (self.placement.of_id(self.id), LeaderQuery::Decision(self.id)));
-        let owner = |&account| (self.placement.of_account(account), LeaderQuery::Owner(account));
+            .then(|| (self.placement.of_id(self.id), Query::Decision(self.id)));
+        let owner = |&account| (self.placement.of_account(account), Query::Account(account));
         id_partition.into_iter().chain(self.parties.iter().map(owner))
     }
 }
 
-impl Query for Lookup {
+impl HistoryQuery for Lookup {
     fn involves(&self, test: &dyn Fn(PartitionId) -> bool) -> bool {
         self.open_queries().any(|(partition, _)| test(partition))
     }
 
     fn start(&self, origin: CallRef, outbox: &mut Outbox) {
         self.open_queries().for_each(|(partition, query)| {
-            outbox.send_to_leader(partition, LeaderRequest::Query(origin, query))
+            outbox.read(partition, origin, query)
         });
     }
 
@@ -50,23 +49,22 @@ impl Query for Lookup {
         origin: CallRef,
         outbox: &mut Outbox,
     ) -> Option<Reply> {
-        let Response::Query(result) = response else { return None };
         let tell = |decision| Some(Reply::Decision(Box::new(decision)));
-        match (*result, self.decision) {
-            (QueryResult::Decision(None), None) => Some(Reply::UnknownTransfer),
-            (QueryResult::Decision(Some(decision)), None) if self.caller == Caller::Operator => {
+        match (response, self.decision) {
+            (Response::Unused(..), None) => Some(Reply::UnknownTransfer),
+            (Response::Decided(DecisionNotice { decision, .. }), None) if self.caller == Caller::Operator => {
                 tell(decision)
             }
-            (QueryResult::Decision(Some(decision)), None) => {
+            (Response::Decided(DecisionNotice { decision, .. }), None) => {
                 self.decision = Some(decision);
                 self.parties = vec![decision.transfer.debit, decision.transfer.credit];
                 self.start(origin, outbox);
                 None
             }
-            (QueryResult::Owner(_, Some(owner)), Some(decision)) if self.caller.acts_for(owner) => {
+            (Response::Account(_, Some(account)), Some(decision)) if self.caller.acts_for(account.member) => {
                 tell(decision)
             }
-            (QueryResult::Owner(account, _), Some(_)) => {
+            (Response::Account(account, _), Some(_)) => {
                 self.parties.retain(|&party| party != account);
                 self.parties.is_empty().then_some(Reply::Forbidden)
             }

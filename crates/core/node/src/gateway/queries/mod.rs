@@ -1,6 +1,6 @@
 //! The calls that read the past: a lookup, a page of a feed, and a page of a statement.
 //!
-//! None of them writes to a log. Like every task, each may be restarted at any step, and may get a
+//! Like every task, each may be restarted at any step, and may get a
 //! response late or twice.
 
 mod cursor;
@@ -17,7 +17,7 @@ pub(super) use self::statement::Statement;
 use crate::message::Response;
 use crate::outbox::Outbox;
 
-pub(super) trait Query: Send {
+pub(super) trait HistoryQuery: Send {
     /// Whether `test` holds for any partition that the query needs.
     fn involves(&self, test: &dyn Fn(PartitionId) -> bool) -> bool;
     /// Sends every request that has not been answered yet.

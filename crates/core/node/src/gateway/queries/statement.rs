@@ -1,8 +1,7 @@
 //! A page of an account's statement.
 //!
-//! The query begins with a balance read. That shows who owns the account, and it finishes only once
-//! the account's acknowledged debits are posted. The leader then waits for the credits that were
-//! acknowledged early, so the statement includes every acknowledged transfer.
+//! The query begins with a read of the account, which shows who owns it. Both that and the scan are
+//! linearizable, so the statement includes every acknowledged transfer.
 //!
 //! A cursor holds an offset in the archive. After a disaster recovery or a restore, that offset may
 //! hold a different record, so a cursor is valid only under the ledger ID for which it was issued.
@@ -10,12 +9,11 @@
 use ledger::{CallRef, PartitionId, Rest, ScanResult, StatementRequest, StatementScanResult};
 use service::{BadCursor, Caller, Reply, StatementPage, StatementQuery};
 
-use super::Query;
+use super::HistoryQuery;
 use super::cursor::CursorCodec;
 use crate::Config;
-use crate::message::{LeaderRequest, Response};
+use crate::message::{Query, Response};
 use crate::outbox::Outbox;
-use crate::query::{LeaderQuery, QueryResult};
 
 pub(in crate::gateway) struct Statement {
     request: StatementRequest,
@@ -31,7 +29,7 @@ impl Statement {
     pub fn new(query: StatementQuery, caller: Caller, config: &Config) -> Result<Self, Reply> {
         let (placement, ledger) = (config.placement, config.ledger_id as u64);
         let StatementQuery { account, period, cursor, limit } = query;
-        let codec = CursorCodec::new(placement, "statement 4", (account, period));
+        let codec = CursorCodec::new(placement, "statement 5", (account, period));
         let (made_for, from): (Option<u64>, _) = codec.decode(&cursor)?.unzip();
         if made_for.is_some_and(|it| it != ledger) {
             return Err(Reply::BadCursor(BadCursor::Lost));
@@ -56,18 +54,18 @@ impl Statement {
     }
 }
 
-impl Query for Statement {
+impl HistoryQuery for Statement {
     fn involves(&self, test: &dyn Fn(PartitionId) -> bool) -> bool {
         test(self.partition)
     }
 
     fn start(&self, origin: CallRef, outbox: &mut Outbox) {
-        let request = if self.permitted {
-            LeaderRequest::Query(origin, LeaderQuery::Statement(Box::new(self.request)))
+        let query = if self.permitted {
+            Query::Statement(Box::new(self.request))
         } else {
-            LeaderRequest::Read(origin, self.request.account)
+            Query::Account(self.request.account)
         };
-        outbox.send_to_leader(self.partition, request);
+        outbox.read(self.partition, origin, query);
     }
 
     fn on_response(
@@ -77,21 +75,21 @@ impl Query for Statement {
         outbox: &mut Outbox,
     ) -> Option<Reply> {
         match response {
-            Response::Account(_) if self.permitted => None,
-            Response::Account(None) => Some(Reply::UnknownAccount),
-            Response::Account(Some(account)) if !self.caller.acts_for(account.member) => {
+            Response::Account(..) if self.permitted => None,
+            Response::Account(_, None) => Some(Reply::UnknownAccount),
+            Response::Account(_, Some(account)) if !self.caller.acts_for(account.member) => {
                 Some(Reply::Forbidden)
             }
-            Response::Account(Some(_)) => {
+            Response::Account(_, Some(_)) => {
                 self.permitted = true;
                 self.start(origin, outbox);
                 None
             }
-            Response::Query(result) => match *result {
-                QueryResult::Scan(ScanResult::Statement(scanned)) => Some(self.page(scanned)),
-                QueryResult::UnknownCutoff => Some(Reply::UnknownCutoff),
+            Response::Scanned(result) => match *result {
+                ScanResult::Statement(scanned) => Some(self.page(scanned)),
                 _ => None,
             },
+            Response::Cutoff(None) => Some(Reply::UnknownCutoff),
             _ => None,
         }
     }
@@ -118,8 +116,8 @@ mod tests {
             };
             Statement::new(query, Caller::Operator, &config)
         };
-        let listing_from_zero = postcard::to_stdvec(&(ArchiveOffset(0), 1_u8, 0_i64)).unwrap();
-        let place: StatementCursor = postcard::from_bytes(&listing_from_zero).unwrap();
+        let from_zero = postcard::to_stdvec(&ArchiveOffset(0)).unwrap();
+        let place: StatementCursor = postcard::from_bytes(&from_zero).unwrap();
         let scanned = StatementScanResult { movements: Vec::new(), rest: Rest::From(place) };
         let Reply::Statement(page) = begin(1, Cursor::default()).unwrap().page(scanned) else {
             panic!()

@@ -1,0 +1,184 @@
+//! Carries the messages between partitions from node to node.
+//!
+//! Every replica of a partition computes the same messages and answers, so a node needs them from
+//! only one: the *nearest* replica that is not behind. With three machines in a site that is its own,
+//! and nothing crosses the network. Otherwise the node subscribes to a replica on another machine.
+//!
+//! The nodes tell each other their [`Progress`] on every tick. That one message starts and ends the
+//! subscriptions, acknowledges what has arrived, and shows which replicas are behind. A wrong or old
+//! one can only cost time.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use ledger::{PartitionId, Step};
+use replication::{DrainState, Location, NodeId, Replicator};
+
+use crate::message::{Delivery, EpochGoals, Message, Progress, ReplicaProgress, Stream};
+use crate::outbox::Outbox;
+use crate::replica::Replicas;
+use crate::{Time, Tuning, group};
+
+/// A replica is behind if it has not sent what another had sent this many ticks ago.
+const BEHIND_TICKS: usize = 3;
+/// The most messages of one stream that may be unacknowledged.
+const IN_FLIGHT_MAX: u64 = 512;
+
+#[derive(Default)]
+pub(crate) struct Exchange {
+    pub goals: EpochGoals,
+    peers: BTreeMap<NodeId, Peer>,
+    /// For each of the last few ticks, oldest first: how far each partition's foremost replica was.
+    frontiers: VecDeque<Vec<Step>>,
+}
+
+#[derive(Default)]
+struct Peer {
+    replicas: Vec<ReplicaProgress>,
+    subscriptions: BTreeMap<Stream, Subscription>,
+    /// What this node last told the peer, and when.
+    told: (Progress, Time),
+}
+
+#[derive(Clone, Copy)]
+struct Subscription {
+    /// The first message that the subscriber lacks, and the next one to send.
+    awaited: Step,
+    next: Step,
+    /// When it last acknowledged a message, or had nothing to acknowledge.
+    moved_at: Time,
+}
+
+impl Exchange {
+    pub fn receive(&mut self, from: NodeId, progress: Progress, now: Time) {
+        self.goals.raise(progress.goals);
+        let peer = self.peers.entry(from).or_default();
+        let renew = |(stream, awaited): (Stream, Step)| {
+            let fresh = Subscription { awaited, next: awaited, moved_at: now };
+            let subscription = match peer.subscriptions.get(&stream) {
+                Some(&known) if known.awaited == awaited => known,
+                Some(known) if known.awaited < awaited => {
+                    Subscription { next: known.next.max(awaited), ..fresh }
+                }
+                _ => fresh,
+            };
+            (stream, subscription)
+        };
+        peer.subscriptions = progress.subscriptions.into_iter().map(renew).collect();
+        peer.replicas = progress.replicas;
+    }
+
+
+    /// Sends each subscriber the messages that are new.
+    pub fn deliver(&mut self, replicas: &Replicas, outbox: &mut Outbox) {
+        for (&node, peer) in &mut self.peers {
+            let delivery = |(&stream, subscription): (&Stream, &mut Subscription)| {
+                let (executor, first) = (replicas.get(&stream.from)?.executor(), subscription.next);
+                let steps = (first.0..subscription.awaited.0.saturating_add(IN_FLIGHT_MAX)).map(Step);
+                let messages: Vec<_> =
+                    steps.map_while(|step| executor.message(stream.to, step).cloned()).collect();
+                if first == subscription.awaited {
+                    subscription.moved_at = outbox.now;
+                }
+                subscription.next.0 += messages.len() as u64;
+                (!messages.is_empty()).then_some(Delivery { stream, first, messages })
+            };
+            let deliveries: Vec<_> = peer.subscriptions.iter_mut().filter_map(delivery).collect();
+            if !deliveries.is_empty() {
+                outbox.send(node, Message::Deliveries(deliveries));
+            }
+        }
+    }
+
+    /// Chooses the nearest replicas, and sends this node's progress. Returns the partitions whose
+    /// nearest replica has changed.
+    pub fn tick(
+        &mut self,
+        replicas: &Replicas,
+        replicator: &Replicator,
+        tuning: &Tuning,
+        outbox: &mut Outbox,
+    ) -> Vec<PartitionId> {
+        self.peers.retain(|&node, _| replicator.is_alive(node));
+        for subscription in self.peers.values_mut().flat_map(|it| it.subscriptions.values_mut()) {
+            if outbox.now >= subscription.moved_at + tuning.redeliver_after {
+                subscription.next = subscription.awaited;
+            }
+        }
+        let changed = self.choose_nearest(replicas, replicator, outbox);
+        self.send_progress(replicas, replicator, tuning, outbox);
+        changed
+    }
+
+    fn choose_nearest(
+        &mut self,
+        replicas: &Replicas,
+        replicator: &Replicator,
+        outbox: &mut Outbox,
+    ) -> Vec<PartitionId> {
+        let (me, mut frontier, mut changed) = (outbox.me, Vec::new(), Vec::new());
+        for (partition, nearest) in (0..).map(PartitionId).zip(&mut outbox.nearest) {
+            let sent_by = |node| {
+                if node == me {
+                    return Some(replicas.get(&partition)?.executor().sent());
+                }
+                let mut reported = self.peers.get(&node)?.replicas.iter();
+                reported.find(|it| it.partition == partition).map(|it| it.sent)
+            };
+            let by_distance = replicator.topology().replicas_by_distance(me, group(partition));
+            let candidates = by_distance.iter().filter_map(|&node| Some((node, sent_by(node)?)));
+            frontier.push(candidates.clone().map(|(_, sent)| sent).max().unwrap_or_default());
+
+            let drawbacks = |&(node, sent): &(NodeId, Step)| {
+                // A replica must be further ahead to be chosen than to be kept, so that one whose
+                // lag is near the limit is not chosen and dropped in turn.
+                let is_kept = Some(node) == *nearest;
+                let past = if is_kept { self.frontiers.front() } else { self.frontiers.back() };
+                (
+                    past.is_some_and(|past| sent < past[partition.index()]),
+                    !replicator.is_listening(node, group(partition)),
+                    node != me && replicator.drain_state(node) > DrainState::Serving,
+                )
+            };
+            let chosen = candidates.min_by_key(drawbacks).map(|(node, _)| node);
+            if std::mem::replace(nearest, chosen) != chosen {
+                changed.push(partition);
+            }
+        }
+        self.frontiers.push_back(frontier);
+        self.frontiers.drain(..self.frontiers.len().saturating_sub(BEHIND_TICKS));
+        changed
+    }
+
+    fn send_progress(
+        &mut self,
+        replicas: &Replicas,
+        replicator: &Replicator,
+        tuning: &Tuning,
+        outbox: &mut Outbox,
+    ) {
+        let (me, topology) = (outbox.me, replicator.topology());
+        let own: Vec<_> = replicas.values().map(|replica| replica.progress()).collect();
+        let is_idle = own.iter().all(|it| it.epoch >= self.goals.logged);
+        let is_data_peer = |&node: &NodeId| {
+            node != me && topology.location(node) != Location::Witness && replicator.is_alive(node)
+        };
+        for node in topology.nodes().filter(is_data_peer) {
+            let nearest = (0..).map(PartitionId).zip(&outbox.nearest);
+            let answers_from: Vec<_> =
+                nearest.filter(|(_, nearest)| **nearest == Some(node)).map(|it| it.0).collect();
+            let streams_from = |&from| {
+                replicas.iter().filter(move |(to, _)| **to != from).filter_map(move |(&to, replica)| {
+                    Some((Stream { from, to }, replica.executor().awaited(from)?))
+                })
+            };
+            let subscriptions = answers_from.iter().flat_map(streams_from).collect();
+            let progress =
+                Progress { goals: self.goals, replicas: own.clone(), answers_from, subscriptions };
+            let told = &mut self.peers.entry(node).or_default().told;
+            if !is_idle || progress != told.0 || outbox.now >= told.1 + tuning.idle_progress_every {
+                *told = (progress.clone(), outbox.now);
+                outbox.send(node, Message::Progress(Box::new(progress)));
+            }
+        }
+    }
+}

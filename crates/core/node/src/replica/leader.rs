@@ -1,0 +1,153 @@
+//! What a replica does while it leads: it puts the gateways' commands and its own receipts into log
+//! entries, and numbers those with epochs.
+//!
+//! Only work starts an epoch, so an idle cluster writes nothing. A leader that hears of a later epoch
+//! than its own logs exactly that one, with an empty entry if need be. Otherwise the other partitions
+//! would wait for it for ever. Clocks set only the pace.
+//!
+//! Invariant: epochs rise strictly within a log, and receipts follow each other without a gap, even
+//! across a change of leader. Otherwise an entry could join an epoch that replicas have finished.
+
+use std::collections::VecDeque;
+
+use ledger::{Command, Entry, Epoch, Executor, Receipt};
+use replication::Replicator;
+
+use super::Replica;
+use crate::message::EpochGoals;
+use crate::{Bounds, Time, entry, group};
+
+/// The interval between epochs doubles at most this often while execution is behind.
+const DOUBLINGS_MAX: u64 = 6;
+
+#[derive(Debug)]
+pub(super) struct Leader {
+    term: u64,
+    /// The epochs of the log's last entry and of its last receipt, whether or not they are committed.
+    logged: Epoch,
+    receipted: Epoch,
+    logged_at: Time,
+}
+
+/// The batches that wait to be logged, each with its time of arrival. A replica also keeps those that
+/// arrive just before it is ready to lead.
+#[derive(Debug, Default)]
+pub(super) struct Backlog {
+    batches: VecDeque<(Time, Vec<Command>)>,
+    weight: usize,
+}
+
+impl Backlog {
+    /// Backpressure: a batch that does not fit is dropped, and its gateway retries.
+    pub fn push(&mut self, batch: Vec<Command>, bounds: &Bounds, now: Time) {
+        if self.weight < bounds.backlog_weight {
+            self.weight += weight(&batch);
+            self.batches.push_back((now, batch));
+        }
+    }
+
+    /// Drops the batches that arrived before this time, because their gateways have sent them again.
+    pub fn expire(&mut self, before: Time) {
+        while let Some((_, batch)) = self.batches.pop_front_if(|(since, _)| *since < before) {
+            self.weight -= weight(&batch);
+        }
+    }
+
+    /// Takes whole batches until they fill an entry. A chain of transfers is therefore never split.
+    fn take(&mut self, bounds: &Bounds) -> Vec<Command> {
+        let (mut commands, before) = (Vec::new(), self.weight);
+        while before - self.weight < bounds.full_entry_weight
+            && let Some((_, batch)) = self.batches.pop_front()
+        {
+            self.weight -= weight(&batch);
+            commands.extend(batch);
+        }
+        commands
+    }
+}
+
+fn weight(commands: &[Command]) -> usize {
+    commands.iter().map(Command::weight).sum()
+}
+
+impl Leader {
+    /// Whether commands may be logged. While another log is stalled, or while receipts are not being
+    /// logged, each further entry would stay in the memory of every replica.
+    fn admits_commands(&self, executor: &Executor, bounds: &Bounds) -> bool {
+        unexecuted_epochs(executor) < bounds.unexecuted_epochs
+            && self.logged.since(executor.stable()) < bounds.unstable_epochs
+    }
+
+    /// The next receipts, as far as another replica has confirmed them.
+    fn take_receipts(&mut self, executor: &Executor, confirmed: Epoch, room: usize) -> Vec<Receipt> {
+        let (mut receipts, mut bytes) = (Vec::new(), 0);
+        while self.receipted < confirmed
+            && bytes < room
+            && let Some(receipt) = executor.receipt(self.receipted.next())
+        {
+            (self.receipted, bytes) = (receipt.epoch, bytes + receipt.len_in_bytes());
+            receipts.push(receipt);
+        }
+        receipts
+    }
+}
+
+fn unexecuted_epochs(executor: &Executor) -> u64 {
+    executor.logged().since(executor.partition().epoch())
+}
+
+impl Replica {
+    /// Creates or drops the [`Leader`] to match Raft's state. Raft reports a leader only once it has
+    /// handed over every entry of earlier terms, so the executor knows where the log ends.
+    pub fn reconcile_role(&mut self, replicator: &Replicator) {
+        let term = replicator.leading(group(self.id));
+        if term != self.leader.as_ref().map(|leader| leader.term) {
+            let (logged, receipted) = (self.executor.logged(), self.executor.receipted());
+            self.leader = term.map(|term| Leader { term, logged, receipted, logged_at: Time::ZERO });
+        }
+    }
+
+    /// The epoch that must become stable before this leader can log the commands that it holds.
+    pub(super) fn stable_epoch_for_backlog(&self) -> Option<Epoch> {
+        let leader = self.leader.as_ref().filter(|_| self.backlog.weight > 0)?;
+        let is_blocked = leader.logged.since(self.executor.stable()) >= self.bounds.unstable_epochs;
+        is_blocked.then(|| self.executor.stable().next())
+    }
+
+    /// When this replica should start a new epoch, if it leads and has a reason to.
+    ///
+    /// The interval grows while execution is behind. Epochs then become fewer and larger, which is
+    /// cheaper, and a slow exchange of messages cannot build an endless queue of them.
+    pub fn epoch_due(&self, goals: EpochGoals, interval: Time, replicator: &Replicator) -> Option<Time> {
+        let leader = self.leader.as_ref()?;
+        let has_commands =
+            self.backlog.weight > 0 && leader.admits_commands(&self.executor, &self.bounds);
+        let has_receipts = leader.receipted < goals.stable.min(self.confirmations.confirmed());
+        let doublings = (unexecuted_epochs(&self.executor) / 2).min(DOUBLINGS_MAX);
+        ((has_commands || has_receipts) && replicator.takes_proposals(group(self.id)))
+            .then(|| leader.logged_at + interval * (1 << doublings))
+    }
+
+    /// The epoch of the last entry in the log, if this replica leads.
+    pub fn last_proposed(&self) -> Option<Epoch> {
+        self.leader.as_ref().map(|leader| leader.logged)
+    }
+
+    /// Logs an entry with this epoch, if this replica leads and its log has not reached the epoch.
+    /// Returns whether it did.
+    pub fn propose(&mut self, epoch: Epoch, replicator: &mut Replicator, now: Time) -> bool {
+        let Self { executor, bounds, backlog, confirmations, .. } = self;
+        let Some(leader) = self.leader.as_mut().filter(|leader| leader.logged < epoch) else {
+            return false;
+        };
+        if !replicator.takes_proposals(group(self.id)) {
+            return false;
+        }
+        let admits = leader.admits_commands(executor, bounds);
+        let commands = if admits { backlog.take(bounds) } else { Vec::new() };
+        let receipts = leader.take_receipts(executor, confirmations.confirmed(), bounds.receipt_bytes);
+        (leader.logged, leader.logged_at) = (epoch, now);
+        replicator.propose(group(self.id), entry::encode(&Entry { epoch, commands, receipts }));
+        true
+    }
+}
