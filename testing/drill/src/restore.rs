@@ -37,7 +37,6 @@ pub struct RestoreFigures {
     /// From the loss until the new cluster reports normal service. It includes the check of the
     /// backup.
     pub restore_s: f64,
-    pub in_flight_at_the_cut: u64,
     pub looked_up: usize,
     /// Transfers that were answered after the backup began.
     pub sent_again: usize,
@@ -116,7 +115,6 @@ fn destroy_and_restore(
     run.kill(Target::All)?;
     lab.wipe(Target::All)?;
     let checked = directory.check(number, &run.testbed.progress)?;
-    figures.in_flight_at_the_cut = checked.contents.finished_after_the_cut;
     lab.restore_backup(checked, &run.testbed.progress)?;
     run.testbed.load.trust_answers();
     run.testbed.load.accept_ledger(lab.cluster()?.id);

@@ -13,8 +13,6 @@ const STEP_LEN: u64 = 256 << 10;
 
 pub(crate) struct Archive {
     files: Vec<(Range<u64>, PathBuf)>,
-    /// What finishing the cut has added.
-    pub tail: ArchiveBatch,
 }
 
 impl Archive {
@@ -37,11 +35,11 @@ impl Archive {
             }
             files.push((std::mem::replace(&mut start, end)..end, path));
         }
-        Ok(Self { files, tail: ArchiveBatch::at(ArchiveOffset(start)) })
+        Ok(Self { files })
     }
 
     pub fn of_file(path: PathBuf, range: Range<u64>) -> Self {
-        Self { tail: ArchiveBatch::at(ArchiveOffset(range.end)), files: vec![(range, path)] }
+        Self { files: vec![(range, path)] }
     }
 
     pub fn read(&self, wanted: Range<u64>) -> Result<Vec<u8>, Defect> {
@@ -56,8 +54,6 @@ impl Archive {
                 .and_then(|file| file.read_exact_at(&mut bytes[filled..], part.start));
             read.map_err(|error| Defect::new(path, error))?;
         }
-        let part = overlap(&(self.tail.start.0..self.tail.end().0), &wanted);
-        bytes.extend(&self.tail.bytes[part.start as usize..part.end as usize]);
         Ok(bytes)
     }
 
@@ -65,7 +61,8 @@ impl Archive {
     pub fn batches(&self) -> impl Iterator<Item = Result<ArchiveBatch, Defect>> {
         let mut next = self.files.first().map(|(held, _)| ArchiveOffset(held.start));
         std::iter::from_fn(move || {
-            let at = next.take().filter(|&at| at < self.tail.end())?;
+            let at =
+                next.take().filter(|&at| self.files.last().is_some_and(|it| at.0 < it.0.end))?;
             let batch =
                 self.read(at.0..at.0 + STEP_LEN).map(|bytes| store::sound_records(at, bytes));
             let batch =

@@ -1,11 +1,11 @@
 //! Checks a backup offline, by making of it the very ledger that a restore would start from.
 //!
-//! Every byte passes a checksum, the snapshots must be of one cut, and what was in flight must come
-//! to an end. Then the same proof as for a live replica shows that balances follow from postings,
+//! Every byte passes a checksum, the snapshots must be of one cut.
+//! Then the same proof as for a live replica shows that balances follow from postings,
 //! that every transfer has both its legs and its decision, and that all adds up to zero.
 
 use anyhow::Result;
-use ledger::{ArchiveBatch, AuditLog, Evidence, Legs, Partition, PartitionId, Proof, Rebuild};
+use ledger::{AuditLog, Evidence, Legs, Partition, PartitionId, Proof, Rebuild};
 use serde::Serialize;
 
 use crate::archive::Archive;
@@ -25,8 +25,6 @@ pub struct Contents {
     pub accounts: u64,
     /// Settled or declined.
     pub transfers: u64,
-    /// Those of them that had committed at the cut, and were not yet recorded in full.
-    pub finished_after_the_cut: u64,
     pub postings: u64,
     pub cutoffs: u64,
     pub audit_entries: u64,
@@ -39,31 +37,29 @@ impl BackupDirectory {
         let manifest = self.manifest(number)?;
         let whole = |what: String| Defect::new(&self.place(number).0, what);
         let ids = || (0..manifest.partitions.len() as u16).map(PartitionId);
-        let mut archives =
+        let archives =
             ids().map(|id| Archive::open(self, &manifest, id)).collect::<Result<Vec<_>, _>>()?;
 
         let revive =
             |id: PartitionId, crew: &Crew| self.revive(&manifest, id, &archives[id.index()], crew);
         let revived =
             Crew::new("reading records", manifest.bytes()).run(ids(), progress, revive)?;
-        let (mut ledgers, decided): (Vec<_>, Vec<u64>) = revived.into_iter().unzip();
-        Partition::finish_cut(&mut ledgers).map_err(|why| whole(why.to_string()))?;
-        for (ledger, archive) in ledgers.iter_mut().zip(&mut archives) {
-            archive.tail = ledger.take_records().unwrap_or(ArchiveBatch::at(ledger.archive_end()));
+        let (ledgers, decided): (Vec<_>, Vec<u64>) = revived.into_iter().unzip();
+        if ledgers.iter().any(|ledger| ledger.epoch() != ledgers[0].epoch()) {
+            return Err(whole("the partitions' saved states are from different cuts".into()).into());
         }
 
         let jobs = ledgers.iter().map(Partition::image).zip(&archives);
-        let prove = |(image, archive), crew: &Crew| prove(Proof::of_image(image), archive, crew);
+        let prove =
+            |(image, archive), crew: &Crew| prove(Proof::begin(image, || {}), archive, crew);
         let evidence =
             Crew::new("proving balances", manifest.bytes()).run(jobs, progress, prove)?;
         judge(&evidence).map_err(whole)?;
 
         let register = ledgers[AuditLog::ADMIN_PARTITION.index()].audit_log();
-        let finished_after_the_cut = archives.iter().map(|it| it.tail.decisions.len() as u64).sum();
         let contents = Contents {
             accounts: evidence.iter().map(|it| it.accounts).sum(),
-            transfers: decided.iter().sum::<u64>() + finished_after_the_cut,
-            finished_after_the_cut,
+            transfers: decided.iter().sum(),
             postings: evidence.iter().map(|it| it.postings).sum(),
             cutoffs: register.cutoff(None).map_or(0, |latest| latest.number.0),
             audit_entries: register.entries_after(0).count() as u64,

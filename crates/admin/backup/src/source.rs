@@ -41,21 +41,15 @@ impl Source {
         }
     }
 
-    /// Every partition's snapshot of a cut in which all that was acknowledged before this call has
-    /// committed.
+    /// Every partition's snapshot of a cut that holds all that was acknowledged before this call.
     pub fn cut(&mut self, progress: Progress) -> Result<Vec<BackupCut>> {
-        let (started, mut first) = (Instant::now(), None::<Vec<BackupCut>>);
+        let started = Instant::now();
         loop {
-            let trouble = match (self.try_cut(), &first) {
-                (Ok(cut), Some(first)) if BackupCut::covers(&cut, first) => return Ok(cut),
-                (Ok(_), Some(_)) => anyhow!("some partition is behind with the others' messages"),
-                (Ok(cut), None) => {
-                    first = Some(cut);
-                    continue;
-                }
+            let trouble = match self.try_cut() {
+                Ok(cut) => return Ok(cut),
                 // Waiting does not cure a cluster file that names an old ledger.
-                (Err(trouble), _) if trouble.is::<config::Error>() => return Err(trouble),
-                (Err(trouble), _) => trouble,
+                Err(trouble) if trouble.is::<config::Error>() => return Err(trouble),
+                Err(trouble) => trouble,
             };
             ensure!(
                 started.elapsed() < self.patience,
@@ -72,9 +66,9 @@ impl Source {
         let tag = CutTag(rand::random());
         self.insist(CUT_PATIENCE, async |line| Ok(line.begin_cut(tag).await?))?;
         let keeper = self.snapshot(AuditLog::ADMIN_PARTITION, |snapshot| snapshot.tag() == tag)?;
-        let (partitions, cut) = (keeper.placement().all(), keeper.cut());
+        let (partitions, cut) = (keeper.placement().all(), keeper.epoch());
         let others =
-            partitions.skip(1).map(|it| self.snapshot(it, |snapshot| snapshot.cut() == cut));
+            partitions.skip(1).map(|it| self.snapshot(it, |snapshot| snapshot.epoch() == cut));
         std::iter::once(Ok(keeper)).chain(others).collect()
     }
 

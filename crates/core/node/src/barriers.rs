@@ -53,7 +53,8 @@ impl Barriers {
 
     /// Returns the next read that may run, now that this barrier has committed in this epoch.
     pub fn release(&mut self, barrier: CallRef, epoch: Epoch) -> Option<(PartitionId, Request)> {
-        let is_covered = |read: &mut WaitingRead| (read.barrier.0..self.next.0).contains(&barrier.0);
+        let is_covered =
+            |read: &mut WaitingRead| (read.barrier.0..self.next.0).contains(&barrier.0);
         let WaitingRead { partition, origin, query, .. } = self.waiting.pop_front_if(is_covered)?;
         // The audit log records an opening one epoch after it was acknowledged.
         let after = if matches!(query, Query::Audit { .. }) { epoch } else { epoch.previous() };

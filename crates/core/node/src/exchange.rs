@@ -67,13 +67,13 @@ impl Exchange {
         peer.replicas = progress.replicas;
     }
 
-
     /// Sends each subscriber the messages that are new.
     pub fn deliver(&mut self, replicas: &Replicas, outbox: &mut Outbox) {
         for (&node, peer) in &mut self.peers {
             let delivery = |(&stream, subscription): (&Stream, &mut Subscription)| {
                 let (executor, first) = (replicas.get(&stream.from)?.executor(), subscription.next);
-                let steps = (first.0..subscription.awaited.0.saturating_add(IN_FLIGHT_MAX)).map(Step);
+                let steps =
+                    (first.0..subscription.awaited.0.saturating_add(IN_FLIGHT_MAX)).map(Step);
                 let messages: Vec<_> =
                     steps.map_while(|step| executor.message(stream.to, step).cloned()).collect();
                 if first == subscription.awaited {
@@ -167,9 +167,11 @@ impl Exchange {
             let answers_from: Vec<_> =
                 nearest.filter(|(_, nearest)| **nearest == Some(node)).map(|it| it.0).collect();
             let streams_from = |&from| {
-                replicas.iter().filter(move |(to, _)| **to != from).filter_map(move |(&to, replica)| {
-                    Some((Stream { from, to }, replica.executor().awaited(from)?))
-                })
+                replicas.iter().filter(move |(to, _)| **to != from).filter_map(
+                    move |(&to, replica)| {
+                        Some((Stream { from, to }, replica.executor().awaited(from)?))
+                    },
+                )
             };
             let subscriptions = answers_from.iter().flat_map(streams_from).collect();
             let progress =

@@ -157,22 +157,14 @@ fn list(directory: &BackupDirectory) -> Result<Report> {
 }
 
 pub fn describe(Checked { manifest, contents, .. }: &Checked) -> (Value, String) {
-    let Contents {
-        accounts,
-        transfers,
-        finished_after_the_cut,
-        postings,
-        cutoffs,
-        audit_entries,
-        revocations,
-    } = contents;
+    let Contents { accounts, transfers, postings, cutoffs, audit_entries, revocations } = contents;
     let mut json = summary(manifest);
     (json["sound"], json["contents"]) = (true.into(), json!(contents));
     let text = format!(
         "\
 Backup {} is sound. It contains everything that was acknowledged before {}:
   {accounts} accounts, whose balances follow from {postings} postings and add up to zero
-  {transfers} decided transfers, of which {finished_after_the_cut} were in flight when the backup was taken
+  {transfers} decided transfers
   {cutoffs} cut-offs, {audit_entries} audit log entries, {revocations} revoked certificates
 ",
         manifest.number, manifest.begun_at

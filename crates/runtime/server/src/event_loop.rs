@@ -21,7 +21,6 @@ use slab::Slab;
 use store::Store;
 
 use crate::api_workers::Replies;
-use crate::apply_workers::ApplyWorkers;
 use crate::batch_interval::BatchInterval;
 use crate::inbox::{Arrival, Inbox};
 use crate::link::{self, Link};
@@ -32,9 +31,6 @@ use crate::verifier::Verifier;
 
 /// A transfer passes through about six iterations, and waits on average half of this for each.
 const BATCH_INTERVAL: Time = Time::from_micros(300);
-/// For this long after it starts, a node whose callers are served elsewhere catches up without
-/// using every core.
-const GENTLE_CATCH_UP: Time = Time::from_secs(15);
 /// A longer gap between iterations is a stall, since the node's timers ask for one far more often
 /// than this.
 const STALL_THRESHOLD: Time = Time::from_millis(100);
@@ -48,7 +44,6 @@ pub(crate) struct EventLoop {
     links: Links,
     responders: Slab<Responder>,
     replies: Replies,
-    apply_workers: ApplyWorkers,
     verifier: Verifier,
     me: NodeId,
     peers: Peers,
@@ -83,7 +78,6 @@ impl EventLoop {
         peers: Peers,
     ) -> Self {
         let links = Links { topology: node.replicator().topology().clone(), open: [].into() };
-        let apply_workers = ApplyWorkers::new(inbox.clone());
         Self {
             node,
             started: Instant::now(),
@@ -92,7 +86,6 @@ impl EventLoop {
             links,
             responders: Slab::new(),
             replies,
-            apply_workers,
             verifier,
             me,
             peers,
@@ -128,7 +121,7 @@ impl EventLoop {
             });
             self.inbox.take(&mut arrivals);
             arrivals.drain(..).try_for_each(|arrival| self.take(arrival, now))?;
-            self.iterate(now, &mut effects);
+            self.iterate(now, &mut effects)?;
             self.links.each(|_, link| link.flush(instant, write_gap));
             if self.node.replicator().topology().version() != self.links.topology.version() {
                 self.follow_topology()?;
@@ -185,8 +178,7 @@ impl EventLoop {
                 return Err(error).context("stopping, as the disk can no longer be trusted");
             }
             Arrival::SnapshotWanted(partition, reply) => {
-                let ledger = self.node.ledger(partition);
-                let snapshot = ledger.and_then(|ledger| ledger.backup_cut().cloned());
+                let snapshot = self.node.backup_cut(partition).cloned();
                 snapshot.into_iter().for_each(|snapshot| drop(reply.send(snapshot)));
             }
             Arrival::Retired => {
@@ -199,11 +191,11 @@ impl EventLoop {
 
     /// Polls the node and carries out its effects. Most ID lookups are answered from memory, so
     /// their results are fed back at once instead of in the next iteration.
-    fn iterate(&mut self, now: Time, effects: &mut Vec<Effect>) {
+    fn iterate(&mut self, now: Time, effects: &mut Vec<Effect>) -> Result<()> {
         let mut replies = Vec::new();
         loop {
             self.node.poll(now, effects);
-            let findings = self.carry_out(effects, &mut replies);
+            let findings = self.carry_out(effects, &mut replies)?;
             if findings.is_empty() {
                 break;
             }
@@ -212,6 +204,7 @@ impl EventLoop {
         if !replies.is_empty() {
             let _ = self.replies.send(replies);
         }
+        Ok(())
     }
 
     /// Returns the lookups that were answered at once.
@@ -219,7 +212,7 @@ impl EventLoop {
         &mut self,
         effects: &mut Vec<Effect>,
         replies: &mut Vec<(Responder, Reply)>,
-    ) -> Vec<(Lookup, LookupResult)> {
+    ) -> Result<Vec<(Lookup, LookupResult)>> {
         let mut findings = Vec::new();
         for effect in effects.drain(..) {
             match effect {
@@ -246,15 +239,19 @@ impl EventLoop {
                     }
                 }
                 Effect::Disk(job) => self.store.submit(job),
-                Effect::Apply(task) => {
-                    let has_time = self.started.elapsed() < GENTLE_CATCH_UP
-                        && self.node.replicator().is_draining();
-                    self.apply_workers.submit(task, !has_time);
-                }
                 Effect::VerifyImage(sample) => self.verifier.take(sample),
                 Effect::Discard(ledger) => crate::spawn("discard", move || drop(ledger)),
+                Effect::Halt(partition, divergence) => {
+                    return Err(divergence).with_context(|| {
+                        format!(
+                            "stopping, as this node's replica of partition {} may be corrupt; a \
+                             restart executes its log again from the last checkpoint",
+                            partition.0
+                        )
+                    });
+                }
             }
         }
-        findings
+        Ok(findings)
     }
 }

@@ -11,7 +11,6 @@
 //! never decided in this crate.
 
 mod api_workers;
-mod apply_workers;
 mod backend;
 mod batch_interval;
 mod dialling;

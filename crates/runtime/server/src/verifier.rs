@@ -96,7 +96,7 @@ impl Verifier {
             }
             is_new
         });
-        is_new?.then(|| (id, Proof::of_verify_image(sample, || thread::sleep(REST))))
+        is_new?.then(|| (id, Proof::begin(sample.image, || thread::sleep(REST))))
     }
 
     fn read(&self, id: VerifyId, proof: Proof) {

@@ -76,7 +76,7 @@ pub fn check_folder(
         Reader::new(&data_dir, partition, on_step).check(|reader| {
             match reader.read_checkpoint()? {
                 _ if !reader.check.damage.is_empty() => Ok(()),
-                Some(image) => reader.read_archive(Proof::of_image(image)).map(drop),
+                Some(image) => reader.read_archive(Proof::begin(image, || {})).map(drop),
                 None => {
                     Err(io::Error::other("it has no checkpoint yet, and so no balances on disk"))
                 }

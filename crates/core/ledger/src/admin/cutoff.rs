@@ -44,7 +44,10 @@ pub struct Position {
 
 impl Cutoff {
     /// Adds up the shares of all the partitions.
-    pub(crate) fn sum<'a>(shares: impl Iterator<Item = &'a Positions>, asked_at_unix_ms: u64) -> Self {
+    pub(crate) fn sum<'a>(
+        shares: impl Iterator<Item = &'a Positions>,
+        asked_at_unix_ms: u64,
+    ) -> Self {
         let mut cutoff = Self { asked_at_unix_ms, ..Self::default() };
         for share in shares {
             cutoff.number = share.closed;

@@ -99,7 +99,12 @@ impl Partition {
     }
 
     /// Does everything in an epoch that is not a transfer, once its transfers are complete.
-    pub(crate) fn run_admin_work(&mut self, entry: Entry, votes: &[Votes], events: &mut Vec<Event>) {
+    pub(crate) fn run_admin_work(
+        &mut self,
+        entry: Entry,
+        votes: &[Votes],
+        events: &mut Vec<Event>,
+    ) {
         self.state.admin.reports.clear();
         self.write_audit_log(votes, events);
         for command in entry.commands {

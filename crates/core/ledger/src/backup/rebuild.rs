@@ -1,9 +1,7 @@
 //! Rebuilds a partition from its part of a backup cut, by recomputing its accounts from the archive.
 
 use crate::model::account_table::{AccountTable, Row};
-use crate::{
-    AccountId, ArchiveDigest, ArchiveOffset, BackupCut, DamagedRecord, Partition, Record,
-};
+use crate::{AccountId, ArchiveDigest, ArchiveOffset, BackupCut, DamagedRecord, Partition, Record};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum BadCut {

@@ -84,7 +84,8 @@ impl Inbox {
             }
         }
         let end = Step::of(self.first.next(), Phase::Requests);
-        for (_, awaited) in (0..).zip(&mut self.awaited).filter(|(sender, _)| *sender != self.me.0) {
+        for (_, awaited) in (0..).zip(&mut self.awaited).filter(|(sender, _)| *sender != self.me.0)
+        {
             *awaited = end.max(*awaited);
         }
     }

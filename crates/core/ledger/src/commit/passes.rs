@@ -92,7 +92,8 @@ impl Partition {
     /// postponed. Declining those would let unfunded transfers cause a false `overflow`, and giving
     /// out the room in log order would let them starve a small credit for ever.
     fn vote_on_credits(&self, requests: &[Requests], votes: &mut [Votes]) {
-        let total: i128 = requests.iter().flat_map(|it| &it.credits).map(|it| it.amount.wide()).sum();
+        let total: i128 =
+            requests.iter().flat_map(|it| &it.credits).map(|it| it.amount.wide()).sum();
         let mut contested = Vec::new();
         for (sender, requests) in requests.iter().enumerate() {
             let vote = |(place, transfer): (usize, &Transfer)| match self.room_for(transfer) {
@@ -199,7 +200,8 @@ impl Partition {
             {
                 return Err(Divergence::Message);
             }
-            for (&transfer, _) in requests.credits.iter().zip(&verdicts.credits).filter(|it| *it.1) {
+            for (&transfer, _) in requests.credits.iter().zip(&verdicts.credits).filter(|it| *it.1)
+            {
                 self.credit(transfer).ok_or(Divergence::Message)?;
             }
             for (request, &outcome) in requests.ids.iter().zip(&verdicts.ids) {

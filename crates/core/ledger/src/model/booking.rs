@@ -9,8 +9,8 @@
 use crate::model::account_table::Row;
 use crate::partition::State;
 use crate::{
-    AccountId, AdminOpId, ArchiveBatch, Balance, FeedChecksum, Opening, OpeningResult,
-    Partition, Posting, Record, TransferId,
+    AccountId, AdminOpId, ArchiveBatch, Balance, FeedChecksum, Opening, OpeningResult, Partition,
+    Posting, Record, TransferId,
 };
 
 impl Partition {

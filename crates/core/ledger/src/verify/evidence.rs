@@ -39,11 +39,8 @@ impl Evidence {
     pub(super) fn of(image: &CheckpointImage, rest: impl FnMut()) -> Self {
         let (state, partition, archive_end) =
             (image.state(), image.partition(), image.archive_end());
-        let digest = Digest {
-            hasher: SipHasher13::new_with_key(&state.placement.key),
-            len: 0,
-            rest,
-        };
+        let digest =
+            Digest { hasher: SipHasher13::new_with_key(&state.placement.key), len: 0, rest };
         let digest =
             postcard::to_io(state, digest).expect("a digest takes any state").hasher.finish();
         let round = image.epoch().0;

@@ -174,7 +174,6 @@ impl Proof {
         }
     }
 
-
     fn link(
         &self,
         account: AccountId,

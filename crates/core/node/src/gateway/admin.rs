@@ -34,13 +34,15 @@ impl AdminTask {
     /// Returns the reply to the caller, if this response completes the call.
     pub fn on_response(&self, response: Response, origin: CallRef) -> Option<Reply> {
         match (self, response) {
-            (Self::Op(op), Response::AdminOpFinished(action, first_call, cutoff)) => match *action {
-                _ if action.admin_op() != Some((op.id, op.action)) => Some(Reply::Conflict),
-                AuditAction::Changed { refusal, .. } => {
-                    Some(Reply::Changed { refusal, replayed: first_call != origin })
+            (Self::Op(op), Response::AdminOpFinished(action, first_call, cutoff)) => {
+                match *action {
+                    _ if action.admin_op() != Some((op.id, op.action)) => Some(Reply::Conflict),
+                    AuditAction::Changed { refusal, .. } => {
+                        Some(Reply::Changed { refusal, replayed: first_call != origin })
+                    }
+                    _ => cutoff.map(Reply::Cutoff),
                 }
-                _ => cutoff.map(Reply::Cutoff),
-            },
+            }
             (Self::Read(_), Response::Cutoff(cutoff)) => {
                 Some(cutoff.map_or(Reply::UnknownCutoff, Reply::Cutoff))
             }

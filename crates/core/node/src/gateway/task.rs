@@ -100,7 +100,6 @@ impl Task {
         self.weight() == 1
     }
 
-
     /// Whether `test` holds for any partition that the task still needs.
     pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
         match self {

@@ -9,8 +9,8 @@ use service::{MachineChange, Reply, RetryReason};
 
 use super::Node;
 use crate::disk::Job;
-use crate::{Effect, group};
 use crate::replica::Replica;
+use crate::{Effect, group};
 
 impl Node {
     pub(super) fn follow_topology(&mut self) {

@@ -99,8 +99,7 @@ impl Node {
             }
             Done::ArchiveRead(results) => {
                 for (read, scanned) in results {
-                    hosted(replicas, read.partition)
-                        .scan_finished(read, scanned, outbox);
+                    hosted(replicas, read.partition).scan_finished(read, scanned, outbox);
                 }
             }
             Done::Checkpointed { partition, index } => {

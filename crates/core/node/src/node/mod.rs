@@ -10,7 +10,9 @@ mod shutdown;
 
 use std::sync::Arc;
 
-use ledger::{AuditLog, BackupCut, Command, CutTag, Epoch, Executor, Partition, PartitionId, VerifyId};
+use ledger::{
+    AuditLog, BackupCut, Command, CutTag, Epoch, Executor, Partition, PartitionId, VerifyId,
+};
 use replication::{Maintenance, NodeId, Replicator, Topology};
 use service::{Call, Caller, Status};
 
@@ -90,9 +92,7 @@ impl Node {
         let mut replicas: Replicas =
             config.partitions_held(replicator.topology()).map(empty).collect();
         for Checkpoint { ledger, .. } in stored.checkpoints {
-            replicas
-                .entry(ledger.id())
-                .and_modify(|empty| *empty = replica(ledger));
+            replicas.entry(ledger.id()).and_modify(|empty| *empty = replica(ledger));
         }
         Self {
             replicator,

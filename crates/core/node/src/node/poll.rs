@@ -121,7 +121,8 @@ impl Node {
             replica.reconcile_role(&self.replicator);
             self.exchange.goals.raise(replica.goals());
         }
-        if !self.propose_latest_epoch() && self.epoch_due().is_some_and(|it| it <= self.outbox.now) {
+        if !self.propose_latest_epoch() && self.epoch_due().is_some_and(|it| it <= self.outbox.now)
+        {
             self.exchange.goals.logged = self.exchange.goals.logged.next();
             self.propose_latest_epoch();
         }

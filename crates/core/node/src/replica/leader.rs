@@ -79,7 +79,12 @@ impl Leader {
     }
 
     /// The next receipts, as far as another replica has confirmed them.
-    fn take_receipts(&mut self, executor: &Executor, confirmed: Epoch, room: usize) -> Vec<Receipt> {
+    fn take_receipts(
+        &mut self,
+        executor: &Executor,
+        confirmed: Epoch,
+        room: usize,
+    ) -> Vec<Receipt> {
         let (mut receipts, mut bytes) = (Vec::new(), 0);
         while self.receipted < confirmed
             && bytes < room
@@ -103,7 +108,8 @@ impl Replica {
         let term = replicator.leading(group(self.id));
         if term != self.leader.as_ref().map(|leader| leader.term) {
             let (logged, receipted) = (self.executor.logged(), self.executor.receipted());
-            self.leader = term.map(|term| Leader { term, logged, receipted, logged_at: Time::ZERO });
+            self.leader =
+                term.map(|term| Leader { term, logged, receipted, logged_at: Time::ZERO });
         }
     }
 
@@ -118,7 +124,12 @@ impl Replica {
     ///
     /// The interval grows while execution is behind. Epochs then become fewer and larger, which is
     /// cheaper, and a slow exchange of messages cannot build an endless queue of them.
-    pub fn epoch_due(&self, goals: EpochGoals, interval: Time, replicator: &Replicator) -> Option<Time> {
+    pub fn epoch_due(
+        &self,
+        goals: EpochGoals,
+        interval: Time,
+        replicator: &Replicator,
+    ) -> Option<Time> {
         let leader = self.leader.as_ref()?;
         let has_commands =
             self.backlog.weight > 0 && leader.admits_commands(&self.executor, &self.bounds);
@@ -145,7 +156,8 @@ impl Replica {
         }
         let admits = leader.admits_commands(executor, bounds);
         let commands = if admits { backlog.take(bounds) } else { Vec::new() };
-        let receipts = leader.take_receipts(executor, confirmations.confirmed(), bounds.receipt_bytes);
+        let receipts =
+            leader.take_receipts(executor, confirmations.confirmed(), bounds.receipt_bytes);
         (leader.logged, leader.logged_at) = (epoch, now);
         replicator.propose(group(self.id), entry::encode(&Entry { epoch, commands, receipts }));
         true

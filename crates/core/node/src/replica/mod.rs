@@ -107,7 +107,8 @@ impl Replica {
     /// Starts or stops answering another node's gateway.
     pub fn set_answering(&mut self, gateway: NodeId, is_answering: bool) {
         let audience = self.audience;
-        self.audience = if is_answering { audience.with(gateway) } else { audience.without(gateway) };
+        self.audience =
+            if is_answering { audience.with(gateway) } else { audience.without(gateway) };
     }
 
     pub fn receive_commands(&mut self, batch: Vec<Command>, now: Time) {

@@ -142,7 +142,9 @@ impl Replica {
             Some(scan) if !scan.is_empty() => return self.scan(origin, Scan::Feed(scan), outbox),
             Some(scan) => Scan::Feed(scan).run(&mut |_| None),
             // Only a linearizable read can tell a lost cursor from a replica that is behind.
-            None if request.after.is_none() => return outbox.read(self.id, origin, Query::Feed(feed)),
+            None if request.after.is_none() => {
+                return outbox.read(self.id, origin, Query::Feed(feed));
+            }
             None => Some(ScanResult::CursorLost),
         };
         scanned.into_iter().for_each(|it| outbox.respond(origin, Response::Scanned(it.into())));
@@ -151,7 +153,11 @@ impl Replica {
     fn scan(&mut self, origin: CallRef, scan: Scan, outbox: &mut Outbox) {
         let member = scan.member();
         if let Some(live) = self.requests.admit_scan(member, scan.is_live()) {
-            self.submit_scan(ArchiveRead { partition: self.id, origin, member, live }, scan, outbox);
+            self.submit_scan(
+                ArchiveRead { partition: self.id, origin, member, live },
+                scan,
+                outbox,
+            );
         }
     }
 

@@ -228,7 +228,8 @@ impl Replica {
             return u64::MAX;
         }
         let opened = self.ledger().account_count() as u64 - accounts_checkpointed;
-        let worth = tuning.checkpoint_after_bytes.max(accounts_checkpointed * LOG_BYTES_PER_ACCOUNT);
+        let worth =
+            tuning.checkpoint_after_bytes.max(accounts_checkpointed * LOG_BYTES_PER_ACCOUNT);
         100 * (self.storage.bytes_since_checkpoint + opened * ACCOUNT_BYTES) / worth
     }
 

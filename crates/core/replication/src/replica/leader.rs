@@ -100,11 +100,6 @@ impl Leader {
         self.lags.iter_mut().for_each(|lag| lag.recovery_entry_for = None);
     }
 
-    /// The end of the log as of the last tick.
-    pub fn last_at_tick(&self) -> u64 {
-        self.ticked.1
-    }
-
     /// The index that a replica must have stored and applied to count as caught up.
     pub fn horizon(&self) -> u64 {
         self.horizons[0]
@@ -189,7 +184,7 @@ impl Replica {
         let starved = leader
             .stalled_since
             .is_some_and(|since| cluster.now() >= since + cluster.tuning().failure_timeout);
-        self.replicate_to_followers(cluster, tick, starved);
+        self.replicate_to_followers(cluster, starved);
         self.replicate_to_witness(cluster, tick);
         self.serve_reads(cluster);
     }

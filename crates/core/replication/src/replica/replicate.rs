@@ -1,8 +1,8 @@
 //! Log replication from the leader to the other data replicas, with its flow control.
 //!
-//! Appends are pipelined. Voters get each entry at once, before the leader's own fsync and without
-//! waiting for earlier acknowledgements. So does the site without the grant. Other learners get
-//! their entries in batches, on each tick.
+//! Appends are pipelined. Every follower gets each entry at once, before the leader's own fsync and
+//! without waiting for earlier acknowledgements. That includes the learners, because each node
+//! answers its own gateway.
 //!
 //! A follower that is sent entries that are already committed is catching up, and is throttled so
 //! that live traffic keeps its latency. Its budget includes the growth of the log, so it always
@@ -144,8 +144,7 @@ impl FollowerStream {
         let quiet_for = self.sent_at.map_or(Time::MAX, |at| cluster.now() - at);
         let owed = source.committed.min(self.next - 1);
         let unanswered = self.probing || self.matched < self.next - 1 || self.commit_known < owed;
-        if self.commit_sent < owed && quiet_for >= TICK / 2
-            || unanswered && quiet_for >= 2 * cluster.answer_time(self.node)
+        if self.commit_sent < owed || unanswered && quiet_for >= 2 * cluster.answer_time(self.node)
         {
             self.send(cluster, source, Vec::new());
         }
@@ -187,12 +186,7 @@ fn batch<'a>(entries: impl Iterator<Item = &'a Entry>, allowance: u64) -> (Vec<W
 impl Replica {
     /// Sends each follower what is due. `starved` means that commits have stopped, so there is no
     /// live traffic to protect, and catching up is not throttled.
-    pub(super) fn replicate_to_followers(
-        &mut self,
-        cluster: &mut ClusterView,
-        tick: bool,
-        starved: bool,
-    ) {
+    pub(super) fn replicate_to_followers(&mut self, cluster: &mut ClusterView, starved: bool) {
         let Some(leader) = &mut self.leader else { return };
         let (log, committed) = (self.raft.store(), self.raft.raft_log.committed);
         let source = Source {
@@ -202,7 +196,6 @@ impl Replica {
             committed,
             unreadable: self.catch_up.unreadable,
         };
-        let last_at_tick = leader.last_at_tick();
         for follower in &mut leader.followers {
             if follower.next <= log.base().index || !leader.listening.has(follower.node) {
                 follower.probe_from(follower.next.max(log.base().index + 1));
@@ -210,27 +203,15 @@ impl Replica {
             if !leader.listening.has(follower.node) {
                 continue;
             }
-            // If the grant's holder is destroyed, the other site may have to continue from what it
-            // has. If each leader sent to it on its own tick, it could hold a credit in one log
-            // without the debit in another.
-            let is_eager = self.log_config.voters.all().has(follower.node)
-                || cluster.is_excluded(follower.node);
-            // Entries that the last tick could not send follow as soon as possible. A learner that
-            // waited for the next tick would get only `in_flight_bytes_max` in each tick, while the
-            // voters let the log grow by that much in each round trip.
-            let is_overdue = follower.next <= last_at_tick;
-            let due = tick || leader.hurried || is_eager || is_overdue;
             let has_room = || {
                 cluster
                     .status(follower.node, self.group)
                     .is_some_and(|status| status.backlog != Backlog::Full)
             };
-            if due && !follower.probing && has_room() {
+            if !follower.probing && has_room() {
                 follower.send_entries(cluster, &source, !starved);
             }
-            if tick || follower.sent_at.is_none() {
-                follower.send_empty_append(cluster, &source);
-            }
+            follower.send_empty_append(cluster, &source);
         }
     }
 

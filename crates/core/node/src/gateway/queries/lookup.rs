@@ -38,9 +38,7 @@ impl HistoryQuery for Lookup {
     }
 
     fn start(&self, origin: CallRef, outbox: &mut Outbox) {
-        self.open_queries().for_each(|(partition, query)| {
-            outbox.read(partition, origin, query)
-        });
+        self.open_queries().for_each(|(partition, query)| outbox.read(partition, origin, query));
     }
 
     fn on_response(
@@ -52,7 +50,9 @@ impl HistoryQuery for Lookup {
         let tell = |decision| Some(Reply::Decision(Box::new(decision)));
         match (response, self.decision) {
             (Response::Unused(..), None) => Some(Reply::UnknownTransfer),
-            (Response::Decided(DecisionNotice { decision, .. }), None) if self.caller == Caller::Operator => {
+            (Response::Decided(DecisionNotice { decision, .. }), None)
+                if self.caller == Caller::Operator =>
+            {
                 tell(decision)
             }
             (Response::Decided(DecisionNotice { decision, .. }), None) => {
@@ -61,7 +61,9 @@ impl HistoryQuery for Lookup {
                 self.start(origin, outbox);
                 None
             }
-            (Response::Account(_, Some(account)), Some(decision)) if self.caller.acts_for(account.member) => {
+            (Response::Account(_, Some(account)), Some(decision))
+                if self.caller.acts_for(account.member) =>
+            {
                 tell(decision)
             }
             (Response::Account(account, _), Some(_)) => {

@@ -1,11 +1,14 @@
-use ledger::{Balance, CallRef, Command, Opening, Partition, Placement, Proof};
+use ledger::{
+    Advance, Balance, CallRef, Command, Entry, Epoch, Executor, Opening, Partition, Placement,
+    Proof,
+};
 
 use super::super::finding::Kind;
 use super::*;
 
 /// A sound replica of the only partition, whose one account has this limit.
 fn replica(limit: u64) -> Evidence {
-    let mut ledger = Partition::new(
+    let ledger = Partition::new(
         PartitionId(0),
         Placement { key: [1; 16], partitions: 1.try_into().unwrap() },
     );
@@ -15,12 +18,13 @@ fn replica(limit: u64) -> Evidence {
         Balance(5),
         limit.try_into().unwrap(),
     );
-    ledger.apply(
-        Command::Open(CallRef(0), vec![terms.unwrap()], Default::default()),
-        &mut Vec::new(),
-    );
+    let commands = vec![Command::Open(CallRef(0), vec![terms.unwrap()], Default::default())];
+    let mut executor = Executor::new(ledger);
+    executor.commit(Entry { epoch: Epoch(1), commands, ..Entry::default() }).unwrap();
+    while executor.advance(&mut Vec::new()).unwrap() != Advance::Blocked {}
+    let mut ledger = executor.into_partition();
     let archive = ledger.take_records().unwrap().bytes;
-    let mut proof = Proof::of_image(ledger.image());
+    let mut proof = Proof::begin(ledger.image(), || {});
     proof.read(&archive).unwrap();
     proof.finish()
 }
