@@ -260,7 +260,8 @@ impl World<'_> {
                 check!(opened, "new accounts were answered with {results:?}");
                 openings.iter().for_each(|opening| self.check_opening(opening.account));
             }
-            (&Call::Balance(account), Reply::Account(_)) => self.check_read(account, sent),
+            (Call::Balance(_), Reply::Account(_) | Reply::UnknownAccount)
+            | (Call::Lookup(_), Reply::UnknownTransfer) => self.check_read(node, sent),
             (Call::AdminOp(operation), reply) => self.check_admin_reply(operation, reply),
             _ => {}
         }

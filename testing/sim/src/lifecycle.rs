@@ -9,6 +9,7 @@ use ledger::{PartitionId, Transfer};
 use service::{Call, Caller, Mode, OPENINGS_MAX, Reply};
 
 use crate::clock::ms;
+use crate::coverage::Seen;
 use crate::disk::bytes_of;
 use crate::failure::{check, fail};
 use crate::invariants::group;
@@ -20,6 +21,9 @@ use crate::world::World;
 /// Longer than any return to normal takes, including the longest hold-down. Only a run that is
 /// stuck waits this long.
 const TIMEOUT: Duration = Duration::from_secs(100);
+/// How long the logs of an idle cluster must stay as they are, and how long they may take to stop.
+const IDLE_FOR: Duration = ms(300);
+const IDLE_WITHIN: Duration = ms(3000);
 const STORM_CALLS: usize = 30;
 
 impl World<'_> {
@@ -53,20 +57,18 @@ impl World<'_> {
         self.retries_write_nothing();
         self.read_accounts();
         self.finish_feeds();
+        self.take_last_backup_cut();
         self.await_quiet();
         self.await_that("the logs are short", Self::logs_are_short);
         self.await_that("no disk keeps what has moved away", Self::disks_are_tidy);
-        self.await_that("every apply task has finished", |world| {
-            world
-                .machines
-                .iter()
-                .flat_map(|machine| &machine.process)
-                .all(|process| process.apply_tasks.is_empty())
-        });
+        self.idle_cluster_writes_nothing();
         self.compare_replicas();
         self.invariants.check_double_entry();
         self.check_admin_operations();
         self.check_backups();
+        let references = self.invariants.references();
+        let any_undecided = references.iter().any(|it| it.undecided_transfers > 0);
+        self.trace.coverage.note_if(any_undecided, Seen::TransferLeftUndecided);
         let verdict = self.clients.verdict(&self.readers.history);
         check!(verdict.violations() == 0, "the history breaks a promise\n{verdict}");
         self.check_earlier_histories();
@@ -125,7 +127,7 @@ impl World<'_> {
         })
     }
 
-    /// Runs until every call has its reply, nothing is in flight, and every replica has applied and
+    /// Runs until every call has its reply, nothing is in flight, and every replica has executed and
     /// archived every entry.
     pub fn await_quiet(&mut self) {
         // A leader may buffer a command for a few milliseconds, where the simulator cannot see it.
@@ -142,6 +144,7 @@ impl World<'_> {
 
     fn is_at_rest(&self, partition: PartitionId) -> bool {
         let reference = self.invariants.reference(partition);
+        let epoch = reference.logged();
         let is_caught_up = |node| {
             let archived = self
                 .machine(node)
@@ -153,9 +156,10 @@ impl World<'_> {
             let applied = self.replicator(node).applied(group(partition)).index;
             self.replica(node, partition)
                 .is_some_and(|it| [applied, it.last.index] == [reference.last_index(); 2])
-                && archived == Some(reference.ledger.archive_end())
+                && archived == Some(reference.ledger().archive_end())
+                && self.executor(node, partition).map(|it| it.partition().epoch()) == Some(epoch)
         };
-        reference.ledger.work_in_flight() + reference.ledger.expected().count() == 0
+        !reference.ledger().has_unfinished_admin_work()
             && self.replicas_of(partition).iter().all(is_caught_up)
     }
 
@@ -164,7 +168,8 @@ impl World<'_> {
     fn logs_are_short(&self) -> bool {
         let tuning = &self.setup.tuning;
         self.partitions().all(|partition| {
-            let image = bytes_of(self.invariants.reference(partition).ledger.image()).len() as u64;
+            let image =
+                bytes_of(self.invariants.reference(partition).ledger().image()).len() as u64;
             let bound =
                 2 * (tuning.checkpoint_after_bytes + image) + tuning.replication.retain_bytes_max;
             let bytes = |node| self.machine(node).disk.contents.log_bytes(group(partition));
@@ -206,26 +211,49 @@ impl World<'_> {
         }
     }
 
-    /// Checks that retrying decided transfers adds no claim or reservation to any log. Every ID has
+    /// Checks that retrying decided transfers adds no transfer to any log. Every ID has
     /// been decided by now.
     fn retries_write_nothing(&mut self) {
         // A follower buffers a misdirected request for this long, and logs it if it becomes the
         // leader.
         self.run(self.setup.tuning.resend_after + self.setup.tuning.tick);
-        let prepares = |world: &Self| {
-            world.invariants.references().iter().map(|reference| reference.prepares).sum::<u64>()
+        let logged = |world: &Self| {
+            world
+                .invariants
+                .references()
+                .iter()
+                .map(|reference| reference.logged_transfers)
+                .sum::<u64>()
         };
-        let (before, first) = (prepares(self), self.clients.calls.len());
+        let (before, first) = (logged(self), self.clients.calls.len());
         self.retry_storm(STORM_CALLS);
         self.await_that("the storm is answered", |world| {
             world.clients.calls[first..].iter().all(|sent| sent.reply.is_some())
         });
         self.await_quiet();
         check!(
-            prepares(self) == before,
-            "retries of stored outcomes logged {} commands",
-            prepares(self) - before
+            logged(self) == before,
+            "retries of stored outcomes logged {} transfers",
+            logged(self) - before
         );
+    }
+
+    /// Checks that the logs stop growing once no client calls. Checkpoints that are due may still
+    /// need a few epochs.
+    fn idle_cluster_writes_nothing(&mut self) {
+        let lengths = |world: &Self| -> u64 {
+            world.invariants.references().iter().map(|reference| reference.last_index()).sum()
+        };
+        let end = self.now + IDLE_WITHIN;
+        while let before = lengths(self)
+            && self.run_until(IDLE_FOR, |world| lengths(world) > before)
+        {
+            if self.now > end {
+                self.describe();
+                fail!(Stuck, "the logs of an idle cluster are still growing after {IDLE_WITHIN:?}");
+            }
+        }
+        self.await_quiet();
     }
 
     fn read_accounts(&mut self) {
@@ -240,10 +268,9 @@ impl World<'_> {
 
     fn compare_replicas(&self) {
         for partition in self.partitions() {
-            let reference = bytes_of(self.invariants.reference(partition).ledger.image());
+            let reference = bytes_of(self.invariants.reference(partition).ledger().image());
             for node in self.replicas_of(partition).iter() {
-                let ledger =
-                    self.node(node).and_then(|node| node.ledger(partition)).expect("it holds it");
+                let ledger = self.executor(node, partition).expect("it holds it").partition();
                 check!(
                     bytes_of(ledger.image()) == reference,
                     "p{}: {}'s ledger differs",

@@ -35,9 +35,6 @@ pub struct Machine {
 pub struct Process {
     pub node: Node,
     pub inbox: Vec<Input>,
-    /// The apply tasks that a real node would run on worker threads, each with the time at which it
-    /// finishes.
-    pub apply_tasks: Vec<(Time, node::ApplyTask)>,
     pub next_iteration_at: Time,
     pub paused_until: Time,
     pub is_stopping: bool,
@@ -104,7 +101,6 @@ impl Process {
         Self {
             node,
             inbox: Vec::new(),
-            apply_tasks: Vec::new(),
             next_iteration_at: first_iteration,
             paused_until: first_iteration,
             is_stopping: false,

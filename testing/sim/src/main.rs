@@ -58,7 +58,7 @@ struct Args {
     /// Remove a safety rule from the simulated nodes, which should make runs fail
     #[arg(long, value_name = "RULE", value_parser = rule())]
     without: Option<Rule>,
-    /// Give each site this many machines; most scripts need three [default: three to five, drawn
+    /// Give each site this many machines; most scripts need three [default: three to six, drawn
     /// from the seed]
     #[arg(long, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(3..=MACHINES_A_SITE_MAX.into()))]

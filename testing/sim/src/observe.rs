@@ -92,16 +92,29 @@ impl World<'_> {
         }
         for partition in self.partitions() {
             let reference = self.invariants.reference(partition);
-            let (last, in_flight) = (reference.last_index(), reference.ledger.work_in_flight());
+            let (last, logged, receipted) =
+                (reference.last_index(), reference.logged(), reference.receipted());
             say!(
                 self,
                 Events,
-                "p{}: {last} entries are committed, and {in_flight} messages and transfers are in flight",
+                "p{}: {last} entries are committed, through epoch {logged} and receipt {receipted}",
                 partition.0
             );
             for node in self.setup.nodes.iter() {
                 if let Some(replica) = self.replica(node, partition).cloned() {
                     say!(self, Events, "p{}: {} is {replica:?}", partition.0, name(node));
+                }
+                let progress = self
+                    .executor(node, partition)
+                    .map(|it| (it.logged(), it.sent(), it.partition().epoch(), it.stable()));
+                if let Some((logged, sent, finished, stable)) = progress {
+                    say!(
+                        self,
+                        Events,
+                        "p{}: {} has taken epoch {logged}, finished {finished}, is at {sent:?}, and knows {stable} to be stable",
+                        partition.0,
+                        name(node)
+                    );
                 }
             }
         }

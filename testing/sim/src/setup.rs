@@ -60,11 +60,16 @@ impl Setup {
     }
 
     pub fn random(rng: &mut SimRng) -> Self {
-        let machines = rng.weighted(&[(17, 3), (2, 4), (1, 5)]);
+        let machines = rng.weighted(&[(11, 3), (2, 4), (1, 5), (6, 6)]);
+        // With six machines in a site, these make the partitions exchange votes over the network.
+        let partitions = match machines {
+            6 => rng.within(2..=6),
+            _ => rng.weighted(&[(3, 1), (4, 2), (3, 3), (1, 4)]),
+        };
         Self {
             nodes: Nodes::of_cluster(machines),
             possible_nodes: Nodes::of_cluster(machines + 1),
-            placement: placement(rng.weighted(&[(3, 1), (4, 2), (3, 3), (1, 4)]), rng),
+            placement: placement(partitions, rng),
             tuning: tuning(rng),
             to_witness: rng.pick(&[ms(5), ms(5), ms(25)]),
             sync: rng.pick(&[us(100), us(500), ms(2)]),
@@ -112,18 +117,17 @@ fn tuning(rng: &mut SimRng) -> Tuning {
     let (usual, tiny_percent) = (Tuning::default(), rng.pick(&[0, 20, 50, 100]));
     Tuning {
         replication: replication_tuning(rng, tiny_percent),
-        entry_gap: rng.pick(&[Duration::ZERO, usual.entry_gap, ms(4)]),
-        apply_gap: rng.pick(&[Duration::ZERO, usual.apply_gap]),
+        epoch_interval: rng.pick(&[Duration::ZERO, usual.epoch_interval, ms(4)]),
+        epoch_interval_apart: rng.pick(&[Duration::ZERO, usual.epoch_interval_apart, ms(4)]),
         tick: rng.pick(&[usual.tick, ms(25)]),
-        expect_for: rng.pick(&[Duration::ZERO, usual.expect_for]),
-        chase_after: rng.pick(&[ms(1), usual.chase_after, ms(80)]),
+        idle_progress_every: rng.pick(&[ms(30), usual.idle_progress_every]),
+        redeliver_after: rng.pick(&[ms(1), usual.redeliver_after, ms(80)]),
         resend_after: rng.pick(&[ms(25), usual.resend_after, usual.resend_after]),
         call_deadline: rng.pick(&[ms(250), usual.call_deadline]),
         hand_over_within: rng.pick(&[ms(20), ms(500)]),
         shutdown_notice: rng.pick(&[Duration::ZERO, usual.shutdown_notice]),
         calls_max: rng.pick(&[3, usual.calls_max, usual.calls_max]),
         concurrency_min: rng.pick(&[2, usual.concurrency_min, usual.concurrency_min]),
-        work_in_flight_max: rng.pick(&[8, usual.work_in_flight_max, usual.work_in_flight_max]),
         checkpoint_after_bytes: rng.pick(&[500, 3000, 20_000, usual.checkpoint_after_bytes]),
         dedup_window: rng.pick(&[2, 8, 64]),
         bounds: bounds(rng, tiny_percent),
@@ -138,21 +142,16 @@ fn bound<T: Copy>(rng: &mut SimRng, percent: u32, tiny: &[T], usual: T) -> T {
 
 fn bounds(rng: &mut SimRng, percent: u32) -> Bounds {
     let usual = Bounds::default();
-    let backlog_bytes = bound(rng, percent, &[300, 700], usual.backlog_bytes);
-    let for_new_work = bound(rng, percent, &[150, 400], usual.backlog_bytes_for_new_work);
     Bounds {
-        full_entry_bytes: bound(rng, percent, &[1, 60, 200], usual.full_entry_bytes),
-        apply_bytes: bound(rng, percent, &[1, 100], usual.apply_bytes),
-        backlog_bytes_for_new_work: for_new_work.min(backlog_bytes),
-        backlog_bytes,
-        reserves_remembered: bound(rng, percent, &[1, 2], usual.reserves_remembered),
-        chases_a_sweep: bound(rng, percent, &[1, 2], usual.chases_a_sweep),
-        delivery_messages: bound(rng, percent, &[1, 2], usual.delivery_messages),
-        queries: bound(rng, percent, &[2, 6], usual.queries),
-        early_requests: bound(rng, percent, &[1, 6], usual.early_requests),
-        deferred_requests: bound(rng, percent, &[1, 6], usual.deferred_requests),
+        full_entry_weight: bound(rng, percent, &[1, 2, 5], usual.full_entry_weight),
+        receipt_bytes: bound(rng, percent, &[1, 200], usual.receipt_bytes),
+        execute_weight: bound(rng, percent, &[1, 10], usual.execute_weight),
+        backlog_weight: bound(rng, percent, &[4, 12], usual.backlog_weight),
+        unexecuted_epochs: bound(rng, percent, &[1, 3], usual.unexecuted_epochs),
+        unstable_epochs: bound(rng, percent, &[4, 16], usual.unstable_epochs),
+        replay_epochs: bound(rng, percent, &[1, 2], usual.replay_epochs),
+        waiting_requests: bound(rng, percent, &[2, 6], usual.waiting_requests),
         lookups: bound(rng, percent, &[2, 8], usual.lookups),
-        duplicate_waiter_ids: bound(rng, percent, &[1, 2], usual.duplicate_waiter_ids),
     }
 }
 

@@ -36,8 +36,8 @@ pub enum Event {
     Write,
     /// A replica begins to copy a peer's checkpoint.
     Fetch,
-    /// A transfer is answered before its credit is in the log.
-    EarlyAnswer,
+    /// A transfer is answered before its epoch is stable.
+    UnstableAnswer,
 }
 
 /// The nodes that took part in an event. The peer is the other end of a message or a state
@@ -153,7 +153,7 @@ impl World<'_> {
     }
 
     /// Does something that is likely to cause the event. The load alone causes acknowledgements,
-    /// writes and early answers.
+    /// writes and answers.
     fn provoke(&mut self, event: Event) {
         let partition = self.any_partition();
         let (replica, leader) =
@@ -187,7 +187,7 @@ impl World<'_> {
                 }
                 self.start(replica);
             }
-            Event::Acknowledgement | Event::Write | Event::EarlyAnswer => {}
+            Event::Acknowledgement | Event::Write | Event::UnstableAnswer => {}
         }
     }
 

@@ -22,8 +22,8 @@ pub struct Workload {
     contended: Vec<Opening>,
     /// The percentage of picks that go straight to the first of those accounts.
     hot_percent: u32,
-    /// The percentage of transfers that credit an unknown account. They are declined, so their
-    /// reservations are released.
+    /// The percentage of transfers that credit an unknown account. They are declined by the
+    /// vote of the credit's partition.
     unknown_credit_percent: u32,
     /// For each partition, two accounts with ample funds. Transfers between them probe whether the
     /// partition is serving.

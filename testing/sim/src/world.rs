@@ -5,9 +5,9 @@
 use std::mem;
 use std::time::Duration;
 
-use ledger::{CheckpointImage, PartitionId};
+use ledger::{CheckpointImage, Executor, PartitionId};
 use node::disk::{Done, Job, LookupResult};
-use node::{Effect, Input, LeaderRequest, Message, Node, Time};
+use node::{Effect, Input, Message, Node, Time};
 use replication::{Applied, Change, NodeId, Topology};
 
 use crate::clients::Clients;
@@ -29,7 +29,6 @@ use crate::zombie::Zombie;
 
 /// The shortest step by which `run_until` advances between two tests of its condition.
 const POLL_INTERVAL: Duration = us(100);
-const SLOW_APPLY: Duration = us(20_000);
 const IDLE_ITERATIONS_MAX: u32 = 1000;
 
 /// The whole state of one run. Most modules of this crate add methods to it.
@@ -142,6 +141,10 @@ impl<'run> World<'run> {
         self.machine(node).node()
     }
 
+    pub fn executor(&self, node: NodeId, partition: PartitionId) -> Option<&Executor> {
+        self.node(node)?.executor(partition)
+    }
+
     pub fn give(&mut self, node: NodeId, input: Input) {
         let wake_by = self.now + self.rng.up_to(self.setup.reaction);
         self.machine_mut(node).give(input, wake_by);
@@ -181,8 +184,6 @@ impl<'run> World<'run> {
         let mut effects = mem::take(&mut self.effects);
         let Machine { process, clock, .. } = &mut self.machines[nodes::index(node)];
         let process = process.as_mut().expect("only a running process has iterations");
-        let finished = process.apply_tasks.extract_if(.., |(due, _)| *due <= self.now);
-        process.inbox.extend(finished.map(|(_, task)| Input::Applied(task)));
         let (reading, had_input) = (clock.read(self.now), !process.inbox.is_empty());
         for input in process.inbox.drain(..) {
             if let Input::Call(call, ..) = input {
@@ -196,17 +197,6 @@ impl<'run> World<'run> {
         }
         process.node.poll(reading, &mut effects);
         process.next_iteration_at = clock.when(process.node.wake_at()).max(self.now + us(1));
-        for effect in effects.extract_if(.., |effect| matches!(effect, Effect::Apply(_))) {
-            let Effect::Apply(mut task) = effect else { unreachable!("it was picked out") };
-            task.run();
-            let longest = if self.rng.percent(3) { SLOW_APPLY } else { POLL_INTERVAL };
-            process.apply_tasks.push((self.now + us(1) + self.rng.up_to(longest), task));
-        }
-        process.next_iteration_at = process
-            .apply_tasks
-            .iter()
-            .map(|(due, _)| *due)
-            .fold(process.next_iteration_at, Time::min);
         let spins = !had_input && effects.is_empty() && process.node.wake_at() <= reading;
         process.idle_iterations = if spins { process.idle_iterations + 1 } else { 0 };
         if process.idle_iterations > IDLE_ITERATIONS_MAX {
@@ -227,7 +217,10 @@ impl<'run> World<'run> {
                 Effect::Disk(_) | Effect::VerifyImage(_) if self.machine(node).disk.has_failed => {}
                 Effect::Disk(job) => self.begin_disk_job(node, job),
                 Effect::VerifyImage(image) => self.check_verify_image(node, *image),
-                Effect::Apply(_) | Effect::Discard(_) => {}
+                Effect::Discard(_) => {}
+                Effect::Halt(partition, why) => {
+                    fail!(Unsafe, "p{}: {} halts, because {why}", partition.0, name(node))
+                }
             }
         }
         self.check_waiting_calls(node);
@@ -251,15 +244,8 @@ impl<'run> World<'run> {
             let bytes = postcard::to_stdvec(&envelope.message).expect("a message can be encoded");
             envelope.message = postcard::from_bytes(&bytes).expect("a message can be decoded");
         }
-        match envelope.message {
-            Message::LeaderRequest(.., LeaderRequest::ClaimAgain(_)) => {
-                self.trace.coverage.note(Seen::ClaimChased)
-            }
-            Message::LeaderRequest(.., LeaderRequest::ReserveAgain(_)) => {
-                self.trace.coverage.note(Seen::ReserveChased)
-            }
-            _ => {}
-        }
+        let is_delivery = matches!(envelope.message, Message::Deliveries(_));
+        self.trace.coverage.note_if(is_delivery, Seen::VotesCrossedTheNetwork);
         self.check_message(&envelope);
         self.check_sent(&envelope);
         self.note_sent(&envelope);

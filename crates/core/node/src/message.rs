@@ -146,6 +146,7 @@ pub(crate) fn first_origin(gateway: NodeId, incarnation: u64) -> CallRef {
     origin(gateway, incarnation % (1 << 55))
 }
 
-pub(crate) fn gateway_of(origin: CallRef) -> NodeId {
+/// The node whose gateway made the call.
+pub fn gateway_of(origin: CallRef) -> NodeId {
     NodeId((origin.0 >> 56) as u8)
 }

@@ -11,12 +11,11 @@ use node::Time;
 use service::{Call, Caller, Reply};
 
 use super::Reference;
-use crate::coverage::Seen;
 use crate::failure::check;
 use crate::world::World;
 
 pub fn reference_audit_log(references: &[Reference]) -> &AuditLog {
-    references[AuditLog::ADMIN_PARTITION.index()].ledger.audit_log()
+    references[AuditLog::ADMIN_PARTITION.index()].ledger().audit_log()
 }
 
 /// Returns the changes that were made and not refused, with their IDs.
@@ -82,7 +81,7 @@ impl World<'_> {
             if let AuditAction::Opened { count, .. } = it.action { count as usize } else { 0 }
         });
         let accounts: usize =
-            references.iter().map(|reference| reference.ledger.account_count()).sum();
+            references.iter().map(|reference| reference.ledger().account_count()).sum();
         check!(
             opened.sum::<usize>() == accounts,
             "the audit log does not account for {accounts} accounts"
@@ -110,13 +109,6 @@ impl World<'_> {
                 &cutoff_of,
             );
         }
-        self.trace
-            .coverage
-            .note_if(postings.iter().any(|posting| posting.late), Seen::DebitPostedAfterItsCutoff);
-        self.trace.coverage.note_if(
-            references.iter().any(|it| it.has_halted_an_account),
-            Seen::ChangeWaitedForDebits,
-        );
     }
 
     fn read_audit_log(&mut self) -> Vec<AuditEntry> {

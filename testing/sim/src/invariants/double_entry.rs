@@ -47,12 +47,8 @@ pub fn check_double_entry(references: &[Reference]) {
         .map(|at| (posted.get(at), owed.get(at)))
         .find(|(one, other)| one != other);
     check!(odd.is_none(), "P3: the postings and the settled transfers first differ at {odd:?}");
-    check!(
-        references.iter().all(Reference::has_decided_every_early_ack),
-        "P1: an acknowledged transfer was never decided in the log"
-    );
     references.iter().for_each(|reference| check_accounts(reference, references));
-    let total: i128 = references.iter().map(|reference| reference.ledger.net_position()).sum();
+    let total: i128 = references.iter().map(|reference| reference.ledger().net_position()).sum();
     check!(total == 0, "P3: all balances add up to {total}");
 }
 
@@ -84,7 +80,7 @@ fn check_accounts(reference: &Reference, references: &[Reference]) {
         }
     }
     for (id, (.., balance)) in accounts {
-        let held = reference.ledger.account(id).map(|account| account.balance);
+        let held = reference.ledger().account(id).map(|account| account.balance);
         check!(
             held == Some(balance),
             "P3: account {id} holds {held:?}, and its postings say {balance:?}"

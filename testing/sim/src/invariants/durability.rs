@@ -1,7 +1,7 @@
 //! Checks P1 by looking at the simulated disks, at every commit and again whenever a client is
 //! given a final answer.
 
-use ledger::{AccountId, Decision, Outcome, PartitionId, Transfer};
+use ledger::{AccountId, Decision, Epoch, Outcome, PartitionId, Transfer, TransferId};
 use replication::Site;
 
 use super::logs::group;
@@ -12,51 +12,50 @@ use crate::triggers::Event;
 use crate::world::World;
 
 impl World<'_> {
-    /// Checks that an outcome is durable as it is given to a client.
-    ///
-    /// Either the credit's partition has logged the decision, or this is an early acknowledgement.
-    /// In the second case the claim and the reservation must both be durable, and the reference
-    /// remembers that the credit's partition has to log the same decision later.
+    /// The reference's decision on an ID, and the epoch in which it was made.
+    pub fn decision(&self, id: TransferId) -> Option<(Epoch, Decision)> {
+        self.invariants.reference(self.setup.placement.of_id(id)).decision(id)
+    }
+
+    /// Checks that an outcome is true and durable as it is given to a client.
     pub fn check_outcome(&mut self, transfer: Transfer, outcome: Outcome) {
-        let (placement, decision) = (self.setup.placement, Decision { transfer, outcome });
-        let id_partition = placement.of_id(transfer.id);
-        let [debit, credit] =
-            [transfer.debit, transfer.credit].map(|account| placement.of_account(account));
-        let votes = self
-            .invariants
-            .reference(id_partition)
-            .claim(transfer)
-            .zip(self.invariants.reference(debit).reserve(transfer));
-        let in_both_sites = match (self.invariants.reference(credit).decision(transfer.id), votes) {
-            (Some((index, decided)), _) if decided == decision => self.check_durable(credit, index),
-            (None, Some((claim, reserve))) => {
-                self.trace.coverage.note(Seen::AcknowledgedAfterOneRound);
-                self.invariants.references[credit.index()].note_early_ack(decision);
-                if let Some(leader) = self.leader(credit) {
-                    self.note_event(Event::EarlyAnswer, leader, leader, Some(credit));
-                }
-                self.check_durable(id_partition, claim) & self.check_durable(debit, reserve)
-            }
-            (decided, _) => {
-                fail!(
-                    Unsafe,
-                    "P1: {transfer:?} is answered {outcome:?}, and the log says {decided:?}"
-                )
-            }
+        let decided = self.decision(transfer.id);
+        let Some((epoch, _)) = decided.filter(|it| it.1 == Decision { transfer, outcome }) else {
+            fail!(Unsafe, "P1: {transfer:?} is answered {outcome:?}, and the logs say {decided:?}")
         };
+        let in_both_sites = self.check_epoch_is_durable(epoch);
         self.trace.coverage.note_if(!in_both_sites, Seen::AcknowledgedByOneSite);
+        if epoch > self.invariants.stable() {
+            self.trace.coverage.note(Seen::AcknowledgedBeforeStable);
+            let credit = self.setup.placement.of_account(transfer.credit);
+            if let Some(leader) = self.leader(credit) {
+                self.note_event(Event::UnstableAnswer, leader, leader, Some(credit));
+            }
+        }
     }
 
     /// Checks that an account's opening is durable as it is acknowledged.
     pub fn check_opening(&self, account: AccountId) {
         let partition = self.setup.placement.of_account(account);
         match self.invariants.reference(partition).opening(account) {
-            Some(index) => _ = self.check_durable(partition, index),
+            Some(epoch) => _ = self.check_epoch_is_durable(epoch),
             None => fail!(
                 Unsafe,
                 "P1: account {account} is acknowledged as open, but is not in the log"
             ),
         }
+    }
+
+    /// Checks that an epoch is durable in every log, since any log's entry can change an outcome.
+    /// Returns true if it is so in both sites.
+    fn check_epoch_is_durable(&self, epoch: Epoch) -> bool {
+        let in_both_sites = |partition| {
+            let Some(index) = self.invariants.reference(partition).index_closing(epoch) else {
+                fail!(Unsafe, "P1: epoch {epoch} is answered, and p{} lacks it", partition.0)
+            };
+            self.check_durable(partition, index)
+        };
+        self.partitions().map(in_both_sites).fold(true, |all, one| all & one)
     }
 
     /// Checks that a committed entry is on three disks that span both sites, or else on two disks

@@ -85,6 +85,7 @@ impl World<'_> {
                 name(node)
             );
             self.check_commits(node, partition, &before, &after);
+            self.check_learnt_commits(node, partition, after.term);
             if after.leads && (before.leads, before.term) != (true, after.term) {
                 self.check_election(node, partition, &after);
             }
@@ -95,6 +96,10 @@ impl World<'_> {
             );
             self.trace_changes(node, partition, &before, &after);
             view.replicas[partition.index()] = Some(after);
+        }
+        // An epoch may have been executed with entries that this iteration committed in any log.
+        for partition in self.partitions() {
+            self.check_execution(node, partition, &mut view.record[partition.index()]);
         }
         let grant = self.replicator(node).grant();
         if mem::replace(&mut view.grant, grant) != grant && W.has(node) {
@@ -130,12 +135,11 @@ impl World<'_> {
         before: &ReplicaProbe,
         after: &ReplicaProbe,
     ) {
-        let (p, disk) = (partition.0, &self.machines[nodes::index(node)].disk.contents);
-        let reference = &mut self.invariants.references[partition.index()];
-        let known = reference.last_index();
-        for index in before.committed.max(disk.checkpoint_index(group(partition)).min(known)) + 1
-            ..=after.committed
-        {
+        let (p, known) = (partition.0, self.invariants.reference(partition).last_index());
+        let checkpointed = self.machine(node).disk.contents.checkpoint_index(group(partition));
+        for index in before.committed.max(checkpointed.min(known)) + 1..=after.committed {
+            let (disk, reference) =
+                (&self.machine(node).disk.contents, self.invariants.reference(partition));
             match (disk.entry(group(partition), index), reference.entry(index)) {
                 (Some(entry), Some(first)) => {
                     check!(
@@ -144,11 +148,7 @@ impl World<'_> {
                         name(node)
                     )
                 }
-                (Some(entry), None) => {
-                    let is_full = entry.data.len() >= self.setup.tuning.bounds.full_entry_bytes;
-                    self.trace.coverage.note_if(is_full, Seen::FullEntry);
-                    reference.commit(entry.clone(), after.term)
-                }
+                (Some(entry), None) => self.take_as_committed(partition, entry.clone(), after.term),
                 (None, _) if index <= known => {}
                 (None, _) => {
                     fail!(
@@ -159,10 +159,7 @@ impl World<'_> {
                 }
             }
         }
-        if reference.last_index() > known {
-            self.invariants.commits.extend(
-                reference.last_committed_by(u64::MAX).map(|last| ((partition, self.now), last)),
-            );
+        if after.committed > known {
             self.check_durable(partition, after.committed);
         }
     }

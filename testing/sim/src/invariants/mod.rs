@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `logs` | Elections and commits. It feeds each committed entry to `reference` |
 //! | `reference` | One correct copy of each partition, with which the replicas are compared |
+//! | `execution` | Each replica's results, and that only stable epochs leave its memory |
 //! | `durability` | That whatever is committed or acknowledged is on enough disks (P1) |
 //! | `protocol` | The rules behind the promises, such as that a vote is stored before it is sent |
 //! | `quorums` | That a commit does not rest on an acknowledgement that a restart has outdated |
@@ -18,6 +19,7 @@ mod admin;
 mod backups;
 mod double_entry;
 mod durability;
+mod execution;
 mod logs;
 mod protocol;
 mod quorums;
@@ -77,7 +79,8 @@ impl Invariants {
     }
 
     /// Returns the checks for a new ledger, which a disaster recovery has started from these logs.
-    pub fn inheriting(setup: &Setup, references: Vec<Reference>) -> Self {
+    pub fn inheriting(setup: &Setup, mut references: Vec<Reference>) -> Self {
+        reference::execute(&mut references);
         Self { references, ..Self::new(setup) }
     }
 
@@ -96,7 +99,7 @@ impl Invariants {
     pub fn every_partition_has_had_a_leader(&self) -> bool {
         self.references
             .iter()
-            .all(|reference| self.leaders.keys().any(|(of, _)| *of == reference.ledger.id()))
+            .all(|reference| self.leaders.keys().any(|(of, _)| *of == reference.ledger().id()))
     }
 
     pub fn reference(&self, partition: PartitionId) -> &Reference {
@@ -163,18 +166,9 @@ impl World<'_> {
 
     pub fn check_disk_job(&mut self, node: NodeId, job: &Job) {
         match job {
-            Job::Archive(partition, batch) => {
-                let same = self
-                    .invariants
-                    .reference(*partition)
-                    .archive
-                    .get(batch.start.0 as usize..batch.end().0 as usize);
-                let (node, start) = (name(node), batch.start.0);
-                check!(
-                    same == Some(&batch.bytes),
-                    "p{}: {node}'s archive differs after {start}",
-                    partition.0
-                );
+            Job::Archive(partition, batch) => self.check_archive_batch(node, *partition, batch),
+            Job::Checkpoint { partition, applied, image } => {
+                self.check_checkpoint(node, *partition, applied, image)
             }
             Job::WriteLog(write) => {
                 for write in &write.groups {

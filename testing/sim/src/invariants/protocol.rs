@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use ledger::{AccountId, PartitionId};
+use ledger::{Epoch, PartitionId};
 use node::{Message, Time};
 use replication::simulation::{Assertion, ReplicaProbe, stored_ballot};
 use replication::{LogId, NodeId};
@@ -29,8 +29,8 @@ pub struct ProtocolChecks {
     /// For each partition, leader's term and index, the log position that was sent to the witness.
     recorded: BTreeMap<(PartitionId, u64, u64), LogId>,
     quorums: Quorums,
-    /// For each partition, when a replica last answered a ReadIndex request.
-    confirmed_at: BTreeMap<PartitionId, Time>,
+    /// For each gateway, when one of its barriers last committed.
+    pub(super) barrier_committed_at: BTreeMap<NodeId, Time>,
 }
 
 /// What the checks remember about one replica during one incarnation of its node.
@@ -44,6 +44,8 @@ pub struct ReplicaRecord {
     votes: BTreeMap<u64, NodeId>,
     /// The term and index of its highest acknowledgement since then.
     acknowledged: (u64, u64),
+    /// The epoch of its last backup cut that has been checked.
+    pub(super) backup_cut: Epoch,
 }
 
 /// Records a breach unless the condition holds.
@@ -56,6 +58,8 @@ macro_rules! invariant {
         }
     };
 }
+
+pub(super) use invariant;
 
 impl World<'_> {
     /// Returns the record for a replica whose process is in its first iteration.
@@ -112,14 +116,6 @@ impl World<'_> {
                 "p{p}: {who} commits entry {index} without a consistent majority"
             );
         }
-        // If the account were not listed as expecting a credit, a new leader would answer reads of
-        // it with a balance that lacks an acknowledged credit.
-        let unlisted = self.invariants.reference(partition).unexpected_early_credit();
-        invariant!(
-            self,
-            unlisted.is_none(),
-            "p{p}: a credit is acknowledged and not applied, and its account is no longer expected: {unlisted:?}"
-        );
     }
 
     /// Checks a message as it leaves its sender.
@@ -151,21 +147,19 @@ impl World<'_> {
             Assertion::Record(position) => {
                 self.check_witness_append(from, partition, term, position)
             }
-            Assertion::Confirmation => {
-                _ = self.invariants.protocol.confirmed_at.insert(partition, self.now)
-            }
+            Assertion::Confirmation => {}
         }
     }
 
-    /// Checks a balance read as it is answered. A ReadIndex round that began before the read proves
-    /// nothing about it, since the leader may have been deposed in between.
-    pub fn check_read(&mut self, account: AccountId, made_at: Time) {
-        let partition = self.setup.placement.of_account(account);
+    /// Checks a linearizable read as it is answered. A barrier that committed before the read was
+    /// made proves nothing about it, since a transfer may have been acknowledged in between.
+    pub fn check_read(&mut self, gateway: NodeId, made_at: Time) {
+        let committed_at = self.invariants.protocol.barrier_committed_at.get(&gateway).copied();
         invariant!(
             self,
-            self.invariants.protocol.confirmed_at.get(&partition).is_some_and(|&at| at >= made_at),
-            "p{}: a read is answered, and no replica has confirmed the leader since it was made",
-            partition.0
+            committed_at >= Some(made_at),
+            "{} answers a read, and none of its barriers has committed since the read was made",
+            name(gateway)
         );
     }
 

@@ -1,67 +1,90 @@
-//! The reference copy of a partition: every entry that any replica has reported as committed, and
-//! the ledger and archive that result from applying them. Each replica is compared with this copy,
+//! The reference copy of each partition: every entry that any replica has taken as committed, and
+//! the ledger and archive that result from executing them. Each replica is compared with this copy,
 //! and therefore with every other replica.
+//!
+//! The reference executors pass their messages to each other directly. Each is given an entry only
+//! once it has finished all earlier epochs, so it checks the receipts in its log and never takes a
+//! message from one.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::sync::Arc;
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use ledger::{
-    AccountId, ArchiveBatch, ArchiveOffset, BackupCut, Command, CutoffNumber, Decision, Event,
-    IdState, Partition, Record, Request, Transfer, TransferId,
+    AccountId, Advance, ArchiveOffset, BackupCut, CheckpointImage, Command, CutoffNumber, Decision,
+    Divergence, Epoch, Event, ExecutionDigest, Executor, Partition, Record, TransferId,
 };
 use replication::LogId;
 use replication::disk::Entry;
 
-use crate::failure::check;
+use crate::failure::{check, fail};
 
 /// Every log starts above this index.
 const ORIGIN: u64 = 1;
 
 pub struct Reference {
-    pub ledger: Partition,
+    executor: Executor,
     pub archive: Vec<u8>,
-    /// How many claims and reservations have been logged.
-    pub prepares: u64,
-    pub has_halted_an_account: bool,
+    /// How many transfers have been logged, and how many of those stayed undecided.
+    pub logged_transfers: u64,
+    pub undecided_transfers: u64,
     /// The entries through this index were committed in an earlier ledger, where P1 was checked for
     /// them.
     pub inherited_commits: u64,
-    /// The partition's state at each backup cut, by the cut's number.
-    pub backup_cuts: BTreeMap<u64, Arc<BackupCut>>,
-    /// Each entry, with the term of the replica that first reported it as committed.
+    pub backup_cuts: BTreeMap<Epoch, BackupCut>,
+    /// Each entry, with the term of the replica that first took it as committed.
     entries: Vec<(Entry, u64)>,
-    /// For each ID, the index of the entry in which this partition first decided it, and the
-    /// decision.
-    first_decisions: HashMap<TransferId, (u64, Decision)>,
-    /// For each transfer, the index of the entry in which it claimed its ID.
-    claims: HashMap<Transfer, u64>,
-    /// For each transfer, the index of the first entry that asked to reserve its debit.
-    reserves: HashMap<Transfer, u64>,
-    /// The outcomes that clients have been given, and that this partition has not yet logged.
-    acknowledged_early: HashMap<TransferId, Decision>,
-    openings: HashMap<AccountId, u64>,
-    archived: HashSet<TransferId>,
+    /// The index of each entry that has an epoch.
+    indexes: BTreeMap<Epoch, u64>,
+    /// The epoch of the last committed receipt.
+    receipted: Epoch,
+    /// The committed entries that the executor has not been given.
+    waiting: VecDeque<ledger::Entry>,
+    /// The partition at the end of each epoch, beginning with epoch 0.
+    states: Vec<(ExecutionDigest, CheckpointImage)>,
+    /// The decisions on this partition's IDs and the openings of its accounts, with their epochs.
+    decisions: HashMap<TransferId, (Epoch, Decision)>,
+    openings: HashMap<AccountId, Epoch>,
+}
+
+/// Executes every epoch that all the logs have committed.
+pub fn execute(references: &mut [Reference]) {
+    while references.iter_mut().map(Reference::advance).fold(false, |any, one| any | one) {
+        for (from, to) in pairs(references.len()) {
+            let [sender, receiver] = [from, to].map(|it| references[it].ledger().id());
+            while let Some(step) = references[to].executor.awaited(sender)
+                && let Some(message) = references[from].executor.message(receiver, step).cloned()
+            {
+                references[to].executor.receive(sender, step, message);
+            }
+        }
+    }
+}
+
+fn pairs(count: usize) -> impl Iterator<Item = (usize, usize)> {
+    (0..count).flat_map(move |from| (0..count).map(move |to| (from, to))).filter(|it| it.0 != it.1)
 }
 
 impl Reference {
     pub fn new(ledger: Partition) -> Self {
-        let (archive, entries, first_decisions, openings, archived) = Default::default();
-        let (claims, reserves, acknowledged_early, backup_cuts) = Default::default();
         Self {
-            ledger,
-            archive,
-            prepares: 0,
-            has_halted_an_account: false,
+            states: vec![(ledger.digest(), ledger.image())],
+            executor: Executor::new(ledger),
+            archive: Vec::new(),
+            logged_transfers: 0,
+            undecided_transfers: 0,
             inherited_commits: 0,
-            backup_cuts,
-            entries,
-            first_decisions,
-            claims,
-            reserves,
-            acknowledged_early,
-            openings,
-            archived,
+            backup_cuts: BTreeMap::new(),
+            entries: Vec::new(),
+            indexes: BTreeMap::new(),
+            receipted: Epoch::default(),
+            waiting: VecDeque::new(),
+            decisions: HashMap::new(),
+            openings: HashMap::new(),
         }
+    }
+
+    /// The partition at the end of the last epoch that every log has committed.
+    pub fn ledger(&self) -> &Partition {
+        self.executor.partition()
     }
 
     pub fn last_index(&self) -> u64 {
@@ -78,111 +101,109 @@ impl Reference {
         Some(LogId { term: entry.term, index: entry.index })
     }
 
-    /// Applies the next committed entry.
-    pub fn commit(&mut self, entry: Entry, in_term: u64) {
-        let (index, mut events) = (entry.index, Vec::new());
-        let (archive_end, closed_cutoff) = (self.ledger.archive_end(), self.ledger.closed_cutoff());
-        // Replication's own entries have no payload.
-        let payload = Some(&entry.data[..]).filter(|payload| !payload.is_empty());
-        for command in payload.into_iter().flat_map(node::commands) {
-            match &command {
-                Command::Open(_, openings, _) => openings
-                    .iter()
-                    .for_each(|opening| _ = self.openings.entry(opening.account).or_insert(index)),
-                Command::Claim(..) | Command::Reserve(_) => self.prepares += 1,
-                _ => {}
-            }
-            self.ledger.apply(command.clone(), &mut events);
-            self.backup_cuts.extend(self.ledger.backup_cut().map(|it| (it.cut(), it.clone())));
-            match command {
-                Command::Claim(Request { transfer, .. }, _)
-                    if self.ledger.id_state(transfer.id) == IdState::Claimed(transfer) =>
-                {
-                    self.claims.entry(transfer).or_insert(index);
-                }
-                Command::Reserve(Request { transfer, .. }) => {
-                    _ = self.reserves.entry(transfer).or_insert(index)
-                }
-                _ => {}
-            }
-        }
-        for event in events {
-            if let Event::Decided { notice, .. } = event {
-                let decision = notice.decision;
-                self.first_decisions.entry(decision.transfer.id).or_insert((index, decision));
-                let acknowledged_early =
-                    self.acknowledged_early.remove(&decision.transfer.id).unwrap_or(decision);
-                check!(
-                    acknowledged_early == decision,
-                    "P1: {acknowledged_early:?} was acknowledged, and the log says {decision:?}"
-                );
-            }
-        }
-        if let Some(ArchiveBatch { bytes, decisions, .. }) = self.ledger.take_records() {
-            self.archive.extend(bytes);
-            for (id, _) in decisions {
-                check!(self.archived.insert(id), "P2: {id:?} is decided twice");
-            }
-        }
-        self.has_halted_an_account |= self.ledger.has_halted_an_account();
-        self.check_postings(archive_end, closed_cutoff);
+    /// The epoch of the last committed entry.
+    pub fn logged(&self) -> Epoch {
+        self.indexes.last_key_value().map(|(&epoch, _)| epoch).unwrap_or_default()
+    }
+
+    pub fn receipted(&self) -> Epoch {
+        self.receipted
+    }
+
+    /// The index of the entry that closes this epoch in the log. It may have a later epoch.
+    pub fn index_closing(&self, epoch: Epoch) -> Option<u64> {
+        self.indexes.range(epoch..).next().map(|(_, &index)| index)
+    }
+
+    /// The digest and the image at the end of an epoch, if it has been executed.
+    pub fn state_at(&self, epoch: Epoch) -> Option<&(ExecutionDigest, CheckpointImage)> {
+        self.states.get(epoch.0 as usize)
+    }
+
+    /// Takes the next committed entry, and returns its content unless it is one of replication's
+    /// own. Call [`execute`] afterwards.
+    pub fn commit(&mut self, entry: Entry, in_term: u64) -> Option<&ledger::Entry> {
+        let (index, payload) = (entry.index, entry.data.clone());
         self.entries.push((entry, in_term));
+        let entry = (!payload.is_empty()).then(|| node::entry::decode(&payload))?;
+        let (p, epoch, logged) = (self.ledger().id().0, entry.epoch, self.logged());
+        check!(epoch > logged, "p{p}: entry {index} has epoch {epoch}, after epoch {logged}");
+        for receipt in &entry.receipts {
+            check!(
+                receipt.epoch == self.receipted.next() && receipt.epoch <= logged,
+                "p{p}: entry {index} has the receipt of epoch {}, after that of epoch {}",
+                receipt.epoch,
+                self.receipted
+            );
+            self.receipted = receipt.epoch;
+        }
+        self.indexes.insert(epoch, index);
+        self.logged_transfers += entry.commands.iter().filter_map(Command::request).count() as u64;
+        self.waiting.push_back(entry);
+        self.waiting.back()
     }
 
-    /// Checks the postings from this offset on. Each must leave its account within the present
-    /// limit, and none may belong to a cut-off that this partition had already completed.
-    fn check_postings(&self, from: ArchiveOffset, closed_cutoff: CutoffNumber) {
-        for (_, record) in self.records_from(from) {
-            let Record::Posted(posting) = record else { continue };
-            let account = self.ledger.account(posting.account).expect("it has a posting");
-            check!(
-                account.balance.spendable(account.limit) >= 0,
-                "P3: {account:?} is past its limit"
-            );
-            check!(
-                posting.cutoff > closed_cutoff,
-                "{posting:?} comes after its cut-off was complete"
-            );
+    /// Runs one pass, and returns whether it could.
+    fn advance(&mut self) -> bool {
+        let (p, closed_cutoff) = (self.ledger().id().0, self.ledger().closed_cutoff());
+        let diverged = |why: Divergence| fail!(Unsafe, "p{p}: in the reference, {why}");
+        if self.executor.logged() == self.ledger().epoch()
+            && let Some(entry) = self.waiting.pop_front()
+        {
+            self.executor.commit(entry).unwrap_or_else(diverged);
+        }
+        let mut events = Vec::new();
+        let advance = self.executor.advance(&mut events);
+        let undecided = events.iter().filter(|event| matches!(event, Event::Undecided(..)));
+        self.undecided_transfers += undecided.count() as u64;
+        match advance {
+            Ok(Advance::Blocked) => return false,
+            Ok(Advance::Sent) => {}
+            Ok(Advance::Finished { .. }) => self.record_epoch(closed_cutoff),
+            Err(why) => diverged(why),
+        }
+        true
+    }
+
+    /// Keeps the results of the epoch that has just finished, and checks its records. No ID may be
+    /// decided twice, no posting may leave its account past its limit, and none may belong to a
+    /// cut-off that was complete before the epoch.
+    fn record_epoch(&mut self, closed_cutoff: CutoffNumber) {
+        let (ledger, start) = (self.executor.partition_mut(), self.archive.len() as u64);
+        let epoch = ledger.epoch();
+        self.archive.extend(ledger.take_records().map(|batch| batch.bytes).unwrap_or_default());
+        self.backup_cuts.extend(ledger.take_backup_cut().map(|cut| (epoch, *cut)));
+        self.states.push((ledger.digest(), ledger.image()));
+        for (_, record) in self.records_from(ArchiveOffset(start)).collect::<Vec<_>>() {
+            match record {
+                Record::Opened(opening) => _ = self.openings.insert(opening.account, epoch),
+                Record::Decided(decision) => {
+                    let earlier = self.decisions.insert(decision.transfer.id, (epoch, decision));
+                    check!(earlier.is_none(), "P2: {:?} is decided twice", decision.transfer.id);
+                }
+                Record::Posted(posting) => {
+                    let account = self.ledger().account(posting.account).expect("it has a posting");
+                    check!(
+                        account.balance.spendable(account.limit) >= 0,
+                        "P3: {account:?} is past its limit"
+                    );
+                    check!(
+                        posting.cutoff > closed_cutoff,
+                        "{posting:?} comes after its cut-off was complete"
+                    );
+                }
+                Record::Index(_) | Record::Amended { .. } => {}
+            }
         }
     }
 
-    pub fn decision(&self, id: TransferId) -> Option<(u64, Decision)> {
-        self.first_decisions.get(&id).copied()
+    /// The decision on an ID that belongs to this partition, and the epoch in which it was made.
+    pub fn decision(&self, id: TransferId) -> Option<(Epoch, Decision)> {
+        self.decisions.get(&id).copied()
     }
 
-    pub fn claim(&self, transfer: Transfer) -> Option<u64> {
-        self.claims.get(&transfer).copied()
-    }
-
-    pub fn reserve(&self, transfer: Transfer) -> Option<u64> {
-        self.reserves.get(&transfer).copied()
-    }
-
-    /// Records an early acknowledgement. The partition must later log exactly this decision.
-    pub fn note_early_ack(&mut self, decision: Decision) {
-        let earlier =
-            self.acknowledged_early.insert(decision.transfer.id, decision).unwrap_or(decision);
-        check!(earlier == decision, "P2: both {earlier:?} and {decision:?} are acknowledged");
-    }
-
-    /// Returns an account that has an acknowledged credit still to be applied, but that the ledger
-    /// does not list as expecting one.
-    pub fn unexpected_early_credit(&self) -> Option<AccountId> {
-        let settled = self
-            .acknowledged_early
-            .values()
-            .filter(|decision| decision.outcome == ledger::Outcome::Settled);
-        settled
-            .map(|decision| decision.transfer.credit)
-            .filter(|&it| !self.ledger.expected().lists(it))
-            .min()
-    }
-
-    pub fn has_decided_every_early_ack(&self) -> bool {
-        self.acknowledged_early.is_empty()
-    }
-
-    pub fn opening(&self, account: AccountId) -> Option<u64> {
+    /// The epoch in which the account was opened.
+    pub fn opening(&self, account: AccountId) -> Option<Epoch> {
         self.openings.get(&account).copied()
     }
 

@@ -23,7 +23,8 @@ impl World<'_> {
     /// Verifies one replica's image against its archive, and compares the result with the other
     /// replicas'. Once every partition has reported, checks that the results add up.
     pub fn check_verify_image(&mut self, node: NodeId, image: VerifyImage) {
-        let mut proof = Proof::of_verify_image(image, || {});
+        self.check_image(node, "verifies", &image.image);
+        let mut proof = Proof::begin(image.image, || {});
         let files = self.machine(node).disk.contents.partitions.get(&proof.partition());
         let archive = files.map_or(&[][..], |files| files.archive.confirmed());
         while let Some(wanted) = proof.wanted() {

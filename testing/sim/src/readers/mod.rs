@@ -105,8 +105,8 @@ impl World<'_> {
     ) {
         match (call, reply) {
             (_, Reply::Retry(_)) => {}
-            // Read the transfer straight after its answer, when its claim is probably still open
-            // and neither leg has been posted.
+            // Read the transfer straight after its answer, when other replicas have probably not
+            // executed it.
             (Call::Transfer(transfer), Reply::Decided { replayed: false, .. })
                 if self.rng.percent(20) =>
             {
@@ -212,7 +212,7 @@ impl World<'_> {
             let reference = self.invariants.reference(partition);
             let committed: Vec<_> =
                 postings(reference).filter(|it| it.member == member).map(Movement::from).collect();
-            let is_whole = reference.ledger.closed_cutoff() >= page.complete_through
+            let is_whole = reference.ledger().closed_cutoff() >= page.complete_through
                 && committed.iter().skip(read.len()).all(|it| it.cutoff > page.complete_through);
             check!(
                 committed.starts_with(read) && is_whole,

@@ -13,7 +13,7 @@ use crate::world::World;
 
 impl World<'_> {
     pub(super) fn ask_for_statement(&mut self, account: AccountId) {
-        let closed = self.invariants.references()[0].ledger.closed_cutoff().0;
+        let closed = self.invariants.references()[0].ledger().closed_cutoff().0;
         let after = self.rng.within(0..=closed);
         let through = Some(CutoffNumber(self.rng.within(after..=closed + 1)))
             .filter(|it| it.0 > 0 && self.rng.percent(50));

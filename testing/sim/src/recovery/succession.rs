@@ -116,7 +116,7 @@ impl World<'_> {
             check!(
                 origin.void_from < Time::MAX || kept.holds(last),
                 "p{}: the plan said that nothing can be lost, and ledger {id} has committed {last:?}",
-                reference.ledger.id().0
+                reference.ledger().id().0
             );
         }
         let leader = self.partitions().find_map(|partition| self.leader(partition));
@@ -225,8 +225,10 @@ impl World<'_> {
         let topology = Topology::clone(&plan.start.topology);
         let (references, kept): (Vec<_>, Vec<_>) =
             self.partitions().map(|partition| self.inherited_log(plan, sealed, partition)).unzip();
-        let is_open =
-            |account| references[self.setup.placement.of_account(account).index()].opening(account);
+        let mut invariants = Invariants::inheriting(&self.setup, references);
+        let is_open = |account| {
+            invariants.reference(self.setup.placement.of_account(account)).opening(account)
+        };
         if self.clients.workload.openings().iter().any(|opening| is_open(opening.account).is_none())
         {
             return false;
@@ -249,7 +251,6 @@ impl World<'_> {
         );
         self.check_risk_is_passed_on(plan);
 
-        let mut invariants = Invariants::inheriting(&self.setup, references);
         invariants.topologies.insert(topology.version(), plan.start.topology.clone());
         let keep = |sent: &Sent| Sent {
             reply: sent.reply.clone().filter(|(at, _)| *at < void_from),

@@ -4,8 +4,8 @@
 use ledger::{AdminAction, AuditLog, Change, CutoffNumber};
 use service::{Call, Caller, Reply};
 
-use super::early_ack::answer_a_credit_and_lose_its_leader;
-use super::helpers::{P0, P1, P2, delivery};
+use super::epochs::answer_a_credit_and_lose_its_leader;
+use super::helpers::{P0, P1, P2, append};
 use super::scripts;
 use crate::failure::check;
 use crate::nodes::*;
@@ -14,10 +14,10 @@ use crate::world::World;
 scripts![
     cutoff_after_a_credit_answered_by_a_lost_leader,
     cutoff_outlives_the_site_that_began_it,
-    account_is_emptied_and_closed_while_a_barrier_is_open
+    account_is_emptied_and_closed_while_a_replica_lags
 ];
 
-/// The number of the next cut-off could reach the credit's new leader before the votes do.
+/// The cut-off must hold the credit, although no survivor knew that its epoch had committed.
 fn cutoff_after_a_credit_answered_by_a_lost_leader(world: &mut World) {
     answer_a_credit_and_lose_its_leader(world, P2, P1);
     let call = world.clients.workload.admin.new_operation(AdminAction::CutOff);
@@ -34,13 +34,13 @@ fn cutoff_outlives_the_site_that_began_it(world: &mut World) {
         world
             .invariants
             .reference(AuditLog::ADMIN_PARTITION)
-            .ledger
+            .ledger()
             .audit_log()
             .cutoff(None)
             .is_some()
     };
     world.reach("the next cut-off period has begun", |world| {
-        world.invariants.reference(P0).ledger.epoch() > CutoffNumber(1)
+        world.invariants.reference(P0).ledger().closed_cutoff() > CutoffNumber(0)
     });
     world.kill(A);
     world.require("the cut-off is unfinished", !is_finished(world));
@@ -52,30 +52,19 @@ fn cutoff_outlives_the_site_that_began_it(world: &mut World) {
     });
 }
 
-/// The debit's commit message is behind the barrier's acknowledgement in its channel, so the
-/// barrier completes while the debit is still reserved.
-fn account_is_emptied_and_closed_while_a_barrier_is_open(world: &mut World) {
+/// The closing is sent to a node whose replica of the account has not seen it emptied.
+fn account_is_emptied_and_closed_while_a_replica_lags(world: &mut World) {
     world.quiesce();
     let account = world.clients.workload.probe_account(P0);
-    world.hold(|packet| delivery(packet, P2, P0));
-    let unblock =
-        world.clients.workload.admin.new_operation(AdminAction::Change(Change::Unblock(account)));
-    world.clients.send_until_answered(world.now, Caller::Operator, unblock);
-    world.wait(50..=60);
-
-    world.hold(|packet| delivery(packet, P1, P0) || delivery(packet, P2, P0));
+    world.hold(|packet| append(packet, ALL, B3) && packet.partition() == Some(P0));
     let balance =
-        world.invariants.reference(P0).ledger.account(account).expect("it is open").balance;
+        world.invariants.reference(P0).ledger().account(account).expect("it is open").balance;
     let all = world.clients.workload.spend_probe_account(P0, P1, balance.0 as u64);
     let emptying = world.call(B1.id(), Caller::Operator, Call::Transfer(all));
     world.reach("the transfer is answered", |world| world.is_answered(emptying));
     let close =
         world.clients.workload.admin.new_operation(AdminAction::Change(Change::Close(account)));
-    let closing = world.call(B1.id(), Caller::Operator, close);
-    world.wait(50..=60);
-
-    world.hold(|packet| delivery(packet, P1, P0));
-    world.release(|packet| delivery(packet, P2, P0));
+    let closing = world.call(B3.id(), Caller::Operator, close);
     world.wait(50..=60);
     world.repair_links();
     world.expect("the closing is answered", |world| world.clients.reply(closing).is_some());

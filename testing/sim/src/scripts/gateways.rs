@@ -2,29 +2,25 @@
 //! that a call involves.
 
 use ledger::PartitionId;
-use node::{LeaderRequest, Message};
 use service::{Call, Caller};
 
-use super::helpers::P0;
+use super::helpers::{P0, P1, append};
 use super::scripts;
 use crate::clock::{ms, us};
 use crate::failure::fail;
 use crate::nodes::*;
 use crate::world::World;
 
-scripts![
-    one_transfer_at_two_gateways_at_once,
-    new_calls_do_not_crowd_out_the_lookup_of_a_chased_claim
-];
+scripts![one_transfer_at_two_gateways_at_once, new_calls_do_not_hold_up_a_transfer_that_is_logged];
 
-/// Whichever claim wins, both calls must be answered before their gateways would resend them.
+/// Whichever request is executed first, both calls must be answered before their gateways would resend them.
 fn one_transfer_at_two_gateways_at_once(world: &mut World) {
     world.quiesce();
     let last_of =
         |site: Nodes| (site & world.setup.nodes).iter().last().expect("a site has machines");
     let (one, other) = (last_of(A), last_of(B));
     for gap in (0..20).map(|step| us(500) * step) {
-        // A claim stays open only if the accounts are in another partition than the ID.
+        // The ID belongs to another partition than the accounts.
         let mut transfer = world.clients.workload.probe_transfer(PartitionId(1));
         transfer.id = world.clients.workload.probe_transfer(P0).id;
         let call = Call::Transfer(transfer);
@@ -39,23 +35,20 @@ fn one_transfer_at_two_gateways_at_once(world: &mut World) {
     }
 }
 
-/// If new calls could crowd out that lookup, a partition that takes no new work until its old work
-/// is finished could wait for ever.
-fn new_calls_do_not_crowd_out_the_lookup_of_a_chased_claim(world: &mut World) {
+/// A transfer that is in its log must be decided even while new calls take every lookup.
+fn new_calls_do_not_hold_up_a_transfer_that_is_logged(world: &mut World) {
     world.quiesce();
     world.setup.tuning.bounds.lookups = 1;
     world.restart(ALL);
     world.reach("a1 leads again", |world| world.is_normal() && world.p0_replica(A1).leads);
     world.quiesce();
-    world.hold(|packet| {
-        matches!(packet.message, Message::LeaderRequest(.., LeaderRequest::Claim(..)))
-    });
+    let before = world.invariants.reference(P0).logged_transfers;
     let transfer = world.clients.workload.probe_transfer(P0);
     world.call(B1.id(), Caller::Operator, Call::Transfer(transfer));
-    world.reach("its debit is logged", |world| {
-        world.invariants.reference(P0).reserve(transfer).is_some()
-    });
-    world.run(world.setup.tuning.chase_after - ms(5));
+    world.hold(|packet| append(packet, ALL, ALL) && packet.partition() == Some(P1));
+    world.reach("it is logged", |world| world.invariants.reference(P0).logged_transfers > before);
+    world.require("it is not decided", world.decision(transfer.id).is_none());
+    world.repair_links();
     // Each of these is looked up and then forbidden, so none of them is logged.
     let other_member = Caller::Member(999.try_into().expect("a valid member"));
     let forbidden = world.clients.workload.probe_transfer(P0);
@@ -64,6 +57,6 @@ fn new_calls_do_not_crowd_out_the_lookup_of_a_chased_claim(world: &mut World) {
         world.run(us(20));
     }
     if world.invariants.reference(P0).decision(transfer.id).is_none() {
-        fail!(Stuck, "the chase of its claim was dropped");
+        fail!(Stuck, "the transfer is not decided");
     }
 }

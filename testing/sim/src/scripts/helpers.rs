@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use ledger::PartitionId;
-use node::{CallId, LeaderRequest, Message};
+use node::{CallId, Message, Stream};
 use replication::Site;
 use replication::simulation::{Grant, PacketKind, ReplicaProbe};
 use service::{Call, Caller, Reply};
@@ -218,7 +218,8 @@ pub fn append(packet: &Envelope, from: Nodes, to: Nodes) -> bool {
     packet.goes(from, to) && packet.kind() == Some(PacketKind::Append)
 }
 
-/// Whether this packet carries messages on the channel from one partition to another.
+/// Whether this packet carries messages from one partition to another.
 pub fn delivery(packet: &Envelope, from: PartitionId, to: PartitionId) -> bool {
-    matches!(&packet.message, Message::LeaderRequest(partition, LeaderRequest::Deliver(it, _)) if (it.from(), *partition) == (from, to))
+    let Message::Deliveries(deliveries) = &packet.message else { return false };
+    deliveries.iter().any(|it| it.stream == Stream { from, to })
 }

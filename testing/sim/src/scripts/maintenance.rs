@@ -304,21 +304,11 @@ impl World<'_> {
             for partition in self.partitions() {
                 let (gateway, transfer) =
                     (self.rng.pick(&gateways), self.clients.workload.probe_transfer(partition));
-                calls.push((
-                    self.call(gateway, Caller::Operator, Call::Transfer(transfer)),
-                    transfer,
-                ));
+                calls.push(self.call(gateway, Caller::Operator, Call::Transfer(transfer)));
             }
-            // The load reuses IDs on purpose, and one of its transfers may claim a probe's ID
-            // first. The probe then waits for that transfer, which may be waiting for funds, so the
-            // probe's delay says nothing about the maintenance.
-            let is_final = |world: &Self, (call, probe): (_, ledger::Transfer)| {
-                let id_partition =
-                    &world.invariants.reference(world.setup.placement.of_id(probe.id)).ledger;
-                let has_lost = matches!(id_partition.id_state(probe.id), ledger::IdState::Claimed(it) if it != probe);
-                has_lost
-                    || world.is_answered(call)
-                    || world.clients.reply(call) == Some(&Reply::Conflict)
+            // The load reuses IDs on purpose, and one of its transfers may take a probe's ID first.
+            let is_final = |world: &Self, call| {
+                world.is_answered(call) || world.clients.reply(call) == Some(&Reply::Conflict)
             };
             if !self.run_until(UNNOTICED, |world| calls.iter().all(|&call| is_final(world, call))) {
                 self.describe();

@@ -11,7 +11,7 @@
 mod admin;
 mod degraded;
 mod disks;
-mod early_ack;
+mod epochs;
 mod gateways;
 mod grants;
 mod helpers;
@@ -43,7 +43,7 @@ impl Script {
             rollbacks::SCRIPTS,
             races::SCRIPTS,
             lost_state::SCRIPTS,
-            early_ack::SCRIPTS,
+            epochs::SCRIPTS,
             targeted_faults::SCRIPTS,
             admin::SCRIPTS,
             gateways::SCRIPTS,

@@ -400,6 +400,7 @@ fn read_after_a_lossy_recovery_shows_every_credit_that_it_has_acknowledged(world
     let transfer = world.clients.workload.probe_transfer_between(P0, P1);
     let call = world.call(A1.id(), Caller::Operator, Call::Transfer(transfer));
     world.reach("the transfer is acknowledged", |world| world.is_answered(call));
+    let (epoch, _) = world.decision(transfer.id).expect("it has been answered");
     world.wait(20..=30);
     world.kill(A);
     world.hold(|_| false);
@@ -407,8 +408,8 @@ fn read_after_a_lossy_recovery_shows_every_credit_that_it_has_acknowledged(world
     let plan = recover(world, A);
     check!(plan.risk.is_some(), "the plan says that nothing can be lost");
     world.require(
-        "the votes have survived",
-        world.invariants.reference(P0).reserve(transfer).is_some(),
+        "the debit's entry has survived",
+        world.invariants.reference(P0).logged() >= epoch,
     );
     // The `checker` crate compares these answers at the end of the run.
     for _ in 0..100 {
@@ -555,7 +556,8 @@ fn lose_b_and_the_witness(world: &mut World) {
 /// Reads a page of the feed of the member whose account `pay` credits.
 fn request_page(world: &mut World, gateway: Nodes, after: Cursor) -> Reply {
     let account = world.clients.workload.probe_account(P0);
-    let member = world.invariants.reference(P0).ledger.account(account).expect("it is open").member;
+    let member =
+        world.invariants.reference(P0).ledger().account(account).expect("it is open").member;
     let query = FeedQuery { member, after, limit: 1000 };
     let call = world.call(gateway.id(), Caller::Operator, Call::Feed(query));
     world.reach("the page is answered", |world| world.clients.reply(call).is_some());

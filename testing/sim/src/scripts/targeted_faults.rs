@@ -1,12 +1,13 @@
-//! Random faults that are aimed at early acknowledgement.
+//! Random faults that are aimed at the commit across partitions.
 //!
-//! The bugs in that path have needed one channel that lags behind the others, and a leader that has
-//! been deposed without knowing it. Faults of whole machines and links almost never produce that
-//! state, so this script injects nothing else.
+//! A wrong answer would need a node on which one partition lags behind the others, or a leader that
+//! has been deposed without knowing it. Faults of whole machines and links almost never produce
+//! those states, so this script injects nothing else.
 
 use std::collections::BTreeSet;
 
 use ledger::PartitionId;
+use replication::NodeId;
 use replication::simulation::PacketKind;
 
 use super::helpers::{append, delivery};
@@ -17,14 +18,17 @@ use crate::nodes::*;
 use crate::trace::say;
 use crate::world::World;
 
-scripts![channels_lag_while_leaders_are_deposed_without_knowing];
+scripts![partitions_lag_while_leaders_are_deposed_without_knowing];
 
 const ACTIONS: usize = 60;
 
 /// Which packets are being held back.
 #[derive(Clone, Debug, Default)]
 struct Holds {
-    channels: BTreeSet<(PartitionId, PartitionId)>,
+    /// The messages from one partition to another, where they cross the network.
+    streams: BTreeSet<(PartitionId, PartitionId)>,
+    /// The appends to these replicas, which then take no part in their own node's execution.
+    replicas: BTreeSet<(NodeId, PartitionId)>,
     /// A leader that receives no replication packets, so it does not learn what commits.
     deaf: Nodes,
     /// A leader whose appends reach nobody.
@@ -39,11 +43,11 @@ enum Action {
     Deafen,
     Stall,
     Depose,
-    ReleaseSomeChannels,
+    CatchUp,
     Clear,
 }
 
-fn channels_lag_while_leaders_are_deposed_without_knowing(world: &mut World) {
+fn partitions_lag_while_leaders_are_deposed_without_knowing(world: &mut World) {
     world.clients.workload.admin.percent = world.rng.pick(&[0, 10, 30]);
     world.setup.request_gap = ms(2);
     let mut holds = Holds::default();
@@ -69,10 +73,13 @@ impl Holds {
             (1, Deafen),
             (2, Stall),
             (3, Depose),
-            (3, ReleaseSomeChannels),
+            (3, CatchUp),
             (2, Clear),
         ]) {
-            Lag => _ = self.channels.insert((other, partition)),
+            Lag => {
+                self.streams.insert((other, partition));
+                self.replicas.extend(world.any_gateway().map(|node| (node, other)));
+            }
             Deafen => self.deaf = leader,
             Stall => self.stalled = leader,
             Depose => {
@@ -83,13 +90,18 @@ impl Holds {
                     (leader, if world.rng.percent(50) { new_leader } else { Nodes::default() });
                 world.campaign(new_leader, partition);
             }
-            ReleaseSomeChannels => self.channels.retain(|_| world.rng.percent(50)),
+            CatchUp => {
+                self.streams.retain(|_| world.rng.percent(50));
+                self.replicas.retain(|_| world.rng.percent(50));
+            }
             Clear => *self = Self::default(),
         }
     }
 
     fn holds(&self, packet: &Envelope) -> bool {
-        self.channels.iter().any(|&(from, to)| delivery(packet, from, to))
+        self.streams.iter().any(|&(from, to)| delivery(packet, from, to))
+            || append(packet, ALL, ALL)
+                && packet.partition().is_some_and(|it| self.replicas.contains(&(packet.to, it)))
             || packet.goes(ALL, self.deaf) && packet.kind().is_some()
             || append(packet, self.stalled, ALL)
             || packet.goes(self.quiet, ALL) && packet.kind() == Some(PacketKind::Heartbeat)

@@ -1,0 +1,238 @@
+//! Scripts for the commit across partitions. In most of them a transfer is answered by the only
+//! node that knows its epoch to be committed, or one log stalls while the others go on.
+
+use ledger::{PartitionId, Period, Transfer};
+use node::CallId;
+use replication::simulation::PacketKind;
+use service::{Call, Caller, Cursor, Reply, StatementQuery};
+
+use super::helpers::{P0, P1, P2, append};
+use super::scripts;
+use crate::clock::ms;
+use crate::failure::check;
+use crate::invariants::Reference;
+use crate::network::Envelope;
+use crate::nodes::*;
+use crate::world::World;
+
+scripts![
+    credit_answered_by_a_lost_leader_is_read,
+    credit_answered_by_a_lost_leader_is_spent,
+    credit_is_answered_after_commits_have_stalled,
+    deposed_leader_hears_the_commit_of_a_later_debit,
+    deposed_leader_hears_the_commit_of_a_debit_that_it_logged,
+    statement_follows_a_debit_answered_by_a_lost_leader,
+    rivals_for_an_id_are_answered_after_a_stall,
+    transfers_drain_through_a_leader_whose_backlog_is_full,
+    logs_stop_growing_while_one_is_stalled,
+];
+
+/// Has the leader of the credit's partition `to` answer a transfer, and kills it.
+pub(super) fn answer_a_credit_and_lose_its_leader(
+    world: &mut World,
+    from: PartitionId,
+    to: PartitionId,
+) -> Transfer {
+    world.quiesce();
+    let transfer = world.clients.workload.probe_transfer_between(from, to);
+    answer_and_lose_the_leader(world, transfer, to, 15);
+    transfer
+}
+
+/// The partition's leader hears no acknowledgement for `stall_ms`. It then answers the transfer at
+/// its own gateway, and dies before it has told anyone what has committed.
+fn answer_and_lose_the_leader(
+    world: &mut World,
+    transfer: Transfer,
+    partition: PartitionId,
+    stall_ms: u64,
+) {
+    let leader = Nodes::from_iter(world.leader(partition));
+    let acknowledgements = move |packet: &Envelope| {
+        packet.goes(ALL, leader)
+            && packet.partition() == Some(partition)
+            && packet.kind() == Some(PacketKind::Acknowledgement)
+    };
+    world.hold(acknowledgements);
+    let call = send(world, leader, transfer);
+    world.wait(stall_ms..=stall_ms + 5);
+    world.hold(move |packet| packet.goes(leader, ALL));
+    world.release(acknowledgements);
+    world.reach("the leader answers", |world| world.is_answered(call));
+    world.kill(leader);
+    let (epoch, _) = world.decision(transfer.id).expect("it has been answered");
+    world.require("its epoch is not stable", world.invariants.stable() < epoch);
+    world.reach("another leads", |world| world.leader(partition).is_some());
+}
+
+fn send(world: &mut World, gateway: Nodes, transfer: Transfer) -> CallId {
+    world.call(gateway.id(), Caller::Operator, Call::Transfer(transfer))
+}
+
+fn credit_answered_by_a_lost_leader_is_read(world: &mut World) {
+    answer_a_credit_and_lose_its_leader(world, P1, P0);
+    world.read(A2);
+    world.wait(300..=400);
+    world.read(A2);
+    world.wait(20..=30);
+    world.resume();
+}
+
+fn credit_answered_by_a_lost_leader_is_spent(world: &mut World) {
+    let credit = answer_a_credit_and_lose_its_leader(world, P1, P0);
+    let account = world.invariants.reference(P0).ledger().account(credit.credit);
+    let balance = account.expect("it is open").balance;
+    let all = world.clients.workload.spend_probe_account(P0, P0, balance.0 as u64);
+    send(world, A2, all);
+    world.wait(50..=100);
+    world.resume();
+}
+
+/// The stall lasts until the gateway has sent the transfer a second time.
+fn credit_is_answered_after_commits_have_stalled(world: &mut World) {
+    world.quiesce();
+    let transfer = world.clients.workload.probe_transfer_between(P1, P0);
+    answer_and_lose_the_leader(world, transfer, P0, 250);
+    world.read(A2);
+    world.wait(50..=60);
+    world.resume();
+}
+
+fn statement_follows_a_debit_answered_by_a_lost_leader(world: &mut World) {
+    world.quiesce();
+    let transfer = world.clients.workload.probe_transfer_between(P0, P1);
+    answer_and_lose_the_leader(world, transfer, P0, 15);
+    let query = StatementQuery {
+        account: transfer.debit,
+        period: Period::default(),
+        cursor: Cursor::default(),
+        limit: 1000,
+    };
+    let call = world.call(B1.id(), Caller::Operator, Call::Statement(query.into()));
+    world.expect("the statement is answered", |world| {
+        matches!(world.clients.reply(call), Some(Reply::Statement(_)))
+    });
+    world.resume();
+}
+
+fn deposed_leader_hears_the_commit_of_a_later_debit(world: &mut World) {
+    let new_leader = hide_the_next_election(world);
+    elect(world, new_leader);
+    let transfer = pay_from_p0_to_p1(world, new_leader);
+    read_at_a1_after(world, transfer);
+}
+
+/// a1 logs the debit and never hears that the entry committed.
+fn deposed_leader_hears_the_commit_of_a_debit_that_it_logged(world: &mut World) {
+    let new_leader = hide_the_next_election(world);
+    let transfer = pay_from_p0_to_p1(world, new_leader);
+    world.wait(15..=20);
+    elect(world, new_leader);
+    read_at_a1_after(world, transfer);
+}
+
+/// Holds back packets so that neither a1 nor the credit's leader will hear of a1's successor. New
+/// epochs are therefore still announced to a1. Returns the successor.
+fn hide_the_next_election(world: &mut World) -> Nodes {
+    world.quiesce();
+    let creditor = Nodes::from_iter(world.leader(P1));
+    let new_leader = if creditor == B1 { B2 } else { B1 };
+    world.hold(move |packet| {
+        packet.goes(ALL, A1) && packet.kind().is_some()
+            || packet.goes(new_leader, creditor) && packet.kind() == Some(PacketKind::Heartbeat)
+    });
+    new_leader
+}
+
+fn elect(world: &mut World, new_leader: Nodes) {
+    world.campaign(new_leader, P0);
+    world.reach("another leads", |world| world.leader(P0) == Some(new_leader.id()));
+}
+
+fn pay_from_p0_to_p1(world: &mut World, gateway: Nodes) -> Transfer {
+    let transfer = world.clients.workload.probe_transfer_between(P0, P1);
+    send(world, gateway, transfer);
+    transfer
+}
+
+fn read_at_a1_after(world: &mut World, transfer: Transfer) {
+    world.reach("the transfer commits", |world| world.decision(transfer.id).is_some());
+    world.wait(5..=10);
+    world.require("a1 still thinks that it leads", world.p0_replica(A1).leads);
+    for account in [transfer.debit, transfer.credit] {
+        world.call(A1.id(), Caller::Operator, Call::Balance(account));
+    }
+    world.wait(5..=10);
+    world.resume();
+}
+
+/// Stops a log from committing. Heartbeats still arrive, so no failure is detected.
+fn stall(world: &mut World, partition: PartitionId) {
+    world.hold(move |packet| append(packet, ALL, ALL) && packet.partition() == Some(partition));
+}
+
+/// Two logs take requests for the same IDs while neither can be executed, and the gateway sends
+/// each of them several times.
+fn rivals_for_an_id_are_answered_after_a_stall(world: &mut World) {
+    world.quiesce();
+    stall(world, P0);
+    let mut rivals = Vec::new();
+    for _ in 0..80 {
+        let first = world.clients.workload.probe_transfer(P1);
+        let mut second = world.clients.workload.probe_transfer_between(P2, P0);
+        second.id = first.id;
+        rivals.push([first, second].map(|transfer| send(world, A1, transfer)));
+        world.wait(4..=6);
+    }
+    world.repair_links();
+    world.expect("one of each pair is decided, and the other is a conflict", |world| {
+        let wins = |one, other| {
+            world.is_answered(one) && world.clients.reply(other) == Some(&Reply::Conflict)
+        };
+        rivals.iter().all(|&[one, other]| wins(one, other) || wins(other, one))
+    });
+    world.await_quiet();
+}
+
+/// The gateway holds many times as many transfers as the leader's backlog takes.
+fn transfers_drain_through_a_leader_whose_backlog_is_full(world: &mut World) {
+    world.quiesce();
+    let bounds = &mut world.setup.tuning.bounds;
+    (bounds.backlog_weight, bounds.unexecuted_epochs) = (4, 2);
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.quiesce();
+    stall(world, P0);
+    let (before, mut transfers) = (world.invariants.reference(P1).logged_transfers, Vec::new());
+    for _ in 0..300 {
+        let transfer = world.clients.workload.probe_transfer_between(P1, P0);
+        world.clients.send_until_answered(world.now, Caller::Operator, Call::Transfer(transfer));
+        transfers.push(transfer);
+        world.wait(1..=2);
+    }
+    let logged = world.invariants.reference(P1).logged_transfers - before;
+    world.require("most transfers wait to be logged", logged <= 100);
+    world.repair_links();
+    world.expect("every transfer is decided", |world| {
+        transfers.iter().all(|transfer| world.decision(transfer.id).is_some())
+    });
+}
+
+/// No entry can be executed or dropped from memory during the stall, so the leaders must stop
+/// making them, although the load goes on.
+fn logs_stop_growing_while_one_is_stalled(world: &mut World) {
+    world.quiesce();
+    world.setup.tuning.bounds.unstable_epochs = 64;
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.start_load();
+    world.wait(200..=300);
+    let stalled = world.rng.pick(&[P0, P1]);
+    stall(world, stalled);
+    let latest = |world: &World| world.invariants.references().iter().map(Reference::logged).max();
+    world.run(ms(5000));
+    let halfway = latest(world);
+    world.run(ms(5000));
+    check!(latest(world) == halfway, "the logs grow from {halfway:?} to {:?}", latest(world));
+    world.resume();
+}
