@@ -98,7 +98,7 @@ fn scripts_that_need(rule: Rule) -> &'static [&'static str] {
         Rule::EarlierStay => &["acknowledgement_from_an_earlier_membership_arrives_late"],
         Rule::ReachWitness => &[
             "three_voters_restart_without_the_witness",
-            "site_gets_back_its_disks_from_a_recovery_without_the_witness",
+            "site_gets_back_its_disks_from_a_recovery_with_a_new_witness",
         ],
         Rule::RecordClosing => &[
             "site_gets_back_its_disks_from_when_it_served_alone",
