@@ -65,7 +65,7 @@ impl World<'_> {
     /// iteration.
     pub fn note_if_up_to_date(&mut self, node: NodeId) {
         let Machine { process, clock, disk, .. } = &mut self.machines[nodes::index(node)];
-        let (process, reading) = (process.as_mut().expect("it takes a turn"), clock.read(self.now));
+        let (process, reading) = (process.as_mut().expect("it is running"), clock.read(self.now));
         let timer = &mut process.up_to_date;
         let started = timer.started.get_or_insert(self.now).saturating_sub(INTERVAL).as_secs();
         if !timer.has_noted

@@ -177,13 +177,13 @@ impl World<'_> {
     pub(super) fn check_refusal(&mut self, partition: PartitionId, folders: &Folders) {
         let with_data = || folders.values().filter(|folder| !folder.is_blank());
         let ledger =
-            with_data().filter_map(|folder| folder.ledger).max().expect("some folder has data");
+            with_data().filter_map(|folder| folder.ledger).max().expect("some directory has data");
         let last = self.within(ledger, |world| {
             world.invariants.reference(partition).last_committed_by(u64::MAX)
         });
         let topologies = with_data().filter_map(|folder| folder.disk.topology.as_ref());
         let topology =
-            topologies.max_by_key(|it| it.version()).expect("a folder with data has one");
+            topologies.max_by_key(|it| it.version()).expect("a directory with data has one");
         let replicas = topology.replicas(group(partition)).into_iter();
         let mut logs =
             replicas.filter_map(|node| folders.get(name(node))?.disk.logs.get(&group(partition)));

@@ -318,7 +318,7 @@ fn lost_holder_that_restarts_serves_nothing(world: &mut World) {
     world.expect_service_at(B);
 }
 
-/// b1 alone has caught up with A. It runs on an empty folder during the recovery, and has its
+/// Only b1 has caught up with A. It runs on an empty directory during the recovery, and gets its
 /// volume back later.
 fn survivors_volume_from_before_the_recovery_does_not_start(world: &mut World) {
     world.quiesce();
