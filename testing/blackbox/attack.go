@@ -1,6 +1,7 @@
 package main
 
-// Attacks on a quiet lab. Each probe has one right answer, so it is judged on the spot, and there is no record.
+// Attacks on a lab that has no other traffic. Each probe has exactly one right answer, so it is checked at once, and no
+// record is kept.
 
 import (
 	"crypto/tls"
@@ -27,7 +28,7 @@ type Attacker struct {
 }
 
 type Reply struct {
-	Status int // 0 if there was none
+	Status int // 0 if there was no response
 	Fields map[string]any
 	Ledger string
 }
@@ -40,25 +41,25 @@ func attack(dir string) bool {
 		rule string
 		run  func()
 	}{
-		{"the answers are exact at the edges", a.edges},
+		{"the answers are right for boundary values", a.edges},
 		{"bad input is refused, and uses up no ID", a.badInput},
 		{"a member cannot act as an operator", a.poseAsOperator},
-		{"a stranger gets no answer", a.poseAsMember},
-		{"only a node gets in at the peers' port", a.poseAsPeer},
-		{"idle and slow connections harm nobody", a.loiter},
+		{"a client without a member's certificate gets no answer", a.poseAsMember},
+		{"only a node can connect to the peer port", a.poseAsPeer},
+		{"idle and slow connections harm nobody", a.idleConnections},
 		{"the fixed limits hold", a.fixedLimits},
-		{"a rate binds a member's transfers", a.limitTransfers},
+		{"a rate limit applies to a member's transfers", a.limitTransfers},
 		{"a node that does not serve is not ready", a.readiness},
-		{"a command that cannot work says so", a.badCommands},
+		{"a command that cannot work fails with an error", a.badCommands},
 		{"a member's certificate is rotated", a.rotateAMember},
 		{"a node's certificate is rotated", a.rotateANode},
 		{"verify finds a replica with another history", a.forkAHistory},
-		{"a recovery refuses a cursor from the history that it gave up", a.loseAHistory},
+		{"a recovery refuses a cursor that had passed a lost transfer", a.loseAHistory},
 		{"a request that names another ledger does nothing", a.nameOtherLedgers},
 		{"a node starts on a damaged disk", a.damageDisks},
 		{"verify finds a flipped bit", a.flipABit},
 		{"a damaged backup is not restored", a.damageBackups},
-		{"an operator's bad order is refused", a.badOrders},
+		{"an operator's invalid request is refused", a.badOrders},
 	} {
 		a.rule = "attack: " + part.rule
 		part.run()
@@ -82,8 +83,8 @@ func (a *Attacker) asNode(name string) *tls.Config {
 	return tlsConfig(a.file(), Credentials{a.node(name).Cert, a.node(name).Key})
 }
 
-// ask makes a new connection. A request is a method, a path and perhaps a body, with spaces between them.
-// Each of the ledgers is named in a header of its own.
+// ask sends one request on a new connection. The request is a method, a path and an optional body, separated by spaces.
+// Each of the given ledger IDs is sent in a header of its own.
 func (a *Attacker) ask(as *tls.Config, node, request string, ledgers ...string) (reply Reply) {
 	parts := append(strings.SplitN(request, " ", 3), "")
 	client := http.Client{Timeout: 20 * time.Second, Transport: &http.Transport{TLSClientConfig: as, DisableKeepAlives: true}}
@@ -98,7 +99,8 @@ func (a *Attacker) ask(as *tls.Config, node, request string, ledgers ...string) 
 	return reply
 }
 
-// expect takes the fields as NAME=VALUE. An error must give its reason and a message.
+// expect requires the reply to have this status, and these fields, which are given as NAME=VALUE. An error must also
+// have a reason and a message.
 func (a *Attacker) expect(who int, node, request string, status int, fields ...string) Reply {
 	reply := a.ask(a.as(who), node, request)
 	holds := reply.Status == status && (status == 200 || reply.Fields["reason"] != nil && reply.Fields["message"] != nil)
@@ -126,8 +128,8 @@ func dial(as *tls.Config, address string, protocols ...string) *tls.Conn {
 	return connection
 }
 
-// hear returns what comes first, and whether the other end has closed instead.
-func hear(connection net.Conn) (text string, closed bool) {
+// readFirst returns the first bytes that arrive, and whether the other end closed the connection instead.
+func readFirst(connection net.Conn) (text string, closed bool) {
 	connection.SetDeadline(time.Now().Add(3 * time.Second))
 	buffer := make([]byte, 4096)
 	length, err := io.ReadAtLeast(connection, buffer, 1)

@@ -1,6 +1,6 @@
 package main
 
-// Disks that are damaged or lost.
+// Attacks that damage or destroy disks and backups.
 
 import (
 	"encoding/json"
@@ -13,7 +13,8 @@ import (
 	"time"
 )
 
-// loseAHistory has one site acknowledge a transfer alone, and then gives that site up.
+// loseAHistory makes site A acknowledge a transfer alone, destroys that site, and runs a disaster recovery. The command
+// must warn of the loss, and the new ledger must refuse the cursors that had passed the lost transfer.
 func (a *Attacker) loseAHistory() {
 	endOfFeed := func(node string) (request string) {
 		time.Sleep(time.Second)
@@ -47,7 +48,8 @@ func (a *Attacker) loseAHistory() {
 	a.do("start", "a")
 }
 
-// nameOtherLedgers follows loseAHistory, so that there is an earlier ledger. It tries routes of every sort.
+// nameOtherLedgers sends every kind of request with a wrong ledger ID, and requires that none takes effect. It must run
+// after loseAHistory, so that an earlier ledger exists.
 func (a *Attacker) nameOtherLedgers() {
 	present, payment := readClusterFile(a.file()).ID, a.pay(90, 34, 1)
 	block := fmt.Sprintf(`POST /v1/changes {"id":%q,"action":"block","account":"90"}`, a.ids.newID())
@@ -80,26 +82,27 @@ func filesIn(dir string, fits func(path string) bool) (paths []string) {
 	return paths
 }
 
-// spoil flips a bit, zeroes a sector or cuts the file short, most often near one of its ends.
-func (a *Attacker) spoil(path string, ways int) (how string, undo func()) {
+// corrupt flips a bit, zeroes a sector or truncates the file, usually near its beginning or its end.
+func (a *Attacker) corrupt(path string, ways int) (how string, undo func()) {
 	whole := must(os.ReadFile(path))
-	spoilt, near := slices.Clone(whole), a.dice.IntN(min(len(whole), 300))
-	at := []int{near, len(whole) - 1 - near, a.dice.IntN(len(whole))}[a.dice.IntN(3)]
-	switch how = []string{"flip", "cut", "flip", "zero"}[a.dice.IntN(ways)]; how {
+	corrupted, near := slices.Clone(whole), a.random.IntN(min(len(whole), 300))
+	at := []int{near, len(whole) - 1 - near, a.random.IntN(len(whole))}[a.random.IntN(3)]
+	switch how = []string{"flip", "cut", "flip", "zero"}[a.random.IntN(ways)]; how {
 	case "flip":
-		spoilt[at] ^= 1 << a.dice.IntN(8)
+		corrupted[at] ^= 1 << a.random.IntN(8)
 	case "cut":
-		spoilt = spoilt[:at]
+		corrupted = corrupted[:at]
 	case "zero":
-		clear(spoilt[at:min(at+512, len(spoilt))])
+		clear(corrupted[at:min(at+512, len(corrupted))])
 	}
-	check(os.WriteFile(path, spoilt, 0o600))
+	check(os.WriteFile(path, corrupted, 0o600))
 	return fmt.Sprint(how, " at ", at, " of ", path), func() { check(os.WriteFile(path, whole, 0o600)) }
 }
 
-// damageDisks starts a1 on a copy of its disk with one file spoilt, again and again. It must get ready by itself.
+// damageDisks repeatedly starts a1 on a copy of its disk in which one file is corrupt. The node must become ready
+// without help each time.
 func (a *Attacker) damageDisks() {
-	a.command("bench", "--rate", "5000", "--seconds", "25", "--accounts", "5000") // Long enough for checkpoints.
+	a.command("bench", "--rate", "5000", "--seconds", "25", "--accounts", "5000") // This is long enough to cause checkpoints.
 	data := beside(a.file(), a.node("a1").Data)
 	a.do("kill", "a1")
 	check(os.CopyFS(data+".whole", os.DirFS(data)))
@@ -108,7 +111,7 @@ func (a *Attacker) damageDisks() {
 		check(os.RemoveAll(data))
 		check(os.CopyFS(data, os.DirFS(data+".whole")))
 		files := filesIn(data, func(path string) bool { return !strings.Contains(path, "identity") })
-		how, _ := a.spoil(files[a.dice.IntN(len(files))], 4)
+		how, _ := a.corrupt(files[a.random.IntN(len(files))], 4)
 		a.log(how)
 		a.try("start", "a1")
 		_, normal := a.leader()
@@ -117,14 +120,15 @@ func (a *Attacker) damageDisks() {
 	a.briefly("wipe", "start", "a1")
 }
 
-// flipABit flips the same one on every replica, or a node's own scrub could repair it before verify came to it.
+// flipABit requires `meridian verify` to report a flipped bit in an archive. It flips the same bit on every replica,
+// because otherwise the node's own scrub could repair it from a peer before the verification reached it.
 func (a *Attacker) flipABit() {
-	ending := a.command("verify")
-	a.ok(ending.Status == 0, "before any damage", ending)
-	segment, nodes := fmt.Sprintf("archive/%d/000000000000.segment", a.dice.IntN(6)), readDirectory(a.file()).nodes()
+	result := a.command("verify")
+	a.ok(result.Status == 0, "before any damage", result)
+	segment, nodes := fmt.Sprintf("archive/%d/000000000000.segment", a.random.IntN(6)), readDirectory(a.file()).nodes()
 	path := func(node string) string { return filepath.Join(beside(a.file(), a.node(node).Data), segment) }
 	whole := must(os.ReadFile(path("a1")))
-	at := a.dice.IntN(len(whole))
+	at := a.random.IntN(len(whole))
 	write := func(value byte) {
 		a.do("pause", "all")
 		for _, node := range nodes {
@@ -133,16 +137,17 @@ func (a *Attacker) flipABit() {
 		a.do("resume", "all")
 		a.leader()
 	}
-	write(whole[at] ^ 1<<a.dice.IntN(8))
-	ending = a.command("verify")
+	write(whole[at] ^ 1<<a.random.IntN(8))
+	result = a.command("verify")
 	for _, node := range nodes {
-		a.ok(ending.Status == 1 && strings.Contains(ending.Output, node) && strings.Contains(ending.Output, segment), node, at, ending)
+		a.ok(result.Status == 1 && strings.Contains(result.Output, node) && strings.Contains(result.Output, segment), node, at, result)
 	}
 	write(whole[at])
 }
 
-// forkAHistory pays one amount under an ID, puts every disk back, and pays another. One replica then gets the
-// archives of the first history, whose checksums are all good.
+// forkAHistory settles one amount under an ID, rolls every disk back, and settles another amount under the same ID. It
+// then gives one replica the archives from the first time. Their checksums are valid, and `meridian verify` must still
+// name that replica.
 func (a *Attacker) forkAHistory() {
 	id, nodes := a.ids.newID(), readClusterFile(a.file()).Nodes
 	data := func(node string) string { return beside(a.file(), a.node(node).Data) }
@@ -172,13 +177,13 @@ func (a *Attacker) forkAHistory() {
 			Nodes []string
 		}
 	}
-	ending, kinds := a.command("verify", "--json"), []string{}
-	json.Unmarshal([]byte(ending.Output), &report)
+	result, kinds := a.command("verify", "--json"), []string{}
+	json.Unmarshal([]byte(result.Output), &report)
 	for _, finding := range report.Findings {
 		kinds = append(kinds, finding.Kind)
-		a.ok(slices.Equal(finding.Nodes, []string{"b2"}), "it blames another", ending)
+		a.ok(slices.Equal(finding.Nodes, []string{"b2"}), "verify blames the wrong node", result)
 	}
-	a.ok(ending.Status == 1 && slices.Contains(kinds, "archives_differ") && slices.Contains(kinds, "unproved"), kinds, ending)
+	a.ok(result.Status == 1 && slices.Contains(kinds, "archives_differ") && slices.Contains(kinds, "unproved"), kinds, result)
 	a.briefly("wipe", "start", "b2")
 	a.leader()
 	a.order("verify")
@@ -191,14 +196,14 @@ func overwrite(path string, bytes []byte, at int) {
 }
 
 func (a *Attacker) damageBackups() {
-	backups := filepath.Join(a.dir, backupsFolder)
+	backups := filepath.Join(a.dir, backupsDir)
 	for range 2 {
 		a.fillTheArchives()
 		a.order("backup", "take", "--to", backups)
 	}
 	a.ok(meridian("backup", "check", backups).Status == 0, "before any damage")
 	for _, path := range filesIn(backups, func(string) bool { return true }) {
-		how, undo := a.spoil(path, 2)
+		how, undo := a.corrupt(path, 2)
 		first, second := meridian("backup", "check", backups, "--backup", "1"), meridian("backup", "check", backups, "--backup", "2")
 		a.ok(first.Status == 1 || second.Status == 1, how, first, second)
 		damaged, into := map[bool]string{true: "1", false: "2"}[first.Status == 1], filepath.Join(a.dir, "restored")

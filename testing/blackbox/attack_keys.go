@@ -1,6 +1,6 @@
 package main
 
-// Certificates that are rotated, and old ones that are kept by a thief.
+// Attacks that rotate certificates, and then use the old ones as a thief would.
 
 import (
 	"errors"
@@ -14,9 +14,10 @@ func (a *Attacker) rotateAMember() {
 	old := a.as(8)
 	a.order("certs", "rotate", "--member", "8")
 	a.expect(8, "b1", "GET /v1/accounts/34", 200)
-	a.ok(a.ask(old, "b1", "GET /v1/accounts/34").Status == 200, "the old one must work until it is revoked")
+	a.ok(a.ask(old, "b1", "GET /v1/accounts/34").Status == 200, "the old certificate must work until it is revoked")
 
-	// The revocation comes amid a stream, and while a2 is down. It must end the one and reach the other.
+	// The revocation happens while a stream is open and a2 is down. It must end the stream, and a2 must enforce it
+	// after its restart.
 	a.do("kill", "a2")
 	time.Sleep(time.Second)
 	var revoked time.Time
@@ -27,7 +28,7 @@ func (a *Attacker) rotateAMember() {
 		}
 		return time.Since(revoked) < silenceMax
 	})
-	a.ok(time.Since(revoked) < silenceMax, "the old one's stream went on, or never began")
+	a.ok(time.Since(revoked) < silenceMax, "the old certificate's stream continued, or never began")
 	a.do("start", "a2")
 	a.leader()
 	for _, node := range readDirectory(a.file()).nodes() {
@@ -35,23 +36,24 @@ func (a *Attacker) rotateAMember() {
 		a.expect(8, node, "GET /v1/accounts/34", 200)
 	}
 	own := a.command("certs", "revoke", "--serial", serial(a.as(operator)))
-	a.ok(own.Status != 0, "an operator revokes the certificate that it uses", own)
+	a.ok(own.Status != 0, "an operator was able to revoke the certificate in use", own)
 	a.expect(operator, "a1", "GET /v1/policy", 200)
 }
 
-// rotateANode ends by starting the node with its old key, as a thief would, and then gives it the new one as it runs.
+// rotateANode rotates a node's certificate and revokes the old one. It then starts the node with the old key, as a
+// thief would, and requires its peers to refuse it. Finally it gives the running node the new key.
 func (a *Attacker) rotateANode() {
 	for _, name := range []string{"b2", "witness"} {
 		useOld := a.keepKey(name)
 		a.order("certs", "rotate", "--node", name)
 		useNew := a.keepKey(name)
-		a.ok(a.showsItsFiles(name), name, "does not show its new certificate")
+		a.ok(a.showsItsFiles(name), name, "does not present its new certificate")
 		a.order("certs", "revoke", "--node", name, "--superseded")
 		a.do("kill", name)
 		useOld()
 		a.do("start", name)
 		time.Sleep(silenceMax)
-		a.ok(a.showsItsFiles(name), name, "does not run with its old certificate, so this shows nothing")
+		a.ok(a.showsItsFiles(name), name, "does not run with its old certificate, so this attack proves nothing")
 		for _, node := range []string{"a1", "b1", "b3"} {
 			a.ok(!a.sees(node, name), node, "lets in the old certificate of", name)
 		}

@@ -1,6 +1,6 @@
 package main
 
-// The limits that docs/security.md names, and what a node tells those who watch it.
+// Attacks on the limits that docs/security.md lists, and checks of the health endpoints.
 
 import (
 	"bufio"
@@ -38,17 +38,18 @@ func (a *Attacker) fixedLimits() {
 		connection := dial(as, address)
 		defer connection.Close()
 		io.WriteString(connection, "GET /livez HTTP/1.1\r\nhost: x\r\n\r\n")
-		hear(connection)
+		readFirst(connection)
 	}
 	refused(dial(as, address), status+"\r\n", 429, "too_many_connections")
 	a.expect(8, "a1", "GET /v1/accounts/34", 200)
 }
 
-// limitTransfers shows too that a refusal leaves the ID free, and that reads and other members are counted apart.
+// limitTransfers checks a rate limit on transfers. It also checks that a refused transfer leaves its ID unused, and
+// that the limit affects neither reads nor other members.
 func (a *Attacker) limitTransfers() {
 	a.order("limits", "set", "7", "--transfers", "1")
 	outcomes := strings.Join(a.batch(a.body(90, 34, 1), a.body(90, 34, 1), a.body(90, 34, 1), a.body(90, 34, 1)), " ")
-	a.ok(strings.HasPrefix(outcomes, "settled") && strings.HasSuffix(outcomes, "retry"), "a batch gets round the rate", outcomes)
+	a.ok(strings.HasPrefix(outcomes, "settled") && strings.HasSuffix(outcomes, "retry"), "a batch evades the rate limit", outcomes)
 	id := a.ids.newID()
 	a.expect(7, "a1", "POST /v1/transfers "+transferJSON(id, 90, 34, 1), 429, "outcome=retry", "reason=rate_limited")
 	a.expect(7, "a1", "GET /v1/accounts/90", 200)

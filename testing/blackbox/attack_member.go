@@ -1,6 +1,6 @@
 package main
 
-// What someone with a certificate can send.
+// Attacks by someone who has a valid certificate.
 
 import (
 	"fmt"
@@ -109,7 +109,7 @@ func (a *Attacker) badInput() {
 	} {
 		connection := dial(a.as(7), a.node("a1").API)
 		go io.WriteString(connection, request)
-		reply, _ := hear(connection)
+		reply, _ := readFirst(connection)
 		a.ok(strings.HasPrefix(reply, "HTTP/1.1 4"), request[:14], reply)
 		connection.Close()
 	}
@@ -118,7 +118,7 @@ func (a *Attacker) badInput() {
 
 var badBodies = []string{"", "{", "[]", "null", "{}", "\xff\xfe", `{"id":` + strings.Repeat("[", 8000)}
 
-// A bad gRPC frame must end its call.
+// badFrames requires that a malformed gRPC frame ends its call, and does not leave it hanging.
 func (a *Attacker) badFrames() {
 	client := http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{TLSClientConfig: a.as(7), ForceAttemptHTTP2: true}}
 	for _, call := range []string{"Exchange", "SubmitTransfer", "GetAccount", "Nothing"} {
@@ -133,7 +133,7 @@ func (a *Attacker) badFrames() {
 	}
 }
 
-// Each of these would be obeyed, or at least weighed, if an operator sent it.
+// These are well-formed requests that only an operator may send.
 var operatorsRequests = []string{
 	`POST /v1/accounts {"accounts":[{"account":"5","member":7,"opening_balance":"9","overdraft_limit":"0"}]}`,
 	`POST /v1/changes {"id":"00000000-0000-0000-0000-000000000001","action":"fund","account":"12","amount":"9"}`,
@@ -152,7 +152,8 @@ var operatorsRequests = []string{
 	"GET /console/views",
 }
 
-// Whatever else the API's document lists must be for members, so that a new route cannot be forgotten here.
+// Every path in the OpenAPI document must be either in operatorsRequests or under one of these prefixes. So a new route
+// makes the attack fail until it is added to one of the two lists.
 var membersPaths = []string{"/v1/transfers", "/v1/accounts/", "/v1/members/", "/v1/cutoffs/", "/v1/status", "/livez", "/readyz", "/metrics", "/openapi.json"}
 
 func (a *Attacker) poseAsOperator() {
@@ -163,10 +164,10 @@ func (a *Attacker) poseAsOperator() {
 	}
 	for path := range a.expect(7, "a1", "GET /openapi.json", 200).Fields["paths"].(map[string]any) {
 		tried := strings.Contains(strings.Join(operatorsRequests, " "), " "+strings.ReplaceAll(path, "{partition}", "0"))
-		a.ok(tried || slices.ContainsFunc(membersPaths, func(it string) bool { return strings.HasPrefix(path, it) }), "nothing tries", path)
+		a.ok(tried || slices.ContainsFunc(membersPaths, func(it string) bool { return strings.HasPrefix(path, it) }), "no attack covers the route", path)
 	}
 	a.expect(operator, "b1", "GET /v1/accounts/5", 404)
-	for _, who := range []int{7, operator} { // Nobody can give a machine up by a request to a node.
+	for _, who := range []int{7, operator} { // The API has no route that declares a machine lost.
 		a.expect(who, "b1", `POST /v1/losses {"nodes":["a2"]}`, 404)
 	}
 }
@@ -190,9 +191,9 @@ func (a *Attacker) badOrders() {
 	requests = append(requests,
 		machine("add", "w2", `"site":"witness"`, "127.0.0.1:2"),
 		machine("add", "c1", `"site":"c"`, "127.0.0.1:2"),
-		machine("replace", "a2", `"since":0`, "127.0.0.1:2"), // It is alive.
+		machine("replace", "a2", `"since":0`, "127.0.0.1:2"), // a2 is still running.
 		machine("replace", "a9", `"since":0`, "127.0.0.1:2"),
-		`POST /v1/machines {"action":"remove","name":"a2","since":0}`, // Its site would have two.
+		`POST /v1/machines {"action":"remove","name":"a2","since":0}`, // Site A would have only two machines.
 		`POST /v1/machines {"action":"remove","name":"witness","since":0}`,
 		`POST /v1/policy {"drain":{"a1":true,"a2":true,"b1":true,"b2":true}}`,
 		`POST /v1/policy {"drain":{"nobody":true}}`,
@@ -209,26 +210,26 @@ func (a *Attacker) badOrders() {
 			a.ok(reply.Status >= 400 && reply.Fields["message"] != nil, node, fmt.Sprintf("%.200q", request), reply)
 		}
 	}
-	// A position inside a record must not be taken for damage.
+	// An offset in the middle of a record must not be mistaken for corruption.
 	for from := range 40 {
 		a.ok(a.ask(a.as(operator), "a1", fmt.Sprintf("GET /v1/backup/partitions/%d/records?from=%d&to=%d", from%6, 1+from, uint64(1)<<from)).Status != 0, from)
 	}
 }
 
 func (a *Attacker) badCommands() {
-	refused := func(words ...string) Ending {
-		ending := meridianWithin(10*time.Second, words...)
-		a.ok(ending.Status == 2 && !strings.Contains(ending.Complaint, "panicked"), words, ending)
-		return ending
+	refused := func(words ...string) CommandResult {
+		result := meridianWithin(10*time.Second, words...)
+		a.ok(result.Status == 2 && !strings.Contains(result.Stderr, "panicked"), words, result)
+		return result
 	}
 	csv, other := filepath.Join(a.dir, "bad.csv"), a.otherCluster()
 	for _, row := range []string{"1,7,5", "1,7,5.0,0", "0,7,5,0", "1,0,5,0", "1,65536,5,0", "1,7,-5,4", "1,7,5,-1", "1,7,9223372036854775808,0", "1,7,5,0,9", "\xff,7,5,0"} {
 		check(os.WriteFile(csv, []byte(accountsHeader+"500,7,0,0\n"+row+"\n"), 0o644))
-		a.ok(strings.Contains(refused("accounts", "import", csv, "--cluster", a.file()).Complaint, "line 3"), row)
+		a.ok(strings.Contains(refused("accounts", "import", csv, "--cluster", a.file()).Stderr, "line 3"), row)
 	}
 	othersData := beside(other, readClusterFile(other).node("a1").Data)
-	refused(nodeCommand(a.file(), "a1")...)                                                   // Its folder is in use.
-	refused(append(nodeCommand(a.file(), "a1"), "--data", filepath.Join(a.dir, "unused"))...) // So is its port.
+	refused(nodeCommand(a.file(), "a1")...)                                                   // Its data directory is in use.
+	refused(append(nodeCommand(a.file(), "a1"), "--data", filepath.Join(a.dir, "unused"))...) // Its port is in use.
 	refused(append(nodeCommand(a.file(), "a1"), "--data", othersData)...)
 	refused(append(nodeCommand(other, "a2"), "--data", othersData)...)
 	refused(append(nodeCommand(other, "a2"), "--data", filepath.Join(a.dir, "members"))...)

@@ -1,6 +1,6 @@
 package main
 
-// What someone without the right certificate can do, and a member that only takes up room.
+// Attacks by someone who has no valid certificate, and by a member that only occupies connections.
 
 import (
 	"crypto/rand"
@@ -18,7 +18,8 @@ func (a *Attacker) otherCluster() string {
 	return filepath.Join(dir, "cluster.json")
 }
 
-// foreign trusts our authority, and shows a certificate from another's.
+// foreign returns a TLS configuration that trusts our certificate authority, but presents a certificate from another
+// cluster's.
 func (a *Attacker) foreign(pick func(clusterFile) Credentials) *tls.Config {
 	other := a.otherCluster()
 	certificate := tlsConfig(other, pick(readClusterFile(other))).Certificates[0]
@@ -46,23 +47,23 @@ func (a *Attacker) poseAsMember() {
 }
 
 func (a *Attacker) poseAsPeer() {
-	isGreeted := func(as *tls.Config) bool {
+	isAdmitted := func(as *tls.Config) bool {
 		connection := dial(as, a.node("a1").Peer, "meridian-peer")
 		if connection == nil {
 			return false
 		}
 		defer connection.Close()
-		_, closed := hear(connection)
+		_, closed := readFirst(connection)
 		return !closed
 	}
-	a.ok(isGreeted(a.asNode("b1")), "not even a node gets in, so this shows nothing")
-	a.ok(!isGreeted(tlsConfig(a.file(), Credentials{})), "nobody")
-	a.ok(!isGreeted(a.as(7)), "a member")
-	a.ok(!isGreeted(a.as(operator)), "an operator")
-	a.ok(!isGreeted(a.foreign(func(it clusterFile) Credentials { return Credentials{it.node("b1").Cert, it.node("b1").Key} })), "a foreign node")
+	a.ok(isAdmitted(a.asNode("b1")), "not even a node is admitted, so this attack proves nothing")
+	a.ok(!isAdmitted(tlsConfig(a.file(), Credentials{})), "nobody")
+	a.ok(!isAdmitted(a.as(7)), "a member")
+	a.ok(!isAdmitted(a.as(operator)), "an operator")
+	a.ok(!isAdmitted(a.foreign(func(it clusterFile) Credentials { return Credentials{it.node("b1").Cert, it.node("b1").Key} })), "a foreign node")
 }
 
-func (a *Attacker) loiter() {
+func (a *Attacker) idleConnections() {
 	deaf := dial(a.as(7), a.node("a1").API)
 	deaf.SetDeadline(time.Now().Add(2 * time.Second))
 	io.WriteString(deaf, strings.Repeat("GET /openapi.json HTTP/1.1\r\nhost: x\r\n\r\n", 300_000))
@@ -75,7 +76,7 @@ func (a *Attacker) loiter() {
 		connection.Close()
 	}
 
-	// A node must find its way back to a peer whose port is full of handshakes that never end.
+	// A restarted node must be able to reconnect to a peer whose port is full of handshakes that never finish.
 	dripping, back := crowd(a.node("b3").Peer, 300), false
 	a.briefly("kill", "start", "b1")
 	for _, drop := range []byte("\x16\x03\x01\x10\x00\x00\x00\x00\x00\x00") {

@@ -1,6 +1,7 @@
 package main
 
-// The only way to the cluster: HTTP and JSON, over the members' port. Odd members speak HTTP/2.
+// The HTTP client, through which all traffic reaches the cluster's API port. Members with odd numbers use HTTP/2, and
+// the others use HTTP/1.1.
 
 import (
 	"bufio"
@@ -20,8 +21,9 @@ import (
 	"time"
 )
 
-// A request that is silent for this long goes to the other site too, so that a frozen node does not idle us.
-const patience = 300 * time.Millisecond
+// If a request has no answer after this long, it is also sent to the other site, so that a frozen node does not stall
+// the traffic.
+const hedgeDelay = 300 * time.Millisecond
 
 const ledgerHeader = "Meridian-Ledger"
 
@@ -33,7 +35,7 @@ type Node struct{ Name, Site, API, Peer, Data, Cert, Key string }
 
 type Client struct {
 	*Directory
-	backup  int // the one that this cluster was restored from, if any
+	backup  int // the number of the backup that this cluster was restored from, or 0
 	callers map[int]*http.Client
 	serials map[int]string
 	giveUp  time.Time
@@ -63,7 +65,8 @@ func (f clusterFile) credentials(who int) Credentials {
 	return f.Members[who]
 }
 
-// tlsConfig trusts the cluster's authority, and shows the certificate if there is one.
+// tlsConfig returns a configuration that trusts the cluster's certificate authority, and presents the given certificate
+// if there is one.
 func tlsConfig(path string, files Credentials) *tls.Config {
 	config := &tls.Config{RootCAs: x509.NewCertPool()}
 	config.RootCAs.AppendCertsFromPEM(must(os.ReadFile(beside(path, readClusterFile(path).CA))))
@@ -133,8 +136,8 @@ func (c *Client) send(call Call, node string) *Call {
 	return answered
 }
 
-// insist repeats a request at one site and the other until it has a final answer, or the run gives up.
-func (c *Client) insist(call Call, node string) *Call {
+// retryUntilFinal retries a request, alternating between the sites, until it has a final answer or the run's deadline passes.
+func (c *Client) retryUntilFinal(call Call, node string) *Call {
 	answer := make(chan *Call, 1)
 	for try := 0; time.Now().Before(c.giveUp); try, node = try+1, c.across(node) {
 		failed, at := make(chan struct{}), node
@@ -153,15 +156,15 @@ func (c *Client) insist(call Call, node string) *Call {
 		case attempt := <-answer:
 			return attempt
 		case <-failed:
-		case <-time.After(patience):
+		case <-time.After(hedgeDelay):
 		}
 	}
 	call.Node = node
 	return &call
 }
 
-// turnPage insists with one attempt at a time, and leaves the recording to the caller.
-func (c *Client) turnPage(call Call, node string) *Call {
+// retrySerially retries like retryUntilFinal, but never has two attempts in flight. It does not record the call, so the caller must.
+func (c *Client) retrySerially(call Call, node string) *Call {
 	for {
 		if page := c.exchange(call, node); page.final() || time.Now().After(c.giveUp) {
 			return page
@@ -179,7 +182,7 @@ func (c *Client) note(call *Call) {
 	must(c.record.WriteString(line))
 }
 
-// sendBatch makes one attempt at several of one member's transfers, and records each by itself.
+// sendBatch makes one attempt to send a member's transfers as a batch, and records each transfer as a separate call.
 func (c *Client) sendBatch(transfers []Call, anyOrder bool, node string) (allFinal bool) {
 	batch := Call{Kind: "batch", Who: transfers[0].Who}
 	var bodies []string
@@ -210,8 +213,8 @@ func (c *Client) sendBatch(transfers []Call, anyOrder bool, node string) (allFin
 	return allFinal
 }
 
-// exchange names the ledger that the members have accepted, unless the call names one itself. A call to an old
-// machine may name none.
+// exchange makes one attempt, and does not record it. Unless the call names a ledger itself, the request names the one
+// that the members have accepted. Only a call to an old machine may name no ledger.
 func (c *Client) exchange(call Call, node string) *Call {
 	path, body := call.request()
 	method := http.MethodPost

@@ -1,6 +1,7 @@
 package main
 
-// Where the nodes are. It follows the cluster file as machines come and go, and remembers those that have gone.
+// The addresses of the nodes. A Directory rereads the cluster file as machines are added and removed, and it remembers
+// the addresses of the removed ones.
 
 import (
 	"slices"
@@ -8,14 +9,14 @@ import (
 	"time"
 )
 
-// Follows a node's name, before the address that it no longer has.
+// A machine that has left the cluster is recorded as its name, then this text, and then its former address.
 const gone = " once at "
 
 type Directory struct {
 	file      string
 	lock      sync.Mutex
-	present   []string          // without the witness
-	addresses map[string]string // of all that were ever present
+	present   []string          // the current data nodes, without the witness
+	addresses map[string]string // by name, including the machines that have left
 	departed  []string
 }
 

@@ -1,6 +1,6 @@
 package main
 
-// A run from start to end: open the accounts, set everyone to work, and then ask for everything once more.
+// The driver. It opens the accounts, runs the traffic, and then resends every request and reads every balance and feed.
 
 import (
 	"fmt"
@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	suspendedMember = 205 // now and then
+	suspendedMember = 205 // is suspended and reinstated repeatedly
 	limitedMember   = 206
 	revokedMember   = 207
 	nobodysAccount  = math.MaxUint64 - 5
-	// How long after the traffic a request may still be without a final answer.
+	// How long after the end of the traffic a request may still lack a final answer.
 	grace = 180 * time.Second
 )
 
@@ -38,8 +38,8 @@ type Driver struct {
 	until      time.Time
 	tag        uint32
 	counter    atomic.Uint64
-	cutoff     atomic.Int64 // one of the latest
-	lastCutoff atomic.Int64 // 0 until the traffic has ended
+	cutoff     atomic.Int64 // the number of a recent cut-off
+	lastCutoff atomic.Int64 // the number of the final cut-off, or 0 until the traffic has ended
 	actors     sync.WaitGroup
 
 	memory     sync.Mutex
@@ -49,7 +49,8 @@ type Driver struct {
 	repeating  sync.WaitGroup
 }
 
-// drive asks for everything again once the traffic has ended and `calm` has returned.
+// drive runs the traffic for the given time. It then calls `calm`, which waits for the faults to end, and makes the
+// final round of retries and reads.
 func drive(clusterFile, dir string, length time.Duration, calm func()) {
 	record := must(os.OpenFile(filepath.Join(dir, callsFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
 	d := &Driver{Client: connect(clusterFile, record), tag: rand.Uint32(), repeats: make(chan Call, 1<<16)}
@@ -60,7 +61,7 @@ func drive(clusterFile, dir string, length time.Duration, calm func()) {
 	for range 96 {
 		go func() {
 			for call := range d.repeats {
-				d.insist(call, d.anyNode())
+				d.retryUntilFinal(call, d.anyNode())
 				d.repeating.Done()
 			}
 		}()
@@ -69,23 +70,23 @@ func drive(clusterFile, dir string, length time.Duration, calm func()) {
 	for _, member := range everyMember[:len(banks)+1] {
 		readers.Go(func() { d.follow(member, "live", "", 1+rand.IntN(1000)) })
 	}
-	for _, member := range banks[:2] { // One for each version of HTTP.
+	for _, member := range banks[:2] { // One of them uses HTTP/2, and the other HTTP/1.1.
 		readers.Go(func() { d.listen(member) })
 	}
-	d.cast()
+	d.startTraffic()
 	d.repeat(8*time.Second, func() { d.backUp(dir) })
 	d.repeat(15*time.Second, func() { d.verify("") })
 	d.actors.Wait()
 	d.repeating.Wait()
 	calm()
 
-	fmt.Fprintf(os.Stderr, "asking again for all %d IDs, and for every balance and feed\n", len(d.remembered))
+	fmt.Fprintf(os.Stderr, "resending all %d IDs, and reading every balance and feed\n", len(d.remembered))
 	d.repeating.Add(len(d.remembered))
 	for _, call := range d.remembered {
 		d.repeats <- call
 	}
 	d.repeating.Wait()
-	d.lastCutoff.Store(int64(d.insist(d.newCutoff(), d.anyNode()).Got.Cutoff))
+	d.lastCutoff.Store(int64(d.retryUntilFinal(d.newCutoff(), d.anyNode()).Got.Cutoff))
 	for _, member := range everyMember[:len(banks)+1] {
 		readers.Go(func() { d.follow(member, "afterwards", "", 1000) })
 	}
@@ -100,8 +101,8 @@ func drive(clusterFile, dir string, length time.Duration, calm func()) {
 	check(record.Close())
 }
 
-// cast opens the accounts, and starts everyone who will use them.
-func (d *Driver) cast() {
+// startTraffic opens the accounts, and starts the goroutines that generate the traffic.
+func (d *Driver) startTraffic() {
 	d.restrict()
 	rich, sink := d.open(pick(banks), 1<<60, 0), d.open(pick(banks), 1<<55, 0)
 	nearLimits := func(count, workers int, members ...int) (group []Account) {
@@ -115,30 +116,31 @@ func (d *Driver) cast() {
 	}
 	crowd := nearLimits(6, 8, banks...)
 	d.repeat(200*time.Millisecond, func() { d.payInBatch(crowd) })
-	d.repeat(50*time.Millisecond, func() { d.callTheDead(rich, sink) })
+	d.repeat(50*time.Millisecond, func() { d.callRemovedMachines(rich, sink) })
 	d.repeat(100*time.Millisecond, func() { d.nameAnotherLedger(rich, sink) })
 	for range 8 {
 		nearLimits(2, 1, pick(banks), pick(banks))
 	}
 	for range 12 {
-		d.repeat(40*time.Millisecond, d.relay())
+		d.repeat(40*time.Millisecond, d.payAroundRing())
 	}
 	for range 2 {
 		d.repeat(5*time.Millisecond, func() { d.fill(rich, sink) })
-		d.repeat(40*time.Millisecond, d.relayInBatch())
-		d.repeat(400*time.Millisecond, d.brim())
-		d.repeat(300*time.Millisecond, func() { d.closeUnderFire(rich) })
+		d.repeat(40*time.Millisecond, d.payAroundRingInBatch())
+		d.repeat(400*time.Millisecond, d.nearOverflow())
+		d.repeat(300*time.Millisecond, func() { d.closeDuringCredits(rich) })
 		d.repeat(time.Second, func() { d.takeCutoff(rich, sink) })
 	}
 	for _, account := range nearLimits(4, 4, banks...)[:3] {
-		d.repeat(400*time.Millisecond, func() { d.govern(account, rich) })
+		d.repeat(400*time.Millisecond, func() { d.changeAccount(account, rich) })
 	}
 	suspects := nearLimits(4, 3, suspendedMember, banks[0])
 	d.repeat(1500*time.Millisecond, func() { d.suspend(suspects[0], rich) })
 	d.repeat(50*time.Millisecond, d.reconcile)
 }
 
-// repeat has one actor play its part until the traffic ends, with random rests of this mean.
+// repeat calls `part` in a loop on a new goroutine until the traffic ends. It sleeps for a random time between the
+// calls, with the mean `rest`.
 func (d *Driver) repeat(rest time.Duration, part func()) {
 	d.actors.Go(func() {
 		for time.Now().Before(d.until) {
@@ -156,7 +158,8 @@ func together(parts ...func()) {
 	all.Wait()
 }
 
-// Half of the IDs are structured, as real ones are.
+// newID returns an unused ID. Half of the IDs are a prefix and a counter, as real banks' often are, and half are
+// random.
 func (d *Driver) newID() string {
 	high, low := rand.Uint64(), rand.Uint64()
 	if rand.IntN(2) == 0 {
@@ -169,16 +172,17 @@ func (d *Driver) newID() string {
 func (d *Driver) open(member int, balance, limit int64) Account {
 	account := Account{uint64(d.tag|1<<31)<<32 + d.counter.Add(1)<<8, member}
 	terms := Ask{Account: account.number, Member: member, Opening: balance, Limit: limit}
-	d.insist(Call{Kind: "open", Ask: terms}, d.anyNode())
+	d.retryUntilFinal(Call{Kind: "open", Ask: terms}, d.anyNode())
 	d.memory.Lock()
 	defer d.memory.Unlock()
 	d.accounts = append(d.accounts, account)
 	return account
 }
 
-// order insists, and has the same asked seconds later and at the end. By then another site may have to answer alone.
+// order retries a request until it has a final answer. It also schedules the same request to be resent a few seconds
+// later, and again at the end of the run. By then the other site may be serving alone, and must give the same outcome.
 func (d *Driver) order(call Call, node string) *Call {
-	answer := d.insist(call, node)
+	answer := d.retryUntilFinal(call, node)
 	d.memory.Lock()
 	defer d.memory.Unlock()
 	d.remembered = append(d.remembered, call)
@@ -187,8 +191,8 @@ func (d *Driver) order(call Call, node string) *Call {
 	return answer
 }
 
-// glance asks once, and does not wait long for the answer.
-func (d *Driver) glance(call Call, node string) {
+// tryOnce makes one attempt, and waits only briefly for its answer. A later answer is still recorded.
+func (d *Driver) tryOnce(call Call, node string) {
 	done := make(chan struct{})
 	d.pending.Go(func() {
 		d.send(call, node)
@@ -196,7 +200,7 @@ func (d *Driver) glance(call Call, node string) {
 	})
 	select {
 	case <-done:
-	case <-time.After(patience):
+	case <-time.After(hedgeDelay):
 	}
 }
 

@@ -1,7 +1,7 @@
 package main
 
-// What the members do. Most of it follows an acknowledgement at once, at the other site, since a transfer is
-// answered before its credit is applied.
+// The members' traffic. Most requests are sent immediately after an acknowledgement, and to the other site. That is
+// when a stale answer is most likely, because a transfer is acknowledged before its credit has been applied.
 
 import (
 	"math"
@@ -9,8 +9,9 @@ import (
 	"time"
 )
 
-// What the relays pass on. No other payment has these amounts.
-const baton, batchedBaton = 12345, 54321
+// The amounts that are passed around the rings of accounts. No other payment has these amounts, so the checker can
+// recognize those transfers.
+const ringAmount, batchedRingAmount = 12345, 54321
 
 func (d *Driver) payment(from, to Account, amount int64) Call {
 	ask := Ask{ID: d.newID(), Debit: from.number, Credit: to.number, Amount: amount}
@@ -45,7 +46,8 @@ func strangerTo(account Account) int {
 	}
 }
 
-// trade makes one payment among accounts that are near their limits, in one of many awkward ways.
+// trade makes one payment between two accounts that are near their limits. It picks at random from several ways of
+// doing so that could expose a bug.
 func (d *Driver) trade(group []Account) {
 	places := rand.Perm(len(group))
 	from, to := group[places[0]], group[places[1]]
@@ -53,46 +55,46 @@ func (d *Driver) trade(group []Account) {
 	there, rival := d.across(here), payment
 	race := func() { together(func() { d.order(payment, here) }, func() { d.order(rival, there) }) }
 	switch rand.IntN(20) {
-	case 0, 1: // the same at both sites
+	case 0, 1: // the same transfer is sent to both sites at once
 		race()
-	case 2: // one ID for two amounts
+	case 2: // one ID is sent with two amounts
 		rival.Ask.Amount++
 		race()
-	case 3: // one ID for two members
+	case 3: // one ID is sent by two members
 		rival = d.payment(to, from, 1+rand.Int64N(700))
 		rival.Ask.ID = payment.Ask.ID
 		race()
 	case 4:
 		rival.Who = strangerTo(from)
 		race()
-	case 5: // a refusal does not use the ID up
+	case 5: // a refused request must leave the ID unused
 		pick([]func(){
 			func() { rival.Ask.Amount = 0 },
 			func() { rival.Ask.Credit = from.number },
 			func() { rival.Ask.Debit = nobodysAccount },
 			func() { rival.Who, rival.Ask.Amount = strangerTo(from), 1000 },
 		})()
-		d.insist(rival, there)
+		d.retryUntilFinal(rival, there)
 		d.order(payment, here)
 	case 6:
 		payment.Ask.Credit = nobodysAccount
 		d.order(payment, here)
 	case 7:
 		d.order(by(operator, payment), here)
-	case 8: // a client that does not wait
+	case 8: // the ID is looked up while its transfer is in flight
 		d.actors.Go(func() { d.order(payment, here) })
-		d.glance(lookup(to.member, payment.Ask.ID), there)
+		d.tryOnce(lookup(to.member, payment.Ask.ID), there)
 	case 9:
 		feed := Call{Kind: "feed", Ask: Ask{Member: from.member, PageSize: 1}}
-		d.glance(by(strangerTo(from), pick([]Call{read(from), statement(from, 1), feed})), here)
+		d.tryOnce(by(strangerTo(from), pick([]Call{read(from), statement(from, 1), feed})), here)
 	case 10, 11:
-		d.glance(lookup(pick(banks), payment.Ask.ID), d.across(d.order(payment, here).Node))
+		d.tryOnce(lookup(pick(banks), payment.Ask.ID), d.across(d.order(payment, here).Node))
 	default:
-		d.glance(read(pick([]Account{from, to})), d.across(d.order(payment, here).Node))
+		d.tryOnce(read(pick([]Account{from, to})), d.across(d.order(payment, here).Node))
 	}
 }
 
-// payInBatch sends one batch, with a repeat and a conflict in it, and then asks for each transfer by itself.
+// payInBatch sends a batch that contains a duplicate and a conflict, and then resends each transfer separately.
 func (d *Driver) payInBatch(group []Account) {
 	from, node := group[0], d.anyNode()
 	var batch []Call
@@ -102,16 +104,17 @@ func (d *Driver) payInBatch(group []Account) {
 	batch = append(batch, pick(batch), pick(batch))
 	batch[len(batch)-1].Ask.Amount++
 	d.sendBatch(batch, rand.IntN(2) == 0, node)
-	d.glance(read(from), d.across(node))
+	d.tryOnce(read(from), d.across(node))
 	for _, payment := range batch {
 		d.order(payment, d.anyNode())
 	}
 }
 
-// relay passes all the money of a ring from each account to the next. Every payment spends a credit that was
-// acknowledged an instant before, and every question beside it has few right answers.
-func (d *Driver) relay() func() {
-	ring := []Account{d.open(pick(banks), baton, 0)}
+// payAroundRing opens a ring of accounts, and returns a function that passes all their money once around the ring. Every
+// payment spends a credit that was acknowledged an instant before. Each account has either all the money or none, so
+// the reads that accompany the payments have very few right answers.
+func (d *Driver) payAroundRing() func() {
+	ring := []Account{d.open(pick(banks), ringAmount, 0)}
 	for range 3 {
 		ring = append(ring, d.open(pick(banks), 0, 0))
 	}
@@ -119,11 +122,11 @@ func (d *Driver) relay() func() {
 		node := d.anyNode()
 		for i, from := range ring {
 			to := ring[(i+1)%len(ring)]
-			answer := d.order(d.payment(from, to, baton), node)
+			answer := d.order(d.payment(from, to, ringAmount), node)
 			node = d.across(answer.Node)
 			question := pick([]Call{read(to), read(to), statement(to, 2), statement(from, 2), read(from)})
 			if rand.IntN(2) == 0 {
-				d.glance(question, node)
+				d.tryOnce(question, node)
 				continue
 			}
 			question, at := pick([]Call{question, lookup(to.member, answer.Ask.ID)}), d.across(answer.Node)
@@ -132,14 +135,15 @@ func (d *Driver) relay() func() {
 	}
 }
 
-// relayInBatch sends a whole lap as one batch, so each payment spends what the one before it brings.
-func (d *Driver) relayInBatch() func() {
+// payAroundRingInBatch is like payAroundRing, but sends a whole lap of the ring as one batch. Each payment in the batch spends the
+// credit of the one before it.
+func (d *Driver) payAroundRingInBatch() func() {
 	member := pick(banks)
-	ring := []Account{d.open(member, batchedBaton, 0), d.open(member, 0, 0), d.open(member, 0, 0), d.open(member, 0, 0)}
+	ring := []Account{d.open(member, batchedRingAmount, 0), d.open(member, 0, 0), d.open(member, 0, 0), d.open(member, 0, 0)}
 	return func() {
 		var lap []Call
 		for i, from := range ring {
-			lap = append(lap, d.payment(from, ring[(i+1)%len(ring)], batchedBaton))
+			lap = append(lap, d.payment(from, ring[(i+1)%len(ring)], batchedRingAmount))
 		}
 		for !d.sendBatch(lap, false, d.anyNode()) && time.Now().Before(d.giveUp) {
 			time.Sleep(20 * time.Millisecond)
@@ -148,16 +152,17 @@ func (d *Driver) relayInBatch() func() {
 	}
 }
 
-// fill credits an account that is never debited, so its reads may never fall.
+// fill credits and reads an account that is never debited, so the balances that are read must never decrease.
 func (d *Driver) fill(rich, sink Account) {
 	together(
-		func() { d.glance(read(sink), d.across(d.pay(rich, sink, 1).Node)) },
-		func() { d.glance(read(sink), d.anyNode()) },
+		func() { d.tryOnce(read(sink), d.across(d.pay(rich, sink, 1).Node)) },
+		func() { d.tryOnce(read(sink), d.anyNode()) },
 	)
 }
 
-// brim races small credits with one that leaves room for only some of them below 2^63, and empties the account.
-func (d *Driver) brim() func() {
+// nearOverflow returns a function that tests overflow. It sends two small credits concurrently with a huge one, which leaves so
+// little room below 2^63 that they may not all fit. It then empties the account again.
+func (d *Driver) nearOverflow() func() {
 	whale, cup := d.open(pick(banks), math.MaxInt64, math.MaxInt64), d.open(pick(banks), 0, 0)
 	spring := d.open(pick(banks), 1<<40, 0)
 	pour := func(from Account, amount int64, poured *int64) func() {
@@ -171,7 +176,7 @@ func (d *Driver) brim() func() {
 	return func() {
 		var huge, first, second int64
 		together(pour(whale, math.MaxInt64-rand.Int64N(8), &huge), pour(spring, 3, &first), pour(spring, 4, &second))
-		d.glance(read(cup), d.anyNode())
+		d.tryOnce(read(cup), d.anyNode())
 		if huge > 0 {
 			d.pay(cup, whale, huge)
 		}
@@ -181,12 +186,13 @@ func (d *Driver) brim() func() {
 	}
 }
 
-// follow reads a feed from a cursor, each page at the other site, until it is complete through the last cut-off.
+// follow reads a feed from a cursor, alternating between the sites, until the feed is complete through the final
+// cut-off.
 func (d *Driver) follow(member int, name, cursor string, pageSize int) {
 	call := Call{Kind: "feed", Label: name, Who: member, Ask: Ask{Member: member, Cursor: cursor}}
 	for node := d.anyNode(); time.Now().Before(d.giveUp); {
 		call.Ask.PageSize = pick([]int{1 + rand.IntN(8), pageSize, 1000})
-		page := d.turnPage(call, node)
+		page := d.retrySerially(call, node)
 		d.note(page)
 		if name == "live" && page.Got.Reason == "cursor_lost" {
 			call.Ask.Cursor = ""
@@ -212,13 +218,13 @@ func (d *Driver) reconcile() {
 	if through < 1 || account.member > suspendedMember {
 		return
 	}
-	d.glance(Call{Kind: "positions", Who: account.member, Ask: Ask{Through: 1 + rand.IntN(through)}}, d.anyNode())
+	d.tryOnce(Call{Kind: "positions", Who: account.member, Ask: Ask{Through: 1 + rand.IntN(through)}}, d.anyNode())
 	call := statement(account, 10+rand.IntN(100))
 	call.Ask.After, call.Ask.Through = max(0, through-1-rand.IntN(2)), through
-	whole := d.turnPage(call, d.anyNode())
+	whole := d.retrySerially(call, d.anyNode())
 	for whole.HTTP == 200 && whole.Got.Next != "" {
 		call.Ask.Cursor = whole.Got.Next
-		page := d.turnPage(call, d.across(whole.Node))
+		page := d.retrySerially(call, d.across(whole.Node))
 		if page.final() && page.Ledger != whole.Ledger {
 			page.Label = oldCursor
 			d.note(page)

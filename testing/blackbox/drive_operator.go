@@ -1,6 +1,7 @@
 package main
 
-// What the operator does, while members pay. The changes to one account or member are made one at a time.
+// The operator's traffic, which runs while the members pay. Changes to any one account or member are made one at a
+// time, so the checker knows their order.
 
 import (
 	"fmt"
@@ -15,18 +16,18 @@ func (d *Driver) change(ask Ask, node string) *Call {
 	return d.order(Call{Kind: "change", Ask: ask}, node)
 }
 
-// probe follows a change's answer at once with a read, a credit and a debit, at the other site.
+// probe sends a read, a credit and a debit to the other site as soon as a change has been answered.
 func (d *Driver) probe(changed *Call, account, rich Account) {
 	together(
-		func() { d.glance(read(account), d.across(changed.Node)) },
+		func() { d.tryOnce(read(account), d.across(changed.Node)) },
 		func() { d.order(d.payment(rich, account, 1), d.across(changed.Node)) },
 		func() { d.order(d.payment(account, rich, 1+rand.Int64N(400)), d.across(changed.Node)) },
 	)
-	d.glance(read(account), d.anyNode())
+	d.tryOnce(read(account), d.anyNode())
 }
 
-// govern changes an account that others are using, the instant that a credit to it is acknowledged.
-func (d *Driver) govern(account, rich Account) {
+// changeAccount changes an account that other traffic is using, as soon as a credit to it has been acknowledged.
+func (d *Driver) changeAccount(account, rich Account) {
 	node := d.across(d.pay(rich, account, 1).Node)
 	order := func(ask Ask) {
 		ask.Account = account.number
@@ -50,8 +51,8 @@ func (d *Driver) suspend(account, rich Account) {
 	}
 }
 
-// closeUnderFire opens an account, and empties and closes it while credits are on their way.
-func (d *Driver) closeUnderFire(rich Account) {
+// closeDuringCredits opens an account, and then empties and closes it while credits to it are in flight.
+func (d *Driver) closeDuringCredits(rich Account) {
 	held := 1 + rand.Int64N(100)
 	account := d.open(pick(banks), held, 0)
 	for time.Now().Before(d.until) {
@@ -80,7 +81,8 @@ func (d *Driver) closeUnderFire(rich Account) {
 
 func (d *Driver) newCutoff() Call { return Call{Kind: "cutoff", Ask: Ask{ID: d.newID()}} }
 
-// takeCutoff has one payment that must be in the cut-off by a hair, and one that must be out.
+// takeCutoff takes a cut-off between two payments. The first is acknowledged just before the cut-off, and must be in
+// it. The second is sent just after, and must not be.
 func (d *Driver) takeCutoff(rich, sink Account) {
 	cutoff := d.order(d.newCutoff(), d.across(d.pay(rich, sink, 1).Node))
 	d.pay(rich, sink, 1)
@@ -89,7 +91,7 @@ func (d *Driver) takeCutoff(rich, sink Account) {
 
 func (d *Driver) readAuditLog(call Call) {
 	for {
-		page := d.turnPage(call, d.anyNode())
+		page := d.retrySerially(call, d.anyNode())
 		if d.note(page); len(page.Got.Entries) == 0 {
 			return
 		}
@@ -97,7 +99,8 @@ func (d *Driver) readAuditLog(call Call) {
 	}
 }
 
-// restrict limits one member and revokes another's certificate, on open connections. Both keep trying every node.
+// restrict sets a rate limit for one member and revokes another's certificate, while their connections are open. Both
+// members then keep sending reads to every node.
 func (d *Driver) restrict() {
 	limited, revoked := read(d.open(limitedMember, 0, 0)), read(d.open(revokedMember, 0, 0))
 	policy := fmt.Sprintf(`{"revoke":[%q],"limits":{"%d":{"reads_per_s":%d}}}`,

@@ -1,7 +1,8 @@
 package main
 
-// What the members do when the ledger changes, as docs/integration.md tells them to. Every request names the
-// ledger that they have accepted, so the new one refuses all their traffic until they have sent the past again.
+// What the members do when the ledger ID changes, following docs/integration.md. Every request names the ledger that
+// the members have accepted. A new ledger therefore refuses their ordinary traffic until they have resent their recent
+// requests and accepted it.
 
 import (
 	"cmp"
@@ -15,34 +16,35 @@ import (
 )
 
 const (
-	// The driver writes to this file the ID of each new ledger, once it has sent everything again.
+	// The driver writes the ID of each new ledger to this file, once it has resent everything.
 	ledgerFile = "ledger-id"
-	// The members go back this much further than they are told to, which shows whether they were told the truth.
+	// The members resend from this much earlier than they are told to. That reveals whether the recovery lost something
+	// that it had promised to keep.
 	resendMargin = int64(2 * time.Second)
 
-	// No account has this number, and only a cancellation names it.
+	// No account has this number. Only cancellations use it, as their credit account.
 	cancellationAccount = nobodysAccount - 1
 
 	oldestLedger = "00000000-0000-7000-8000-000000000001"
 	newestLedger = "ffffffff-ffff-7fff-bfff-ffffffffffff"
 )
 
-// Order is a request that changes the ledger.
+// Order is a request that changes the ledger: a transfer, an account opening, an account change or a cut-off.
 type Order struct {
 	kind string
 	who  int
 	ask  Ask
 }
 
-// MemberBooks is what the members remember for the day when the ledger changes.
+// MemberBooks is what the members remember so that they can resend their requests if the ledger changes.
 type MemberBooks struct {
 	lock       sync.Mutex
 	accepted   string
 	orders     []*BookEntry
 	byOrder    map[Order]*BookEntry
 	lastAnswer int64
-	statement  Call       // the next page of a statement that the accepted ledger began
-	changes    chan *Call // the refusals that tell of a newer ledger
+	statement  Call       // a request for the next page of a statement that was begun in the accepted ledger
+	changes    chan *Call // the 412 answers that reveal a newer ledger
 }
 
 type BookEntry struct {
@@ -99,8 +101,9 @@ func (b *MemberBooks) enter(c *Call) {
 	}
 }
 
-// reopen returns the orders that were not answered well before the given time, in the order in which they were
-// first sent, and forgets their answers. It also returns the next page of a statement.
+// reopen returns the orders that must be resent, which are all except those that were answered well before the given
+// time. It sorts them by when they were first sent, and marks them as unanswered. It also returns a request for the
+// next page of an unfinished statement.
 func (b *MemberBooks) reopen(since int64) (orders []Call, statement Call) {
 	b.lock.Lock()
 	defer b.lock.Unlock()
@@ -113,15 +116,16 @@ func (b *MemberBooks) reopen(since int64) (orders []Call, statement Call) {
 	return orders, b.statement
 }
 
-// unwanted chooses half of the trades that were not answered before the given time. It leaves out the smallest and the
-// largest amounts, which belong to parts that cannot go on without their payments. Those that waited longest for an
-// answer come first, because they are the likeliest to be unfinished in the new ledger.
+// unwanted chooses the transfers to cancel: a random half of the trades that were not answered before the given time.
+// It skips very small and very large amounts, which belong to other traffic that cannot continue without its payments.
+// The trades that waited longest for an answer come first, because they are the most likely to be still in progress in
+// the new ledger.
 func (b *MemberBooks) unwanted(since int64) (trades []BookEntry) {
 	b.lock.Lock()
 	defer b.lock.Unlock()
 	isTaken := map[string]bool{}
-	for _, entry := range slices.Backward(b.orders) { // A cancellation comes after the transfer that it cancels.
-		isTrade := entry.kind == "transfer" && entry.ask.Amount >= 10 && entry.ask.Amount < baton
+	for _, entry := range slices.Backward(b.orders) { // Backwards, so that a cancellation is seen before its transfer.
+		isTrade := entry.kind == "transfer" && entry.ask.Amount >= 10 && entry.ask.Amount < ringAmount
 		if entry.ask.Credit == cancellationAccount {
 			isTaken[entry.ask.ID] = true
 		} else if isTrade && entry.answered >= since && !isTaken[entry.ask.ID] && rand.IntN(2) == 0 {
@@ -132,8 +136,9 @@ func (b *MemberBooks) unwanted(since int64) (trades []BookEntry) {
 	return trades
 }
 
-// cancel begins as soon as any node names the new ledger, so that it races with the attempts that the recovery left
-// unfinished. The cancelled transfers are later sent again all the same, and must then be conflicts.
+// cancel uses up the IDs of the given trades. It starts as soon as any node names the new ledger, so that it races with
+// the attempts that the recovery left in progress. The cancelled transfers are still resent later, and must then get
+// conflicts.
 func (d *Driver) cancel(ledger string, trades []BookEntry) {
 	d.memory.Lock()
 	accounts := slices.Clone(d.accounts)
@@ -148,9 +153,9 @@ func (d *Driver) cancel(ledger string, trades []BookEntry) {
 		all.Go(func() {
 			call := Call{Kind: "transfer", Label: cancellation, Who: trade.who, Named: ledger, Ask: trade.ask}
 			call.Ask.Credit = cancellationAccount
-			if answer := d.insist(call, d.anyNode()); answer.HTTP == 409 {
+			if answer := d.retryUntilFinal(call, d.anyNode()); answer.HTTP == 409 {
 				call.Kind, call.Ask = "lookup", Ask{ID: trade.ask.ID}
-				d.insist(call, d.across(answer.Node))
+				d.retryUntilFinal(call, d.across(answer.Node))
 			}
 			<-turns
 		})
@@ -166,14 +171,14 @@ func (d *Driver) followLedgers(dir string) {
 		since := riskBegins(refusal.Got.Loss, refusal.Got.ResendSince)
 		together(
 			func() { d.cancel(refusal.Ledger, d.books.unwanted(since)) },
-			func() { time.Sleep(2 * time.Second) }, // Every call to the old ledger has then been answered or has timed out.
+			func() { time.Sleep(2 * time.Second) }, // After this, every call to the old ledger has ended.
 		)
 		orders, statement := d.books.reopen(since)
-		fmt.Fprintf(os.Stderr, "ledger %s may have lost: %s %s; sending %d orders again\n",
+		fmt.Fprintf(os.Stderr, "ledger %s may have lost: %s %s; resending %d requests\n",
 			refusal.Ledger, refusal.Got.Loss, refusal.Got.ResendSince, len(orders))
 		d.survey(refusal.Ledger, orders)
 		if statement.Named = refusal.Ledger; statement.Kind != "" {
-			d.insist(statement, d.anyNode())
+			d.retryUntilFinal(statement, d.anyNode())
 		}
 		d.resend(refusal.Ledger, orders)
 		d.books.accept(refusal.Ledger)
@@ -181,7 +186,8 @@ func (d *Driver) followLedgers(dir string) {
 	}
 }
 
-// survey records which of the orders the new ledger holds. It finds changes and cut-offs in the audit log.
+// survey records which of the orders the new ledger has. It looks up transfers, reads accounts, and finds changes and
+// cut-offs in the audit log.
 func (d *Driver) survey(ledger string, orders []Call) {
 	var questions []Call
 	for _, order := range orders {
@@ -199,7 +205,7 @@ func (d *Driver) survey(ledger string, orders []Call) {
 	d.readAuditLog(Call{Kind: "log", Label: survey, Named: ledger})
 }
 
-// resend sends each order once the earlier ones for the same accounts or member have been answered.
+// resend sends each order again, once all earlier orders for the same accounts or member have been answered.
 func (d *Driver) resend(ledger string, orders []Call) {
 	var all sync.WaitGroup
 	latest, turns := map[uint64]chan struct{}{}, make(chan struct{}, 64)
@@ -219,7 +225,7 @@ func (d *Driver) resend(ledger string, orders []Call) {
 			}
 			turns <- struct{}{}
 			order.Named = ledger
-			d.insist(order, d.anyNode())
+			d.retryUntilFinal(order, d.anyNode())
 			<-turns
 			close(answered)
 		})
@@ -227,7 +233,7 @@ func (d *Driver) resend(ledger string, orders []Call) {
 	all.Wait()
 }
 
-// nameAnotherLedger sends an order that must do nothing, and never sends it again. If it did take effect, the
+// nameAnotherLedger sends an order with a wrong ledger ID, and never resends it. If the order took effect anyway, the
 // lookup, the balances, the feeds or the audit log would show something that the record cannot explain.
 func (d *Driver) nameAnotherLedger(rich, sink Account) {
 	order := d.payment(rich, sink, 1)
@@ -236,5 +242,5 @@ func (d *Driver) nameAnotherLedger(rich, sink Account) {
 	}
 	order.Named = pick([]string{oldestLedger, newestLedger})
 	d.send(order, d.anyNode())
-	d.glance(lookup(operator, order.Ask.ID), d.anyNode())
+	d.tryOnce(lookup(operator, order.Ask.ID), d.anyNode())
 }

@@ -1,7 +1,7 @@
 package main
 
-// The answers that are not one JSON object: a statement as CSV, and a feed as a stream of events. Both are
-// recorded as their JSON would be, so that the same rules judge them.
+// The answers that are not a single JSON object: a statement as CSV, and a feed as server-sent events. Both are
+// recorded in the same form as their JSON equivalents, so that the same rules apply to them.
 
 import (
 	"bufio"
@@ -18,7 +18,7 @@ import (
 	"time"
 )
 
-// An idle stream sends a page every second, so after this long its node is gone.
+// An idle stream sends a page every second, so a stream that is silent for this long is taken to be dead.
 const silenceMax = 3 * time.Second
 
 func decode(header http.Header, text []byte, got *Got) error {
@@ -43,8 +43,8 @@ func decode(header http.Header, text []byte, got *Got) error {
 	return err
 }
 
-// listen follows a feed as a stream, until it is complete through the last cut-off. Whenever the stream ends or
-// falls silent, and now and then besides, it goes on at the other site from the last event's ID.
+// listen follows a feed as a stream, until the feed is complete through the final cut-off. It resumes at the other site
+// from the last event's ID whenever the stream ends or falls silent, and also at random times.
 func (d *Driver) listen(member int) {
 	call, isComplete := Call{Kind: "feed", Label: "stream", Who: member, Ask: Ask{Member: member, PageSize: 1000}}, false
 	for node := d.anyNode(); !isComplete && time.Now().Before(d.giveUp); node = d.across(node) {
@@ -65,8 +65,8 @@ func (d *Driver) listen(member int) {
 	}
 }
 
-// stream hands over each event, or the refusal, until `heed` says no more or the node does.
-func stream(transport http.RoundTripper, address string, call Call, heed func(*Call) bool) {
+// stream passes each event, or the error response, to `handle`. It stops when `handle` returns false or the stream ends.
+func stream(transport http.RoundTripper, address string, call Call, handle func(*Call) bool) {
 	life, end := context.WithCancel(context.Background())
 	defer end()
 	silence := time.AfterFunc(silenceMax, end)
@@ -86,7 +86,7 @@ func stream(transport http.RoundTripper, address string, call Call, heed func(*C
 	call.Ledger = response.Header.Get(ledgerHeader)
 	if call.HTTP != 200 {
 		if call.Answered = now(); json.NewDecoder(response.Body).Decode(&call.Got) == nil {
-			heed(&call)
+			handle(&call)
 		}
 		return
 	}
@@ -99,16 +99,16 @@ func stream(transport http.RoundTripper, address string, call Call, heed func(*C
 		if err := json.Unmarshal([]byte(event["data"]), &page.Got); err != nil || event["id"] != page.Got.Next {
 			page.Unreadable = fmt.Sprintf("%v: %.200v", err, event)
 		}
-		if event["event"] == "problem" { // It has no status of its own.
+		if event["event"] == "problem" { // An event has no HTTP status, so one is derived from its reason.
 			page.HTTP = cmp.Or(map[string]int{"cursor_lost": 409, "invalid_cursor": 400, "forbidden": 403}[page.Got.Reason], 503)
 		}
-		if !heed(&page) {
+		if !handle(&page) {
 			return
 		}
 	}
 }
 
-// readEvent returns nil unless the event came whole.
+// readEvent returns nil if the stream ends before the event is complete.
 func readEvent(lines *bufio.Reader) map[string]string {
 	for event := map[string]string{}; ; {
 		line, err := lines.ReadString('\n')

@@ -1,7 +1,7 @@
 package main
 
-// Judges a record against the promises, from what the clients saw alone. This file has the verdict, and what
-// holds for IDs and for every kind of answer.
+// The checker, which compares a record with the promises, using only what the clients saw. This file has the verdict,
+// the rules on transfer IDs, and the rules that apply to every kind of answer.
 
 import (
 	"cmp"
@@ -13,31 +13,31 @@ import (
 
 const never = math.MaxInt64
 
-// A ledger that ends in a disaster cannot keep these two.
+// These two rules do not apply to a ledger that ended in a disaster.
 const (
 	everyIDIsAnswered = "P7: every ID gets a final answer"
 	everyNodeServes   = "P7: every node serves at the end"
 )
 
 type Verdict struct {
-	broken  map[string][]string // the first few cases of each rule
+	broken  map[string][]string // the evidence for the first few violations of each rule
 	counts  map[string]int
 	judged  map[string]int
 	misses  map[string]int
 	byKind  map[string][]*Call
 	books   map[uint64]*Book
 	fates   map[key]*Fate
-	members map[int]*Timeline[bool] // whether it is suspended
+	members map[int]*Timeline[bool] // whether each member is suspended
 }
 
-// Transfers have their own IDs, and so have operators' orders.
+// A key identifies a request. Transfers and admin operations have separate spaces of IDs.
 type key struct {
 	isTransfer bool
 	id         string
 }
 
-// Fate is what became of an ID: its first answer, and when that content was first sent.
-// If it was never answered, it may have taken effect at any time from then on.
+// Fate is what happened to an ID: its first answer, when that content was first sent, and when it was acknowledged. If
+// the ID was never answered, it may have taken effect at any time after it was sent.
 type Fate struct {
 	*Call
 	sent, acked int64
@@ -55,7 +55,7 @@ func judge(calls []*Call, cuts []Cut) *Verdict {
 	return judgeQuickly(calls, cuts).judgeLinearizability()
 }
 
-// judgeQuickly applies every rule that needs no search.
+// judgeQuickly applies every rule except linearizability, which needs a search.
 func judgeQuickly(calls []*Call, cuts []Cut) *Verdict {
 	v := newVerdict()
 	for _, call := range v.judgeLedgers(calls, cuts) {
@@ -99,7 +99,7 @@ func (v *Verdict) require(holds bool, rule string, evidence ...any) bool {
 	return holds
 }
 
-// with adds a verdict on other rules.
+// with merges in another verdict, which must be about different rules.
 func (v *Verdict) with(other *Verdict) *Verdict {
 	maps.Copy(v.judged, other.judged)
 	maps.Copy(v.misses, other.misses)
@@ -139,7 +139,8 @@ func (v *Verdict) owns(who int, account uint64) bool {
 	return who == operator || v.books[account] != nil && v.books[account].member == who
 }
 
-// permitted judges a read's right to be served, and returns whether there is an answer to look at.
+// permitted checks that a call was served or forbidden as `allowed` says. It returns whether the call has a successful
+// answer that other rules should check.
 func (v *Verdict) permitted(c *Call, allowed bool) bool {
 	switch {
 	case !c.final() || c.Who == revokedMember:
@@ -147,7 +148,7 @@ func (v *Verdict) permitted(c *Call, allowed bool) bool {
 	case allowed:
 		return v.require(c.HTTP == 200, "access: an owner is served", c)
 	}
-	v.require(c.HTTP == 403, "access: a stranger is forbidden", c)
+	v.require(c.HTTP == 403, "access: anyone but the owner is forbidden", c)
 	return false
 }
 
@@ -188,7 +189,8 @@ func (v *Verdict) judgeIDs(cuts []Cut) {
 	}
 }
 
-// allowRivals takes an ID that was never answered. Any of the contents that it was sent with may have taken effect.
+// allowRivals handles an ID that was never answered. Any of the different requests that were sent under it may have
+// taken effect, so each gets a Fate of its own.
 func (v *Verdict) allowRivals(id key, calls []*Call) {
 	for _, c := range calls {
 		if rival := (key{id.isTransfer, fmt.Sprint(c.Ask)}); c.Ask != v.fates[id].Ask {
@@ -219,13 +221,13 @@ func (v *Verdict) judgeID(calls []*Call) *Fate {
 	for _, c := range calls {
 		switch c.HTTP {
 		case 409:
-			v.require(c.Ask != fate.Ask && c.Answered >= fate.sent, "P2: a conflict is true", c, fate)
+			v.require(c.Ask != fate.Ask && c.Answered >= fate.sent, "P2: a conflict is reported only for different content", c, fate)
 		case 200:
 			same := c.Got.Outcome == fate.Got.Outcome && c.Got.Reason == fate.Got.Reason && c.Got.Cutoff == fate.Got.Cutoff
 			v.require(c.Ask == fate.Ask && same, "P2: a retry gets the first outcome", c, fate)
 			if !c.Got.Replayed && c.Kind != "cutoff" {
 				firsts++
-				v.require(firsts == 1 && c.Sent <= fate.acked, "P1: nothing acknowledged is done anew", c, fate)
+				v.require(firsts == 1 && c.Sent <= fate.acked, "P1: an acknowledged request is never executed again", c, fate)
 			}
 		}
 	}
@@ -239,11 +241,11 @@ func (v *Verdict) judgeLookups() {
 		case !c.final() || fate != nil && fate.acked == never:
 		case c.HTTP == 404:
 			v.require(fate == nil || fate.acked >= c.Sent, "lookup: it finds all that was acknowledged", c, fate)
-		case !v.require(fate != nil && fate.sent <= c.Answered, "lookup: it tells the truth", c, fate):
+		case !v.require(fate != nil && fate.sent <= c.Answered, "lookup: it returns the real transfer and outcome", c, fate):
 		case v.permitted(c, v.owns(c.Who, fate.Ask.Debit) || v.owns(c.Who, fate.Ask.Credit)):
 			told := Ask{ID: c.Got.ID, Debit: c.Got.Debit, Credit: c.Got.Credit, Amount: c.Got.Amount}
 			same := told == fate.Ask && c.Got.Outcome == fate.Got.Outcome && c.Got.Reason == fate.Got.Reason
-			v.require(same, "lookup: it tells the truth", c, fate)
+			v.require(same, "lookup: it returns the real transfer and outcome", c, fate)
 		}
 	}
 }

@@ -1,8 +1,9 @@
 package main
 
-// docs/integration.md tells a member who no longer wants a transfer paid to use up its ID in the new ledger, with a
-// credit account that does not exist. These rules hold the two answers to what the guide says that they mean.
-// A cancelled transfer that moved money without any answer would break the rules on balances and feeds.
+// The rules on cancellations. After a recovery, a member may no longer want a transfer paid. docs/integration.md tells
+// it to use up the ID in the new ledger, by sending it with a credit account that does not exist. These rules check
+// that `declined` and `conflict` then mean what the guide says. If a cancelled transfer moved money and no answer
+// showed that, the rules on balances and feeds would catch it.
 
 import "fmt"
 
@@ -16,13 +17,14 @@ func (c *Call) isCancellationIn(recovery Recovery) bool {
 	return c.Kind == "transfer" && c.Label == cancellation && c.Named == recovery.New
 }
 
-// hasLostItsAccount is whether a transfer was forbidden because the recovery gave up the opening of its debit account.
+// hasLostItsAccount reports whether a transfer was forbidden because the recovery lost the opening of its debit
+// account.
 func (c *Call) hasLostItsAccount(isMissing map[key]bool) bool {
 	return c.HTTP == 403 && isMissing[key{false, fmt.Sprint(c.Ask.Debit)}]
 }
 
 func (v *Verdict) judgeCancellations(recovery Recovery, history []*Call, oldAnswers map[key]*Call, isMissing map[key]bool) {
-	answers, later := map[key]*Call{}, map[key][]*Call{} // the first final answer, if there is one
+	answers, later := map[key]*Call{}, map[key][]*Call{} // answers prefers each cancellation's first final answer
 	for _, c := range history {
 		if first := answers[c.subject()]; c.isCancellationIn(recovery) && (first == nil || !first.final()) {
 			answers[c.subject()] = c

@@ -1,8 +1,9 @@
 package main
 
-// The bounds of P4 allow any balance between them, and let two reads disagree on the order of two transfers.
-// So Porcupine looks for one order of each account's credits, debits and reads that explains every read.
-// Whenever none is under way the balance is known, and the history is split there to keep each search small.
+// The linearizability check. The bounds in judge_money.go accept any balance between them, and would let two reads
+// disagree about the order of two transfers. So Porcupine also searches for one order of each account's credits, debits
+// and reads that explains every read. Whenever no call is in flight the balance is known exactly, so the history is
+// split at those points to keep each search small.
 
 import (
 	"cmp"
@@ -14,11 +15,13 @@ import (
 
 const (
 	linearizable = "P4: an account is linearizable"
-	// A search takes time and memory that double with each call under way. One that is cut short is counted.
+	// A search's time and memory double with each concurrent call. A search that times out is not a violation, but the
+	// verdict counts its reads.
 	searchTimeMax = 200 * time.Millisecond
 )
 
-// A movement has an amount as its input, and a read has the balance as its output.
+// accountFrom models an account with the given balance. A credit or a debit has its amount as the input, and a read has
+// the balance as the output.
 func accountFrom(balance int64) porcupine.Model {
 	return porcupine.Model{
 		Init: func() any { return balance },
@@ -75,7 +78,7 @@ func (v *Verdict) judgeHistory(account uint64, history []porcupine.Operation) {
 		if result := porcupine.CheckOperationsTimeout(model, stretch, searchTimeMax); result == porcupine.Unknown {
 			v.counts["reads for which Porcupine ran out of time"] += reads
 		} else if v.require(result == porcupine.Ok, linearizable, account, "from", model.Init(), stretch) {
-			v.counts["reads that Porcupine put in order"] += reads
+			v.counts["reads that Porcupine linearized"] += reads
 		}
 	}
 }

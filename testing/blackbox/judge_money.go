@@ -1,7 +1,7 @@
 package main
 
-// Balances. Between its sending and its answer a transfer may or may not have happened, so an account's balance
-// at any time lies between two bounds. All sums are exact.
+// The rules on balances. Between its sending and its answer, a transfer may or may not have taken effect. So at any
+// time, an account's balance must lie between a lower and an upper bound. All sums use arbitrary precision.
 
 import (
 	"cmp"
@@ -15,14 +15,15 @@ type Book struct {
 	member  int
 	opening int64
 	opened  *Fate
-	// Money by when it was first sent, acknowledged, and shown in a feed.
+	// The account's credits (in) and debits (out), by the time when each was first sent, acknowledged, or seen in a
+	// feed.
 	inSent, inAcked, outSent, outAcked, outSeen Series
 	limit                                       Timeline[int64]
 	status                                      Timeline[string]
-	postings                                    []Posting // as the first reader of its feed got them
+	postings                                    []Posting // as the first reader of the feed received them
 }
 
-// Series sums amounts by time. Add them all before asking.
+// Series sums amounts by time. All amounts must be added before the first call of `before`.
 type Series struct {
 	steps [][2]int64
 	sums  []*big.Int
@@ -72,12 +73,12 @@ func (v *Verdict) openBooks() {
 	}
 }
 
-// took is whether it did, or for all we know may have.
+// took reports whether the request took effect, or may have because it was never answered.
 func (f *Fate) took() bool {
 	return f.Got.Outcome == "settled" || f.Got.Outcome == "done" || f.acked == never
 }
 
-// post enters in the books all that took effect.
+// post enters every request that took effect in the accounts' books.
 func (v *Verdict) post() {
 	for _, f := range v.fates {
 		if !f.took() {
@@ -100,7 +101,7 @@ func (v *Verdict) judgeTransfers() {
 		if !id.isTransfer || f.acked == never {
 			continue
 		}
-		if f.Ask.Amount == batchedBaton {
+		if f.Ask.Amount == batchedRingAmount {
 			v.require(f.Got.Outcome == "settled", "batch: each transfer sees those before it", f)
 		}
 		debit, credit := v.books[f.Ask.Debit], v.books[f.Ask.Credit]
@@ -110,7 +111,7 @@ func (v *Verdict) judgeTransfers() {
 		case "":
 			v.require(v.mayBe("open", debit, f) && v.mayBe("open", credit, f), "change: only open accounts move money", f)
 			limit := slices.Max(debit.limit.during(f.acked, f.acked))
-			v.require(atLeast(debit.highest(f.acked+1, f.acked+1), -limit), "P3: no balance passes its limit", f)
+			v.require(atLeast(debit.highest(f.acked+1, f.acked+1), -limit), "P3: no account exceeds its overdraft limit", f)
 			continue
 		case "insufficient_funds":
 			funds := plus(debit.lowest(f.sent, f.acked), slices.Min(debit.limit.during(f.sent, f.acked)))
@@ -123,14 +124,15 @@ func (v *Verdict) judgeTransfers() {
 		case "account_closed":
 			reasonIsTrue = either("closed")
 		case "overflow":
-			// A debit makes room only once it is posted, which is a moment after its answer.
+			// A debit counts against overflow only once it is posted, which is a moment after its answer. So only the
+			// debits that a feed had already shown are subtracted.
 			room := math.MaxInt64 - f.Ask.Amount
 			reasonIsTrue = credit != nil && !atMost(credit.balance(credit.inSent.before(f.acked), credit.outSeen.before(f.sent)), room)
 			if reasonIsTrue && atMost(credit.highest(f.sent, f.acked), room) {
 				v.counts["overflows that an acknowledged debit would have averted"]++
 			}
 		}
-		v.require(reasonIsTrue, "API: a decline's reason is true", f)
+		v.require(reasonIsTrue, "API: a decline's reason is justified", f)
 	}
 }
 
@@ -155,10 +157,10 @@ func (v *Verdict) judgeReads() {
 		if lowest.Cmp(highest) == 0 {
 			v.counts["reads with one right answer"]++
 		}
-		v.require(c.Got.Balance >= -c.Got.Limit, "P3: no balance passes its limit", c)
+		v.require(c.Got.Balance >= -c.Got.Limit, "P3: no account exceeds its overdraft limit", c)
 		terms := slices.Contains(book.limit.during(c.Sent, c.Answered), c.Got.Limit) &&
 			v.mayBe(c.Got.Status, book, &Fate{c, c.Sent, c.Answered})
-		v.require(terms && c.Got.Account == c.Ask.Account && c.Got.Member == book.member, "change: a read shows the terms in force", c)
+		v.require(terms && c.Got.Account == c.Ask.Account && c.Got.Member == book.member, "change: a read shows the current limit and status", c)
 	}
 	v.require(len(lastReads) > 0, everyNodeServes)
 	for node, count := range lastReads {
@@ -172,7 +174,8 @@ func (v *Verdict) judgeReads() {
 	}
 }
 
-// judgeGrowth takes the reads of an account that is never debited.
+// judgeGrowth checks the reads of an account that is never debited. No read may be lower than one that ended before it
+// began.
 func (v *Verdict) judgeGrowth(reads []*Call) {
 	slices.SortFunc(reads, func(a, b *Call) int { return cmp.Compare(a.Answered, b.Answered) })
 	peaks := []int64{math.MinInt64}

@@ -1,6 +1,6 @@
 package main
 
-// Operators' changes, the audit log, rate limits and revocation.
+// The rules on account changes, the audit log, rate limits and revocations.
 
 import (
 	"cmp"
@@ -9,7 +9,8 @@ import (
 	"time"
 )
 
-// Timeline is a value that is changed one change at a time, each somewhere between its sending and its answer.
+// Timeline is the history of a value that is changed by one request at a time. Each change takes effect at some instant
+// between its sending and its answer.
 type Timeline[T any] struct{ steps []step[T] }
 
 type step[T any] struct {
@@ -55,7 +56,7 @@ func (v *Verdict) noteChange(f *Fate) {
 	}
 }
 
-// mayBe is whether an account may have had this status while f was under way.
+// mayBe reports whether an account may have had this status at some instant while f was in flight.
 func (v *Verdict) mayBe(status string, book *Book, f *Fate) bool {
 	if book == nil {
 		return false
@@ -67,7 +68,8 @@ func (v *Verdict) mayBe(status string, book *Book, f *Fate) bool {
 	return slices.Contains(own, status)
 }
 
-// judgeFrozen requires that all reads within one block, closure or suspension agree.
+// judgeFrozen requires all reads during one period in which an account is blocked, closed or suspended to return the
+// same balance.
 func (v *Verdict) judgeFrozen(book *Book, reads []*Call) {
 	balances := map[[2]int]int64{}
 	for _, c := range reads {
@@ -80,7 +82,7 @@ func (v *Verdict) judgeFrozen(book *Book, reads []*Call) {
 			frozenBy[1] = first
 		}
 		if earlier, found := balances[frozenBy]; found && frozenBy != [2]int{} {
-			v.require(c.Got.Balance == earlier, "change: a frozen balance stands still", c, "after", earlier)
+			v.require(c.Got.Balance == earlier, "change: the balance of a blocked, closed or suspended account does not change", c, "after", earlier)
 		}
 		balances[frozenBy] = c.Got.Balance
 		if c.Got.Status == "closed" {
@@ -96,7 +98,7 @@ func (v *Verdict) judgeChanges() {
 			continue
 		}
 		if book == nil {
-			v.require(f.took(), "change: its outcome is true", f)
+			v.require(f.took(), "change: its outcome is justified", f)
 			continue
 		}
 		lowest, highest := book.lowest(f.sent, f.acked), book.highest(f.sent, f.acked)
@@ -117,7 +119,7 @@ func (v *Verdict) judgeChanges() {
 		case "fund account_blocked":
 			isTrue = v.mayBe("blocked", book, f) || v.mayBe("suspended", book, f)
 		}
-		v.require(isTrue, "change: its outcome is true", f, "with", lowest, "to", highest)
+		v.require(isTrue, "change: its outcome is justified", f, "with", lowest, "to", highest)
 	}
 }
 
@@ -126,19 +128,19 @@ func (v *Verdict) judgeAuditLog() {
 	for _, page := range v.byKind["log"] {
 		for _, entry := range page.Got.Entries {
 			count++
-			v.require(entry.Number == count && entry.Operator != "", "audit log: it is whole and in order", entry)
+			v.require(entry.Number == count && entry.Operator != "", "audit log: it is complete and in order", entry)
 			if f := v.fates[key{false, entry.ID}]; f != nil && f.acked != never {
 				logged[f]++
 				same := entry.Outcome == cmp.Or(f.Got.Outcome, "done") && entry.Reason == f.Got.Reason
-				v.require(same, "audit log: it has each order once", entry, f)
-				v.require(f.acked >= lastSent, "audit log: it is whole and in order", entry, f)
+				v.require(same, "audit log: it has each admin operation once", entry, f)
+				v.require(f.acked >= lastSent, "audit log: it is complete and in order", entry, f)
 				lastSent = max(lastSent, f.sent)
 			}
 		}
 	}
 	for id, f := range v.fates {
 		if !id.isTransfer && f.acked != never {
-			v.require(logged[f] == 1, "audit log: it has each order once", f)
+			v.require(logged[f] == 1, "audit log: it has each admin operation once", f)
 		}
 	}
 }
@@ -146,7 +148,7 @@ func (v *Verdict) judgeAuditLog() {
 func (v *Verdict) judgePolicy() {
 	inForce, everywhere := map[string]int64{}, int64(0)
 	for _, c := range v.byKind["policy"] {
-		if v.require(c.HTTP == 200, "policy: every node takes it", c) {
+		if v.require(c.HTTP == 200, "policy: every node accepts it", c) {
 			inForce[c.Node], everywhere = c.Answered, max(everywhere, c.Answered)
 		}
 	}
@@ -162,7 +164,8 @@ func (v *Verdict) judgePolicy() {
 			last[c.Node] = max(last[c.Node], c.Answered)
 		}
 	}
-	// It asks four times as often as it may. Half as much again is allowed for, since each start brings a full bucket.
+	// The member sends reads at four times its limit. It may be served 1.5 times the limit, because a node's token
+	// bucket is full again after each restart.
 	for node, count := range served {
 		allowed := readsAllowedASecond * (time.Duration(last[node]-inForce[node]).Seconds() + 2)
 		v.require(float64(count) <= 1.5*allowed, "policy: a rate limit holds", node, "served", count, "of", allowed)

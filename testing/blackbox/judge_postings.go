@@ -1,6 +1,7 @@
 package main
 
-// Feeds, statements and cut-offs. The feeds are held against the answers, and the other two against both.
+// The rules on feeds, statements and cut-offs. Feeds are compared with the transfers' answers. Statements and cut-offs
+// are compared with both the answers and the feeds.
 
 import (
 	"cmp"
@@ -32,7 +33,7 @@ func (v *Verdict) judgeFeeds() {
 			pages[it] = append(pages[it], c)
 		}
 	}
-	// The others are held against "live".
+	// The reader "live" goes first, and the other readers are compared with it.
 	isOther := func(it reader) int { return map[bool]int{true: 1}[it.name != "live"] }
 	slices.SortStableFunc(readers, func(a, b reader) int { return isOther(a) - isOther(b) })
 	followed := map[int]bool{}
@@ -45,35 +46,35 @@ func (v *Verdict) judgeFeeds() {
 			if !followed[it.member] {
 				book.postings = got[number]
 			}
-			v.require(slices.Equal(book.postings, got[number]), "feed: every reader gets the same", it, number)
+			v.require(slices.Equal(book.postings, got[number]), "feed: every reader gets the same postings", it, number)
 			due := len(book.inSent.steps) + len(book.outSent.steps)
 			v.require(len(got[number]) == due, "feed: no gap", it, "account", number, "has", len(got[number]), "of", due)
 		}
 		followed[it.member] = true
 	}
 	for _, member := range banks {
-		v.require(followed[member], "feed: no gap", "none was read of", member)
+		v.require(followed[member], "feed: no gap", "no feed was read for member", member)
 	}
 }
 
-// judgeFeed takes one reader's pages in order, and returns the postings of each account.
+// judgeFeed checks one reader's pages, which must be in order, and returns the postings of each account.
 func (v *Verdict) judgeFeed(pages []*Call, isFirstReader bool) map[uint64][]Posting {
 	got, seen, complete := map[uint64][]Posting{}, map[leg]bool{}, 0
 	for _, page := range pages {
 		v.require(len(page.Got.Postings) <= page.Ask.PageSize, "API: an answer has its status and its fields", page)
 		for _, p := range page.Got.Postings {
 			book := v.books[p.Account]
-			if !v.require(v.owns(page.Who, p.Account) && v.isTrue(p, page.Answered), "feed: a posting is true", p, v.fateOf(p)) {
+			if !v.require(v.owns(page.Who, p.Account) && v.isTrue(p, page.Answered), "feed: a posting matches its transfer", p, v.fateOf(p)) {
 				continue
 			}
-			v.require(!seen[leg{p.Transfer, p.Account}], "feed: no repeat", p)
+			v.require(!seen[leg{p.Transfer, p.Account}], "feed: no duplicate", p)
 			v.require(p.Cutoff > complete, "feed: complete_through is true", p, "came after", complete)
 			before := book.opening
 			if earlier := got[p.Account]; len(earlier) > 0 {
 				before = earlier[len(earlier)-1].Balance
 			}
-			v.require(plus(big.NewInt(before), p.Amount).Cmp(big.NewInt(p.Balance)) == 0, "feed: balances run on", before, p)
-			v.require(p.Balance >= -book.highestLimit(), "P3: no balance passes its limit", p)
+			v.require(plus(big.NewInt(before), p.Amount).Cmp(big.NewInt(p.Balance)) == 0, "feed: the running balances are right", before, p)
+			v.require(p.Balance >= -book.highestLimit(), "P3: no account exceeds its overdraft limit", p)
 			seen[leg{p.Transfer, p.Account}], got[p.Account] = true, append(got[p.Account], p)
 			if isFirstReader && p.Amount < 0 {
 				book.outSeen.add(page.Answered, -p.Amount)
@@ -108,11 +109,12 @@ func (v *Verdict) judgeStatements() {
 			first[book] = append(first[book], c)
 		default:
 			opening, due := book.period(c.Ask.After, c.Ask.Through)
-			v.require(c.Got.Opening == opening && slices.Equal(c.Got.Postings, due), "statement: a period is exact", c, opening, due)
+			v.require(c.Got.Opening == opening && slices.Equal(c.Got.Postings, due), "statement: a period between cut-offs matches the feed exactly", c, opening, due)
 		}
 	}
 	for book, calls := range first {
-		// For each length of the account's past, the earliest acknowledgement of all that it lacks.
+		// lacks[n] is the earliest acknowledgement among the postings after the account's first n. A statement that has
+		// only those n must have been requested no later than that.
 		lengths, lacks := map[Posting]int{}, make([]int64, len(book.postings)+1)
 		lacks[len(book.postings)] = never
 		for i, p := range slices.Backward(book.postings) {
@@ -131,7 +133,7 @@ func (v *Verdict) judgeStatements() {
 	}
 }
 
-// period works out the statement between two cut-offs, newest first.
+// period computes the statement that is expected between two cut-offs, with the newest posting first.
 func (b *Book) period(after, through int) (opening int64, postings []Posting) {
 	opening = b.opening
 	for _, p := range b.postings {
@@ -161,7 +163,7 @@ func (v *Verdict) judgeCutoffs() {
 	for _, c := range slices.Concat(v.byKind["cutoff"], v.byKind["positions"]) {
 		if f := taken[cmp.Or(c.Ask.Through, c.Got.Cutoff)]; f != nil && v.permitted(c, true) {
 			positions, issuer := f.Got.Positions, f.Got.Issuer
-			if c.Who != operator { // A member that had no account yet has no position.
+			if c.Who != operator { // A member sees only its own position, and has none if it had no account yet.
 				positions = slices.DeleteFunc(slices.Clone(positions), func(it Position) bool { return it.Member != c.Who })
 				issuer = ""
 			}
@@ -181,7 +183,7 @@ func (f *Fate) position(member int) Position {
 	return Position{member, "0", "0"}
 }
 
-// judgeSides holds each posting's cut-off against the time of its transfer.
+// judgeSides checks each posting's cut-off number against the times at which its transfer was sent and acknowledged.
 func (v *Verdict) judgeSides(cutoffs []*Fate) {
 	lastOrdered, firstAnswered := make([]int64, len(cutoffs)+1), make([]int64, len(cutoffs)+1)
 	firstAnswered[len(cutoffs)] = never
@@ -203,7 +205,7 @@ func (v *Verdict) judgeSides(cutoffs []*Fate) {
 }
 
 func (v *Verdict) judgePositions(cutoffs []*Fate) {
-	moved := map[*Book]*Series{} // by cut-off, not by time
+	moved := map[*Book]*Series{} // These series are indexed by cut-off number, not by time.
 	for _, book := range v.books {
 		moved[book] = &Series{}
 		for _, p := range book.postings {

@@ -1,9 +1,11 @@
 package main
 
-// Ledger IDs and recoveries. A recovery may take away orders that were acknowledged, so a record with one is not a
-// single history. This file checks that only those are missing which the command allowed for, and takes them out.
-// What is left must be a single history, from the first call to the last, and every other rule is applied to it.
-// So an order that was sent again and took effect twice, or one that was kept by half, breaks those rules.
+// The rules on ledger IDs and disaster recoveries.
+//
+// A recovery may lose orders that were acknowledged, so a record that contains one is not a single valid history. This
+// file checks that the only missing orders are ones that the command warned of, and then removes them from the record.
+// What remains must be a single history from the first call to the last, and all other rules are applied to it. Those
+// rules therefore catch an order that took effect twice because it was resent, or that was only partly kept.
 
 import (
 	"cmp"
@@ -12,36 +14,36 @@ import (
 )
 
 const (
-	namesItsLedger      = "ledger: every answer names it"
-	refusesOthers       = "ledger: a request gets 412 exactly if it names another"
-	changesOnlyByOrder  = "ledger: only a recovery or a restore changes the ID, to a greater one"
-	tellsTheLoss        = "ledger: a 412 tells of the loss as the command did"
-	keepsWhatItPromised = "recovery: it keeps all that was acknowledged before the time that it names"
-	keepsOutcomes       = "recovery: an ID that is kept has its outcome"
-	keepsWhatBothSaved  = "recovery: it keeps all that was acknowledged while both sites served"
-	holdsWhatWasSent    = "recovery: an ID is free, or holds a transfer that was sent under it"
-	decidesOnce         = "recovery: what the new ledger holds never changes"
-	decidesAnew         = "recovery: a lost order is decided anew"
-	oldLedgerWasSound   = "recovery: the old ledger kept its promises to its end"
-	oldMachinesAreMute  = "recovery: an old machine gives no final answer"
-	oldMachinesStayOld  = "recovery: an old machine stays in the old ledger"
-	feedCursorGoesOn    = "recovery: a feed's cursor is refused only if it may be past the loss"
-	statementCursorEnds = "recovery: a statement's cursor is refused"
+	namesItsLedger        = "ledger: every answer names it"
+	refusesOthers         = "ledger: a request gets 412 if and only if it names another ledger"
+	changesOnlyByRecovery = "ledger: only a recovery or a restore changes the ID, to a greater one"
+	tellsTheLoss          = "ledger: a 412 reports the same loss as the command did"
+	keepsWhatItPromised   = "recovery: it keeps all that was acknowledged before the time that it names"
+	keepsOutcomes         = "recovery: an ID that is kept has the same outcome"
+	keepsWhatBothSaved    = "recovery: it keeps all that was acknowledged while both sites served"
+	holdsWhatWasSent      = "recovery: an ID is unused, or has a transfer that was really sent under it"
+	decidesOnce           = "recovery: an outcome in the new ledger never changes"
+	decidesAnew           = "recovery: a lost request is decided anew"
+	oldLedgerWasSound     = "recovery: the old ledger kept its promises to its end"
+	oldMachinesDoNotServe = "recovery: an old machine gives no final answer"
+	oldMachinesStayOld    = "recovery: an old machine stays in the old ledger"
+	feedCursorGoesOn      = "recovery: a feed's cursor is refused only if it may be past the loss"
+	statementCursorEnds   = "recovery: a statement's cursor is refused"
 
-	lostAndAcknowledged = "recoveries: acknowledged orders that were lost, as the command had warned"
+	lostAndAcknowledged = "recoveries: acknowledged requests that were lost, as the command had warned"
 )
 
-// judgeLedgers returns the history of the last ledger, with all that it inherited.
+// judgeLedgers returns the history of the last ledger, including everything that it inherited from earlier ledgers.
 func (v *Verdict) judgeLedgers(calls []*Call, cuts []Cut) (history []*Call) {
 	var recoveries []Recovery
 	for _, c := range calls {
 		if c.Recovery != nil {
 			recoveries = append(recoveries, *c.Recovery)
-			v.require(c.Recovery.New > c.Recovery.Old, changesOnlyByOrder, c)
+			v.require(c.Recovery.New > c.Recovery.Old, changesOnlyByRecovery, c)
 			v.counts["recoveries that said they may lose: "+c.Recovery.Loss]++
 		}
 	}
-	var latest Recovery // The answers of its old machines follow it in the record.
+	var latest Recovery // In the record, the answers of a recovery's old machines follow that recovery.
 	for _, c := range calls {
 		if c.Recovery != nil {
 			latest = *c.Recovery
@@ -53,7 +55,7 @@ func (v *Verdict) judgeLedgers(calls []*Call, cuts []Cut) (history []*Call) {
 		case c.Label == oldMachine:
 			v.judgeOldMachine(c, latest)
 		case c.HTTP == 412 || c.Named == oldestLedger || c.Named == newestLedger:
-			// The call must have done nothing, so the history must make sense without it.
+			// The call must have had no effect, so the history must be valid without it.
 			v.counts["calls that named another ledger"]++
 		default:
 			if c.Label == oldCursor && c.final() {
@@ -75,11 +77,11 @@ func (v *Verdict) judgeLedgerID(c *Call, first string, recoveries []Recovery) {
 	founding := slices.IndexFunc(recoveries, func(it Recovery) bool { return it.New == c.Ledger })
 	isKnown := c.Ledger == first || founding >= 0
 	if c.Backup > 0 {
-		v.require(!isKnown && c.Ledger > first, changesOnlyByOrder, c)
+		v.require(!isKnown && c.Ledger > first, changesOnlyByRecovery, c)
 	} else {
-		v.require(isKnown, changesOnlyByOrder, c)
+		v.require(isKnown, changesOnlyByRecovery, c)
 	}
-	// A node may turn a revoked certificate away before it looks at the request.
+	// A node may refuse a revoked certificate before it looks at the request's ledger ID.
 	if namesAnother := c.Named != "" && c.Named != c.Ledger; c.Who != revokedMember {
 		v.require(namesAnother == (c.HTTP == 412), refusesOthers, c)
 	}
@@ -96,18 +98,20 @@ func (v *Verdict) judgeLedgerID(c *Call, first string, recoveries []Recovery) {
 	}
 }
 
-// judgeOldMachine allows for one case: machines that were given up together with the witness, after a warning, may
-// serve the old ledger again.
+// judgeOldMachine requires that a machine that was given up stays in the old ledger, and gives no final answer. There
+// is one exception: if the witness was given up too, and the command warned of a loss, the old machines may serve
+// again.
 func (v *Verdict) judgeOldMachine(c *Call, latest Recovery) {
 	if c.HTTP == 0 || !v.require(c.Ledger == latest.Old, oldMachinesStayOld, c, latest) {
 		return
 	}
 	if latest.Loss == "nothing" || !slices.Contains(latest.Lost, "witness") {
-		v.require(!c.final(), oldMachinesAreMute, c, latest)
+		v.require(!c.final(), oldMachinesDoNotServe, c, latest)
 	}
 }
 
-// subject is what an order or a survey's question is about: a transfer's ID, an operator's ID, or a new account.
+// subject returns what an order or a survey's question is about: a transfer ID, an admin operation's ID, or a new
+// account.
 func (c *Call) subject() key {
 	if c.Kind == "open" || c.Kind == "read" {
 		return key{false, fmt.Sprint(c.Ask.Account)}
@@ -115,14 +119,14 @@ func (c *Call) subject() key {
 	return key{c.Kind == "transfer" || c.Kind == "lookup", c.Ask.ID}
 }
 
-// judgeRecovery returns the history without what this recovery gave up.
+// judgeRecovery checks one recovery, and returns the history without the calls that it lost.
 func (v *Verdict) judgeRecovery(recovery Recovery, history []*Call, cuts []Cut) []*Call {
 	since := riskBegins(recovery.Loss, recovery.ResendSince)
 	if recovery.IsHarmless {
 		since = never
 	}
 	isOld := func(c *Call) bool { return c.Named < recovery.New && (c.Backup == 0 || c.Kind == "backup") }
-	oldAnswers, newAnswers := map[key]*Call{}, map[key]*Call{} // the first of each
+	oldAnswers, newAnswers := map[key]*Call{}, map[key]*Call{} // the first answer for each subject
 	for _, c := range history {
 		if c.isOrder() && c.Backup == 0 && c.HTTP == 200 {
 			answers := map[bool]map[key]*Call{true: oldAnswers, false: newAnswers}[isOld(c)]
@@ -132,10 +136,10 @@ func (v *Verdict) judgeRecovery(recovery Recovery, history []*Call, cuts []Cut) 
 		}
 	}
 
-	// An answer can be given up though its ID is not free: the survivors had begun an attempt at it as they were cut
-	// off, and the new ledger finished that attempt. Even if the result is the same, it took effect later than the old
-	// answer said. The history then keeps the attempts with that content, without their answers, so the other rules must
-	// be able to explain the new result.
+	// An answer can be lost although the new ledger knows its ID. That happens if the survivors had begun an attempt at
+	// that ID when they were cut off, and the new ledger completed it. Even if the outcome is the same, it took effect
+	// later than the old answer implied. The history then keeps the attempts with that content but drops their answers,
+	// so that the other rules must be able to explain the new outcome.
 	isMissing, lookups := readSurvey(recovery, history)
 	v.judgeHeldTransfers(recovery, history, lookups)
 	v.judgeCancellations(recovery, history, oldAnswers, isMissing)
@@ -160,7 +164,7 @@ func (v *Verdict) judgeRecovery(recovery Recovery, history []*Call, cuts []Cut) 
 			v.counts[lostAndAcknowledged]++
 			v.require(newAnswers[subject] != nil, decidesAnew, first)
 		case held != first:
-			v.counts[fmt.Sprint("recoveries: orders of the lost period that the new ledger held, with the old result: ", haveOneResult(first, held))]++
+			v.counts[fmt.Sprint("recoveries: requests of the lost period that the new ledger knew; same outcome as before: ", haveOneResult(first, held))]++
 			v.require(held.Kind != "change" || held.Got.Replayed, decidesOnce, held)
 			isMissing[subject], isHeld[held.content()] = true, true
 		}
@@ -170,7 +174,7 @@ func (v *Verdict) judgeRecovery(recovery Recovery, history []*Call, cuts []Cut) 
 		return history
 	}
 
-	// Whatever was read in the old ledger since that time may have seen something that is lost.
+	// Any read in the old ledger since that time may have seen something that was lost, so it is removed too.
 	isGivenUp := func(c *Call) bool {
 		switch {
 		case c.isCancellationIn(recovery):
@@ -197,9 +201,10 @@ func (v *Verdict) judgeRecovery(recovery Recovery, history []*Call, cuts []Cut) 
 	return kept
 }
 
-// savedInBothSites returns whether an answer was given before the link was cut. The clock of the fault is too coarse for
-// that, because only the last milliseconds before the cut are in doubt. But a survivor could not answer after the cut, so
-// the link was still whole when the last new transfer that a survivor answered was sent.
+// savedInBothSites returns a function that reports whether an answer was given before the link was cut. The recorded
+// time of the fault is too coarse for this, because only the last milliseconds before the cut are in doubt. But a
+// survivor could not answer after the cut. So the link was still up at the time of sending of the last new transfer
+// that a survivor answered.
 func savedInBothSites(recovery Recovery, history []*Call) func(*Call) bool {
 	isFromASurvivor := func(c *Call) bool { return c.Ledger == recovery.Old && !slices.Contains(recovery.Lost, c.Node) }
 	var linkWasWhole int64
@@ -213,7 +218,8 @@ func savedInBothSites(recovery Recovery, history []*Call) func(*Call) bool {
 	}
 }
 
-// judgeHeldTransfers takes the transfers that the survey found in the new ledger, whatever the old ledger had answered.
+// judgeHeldTransfers checks the transfers that the survey found in the new ledger, whatever the old ledger had
+// answered. Each must really have been sent, and its outcome must never change.
 func (v *Verdict) judgeHeldTransfers(recovery Recovery, history []*Call, lookups map[key]*Call) {
 	wasSent := map[Ask]bool{}
 	for _, c := range history {
@@ -237,7 +243,7 @@ func (v *Verdict) judgeHeldTransfers(recovery Recovery, history []*Call, lookups
 	}
 }
 
-// content is the order that an answer is about.
+// content returns the request that an answer is about. For a lookup, that is the transfer that it found.
 func (c *Call) content() Ask {
 	if c.Kind == "lookup" {
 		return Ask{ID: c.Got.ID, Debit: c.Got.Debit, Credit: c.Got.Credit, Amount: c.Got.Amount}
@@ -250,8 +256,8 @@ func haveOneResult(a, b *Call) bool {
 		a.Got.Cutoff == b.Got.Cutoff && slices.Equal(a.Got.Positions, b.Got.Positions)
 }
 
-// readSurvey returns whether each order that the members asked the new ledger about was missing, and the lookups
-// of the transfers that were not. A transfer was missing too if a member's cancellation could take its ID.
+// readSurvey returns whether each order that the members asked about was missing from the new ledger, and the lookups
+// of the transfers that were present. A transfer also counts as missing if a cancellation was able to use up its ID.
 func readSurvey(recovery Recovery, history []*Call) (isMissing map[key]bool, lookups map[key]*Call) {
 	isMissing, lookups, isLogged := map[key]bool{}, map[key]*Call{}, map[key]bool{}
 	for _, c := range history {
@@ -280,8 +286,9 @@ func readSurvey(recovery Recovery, history []*Call) (isMissing map[key]bool, loo
 	return isMissing, lookups
 }
 
-// judgeFeedCursors takes out the pages of each reader that the new ledger sent back to the beginning. The pages of
-// any other reader stay, so it must not have read a posting that is lost.
+// judgeFeedCursors checks each refusal with `cursor_lost`, and removes the earlier pages of that reader, which had to
+// start again. Every other reader's pages remain, so the rules on feeds fail if one of them read a posting that was
+// lost.
 func (v *Verdict) judgeFeedCursors(recovery Recovery, since int64, history []*Call) (kept []*Call) {
 	type reader struct {
 		name   string
@@ -306,8 +313,8 @@ func (v *Verdict) judgeFeedCursors(recovery Recovery, since int64, history []*Ca
 	return kept
 }
 
-// judgeEndedLedger judges a ledger as its members saw it, with the orders that were later lost. It leaves out the
-// rules that need a whole feed, because nobody could read that to its end.
+// judgeEndedLedger checks an old ledger as its members saw it, including the orders that were later lost. It skips the
+// rules that need a complete feed, because nobody could read that ledger's feeds to the end.
 func (v *Verdict) judgeEndedLedger(calls []*Call, cuts []Cut) {
 	ended := newVerdict()
 	for _, c := range calls {

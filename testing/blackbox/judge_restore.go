@@ -1,6 +1,6 @@
 package main
 
-// What a restored cluster says, held against what the first one had told its members.
+// The rules on restores. They compare a restored cluster's answers with what the original cluster told its members.
 
 import (
 	"cmp"
@@ -19,13 +19,14 @@ const (
 	addsUp       = "restore: the books add up"
 )
 
-// Restored is one cluster, made from one backup.
+// Restored is the cluster that was restored from one backup.
 type Restored struct {
 	*Verdict
 	backup   *Call
 	postings map[leg]Posting
-	// Accounts with a change that was under way at the cut, and then refused. A restore rules on it anew.
-	reruled map[uint64]bool
+	// The accounts that had a change in flight during the backup, which the original cluster then refused. A restore
+	// decides such a change anew, and may accept it.
+	decidedAnew map[uint64]bool
 }
 
 func (v *Verdict) backup(number int) *Call {
@@ -44,7 +45,7 @@ func (v *Verdict) judgeRestores() {
 			r := Restored{v, v.backup(c.Backup), map[leg]Posting{}, map[uint64]bool{}}
 			for _, f := range v.fates {
 				if f.Got.Outcome == "refused" && f.sent < r.backup.Answered && f.acked > r.backup.Sent {
-					r.reruled[f.Ask.Account] = true
+					r.decidedAnew[f.Ask.Account] = true
 				}
 			}
 			r.judgePostings()
@@ -65,7 +66,7 @@ func (r Restored) calls(kind string) []*Call {
 	return slices.DeleteFunc(slices.Clone(r.byKind["restored "+kind]), func(it *Call) bool { return it.Backup != r.backup.Backup })
 }
 
-// legs counts the postings of a transfer or a funding, and how many it should have if it is in.
+// legs returns how many postings of a transfer or a funding the restored ledger has, and how many a complete one has.
 func (r Restored) legs(f *Fate) (found, due int) {
 	for _, account := range []uint64{f.Ask.Debit, f.Ask.Credit, f.Ask.Account} {
 		if _, has := r.postings[leg{f.Ask.ID, account}]; has {
@@ -86,7 +87,7 @@ func (r Restored) judgePostings() {
 		for _, p := range page.Got.Postings {
 			_, isRepeat := r.postings[leg{p.Transfer, p.Account}]
 			r.postings[leg{p.Transfer, p.Account}] = p
-			r.require(!isRepeat && (r.isTrue(p, never) || p.Funding && r.reruled[p.Account]), keepsOutcome, r.backup, p, r.fateOf(p))
+			r.require(!isRepeat && (r.isTrue(p, never) || p.Funding && r.decidedAnew[p.Account]), keepsOutcome, r.backup, p, r.fateOf(p))
 		}
 	}
 	for _, f := range r.fates {
@@ -111,7 +112,7 @@ func (r Restored) judgeAccounts() {
 		book := r.books[c.Ask.Account]
 		switch {
 		case c.Who == revokedMember:
-			r.require(c.HTTP != 200 && c.HTTP != 403 && c.HTTP != 404, "restore: a revocation stands", c)
+			r.require(c.HTTP != 200 && c.HTTP != 403 && c.HTTP != 404, "restore: a revoked certificate stays revoked", c)
 		case c.HTTP != 200:
 			r.require(c.HTTP == 404 && book.opened.acked > r.backup.Sent && moved[c.Ask.Account] == nil, holdsAll, r.backup, c)
 		default:
@@ -120,7 +121,7 @@ func (r Restored) judgeAccounts() {
 			r.require(balance.Cmp(big.NewInt(c.Got.Balance)) == 0 && c.Got.Balance >= -c.Got.Limit, addsUp, c, balance)
 			from, to := min(r.backup.Sent, r.backup.Answered), r.backup.Answered
 			terms := slices.Contains(book.limit.during(from, to), c.Got.Limit) && r.mayBe(c.Got.Status, book, &Fate{c, from, to})
-			r.require((terms || r.reruled[c.Ask.Account]) && c.Got.Member == book.member, "restore: accounts keep their terms", r.backup, c)
+			r.require((terms || r.decidedAnew[c.Ask.Account]) && c.Got.Member == book.member, "restore: accounts keep their owner, limit and status", r.backup, c)
 		}
 	}
 }
@@ -147,14 +148,15 @@ func (r Restored) judgeOutcomes() {
 			same := c.Got.Outcome == f.Got.Outcome && c.Got.Reason == f.Got.Reason && slices.Equal(c.Got.Positions, f.Got.Positions)
 			r.require(same && (c.Got.Replayed || c.Kind == "cutoff"), keepsOutcome, r.backup, c, f)
 		} else {
-			r.require(c.HTTP == 200 || c.HTTP == 403, "restore: a lost ID is free", c)
+			r.require(c.HTTP == 200 || c.HTTP == 403, "restore: a lost ID can be used again", c)
 		}
 	}
 }
 
-// A reader that is let go on must end up with exactly the restored feed.
+// judgeCursors checks the readers that resumed from an old cursor. A reader whose cursor is accepted must end up with
+// exactly the restored feed. A cursor may be refused only if it is from after the backup began.
 func (r Restored) judgeCursors() {
-	const rule = "restore: a cursor goes on, or is refused if it is past the cut"
+	const rule = "restore: a feed cursor continues, or is refused if it is past the backup cut"
 	readers := map[int]map[string][]*Call{}
 	for _, c := range r.calls("feed") {
 		if readers[c.Who] == nil {

@@ -1,7 +1,7 @@
 package main
 
-// Faults for a lab on this machine, through `meridian lab`. Each is undone, and the cluster must then return to
-// normal by itself before the next.
+// Injects faults into a lab on this machine, with `meridian lab`. Each fault is undone, and the cluster must then
+// return to `normal` without help before the next fault.
 
 import (
 	"encoding/json"
@@ -14,18 +14,18 @@ import (
 	"time"
 )
 
-// The way back can be held down for 32 s.
+// How long the cluster may take to return to `normal`. The hold-down before a failback can be as long as 32 s.
 const recoveryMax = 90 * time.Second
 
 const accountsHeader = "account,member,opening_balance,overdraft_limit\n"
 
 type Lab struct {
-	*Verdict   // on what is seen here, and is no part of the record
+	*Verdict   // for the rules that are checked here, and not from the record
 	dir        string
 	faults     *os.File
-	dice       *rand.Rand
+	random     *rand.Rand
 	newcomers  int
-	shelves    map[string][]string // copies of each machine's earlier disks
+	snapshots  map[string][]string // copies of each machine's earlier disks
 	recoveries int
 }
 
@@ -40,12 +40,13 @@ type nodeStatus struct {
 	Up, Ready bool
 }
 
-// startLab takes the rows of a file of accounts. A member gets its certificate with its first account.
+// startLab starts a lab with the given rows of an accounts file. The lab issues a certificate for each member that has
+// an account.
 func startLab(dir, accounts string) *Lab {
 	check(os.MkdirAll(dir, 0o755))
 	faults := must(os.Create(filepath.Join(dir, faultsFile)))
-	lab := &Lab{Verdict: newVerdict(), dir: filepath.Join(dir, "lab"), faults: faults, dice: rand.New(rand.NewPCG(*seed, 0))}
-	lab.shelves = map[string][]string{}
+	lab := &Lab{Verdict: newVerdict(), dir: filepath.Join(dir, "lab"), faults: faults, random: rand.New(rand.NewPCG(*seed, 0))}
+	lab.snapshots = map[string][]string{}
 	csv := filepath.Join(dir, "accounts.csv")
 	check(os.WriteFile(csv, []byte(accountsHeader+accounts), 0o644))
 	cleanUp = func() { meridian("lab", "down", "--dir", lab.dir) }
@@ -60,18 +61,18 @@ func (l *Lab) data(name string) string {
 }
 
 func (l *Lab) do(words ...string) {
-	if ending := l.try(words...); ending.Status != 0 {
-		check(fmt.Errorf("lab %v: %v", words, ending))
+	if result := l.try(words...); result.Status != 0 {
+		check(fmt.Errorf("lab %v: %v", words, result))
 	}
 }
 
-func (l *Lab) try(words ...string) Ending {
+func (l *Lab) try(words ...string) CommandResult {
 	l.log(words...)
 	return meridian(slices.Concat([]string{"lab"}, words, []string{"--dir", l.dir})...)
 }
 
-// command runs one of the operator's.
-func (l *Lab) command(words ...string) Ending {
+// command runs an operator's command against the lab.
+func (l *Lab) command(words ...string) CommandResult {
 	l.log(words...)
 	return meridian(append(words, "--cluster", l.file())...)
 }
@@ -83,13 +84,13 @@ func (l *Lab) status() (seen clusterStatus) {
 	return seen
 }
 
-// leader waits until all is normal, and returns the leader of some partition.
+// leader waits until the mode is `normal` and every node is ready, and returns the leader of a random partition.
 func (l *Lab) leader() (string, bool) {
 	for since := time.Now(); time.Since(since) < recoveryMax; time.Sleep(100 * time.Millisecond) {
 		seen := l.status()
 		absent := slices.ContainsFunc(seen.Nodes, func(it nodeStatus) bool { return !it.Up || !it.Ready })
 		if seen.Mode == "normal" && !absent {
-			if leader := seen.Partitions[l.dice.IntN(len(seen.Partitions))].Leader; leader != "" {
+			if leader := seen.Partitions[l.random.IntN(len(seen.Partitions))].Leader; leader != "" {
 				return leader, true
 			}
 		}
@@ -97,9 +98,9 @@ func (l *Lab) leader() (string, bool) {
 	return "", false
 }
 
-// wait lasts from just under the time in which a node is taken for dead, to well over it.
+// wait sleeps for a random time, from just under the failure detector's timeout to well over it.
 func (l *Lab) wait() {
-	time.Sleep(time.Duration(150+l.dice.IntN(1+l.dice.IntN(2000))) * time.Millisecond)
+	time.Sleep(time.Duration(150+l.random.IntN(1+l.random.IntN(2000))) * time.Millisecond)
 }
 
 func (l *Lab) briefly(fault, cure, target string) {
@@ -119,7 +120,7 @@ func (l *Lab) cutLink(mayServe string, cuts ...[]string) {
 	l.do("heal")
 }
 
-// rollBack gives a node the disk that it had before `meanwhile`.
+// rollBack copies a node's disk, calls `meanwhile`, and then restarts the node from the copy.
 func (l *Lab) rollBack(name string, meanwhile func()) {
 	data := l.data(name)
 	l.do("kill", name)
@@ -134,7 +135,7 @@ func (l *Lab) rollBack(name string, meanwhile func()) {
 	l.do("start", name)
 }
 
-// A Fault is aimed at the leader of some partition.
+// A Fault is given the leader of a random partition as its target.
 type Fault func(node string)
 
 func otherSite(node string) string { return map[string]string{"a": "b", "b": "a"}[siteOf(node)] }
@@ -172,13 +173,13 @@ func (l *Lab) accidents() []Fault {
 	})
 }
 
-// strike goes through the faults in a shuffled order, again and again, for as long as service returns.
-func (l *Lab) strike(faults []Fault, until time.Time) {
+// injectFaults injects the faults in a shuffled order, repeatedly, until the deadline or until the cluster fails to recover.
+func (l *Lab) injectFaults(faults []Fault, until time.Time) {
 	for {
-		for _, next := range l.dice.Perm(len(faults)) {
+		for _, next := range l.random.Perm(len(faults)) {
 			time.Sleep(time.Second)
 			leader, normal := l.leader()
-			if !l.require(normal, "P7: service returns by itself", l.status()) || time.Now().After(until) {
+			if !l.require(normal, "P7: service resumes without an operator", l.status()) || time.Now().After(until) {
 				return
 			}
 			faults[next](leader)
@@ -186,7 +187,7 @@ func (l *Lab) strike(faults []Fault, until time.Time) {
 	}
 }
 
-// close ends the lab, and looks in its logs for panics.
+// close stops the lab, and searches its logs for panics.
 func (l *Lab) close() {
 	l.do("down")
 	for _, log := range must(filepath.Glob(filepath.Join(l.dir, "logs", "*"))) {

@@ -1,7 +1,7 @@
 package main
 
-// Disasters that the cluster cannot survive by itself, and `meridian recover`. Afterwards the machines that were
-// given up start again with their old disks, are questioned, and at last rejoin with empty ones.
+// Disasters that the cluster cannot survive without `meridian recover`. After each recovery, the machines that were
+// given up are restarted with their old disks and are sent calls. They then rejoin with empty disks.
 
 import (
 	"bufio"
@@ -20,7 +20,7 @@ import (
 
 const (
 	saysWhatTheTableSays = "recovery: the command warns only where docs/recovery.md says so"
-	// The members send thousands of orders again, many of them one after another.
+	// This is long because the members resend thousands of orders, many of which must wait for each other.
 	resendingMax    = 150 * time.Second
 	questioningTime = 3 * time.Second
 )
@@ -53,11 +53,11 @@ func (l *Lab) awaitServingAlone(site string) {
 			return
 		}
 	}
-	l.require(false, "P7: service returns by itself", "site", site, "never served alone")
+	l.require(false, "P7: service resumes without an operator", "site", site, "never served alone")
 }
 
-// serveAlone cuts the other site off from everything, and lets this one acknowledge transfers for a while.
-// It returns whether both sites still served just before the link was cut.
+// serveAlone cuts the other site off from this one and from the witness, and lets this one acknowledge transfers for a
+// while. It returns whether both sites still served just before the link was cut.
 func (l *Lab) serveAlone(site string) (wasNormal bool) {
 	l.do("cut", otherSite(site)+":witness")
 	wasNormal = l.status().Mode == "normal"
@@ -67,7 +67,8 @@ func (l *Lab) serveAlone(site string) (wasNormal bool) {
 	return wasNormal
 }
 
-// losePowerAnd kills every machine, and gives some of them up. Later one survivor gets back a disk of the old ledger.
+// losePowerAnd kills every machine, and recovers without the given ones. Afterwards it restarts one survivor from a
+// copy of its disk from before the recovery.
 func (l *Lab) losePowerAnd(lost ...string) {
 	survivor := l.nodeIn(otherSite(lost[0]))
 	for slices.Contains(lost, survivor) {
@@ -91,7 +92,7 @@ func (l *Lab) losePowerAnd(lost ...string) {
 		l.log("disk-of-the-old-ledger", survivor)
 		check(os.RemoveAll(l.data(survivor)))
 		check(os.Rename(oldDisk, l.data(survivor)))
-		l.raiseAndRejoin(recovery, []string{survivor})
+		l.questionAndRejoin(recovery, []string{survivor})
 	}
 }
 
@@ -115,8 +116,8 @@ func (l *Lab) loseAllButTwoOfTheHolder(node string) {
 	l.carryOn(recovery)
 }
 
-// loseASiteAndTheWitness must lose nothing, whatever the command fears: the witness goes first, so the site cannot
-// have served alone. Their disks are destroyed.
+// loseASiteAndTheWitness destroys the disks of the witness and then of one site. The command may warn of a loss, but
+// nothing may be lost, because the site cannot have served alone without the witness.
 func (l *Lab) loseASiteAndTheWitness(node string) {
 	l.do("wipe", "witness")
 	l.do("wipe", siteOf(node))
@@ -131,7 +132,7 @@ func (l *Lab) loseASiteAndTheWitness(node string) {
 // installAnEmptyWitness does what the command demands when the witness is lost. The old witness's disk is kept.
 func (l *Lab) installAnEmptyWitness(lost []string) {
 	refusal := l.command("recover", "--yes", "--lost", strings.Join(lost, ","))
-	isTold := strings.Contains(refusal.Output+refusal.Complaint, "needs a witness")
+	isTold := strings.Contains(refusal.Output+refusal.Stderr, "needs a witness")
 	l.require(refusal.Status == 1 && isTold, "recovery: it is refused without a witness", refusal)
 	check(os.CopyFS(l.lostWitnessDisk(), os.DirFS(l.data("witness"))))
 	l.do("wipe", "witness")
@@ -157,35 +158,35 @@ func (l *Lab) fingerprint() map[string][32]byte {
 	return hashes
 }
 
-// recoverWithout kills the command in up to three of its steps, one run after another, and then lets it finish.
-// Successive recoveries begin with different steps, so that a short run meets all of them. If the witness is among the
-// lost, an empty one must have taken its place.
+// recoverWithout runs `meridian recover` up to three times and kills it at a different step each time, and then lets a
+// last run finish. Successive recoveries begin with different steps, so that even a short audit covers all of them.
+// If the witness is among the lost, an empty one must already have taken its place.
 func (l *Lab) recoverWithout(lost []string) Recovery {
 	old, said := readClusterFile(l.file()).ID, ""
 	words := []string{"recover", "--yes", "--lost", strings.Join(withoutTheWitness(lost), ",")}
 	steps := recoverySteps[l.recoveries%len(recoverySteps):]
 	l.recoveries++
-	for _, step := range steps[:min(len(steps), 1+l.dice.IntN(3))] {
+	for _, step := range steps[:min(len(steps), 1+l.random.IntN(3))] {
 		said += l.killAt(step, words)
 	}
-	ending := l.command(words...)
-	if ending.Status != 0 {
-		check(fmt.Errorf("VIOLATION: a recovery that was killed cannot be finished: %v, after %s", ending, said))
+	result := l.command(words...)
+	if result.Status != 0 {
+		check(fmt.Errorf("VIOLATION: a recovery that was killed cannot be finished: %v, after %s", result, said))
 	}
-	recovery := newRecovery(old, readClusterFile(l.file()).ID, lost, said+ending.Complaint+ending.Output)
+	recovery := newRecovery(old, readClusterFile(l.file()).ID, lost, said+result.Stderr+result.Output)
 	l.log("recovered", fmt.Sprint(recovery))
 	return recovery
 }
 
-// killAt runs a command, kills it within moments of its naming a step, and returns what it had said by then.
+// killAt runs a command, kills it just after it announces the given step, and returns what it had printed by then.
 func (l *Lab) killAt(step string, words []string) (said string) {
 	l.log(slices.Concat(words, []string{"and kill it at:", step})...)
 	command := exec.Command(*program, append(slices.Clone(words), "--cluster", l.file())...)
-	complaints := must(command.StderrPipe())
+	stderr := must(command.StderrPipe())
 	check(command.Start())
-	for lines := bufio.NewScanner(complaints); lines.Scan(); {
+	for lines := bufio.NewScanner(stderr); lines.Scan(); {
 		if said += lines.Text() + "\n"; strings.HasPrefix(lines.Text(), step) {
-			time.Sleep(time.Duration(l.dice.IntN(1+l.dice.IntN(30_000))) * time.Microsecond)
+			time.Sleep(time.Duration(l.random.IntN(1+l.random.IntN(30_000))) * time.Microsecond)
 			break
 		}
 	}
@@ -194,7 +195,7 @@ func (l *Lab) killAt(step string, words []string) (said string) {
 	return said
 }
 
-// newRecovery takes the last verdict that the command printed.
+// newRecovery parses the last statement about a loss that the command printed.
 func newRecovery(old, new string, lost []string, said string) Recovery {
 	verdicts := verdictLine.FindAllStringSubmatch(said, -1)
 	if len(verdicts) == 0 {
@@ -219,11 +220,11 @@ func (l *Lab) carryOn(recovery Recovery) {
 		check(os.RemoveAll(l.data("witness")))
 		check(os.Rename(l.lostWitnessDisk(), l.data("witness")))
 	}
-	l.raiseAndRejoin(recovery, recovery.Lost)
+	l.questionAndRejoin(recovery, recovery.Lost)
 	l.awaitTheMembers(recovery)
 }
 
-func (l *Lab) raiseAndRejoin(recovery Recovery, machines []string) {
+func (l *Lab) questionAndRejoin(recovery Recovery, machines []string) {
 	l.do("start", "all")
 	questionOldMachines(l.file(), filepath.Dir(l.dir), recovery, machines)
 	for _, name := range machines {
@@ -232,14 +233,14 @@ func (l *Lab) raiseAndRejoin(recovery Recovery, machines []string) {
 	l.do("start", "all")
 }
 
-// awaitTheMembers returns once they have sent everything again, and the new ledger has taken new traffic.
+// awaitTheMembers returns once the members have resent everything, and the new ledger has had time to take new traffic.
 func (l *Lab) awaitTheMembers(recovery Recovery) {
 	haveAccepted := false
 	for since := time.Now(); !haveAccepted && time.Since(since) < resendingMax; time.Sleep(100 * time.Millisecond) {
 		accepted, _ := os.ReadFile(filepath.Join(filepath.Dir(l.dir), ledgerFile))
 		haveAccepted = string(accepted) == recovery.New
 	}
-	l.require(haveAccepted, "recovery: the members can go on in the new ledger", recovery)
+	l.require(haveAccepted, "recovery: the members can continue in the new ledger", recovery)
 	time.Sleep(2 * time.Second)
 }
 
@@ -253,8 +254,8 @@ func recordRecovery(dir string, recovery Recovery) {
 	check(record.Close())
 }
 
-// questionOldMachines is a member that has not heard of the recovery, and names the old ledger or none. It sends
-// new transfers, and repeats calls from the beginning of the run, which an old disk could answer by itself.
+// questionOldMachines acts as a member that has not heard of the recovery, and names the old ledger or none. It sends
+// new transfers. It also repeats calls from the beginning of the run, which a node could answer from an old disk alone.
 func questionOldMachines(clusterFile, dir string, recovery Recovery, machines []string) {
 	record := openRecoveries(dir)
 	d := &Driver{Client: connect(clusterFile, record)}

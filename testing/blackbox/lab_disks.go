@@ -1,6 +1,7 @@
 package main
 
-// Disks that come back empty, or as they were at any earlier time. P7 says that this costs time and nothing else.
+// Faults in which nodes restart with empty disks, or with earlier copies of their disks. By P7, this may delay answers
+// but must not make any wrong.
 
 import (
 	"fmt"
@@ -11,7 +12,7 @@ import (
 
 func (l *Lab) badDisks() []Fault {
 	for _, name := range l.machines() {
-		l.shelve(name)
+		l.snapshotDisk(name)
 	}
 	return []Fault{
 		func(node string) { l.swapDisks(node, l.anotherIn(siteOf(node), node)) },
@@ -39,29 +40,30 @@ func (l *Lab) anotherIn(site, node string) string {
 	}
 }
 
-// shelve keeps a snapshot of a running machine's disk, and returns its path.
-func (l *Lab) shelve(name string) string {
+// snapshotDisk saves a snapshot of a running machine's disk, and returns its path.
+func (l *Lab) snapshotDisk(name string) string {
 	snapshot := fmt.Sprint(l.data(name), ".shelved-", now())
 	l.do("pause", name)
 	time.Sleep(50 * time.Millisecond)
 	check(os.CopyFS(snapshot, os.DirFS(l.data(name))))
 	l.do("resume", name)
-	l.shelves[name] = append(l.shelves[name], snapshot)
+	l.snapshots[name] = append(l.snapshots[name], snapshot)
 	return snapshot
 }
 
-// swapDisk shelves the disk of a machine that is down, and gives it an empty one or any that it had before.
+// swapDisk saves the disk of a stopped machine as a snapshot. It then gives the machine an empty disk, or one of its
+// earlier snapshots at random.
 func (l *Lab) swapDisk(name string) {
-	data, earlier := l.data(name), l.shelves[name]
+	data, earlier := l.data(name), l.snapshots[name]
 	snapshot := fmt.Sprint(data, ".shelved-", now())
 	check(os.Rename(data, snapshot))
-	l.shelves[name] = append(slices.Clone(earlier), snapshot)
-	if l.dice.IntN(4) == 0 {
+	l.snapshots[name] = append(slices.Clone(earlier), snapshot)
+	if l.random.IntN(4) == 0 {
 		l.log("empty-disk", name)
 		check(os.Mkdir(data, 0o700))
 		return
 	}
-	chosen := earlier[l.dice.IntN(len(earlier))]
+	chosen := earlier[l.random.IntN(len(earlier))]
 	l.log("earlier-disk", chosen)
 	check(os.CopyFS(data, os.DirFS(chosen)))
 }
@@ -80,7 +82,8 @@ func (l *Lab) swapDisksInAPowerLoss(node string) {
 	l.do("start", "all")
 }
 
-// swapDisksUnnoticed freezes the leader meanwhile, so that it wakes with acknowledgements from disks that are gone.
+// swapDisksUnnoticed swaps two disks while the leader is frozen. The leader then resumes with acknowledgements from
+// disks that no longer exist.
 func (l *Lab) swapDisksUnnoticed(leader string) {
 	l.do("pause", leader)
 	l.swapDisks(l.anotherIn(siteOf(leader), leader), l.nodeIn(otherSite(leader)))
@@ -88,8 +91,8 @@ func (l *Lab) swapDisksUnnoticed(leader string) {
 	l.do("resume", leader)
 }
 
-// swapTheWitnessAmidACut makes the witness forget which site serves alone, and then lets the other site reach it.
-// An earlier disk may even remember a grant to that other site.
+// swapTheWitnessAmidACut makes the witness forget which site serves alone, and then lets the other site reach it. An
+// earlier snapshot of its disk may even have a grant for that other site.
 func (l *Lab) swapTheWitnessAmidACut(node string) {
 	l.do("cut", otherSite(node)+":witness")
 	l.do("cut", "a:b")

@@ -1,6 +1,6 @@
 package main
 
-// Planned work on a lab, and accidents in the middle of it.
+// Planned maintenance on a lab, with faults in the middle of it.
 
 import (
 	"path/filepath"
@@ -18,8 +18,8 @@ func (l *Lab) plannedWork() []Fault {
 		l.drainAndLoseTheOtherSite,
 		l.evictAndRestart,
 		l.evictAmidAnAccident,
-		func(node string) { l.do("replace", node); l.accident(); l.raiseTheDead(node) },
-		func(node string) { l.do("replace", "witness"); l.accident(); l.raiseTheDead("witness") },
+		func(node string) { l.do("replace", node); l.accident(); l.startReplacedMachine(node) },
+		func(node string) { l.do("replace", "witness"); l.accident(); l.startReplacedMachine("witness") },
 		func(node string) { l.forgetAReplacement(l.nodeIn(otherSite(node)), node) },
 		func(node string) { l.forgetAReplacement("witness", node) },
 		l.rotate,
@@ -30,24 +30,25 @@ func (l *Lab) plannedWork() []Fault {
 
 func (l *Lab) nodeIn(site string) string {
 	nodes := slices.DeleteFunc(readClusterFile(l.file()).Nodes, func(it Node) bool { return it.Site != site })
-	return nodes[l.dice.IntN(len(nodes))].Name
+	return nodes[l.random.IntN(len(nodes))].Name
 }
 
-// accident does not wait for all to be normal, so it destroys no disk.
+// accident injects one random fault without waiting for the mode `normal`. It therefore never destroys a disk, which
+// might have the only copy of some data.
 func (l *Lab) accident() {
 	faults := append(l.faultsOfOneNode(), l.faultsOfSites()...)
-	time.Sleep(time.Duration(l.dice.IntN(300)) * time.Millisecond)
-	faults[l.dice.IntN(len(faults))](l.nodeIn([]string{"a", "b"}[l.dice.IntN(2)]))
+	time.Sleep(time.Duration(l.random.IntN(300)) * time.Millisecond)
+	faults[l.random.IntN(len(faults))](l.nodeIn([]string{"a", "b"}[l.random.IntN(2)]))
 }
 
-// order gives one that nothing stands in the way of.
+// order runs an operator's command that must succeed.
 func (l *Lab) order(words ...string) {
-	ending := l.command(words...)
-	l.require(ending.Status == 0, "upkeep: an order is carried out", words, ending)
+	result := l.command(words...)
+	l.require(result.Status == 0, "upkeep: an operator's command succeeds", words, result)
 }
 
 func (l *Lab) stopAmidAKill(node string) {
-	victim := l.nodeIn([]string{"a", "b"}[l.dice.IntN(2)])
+	victim := l.nodeIn([]string{"a", "b"}[l.random.IntN(2)])
 	together(func() { l.try("stop", node) }, func() { l.do("kill", victim) })
 	l.wait()
 	l.do("start", "all")
@@ -68,12 +69,12 @@ func (l *Lab) drainAndLoseTheOtherSite(node string) {
 	l.wait()
 	l.log("will-heal")
 	l.briefly("kill", "start", otherSite(node))
-	l.breathe()
+	l.awaitPorts()
 	l.order("drain", siteOf(node), "--undo")
 }
 
-// breathe gives the nodes that have just started a moment to open their ports.
-func (l *Lab) breathe() { time.Sleep(2 * time.Second) }
+// awaitPorts gives the nodes that have just started a moment to open their ports.
+func (l *Lab) awaitPorts() { time.Sleep(2 * time.Second) }
 
 func (l *Lab) evictAndRestart(node string) {
 	l.order("evict", siteOf(node))
@@ -84,33 +85,35 @@ func (l *Lab) evictAndRestart(node string) {
 	l.order("evict", siteOf(node), "--undo")
 }
 
-// The eviction may be refused.
+// evictAmidAnAccident does not require the eviction to succeed, because the fault may be a reason to refuse it.
 func (l *Lab) evictAmidAnAccident(node string) {
 	together(func() { l.command("evict", siteOf(node), "--wait", "5") }, l.accident)
-	l.breathe()
+	l.awaitPorts()
 	l.order("evict", siteOf(node), "--undo")
 }
 
-// rotate gives a leader a new certificate and revokes its old one, so that all its links are made anew.
+// rotate gives a leader a new certificate and revokes its old one, which forces it to reconnect to all its peers.
 func (l *Lab) rotate(node string) {
 	l.order("certs", "rotate", "--node", node)
 	l.order("certs", "revoke", "--node", node, "--superseded")
 }
 
-// raiseTheDead starts the machine that was replaced, with its old address, files and disk.
-func (l *Lab) raiseTheDead(name string) {
+// startReplacedMachine starts a machine that was replaced, with its old address, files and disk. It must exit with status 2.
+func (l *Lab) startReplacedMachine(name string) {
 	l.log("raise", name)
-	ending := meridianWithin(recoveryMax, nodeCommand(filepath.Join(l.dir, "replaced", name, "lab.json"), name)...)
-	l.require(ending.Status == 2, "machines: one that was replaced is told so, and stops", name, ending)
+	result := meridianWithin(recoveryMax, nodeCommand(filepath.Join(l.dir, "replaced", name, "lab.json"), name)...)
+	l.require(result.Status == 2, "machines: a replaced machine exits when it is started", name, result)
 }
 
-// forgetAReplacement raises the dead just as a node comes back with a disk from the time when it lived.
+// forgetAReplacement replaces one machine, and rolls another's disk back to before the replacement. It then starts the
+// replaced machine, which that other node still believes to be its peer.
 func (l *Lab) forgetAReplacement(forgetful, replaced string) {
 	l.rollBack(forgetful, func() { l.do("replace", replaced); l.leader() })
-	l.raiseTheDead(replaced)
+	l.startReplacedMachine(replaced)
 }
 
-// addAndRemove gives a site a fourth machine, and then takes an older one away. Accidents meet both sets of moves.
+// addAndRemove adds a fourth machine to a site, and then removes an older one. It injects faults during both sets of
+// replica moves.
 func (l *Lab) addAndRemove(node string) {
 	l.newcomers++
 	l.do("add", siteOf(node)+string(rune('3'+l.newcomers)))
@@ -118,10 +121,10 @@ func (l *Lab) addAndRemove(node string) {
 	l.leader()
 	l.briefly("wipe", "start", l.nodeIn(otherSite(node)))
 	l.leader()
-	var ending Ending
-	together(func() { ending = l.try("remove", node) }, func() { l.faultsOfSites()[l.dice.IntN(4)](otherSite(node)) })
-	if ending.Status != 0 { // It says to run it again.
-		l.log("failed:", ending.Complaint)
+	var result CommandResult
+	together(func() { result = l.try("remove", node) }, func() { l.faultsOfSites()[l.random.IntN(4)](otherSite(node)) })
+	if result.Status != 0 { // An interrupted removal must be run again.
+		l.log("failed:", result.Stderr)
 		l.leader()
 		l.do("remove", node)
 	}

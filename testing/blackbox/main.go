@@ -1,4 +1,4 @@
-// Audit tests Meridian from outside. It shares no code with it, and uses only its HTTP API and its command line.
+// Audit tests Meridian from outside. It shares no code with Meridian, and uses only its HTTP API and its command line.
 package main
 
 import (
@@ -18,39 +18,41 @@ import (
 
 const usage = `Usage: audit COMMAND [OPTIONS]
 
-  run        the next five, and then plant
-
-  attack     attack a lab as a member, as a stranger and through its disks
-  accidents  drive a lab while it is killed, paused, cut, wiped and rolled back; restore its backups; check
-  upkeep     the same, while it is stopped, drained and evicted, and its machines change
-  disks      the same, while two machines at once return with empty disks, or with any that they ever had
+These commands start a lab on this machine:
+  run        run the next five commands, and then plant
+  attack     attack a lab as a member, as an outsider, and through its disks
+  accidents  send traffic while nodes are killed, paused, cut off, wiped and rolled back; then restore
+             some backups, and check the record
+  upkeep     the same, while nodes are stopped, drained, evicted, replaced, added and removed
+  disks      the same, while two nodes at a time restart with empty disks or earlier copies of their disks
   disasters  the same, while machines are lost for good, the ledger is recovered, and the old machines return
 
-  drive      record calls to a running cluster, whose faults are someone else's job
-  recovered  add to a record what a recovery said, read from standard input, and question the old machines
-  restore    restore a record's backups on this machine, and add to it what they hold
-  check      judge a record
-  plant      plant one error at a time in a clean record; each must be caught
+These commands are single steps, which also work on a real cluster:
+  drive      send traffic to a running cluster and record it; you inject the faults yourself
+  recovered  add a recovery's output, read from standard input, to a record, and send calls to the old machines
+  restore    restore a record's backups on this machine, and add their contents to the record
+  check      check a record against the promises
+  plant      plant errors in a clean record, one at a time, and require the checker to catch each
 
-The exit status is 0 if all is well, 1 if not, and 2 if it could not run.
+The exit status is 0 if no rule was broken, 1 if one was, and 2 if the audit could not run.
 
 Example:
-  go run . run -meridian ../target/release/meridian -dir ../target/audit-1
+  go run . run -meridian ../../target/release/meridian -dir ../../target/audit-1
 
 Options:
 `
 
 var (
-	dir      = flag.String("dir", "", "the record's folder, which is never deleted (default: a new temporary one)")
-	program  = flag.String("meridian", "../target/release/meridian", "the program under test")
-	seed     = flag.Uint64("seed", uint64(time.Now().Unix()), "chooses a lab's faults")
+	dir      = flag.String("dir", "", "the directory for the record, which is never deleted (default: a new temporary one)")
+	program  = flag.String("meridian", "../../target/release/meridian", "the program under test")
+	seed     = flag.Uint64("seed", uint64(time.Now().Unix()), "the random seed that chooses the faults")
 	load     = flag.Int("load", 1000, "transfers a second that `meridian bench` adds to a lab, or 0")
 	seconds  = flag.Int("seconds", 180, "how long the traffic lasts")
 	restores = flag.Int("restores", 4, "how many of the backups are restored")
-	damages  = flag.Int("damages", 30, "for attack: how often a node is started on a damaged disk")
+	damages  = flag.Int("damages", 30, "for attack: how many times a node is started on a damaged disk")
 	cluster  = flag.String("cluster", "", "for drive, recovered and restore: the cluster file, with members 201 to 207; 207 is revoked for good")
 	earlier  = flag.String("earlier", "", "for recovered: the cluster file from before the recovery")
-	lost     = flag.String("lost", "", "for recovered: the machines that were given up and now run again, as in a1,a2,a3")
+	lost     = flag.String("lost", "", "for recovered: the machines that were given up as lost and are running again, such as a1,a2,a3")
 	wasCut   = flag.Bool("cut", false, "for recovered: both sites served until the link was cut, and then the lost site served alone")
 	cleanUp  = func() {}
 )
@@ -63,10 +65,10 @@ func main() {
 	commands := map[string]func() bool{
 		"run":       run,
 		"attack":    func() bool { return attack(*dir) },
-		"accidents": func() bool { return rehearse(*dir, (*Lab).accidents) },
-		"upkeep":    func() bool { return rehearse(*dir, (*Lab).plannedWork) },
-		"disks":     func() bool { return rehearse(*dir, (*Lab).badDisks) },
-		"disasters": func() bool { return rehearse(*dir, (*Lab).disasters) },
+		"accidents": func() bool { return runWithFaults(*dir, (*Lab).accidents) },
+		"upkeep":    func() bool { return runWithFaults(*dir, (*Lab).plannedWork) },
+		"disks":     func() bool { return runWithFaults(*dir, (*Lab).badDisks) },
+		"disasters": func() bool { return runWithFaults(*dir, (*Lab).disasters) },
 		"recovered": func() bool { recordRecoveryByHand(); return true },
 		"drive":     func() bool { drive(*cluster, *dir, length(), func() {}); return true },
 		"restore":   func() bool { restoreBackups(*cluster, *dir, *restores); return true },
@@ -95,10 +97,10 @@ func length() time.Duration { return time.Duration(*seconds) * time.Second }
 func run() bool {
 	upkeep, disasters := filepath.Join(*dir, "upkeep"), filepath.Join(*dir, "disasters")
 	return attack(filepath.Join(*dir, "attack")) &&
-		rehearse(filepath.Join(*dir, "accidents"), (*Lab).accidents) &&
-		rehearse(upkeep, (*Lab).plannedWork) &&
-		rehearse(filepath.Join(*dir, "disks"), (*Lab).badDisks) &&
-		rehearse(disasters, (*Lab).disasters) &&
+		runWithFaults(filepath.Join(*dir, "accidents"), (*Lab).accidents) &&
+		runWithFaults(upkeep, (*Lab).plannedWork) &&
+		runWithFaults(filepath.Join(*dir, "disks"), (*Lab).badDisks) &&
+		runWithFaults(disasters, (*Lab).disasters) &&
 		plant(readRecord(upkeep)) &&
 		plant(readRecord(disasters))
 }
@@ -111,20 +113,20 @@ func recordRecoveryByHand() {
 	questionOldMachines(*cluster, *dir, recovery, recovery.Lost)
 }
 
-func rehearse(dir string, faults func(*Lab) []Fault) bool {
+func runWithFaults(dir string, faults func(*Lab) []Fault) bool {
 	fmt.Fprintf(os.Stderr, "%d s of faults from seed %d; the record and the lab are in %s\n", *seconds, *seed, dir)
 	accounts := ""
 	for member := 1; member <= revokedMember; member++ { // The background load uses members 1 to 140.
 		accounts += fmt.Sprintf("%d,%d,0,0\n", member, member)
 	}
 	lab, until, loadPassed := startLab(dir, accounts), time.Now().Add(length()), true
-	var striking sync.WaitGroup
-	striking.Go(func() {
+	var injecting sync.WaitGroup
+	injecting.Go(func() {
 		time.Sleep(5 * time.Second)
-		lab.strike(faults(lab), until)
+		lab.injectFaults(faults(lab), until)
 	})
 	together(
-		func() { drive(lab.file(), dir, length(), striking.Wait) },
+		func() { drive(lab.file(), dir, length(), injecting.Wait) },
 		func() { loadPassed = *load == 0 || addLoad(lab.file(), dir, until) },
 	)
 	lab.require(loadPassed, "the background load passes its own check", "see load-*.txt")
@@ -133,7 +135,7 @@ func rehearse(dir string, faults func(*Lab) []Fault) bool {
 	return judge(readRecord(dir)).with(lab.Verdict).print()
 }
 
-// addLoad runs `meridian bench` in each ledger, because one run never goes on in a newer ledger.
+// addLoad runs `meridian bench` once in each ledger, because a bench does not continue in a newer ledger.
 func addLoad(file, dir string, until time.Time) bool {
 	var runs sync.WaitGroup
 	var hasFailed atomic.Bool
@@ -146,7 +148,8 @@ func addLoad(file, dir string, until time.Time) bool {
 		ledger = present
 		runs.Go(func() {
 			name, left := filepath.Join(dir, "load-"+present), strconv.Itoa(int(time.Until(until).Round(time.Second).Seconds()))
-			// It also fails for being slow, which it will be under these faults.
+			// The bench also fails if it is slow, which it will be under these faults. So its exit status is ignored,
+			// and `meridian check` checks its history.
 			bench := meridianWithin(length()+2*grace, "bench", "--cluster", file, "--accounts", "20000",
 				"--rate", strconv.Itoa(*load), "--seconds", left, "--history", name+".history")
 			judging := meridian("check", name+".history")

@@ -11,28 +11,28 @@ import (
 	"time"
 )
 
-// Ending is how a command ended. Its status is -1 if it had to be killed.
-type Ending struct {
-	Status            int
-	Output, Complaint string
+// CommandResult is the result of a command. Its status is -1 if it had to be killed.
+type CommandResult struct {
+	Status         int
+	Output, Stderr string
 }
 
-func meridian(words ...string) Ending { return meridianWithin(10*time.Minute, words...) }
+func meridian(words ...string) CommandResult { return meridianWithin(10*time.Minute, words...) }
 
-func meridianWithin(limit time.Duration, words ...string) Ending {
+func meridianWithin(limit time.Duration, words ...string) CommandResult {
 	deadline, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	var output, complaint strings.Builder
+	var output, stderr strings.Builder
 	command := exec.CommandContext(deadline, *program, words...)
-	command.Stdout, command.Stderr = &output, &complaint
+	command.Stdout, command.Stderr = &output, &stderr
 	check(command.Start())
 	command.Wait()
-	return Ending{command.ProcessState.ExitCode(), output.String(), tail(complaint.String())}
+	return CommandResult{command.ProcessState.ExitCode(), output.String(), tail(stderr.String())}
 }
 
 func tail(text string) string { return text[max(0, len(text)-700):] }
 
-// nodeCommand is the command line of a node or a witness.
+// nodeCommand returns the command line that runs a node or the witness.
 func nodeCommand(file, name string) []string {
 	if name == "witness" {
 		return []string{"witness", "--cluster", file}
@@ -40,7 +40,7 @@ func nodeCommand(file, name string) []string {
 	return []string{"node", "--cluster", file, "--name", name}
 }
 
-// startNode runs one outside any lab, and adds its log to a file beside the cluster's.
+// startNode runs a node outside any lab, and appends its log to a file next to the cluster file.
 func startNode(file, name string) (kill func()) {
 	log := must(os.OpenFile(beside(file, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644))
 	defer log.Close()

@@ -1,6 +1,6 @@
 package main
 
-// The record: every request and its answer, one JSON line each. It is all that the checker knows.
+// The record, which has one line of JSON for each request and its answer. The checker knows nothing else about a run.
 
 import (
 	"bufio"
@@ -15,29 +15,30 @@ import (
 )
 
 const (
-	operator   = 0 // in place of a member's number
+	operator   = 0 // stands for the operator wherever a member's number is expected
 	callsFile  = "calls.jsonl"
 	faultsFile = "faults.txt"
-	// What each recovery said, and what the old machines answered afterwards. Its lines are calls too.
+	// This file has what each recovery printed, and what the old machines answered afterwards. It has the same format
+	// as the file of calls.
 	recoveriesFile = "recoveries.jsonl"
 )
 
-// The labels of calls that have to do with a recovery.
+// The labels of the calls that concern a disaster recovery.
 const (
-	survey       = "survey"       // It asks what the new ledger holds, before anything is sent again.
-	oldMachine   = "old machine"  // It goes to a machine that was given up, and has been started again.
-	oldCursor    = "old cursor"   // It goes on with a statement that an earlier ledger began.
-	cancellation = "cancellation" // It uses up a transfer's ID in a new ledger, or looks the ID up after a conflict.
+	survey       = "survey"       // The call asks what the new ledger has, before anything is resent.
+	oldMachine   = "old machine"  // The call goes to a machine that was given up as lost, and was then restarted.
+	oldCursor    = "old cursor"   // The call continues a statement that was begun in an earlier ledger.
+	cancellation = "cancellation" // The call uses up a transfer's ID in a new ledger, or looks it up after a conflict.
 )
 
 // Call is one attempt at one node.
 type Call struct {
 	Kind           string
-	Label          string `json:",omitempty"` // a feed's reader, "last" on a read after all else, "batch", or one of those above
-	Backup         int    `json:",omitempty"` // the one that a backup made, or that the answering cluster was restored from
+	Label          string `json:",omitempty"` // the name of a feed's reader, "last" for a final read, "batch", or a label above
+	Backup         int    `json:",omitempty"` // the backup that this call took, or that the answering cluster was restored from
 	Who            int
 	Node           string
-	Sent, Answered int64     // nanoseconds: the Unix time of the start, plus the monotonic clock
+	Sent, Answered int64     // in Unix nanoseconds, measured by the monotonic clock since the driver started
 	HTTP           int       // 0 if there was no answer
 	Named          string    `json:",omitempty"` // the ledger ID in the request's header
 	Ledger         string    `json:",omitempty"` // the ledger ID in the answer's header
@@ -54,11 +55,11 @@ type Ask struct {
 	Debit, Credit, Account   uint64 `json:",omitempty"`
 	Amount, Limit, Opening   int64  `json:",omitempty"`
 	Member, PageSize         int    `json:",omitempty"`
-	After, Through           int    `json:",omitempty"` // cut-offs, or an entry of the audit log
+	After, Through           int    `json:",omitempty"` // cut-off numbers, or the number of an entry in the audit log
 	CSV                      bool   `json:",omitempty"`
 }
 
-// Got has the fields of every kind of answer, as the API names them. Sums may pass 64 bits, and stay text.
+// Got has the fields of every kind of answer, under the API's names. Sums can exceed 64 bits, so they are kept as text.
 type Got struct {
 	ID              string            `json:"id,omitempty"`
 	Outcome         string            `json:"outcome,omitempty"`
@@ -113,13 +114,14 @@ type Entry struct {
 	Reason   string `json:"reason,omitempty"`
 }
 
-// Recovery is what `meridian recover` did and said.
+// Recovery describes one run of `meridian recover`, and what it said may be lost.
 type Recovery struct {
 	Old, New string   // ledger IDs
 	Lost     []string // machines
-	// The command's line, in the words of the API: "nothing", "since" with a time, or "unknown".
+	// What the command said may be lost, in the API's terms: "nothing", "since" with a time, or "unknown".
 	Loss, ResendSince string
-	// Whether the audit knows that the lost machines acknowledged nothing alone, though the command cannot know it.
+	// Whether the audit knows that the lost site never served alone. The command may be unable to know that, and warn
+	// anyway, but nothing may be lost.
 	IsHarmless bool
 	// Whether both sites served until the link was cut, after which the lost site served alone.
 	WasNormalUntilCut bool
@@ -136,19 +138,20 @@ func riskBegins(loss, resendSince string) int64 {
 	return 0
 }
 
-// Cut is a time in which the sites surely could not talk, and the site that alone may serve, or "any".
-// Or it is one in which a node or a site was surely out of service, by an operator's order.
+// Cut is a period in which the link between the sites was certainly cut. Site is then the only site that may serve, or
+// "any". If Out is set instead, it is a period in which that node or site was certainly drained or evicted.
 type Cut struct {
 	From, To  int64
 	Site, Out string
 }
 
-// The statuses that go with each outcome of a transfer.
+// The HTTP statuses that are allowed with each outcome of a transfer.
 var statuses = map[string][]int{
 	"settled": {200}, "declined": {200}, "conflict": {409}, "invalid": {400}, "forbidden": {403}, "retry": {503, 429},
 }
 
-// kind keeps the calls to restored clusters, and those that examine a recovery, apart from the others.
+// kind returns the group in which the checker puts the call. Calls to restored clusters, and calls that examine a
+// recovery, get groups of their own, so that the ordinary rules do not see them.
 func (c *Call) kind() string {
 	if c.Backup > 0 && c.Kind != "backup" {
 		return "restored " + c.Kind
@@ -185,7 +188,7 @@ func readRecord(dir string) (calls []*Call, cuts []Cut) {
 	if _, err := os.Stat(filepath.Join(dir, recoveriesFile)); err == nil {
 		calls = append(calls, readCalls(filepath.Join(dir, recoveriesFile), math.MaxInt)...)
 	}
-	// A line is a time and what happened. Only "is-cut SITE", "is-out NAME" and "will-heal" bear on the check.
+	// Each line has a time and an event. Only the events "is-cut SITE", "is-out NAME" and "will-heal" affect the check.
 	faults, _ := os.ReadFile(filepath.Join(dir, faultsFile))
 	for line := range strings.Lines(string(faults)) {
 		var at int64

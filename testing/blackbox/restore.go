@@ -1,7 +1,7 @@
 package main
 
-// Restores some of a run's backups on this machine, one after another, and adds to the record what each cluster
-// then says of the run's accounts, IDs and cursors.
+// Restores some of a run's backups on this machine, one after another. It asks each restored cluster about the run's
+// accounts, IDs and cursors, and adds the answers to the record.
 
 import (
 	"encoding/json"
@@ -15,14 +15,15 @@ import (
 	"time"
 )
 
-// Of the IDs that were used this close to a backup's beginning, all are asked for. Of the others, one in fifty is.
+// Every ID that was in use within this time of a backup's beginning is looked up. Of the other IDs, one in fifty is.
 const nearTheCut = int64(2 * time.Second)
 
 func restoreBackups(oldFile, dir string, count int) {
 	run := judgeQuickly(readRecord(dir))
 	record := must(os.OpenFile(filepath.Join(dir, callsFile), os.O_WRONLY|os.O_APPEND, 0))
 	defer record.Close()
-	// A backup that took long has met a fault, so half are the slowest. The others are drawn.
+	// A slow backup has probably met a fault, so half of the restored backups are the slowest ones. The others are
+	// chosen at random.
 	backups := slices.Clone(run.byKind["backup"])
 	slices.SortFunc(backups, func(a, b *Call) int { return int(b.Answered - b.Sent - (a.Answered - a.Sent)) })
 	others := backups[min(count/2, len(backups)):]
@@ -34,12 +35,12 @@ func restoreBackups(oldFile, dir string, count int) {
 		file := filepath.Join(dir, fmt.Sprint("restored-", backup.Backup), "cluster.json")
 		hosts := strings.NewReplacer("@", network).Replace
 		fill := []string{"a1,a2,a3,b1,b2,b3", "a1,b1"}[i%2]
-		ending := meridian("restore", "--from", filepath.Join(dir, backupsFolder), "--backup", fmt.Sprint(backup.Backup),
+		result := meridian("restore", "--from", filepath.Join(dir, backupsDir), "--backup", fmt.Sprint(backup.Backup),
 			"--succeeds", oldFile, "--dir", filepath.Dir(file), "--fill", fill,
 			"--site-a", hosts("@1,@2,@3"), "--site-b", hosts("@4,@5,@6"), "--witness", hosts("@7"))
-		outcome := Got{Outcome: map[bool]string{true: "done", false: "failed"}[ending.Status == 0], Message: ending.Output + ending.Complaint}
+		outcome := Got{Outcome: map[bool]string{true: "done", false: "failed"}[result.Status == 0], Message: result.Output + result.Stderr}
 		must(fmt.Fprintln(record, &Call{Kind: "restore", Backup: backup.Backup, Got: outcome}))
-		if ending.Status == 0 {
+		if result.Status == 0 {
 			d := &Driver{Client: connect(file, record), tag: rand.Uint32()}
 			d.backup, d.giveUp = backup.Backup, time.Now().Add(grace)
 			d.runRestored(run, backup, previous)
@@ -49,7 +50,8 @@ func restoreBackups(oldFile, dir string, count int) {
 	}
 }
 
-// runRestored leaves only a1's disk behind, to knock at the next cluster's door.
+// runRestored starts a restored cluster, examines it, and deletes its disks. It keeps only a1's disk, so that this node
+// can try to join the next restored cluster.
 func (d *Driver) runRestored(run *Verdict, backup *Call, previous string) {
 	cluster, kill := readClusterFile(d.file), map[string]func(){}
 	for _, node := range cluster.Nodes {
@@ -69,7 +71,7 @@ func (d *Driver) runRestored(run *Verdict, backup *Call, previous string) {
 	}
 }
 
-// examine only asks, until it has seen all that the backup held. Then it sends the IDs again.
+// examine first records what the backup contained, without sending any transfer. Only then does it resend the IDs.
 func (d *Driver) examine(run *Verdict, backup *Call) {
 	var transfers, orders, reads []Call
 	for id, f := range run.fates {
@@ -83,20 +85,20 @@ func (d *Driver) examine(run *Verdict, backup *Call) {
 	for account := range run.books {
 		reads = append(reads, read(Account{account, operator}))
 	}
-	d.lastCutoff.Store(int64(d.turnPage(d.newCutoff(), d.anyNode()).Got.Cutoff))
+	d.lastCutoff.Store(int64(d.retrySerially(d.newCutoff(), d.anyNode()).Got.Cutoff))
 	d.each(transfers, func(it Call) Call { return lookup(operator, it.Ask.ID) })
 	d.each(reads, func(it Call) Call { return it })
 	d.send(Call{Kind: "read", Who: revokedMember, Ask: reads[0].Ask}, d.anyNode())
 	for _, member := range everyMember[:len(banks)+1] {
 		d.follow(member, "afterwards", "", 1000)
-		// The last cursor from before the backup began, and some from ever longer after.
+		// Resume from the last cursor from before the backup began, and from later cursors at growing intervals.
 		pages := run.livePages(member)
 		first := max(0, slices.IndexFunc(append(pages, backup), func(it *Call) bool { return it.Answered >= backup.Sent })-1)
 		for step := 0; first+step < len(pages); step += 1 + step/2 {
 			d.follow(member, fmt.Sprint(resumed, first+step), pages[first+step].Got.Next, 1000)
 		}
 	}
-	var unfinished []Call // Statements that the first cluster began.
+	var unfinished []Call // These are statements that were begun in the original cluster.
 	for _, c := range run.byKind["statement"] {
 		if c.Got.Next != "" && c.Answered < backup.Answered+nearTheCut && rand.IntN(50) == 0 {
 			call := Call{Kind: c.Kind, Who: c.Who, Ask: c.Ask}
@@ -112,14 +114,15 @@ func (d *Driver) each(calls []Call, ask func(Call) Call) {
 	for share := range slices.Chunk(calls, 1+len(calls)/32) {
 		all.Go(func() {
 			for _, call := range share {
-				d.note(d.turnPage(ask(call), d.anyNode()))
+				d.note(d.retrySerially(ask(call), d.anyNode()))
 			}
 		})
 	}
 	all.Wait()
 }
 
-// intrude starts a node of an earlier cluster in a1's place. It has the same name, address and authority.
+// intrude starts a node of an earlier restored cluster in place of a1. It has the same name, address and certificate
+// authority, and it must neither serve nor join.
 func (d *Driver) intrude(earlierFile string) {
 	defer startNode(earlierFile, "a1")()
 	call := Call{Kind: "intruder", Backup: d.backup, Got: Got{Outcome: "refused"}}
