@@ -1,4 +1,4 @@
-//! `meridian check`, as a script sees it.
+//! Tests the exit status and the JSON report of `meridian check`.
 
 use std::fs;
 use std::path::Path;

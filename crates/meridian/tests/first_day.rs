@@ -1,5 +1,5 @@
-//! An operator's first day: `meridian init`, a bundle installed on each machine, and the everyday
-//! commands.
+//! Tests an operator's first day: `meridian init`, installing a bundle on each machine, and the
+//! everyday commands.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -13,7 +13,8 @@ use tempfile::TempDir;
 const MACHINES: [&str; 7] = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"];
 const HEADER: &str = "account,member,opening_balance,overdraft_limit";
 
-/// A folder with a new cluster in `prod/`, and whichever of its processes have been started.
+/// A directory that has a new cluster in `prod/`, with those of its processes that have been
+/// started.
 struct Desk {
     folder: TempDir,
     init: String,
@@ -22,8 +23,8 @@ struct Desk {
 
 impl Desk {
     fn init() -> Self {
-        // All of 127/8 is loopback, so a random corner of it is as good as seven machines of our
-        // own.
+        // Every address in 127/8 is loopback, so a random subnet gives this test seven addresses
+        // that no other test uses.
         let network = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
         let site =
             |first: u8| [0, 1, 2].map(|step| format!("{network}.{}", first + step)).join(",");
@@ -41,7 +42,7 @@ impl Desk {
         self.folder.path().join(name)
     }
 
-    /// The exit status, and the one JSON value that must be all there is on stdout.
+    /// Returns the exit status and the JSON report, which must be the only output on stdout.
     fn run(&self, words: &str) -> (i32, Value) {
         let mut command = meridian(self.folder.path(), words);
         let output =
@@ -55,7 +56,8 @@ impl Desk {
         assert!(error["message"].as_str().unwrap().contains(complaint), "{words}: {error}");
     }
 
-    /// Runs the unit's own command, on a machine that has nothing but what its bundle brought.
+    /// Runs the command from the systemd unit, with only the files that the machine's bundle
+    /// installed.
     fn start(&mut self, name: &str) {
         let setting = |file: &str, key: &str| {
             let text = fs::read_to_string(self.path(name).join(file)).unwrap();
@@ -114,7 +116,8 @@ fn a_cluster_set_up_as_init_says_settles_a_transfer_once() {
     let mut desk = Desk::init();
     desk.start_all();
 
-    // A bad row anywhere opens nothing. A good file can be imported twice, but not changed.
+    // If any row is invalid, no account is opened. Importing a valid file again is harmless, but an
+    // import cannot change an account that exists.
     let import = |rows: &str| {
         fs::write(desk.path("accounts.csv"), format!("{HEADER}\n{rows}")).unwrap();
         desk.run("accounts import accounts.csv")
@@ -126,8 +129,8 @@ fn a_cluster_set_up_as_init_says_settles_a_transfer_once() {
     let (status, tally) = import("12,7,9999,0");
     assert_eq!((status, &tally["conflicting"]), (1, &json!(["12"])));
 
-    // Members are let in while the nodes run, and one keeps its key to itself and asks for too
-    // much.
+    // Members can be admitted while the nodes run. Member 8 keeps its private key, and sends a
+    // signing request that asks to be an operator. It must get only a member's rights.
     let key = rcgen::KeyPair::generate().unwrap();
     let mut terms = rcgen::CertificateParams::default();
     terms.distinguished_name.push(rcgen::DnType::CommonName, "operator mallory");
@@ -155,7 +158,8 @@ fn a_cluster_set_up_as_init_says_settles_a_transfer_once() {
     assert_eq!(desk.run("balance 34 --member 7").0, 1);
 }
 
-/// The files under `folder` that hold a key, or might.
+/// Returns the private keys and the install bundles under `folder`, and checks that only their
+/// owner can read them.
 fn secrets(folder: &Path) -> Vec<String> {
     let mut found = Vec::new();
     for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
@@ -210,7 +214,7 @@ fn a_bundle_fits_only_its_own_machine_and_never_replaces_data() {
         "run this on a machine that has a key",
     );
 
-    // A later bundle brings a new certificate, and no data.
+    // A later bundle installs a new certificate, and leaves the data alone.
     let cert = || fs::read(desk.path("a1/etc/meridian/nodes/a1/node.pem")).unwrap();
     let old = cert();
     assert_eq!((desk.run("certs rotate --node a1").0, desk.run("pack").0), (0, 0));
@@ -301,8 +305,8 @@ fn a_mistake_gets_a_clear_error() {
     );
 }
 
-/// No relay stands between these machines, so they find each other only by what the cluster tells
-/// them.
+/// Unlike a lab, this cluster has no relay with fixed addresses. The nodes must learn a new
+/// machine's address from the topology.
 #[test]
 fn machines_are_replaced_added_and_removed_as_the_guide_says() {
     let mut desk = Desk::init();
@@ -336,6 +340,10 @@ fn machines_are_replaced_added_and_removed_as_the_guide_says() {
     }
     bring_in(&mut desk, "b4", &format!("add b4 --site b --at {network}.8"));
     assert_eq!(desk.run("machines remove b3").0, 0);
-    assert_eq!(desk.processes[5].wait().unwrap().code(), Some(2), "it ends by itself");
+    assert_eq!(
+        desk.processes[5].wait().unwrap().code(),
+        Some(2),
+        "a removed node should exit by itself"
+    );
     await_status(&desk, &is_whole);
 }

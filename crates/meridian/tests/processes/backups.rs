@@ -1,4 +1,4 @@
-//! Backups are taken, damaged and restored, as an operator would and as an operator should not.
+//! Tests taking, checking and restoring backups, including damaged backups and operators' mistakes.
 
 use std::fs;
 use std::path::Path;
@@ -12,7 +12,8 @@ const TAKE: &str = "backup take --to backups --cluster lab.json";
 const ELSEWHERE: &str = "--dir new --site-a h1,h2,h3 --site-b h4,h5,h6 --witness h7";
 const ID: &str = "--id 0c0ffee0-0000-4000-8000-00000000000";
 
-/// Member 7 has account 1, with 100. Member 8 has account 2, and member 9 account 3.
+/// Starts a lab in which member 7 has account 1, with a balance of 100. Member 8 has account 2, and
+/// member 9 has account 3.
 fn three_banks() -> Room {
     let room = Room::new();
     let accounts = "account,member,opening_balance,overdraft_limit\n1,7,100,0\n2,8,0,0\n3,9,0,0\n";
@@ -21,7 +22,7 @@ fn three_banks() -> Room {
     room
 }
 
-/// The answer, be it yes or no.
+/// Runs a command, and returns its report whatever its exit status.
 fn ask(room: &Room, words: &str) -> Value {
     room.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish().1
 }
@@ -81,7 +82,7 @@ fn a_restored_ledger_remembers_all_that_came_before_its_backup_and_nothing_after
     assert_eq!(
         room.succeed(TAKE)["builds_on"],
         json!([1, 2]),
-        "its history goes on from the backup's"
+        "the restored archives should continue from the backup"
     );
 }
 
@@ -130,7 +131,8 @@ fn after_a_restore_of_an_earlier_backup_the_next_builds_on_no_other_history() {
     pay(&room, 1, 30);
     room.succeed(TAKE);
     room.succeed("lab restore --from backups --backup 1 --dir .");
-    // Its records are as long as those that it stands in for.
+    // This transfer's records are as long as those that it replaces, so the archive's length does
+    // not reveal that the history has changed.
     pay(&room, 1, 31);
     let third = room.succeed(TAKE);
     assert!(third["builds_on"] == json!([]) && third["why_full"].is_string(), "{third}");
@@ -175,7 +177,8 @@ fn an_old_node_cannot_join_the_restored_cluster_and_an_empty_one_gets_the_restor
     room.succeed("verify --cluster lab.json");
 }
 
-/// The one node is only a spare in two of the partitions, whose voters are all empty.
+/// The one node that has the data is only a learner in two of the partitions, so all their voters
+/// are empty.
 #[test]
 fn empty_nodes_copy_the_restored_ledger_from_the_one_that_has_it_and_never_found_another() {
     let room = Room::new();

@@ -1,4 +1,5 @@
-//! Certificates come and go while the cluster runs, and one that has gone stays gone.
+//! Tests rotating and revoking certificates while the cluster runs, and that a revocation is
+//! permanent.
 
 use std::{fs, thread};
 
@@ -15,7 +16,8 @@ fn bank() -> Caller {
     member(1)
 }
 
-/// The cluster as a thief sees it, who has copied the bank's files as they are now.
+/// Copies the bank's certificate and key, as a thief would. Returns a cluster file that uses the
+/// copies.
 fn steal(room: &Room) -> Cluster {
     let mut cluster = room.cluster();
     let files = cluster.members.values_mut().next().unwrap();
@@ -77,8 +79,8 @@ fn a_node_that_missed_a_revocation_or_forgot_it_never_serves_the_thief() {
     room.lab().restore_disk(a2).unwrap();
     room.succeed("lab wipe a3 --dir .");
     room.succeed("lab start all --dir .");
-    // The thief is at each door as it opens. A `forbidden` for the account itself would mean that
-    // it had been read.
+    // The thief calls each node as soon as its port opens. Even `forbidden` would be a failure,
+    // because it would mean that the node had read the account.
     thread::scope(|scope| {
         for node in ["b1", "a2", "a3", "b2"] {
             let read = || https(&thief, bank(), node, "GET /v1/accounts/1", &Value::Null);

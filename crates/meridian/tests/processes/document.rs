@@ -1,4 +1,4 @@
-//! A client that knows only the OpenAPI document, and holds every answer to it.
+//! A client that knows only the OpenAPI document, and validates every answer against it.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use crate::line::{Answer, Line};
 #[derive(Clone, Debug)]
 pub struct Example {
     pub method: String,
-    /// As the document writes it.
+    /// The path as the document writes it, with its placeholders.
     pub path: String,
     pub parameters: BTreeMap<String, String>,
     pub body: Option<Value>,
@@ -55,7 +55,7 @@ pub struct Document {
 }
 
 impl Document {
-    /// As a node serves it.
+    /// Fetches the document from a node.
     pub fn fetch(cluster: &Cluster) -> Self {
         let mut json =
             Line::open(cluster, Caller::Operator, "a1").send("get", "/openapi.json", []).json();
@@ -66,7 +66,7 @@ impl Document {
         Self { json, schemas: RefCell::new((compiler, Schemas::new(), BTreeMap::new())) }
     }
 
-    /// One for each operation, made of the examples that it gives. The writes come first.
+    /// Builds one request for each operation, from the document's examples. The writes come first.
     pub fn examples(&self) -> Vec<Example> {
         let paths = self.json["paths"].as_object().unwrap();
         let operations = paths.iter().flat_map(|(path, methods)| {
@@ -105,7 +105,8 @@ impl Document {
         example
     }
 
-    /// The names of all that the operation takes in its URL, with an example or without.
+    /// Returns the names of all the operation's URL parameters, whether or not they have an
+    /// example.
     pub fn parameters(&self, example: &Example) -> impl Iterator<Item = String> {
         let listed = self.json.pointer(&example.pointer()).unwrap()["parameters"]
             .as_array()
@@ -118,7 +119,7 @@ impl Document {
         self.judge(example, line.send(&example.method, &example.url(), example.body()))
     }
 
-    /// The status, the headers, the content type and the body must all be as the operation says.
+    /// Asserts that the status, the headers, the content type and the body match the document.
     pub fn judge(&self, example: &Example, answer: Answer) -> Answer {
         let context = format!("{} {} got {answer:?}", example.method, example.url());
         let listed = format!("{}/responses/{}", example.pointer(), answer.status);
@@ -132,7 +133,10 @@ impl Document {
                 "no {name}: {context}"
             );
         }
-        assert!(answer.headers.contains_key("meridian-ledger"), "it names no ledger: {context}");
+        assert!(
+            answer.headers.contains_key("meridian-ledger"),
+            "the answer has no ledger ID: {context}"
+        );
         let media_type =
             answer.headers["content-type"].to_str().unwrap().split(';').next().unwrap();
         assert!(
@@ -161,8 +165,8 @@ impl Document {
     }
 }
 
-/// Clients must allow for new fields, so the document does. But a field that we serve must be in
-/// it.
+/// Makes the schemas strict. The published document allows unknown fields, so that clients tolerate
+/// new ones, but every field that a node sends must be documented.
 fn forbid_other_fields(json: &mut Value) {
     if json["type"] == "object" && json["properties"].is_object() {
         json["unevaluatedProperties"] = json!(false);

@@ -1,5 +1,5 @@
-//! Each drill in a small form. A drill itself fails unless its fault showed and normal service
-//! returned.
+//! Runs each drill at a small size. A drill fails by itself unless its fault had a visible effect
+//! and normal service resumed.
 
 use serde_json::Value;
 
@@ -42,9 +42,9 @@ fn a_storm_of_retries_moves_no_money_twice() {
     assert!(drill("retry-storm --seconds 1")["resubmissions"].as_u64().unwrap() > 1_500);
 }
 
-/// A limit on every bank stands in for a full cluster, which would take a large machine to fill.
-/// Whatever the seed, the bank with the hot debtor sends 225 a second or more to each of its two
-/// nodes.
+/// Saturating a cluster would take a large machine, so this test sets a rate limit for every bank
+/// instead. With any seed, the bank that has the hot debit account sends at least 225 transfers a
+/// second to each of its two nodes, which is over that limit.
 #[test]
 fn what_a_surge_has_refused_is_decided_once_when_it_is_sent_again() {
     let room = Room::with_lab();
@@ -70,7 +70,7 @@ fn old_and_empty_disks_cost_no_right_answer() {
 fn service_returns_by_itself_after_a_power_loss() {
     assert!(
         drill("power-loss --seconds 1")["outage_ms"].as_u64().unwrap() > 1_000,
-        "the outage went unseen"
+        "the drill did not measure the outage"
     );
 }
 

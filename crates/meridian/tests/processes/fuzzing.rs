@@ -1,8 +1,8 @@
-//! Spoiled requests, sent to a real cluster, so that what a decoder lets through meets all that is
-//! behind it.
+//! Fuzzes a real cluster with mutated requests, so that any input that a decoder accepts also
+//! reaches the code behind it.
 //!
-//! Each must get a well-formed answer. Afterwards every process must be alive, and the books must
-//! balance.
+//! Each request must get a well-formed answer. Afterwards every process must still be running, and
+//! the books must balance.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
@@ -21,7 +21,8 @@ use crate::harness::{PATIENCE, Room, member};
 use crate::line::Line;
 use crate::openapi::furnished_room;
 
-/// Marks where an ID is. Most inputs get a new one, or their other fields would never be acted on.
+/// Marks the position of an ID in an encoded call. Most inputs get a new ID, because a call with a
+/// used ID is answered without acting on its other fields.
 const ID_PREFIX: [u8; 4] = *b"fuzz";
 
 #[test]
@@ -60,10 +61,10 @@ fn json(room: &Room, document: &Document) {
             .take();
         format!("{} {} {reason}", example.path, answers[0].status)
     };
-    // Among so many operations, an input whose only fault is its amount is too rare to leave to
-    // chance.
+    // There are so many operations that random mutation would rarely change only a transfer's
+    // amount, so that case gets a run of its own.
     let spoil_amount = |example: &mut Example, dice: &mut Dice| {
-        let body = example.body.as_mut().expect("a transfer has one");
+        let body = example.body.as_mut().expect("a transfer has a body");
         body["id"] = wire::text::of_id(TransferId(dice.random())).into();
         spoil_json(&mut body["amount"], dice);
     };
@@ -72,12 +73,12 @@ fn json(room: &Room, document: &Document) {
     let kinds = mutate::run(500, transfers, spoil_amount, send);
     assert!(
         kinds.contains(r#"/v1/transfers 200 "insufficient_funds""#),
-        "it never got deep: {kinds:#?}"
+        "no mutated transfer was declined for insufficient funds: {kinds:#?}"
     );
     let kinds = mutate::run(3_000, examples, spoil, send);
     assert!(
         kinds.iter().any(|it| it.starts_with(r#"/v1/transfers 200 ""#)),
-        "it met no decline: {kinds:#?}"
+        "no mutated transfer was declined: {kinds:#?}"
     );
 
     let mut bodies: Vec<_> = document.examples().into_iter().map(|it| (it.body(), it)).collect();
@@ -94,7 +95,7 @@ fn json(room: &Room, document: &Document) {
     );
 }
 
-/// A cursor that is not exactly as it was given out is refused, and so can never skip a posting.
+/// Requires that any altered cursor is refused, so that a corrupt cursor can never skip a posting.
 fn cursors(room: &Room) {
     let bank = Line::open(&room.cluster(), member(7), "b1");
     for (path, parameter) in
@@ -150,7 +151,7 @@ fn grpc(room: &Room) {
         "{kinds:#?}"
     );
 
-    // What a client reads comes from the network too.
+    // A client also decodes bytes from the network, so its decoder is fuzzed too.
     mutate::run(50_000, replies, spoil_protobuf, |reply| {
         kinds_in(&proto::Reply::decode(&reply[..]).map(|reply| wire::decode_reply(reply.kind)).ok())
     });
@@ -195,7 +196,7 @@ fn calls() -> Vec<Call> {
     ]
 }
 
-/// Below any request: TLS on both ports, HTTP/1.1's lines, and HTTP/2's frames.
+/// Fuzzes the layers below requests: TLS on both ports, HTTP/1.1's framing and HTTP/2's frames.
 fn raw_connections(room: &Room, document: &Document) {
     let cluster = room.cluster();
     let (node, tls) = (cluster.node("a3").unwrap(), cluster.api_client_tls(member(7)).unwrap());
@@ -244,7 +245,8 @@ fn raw_connections(room: &Room, document: &Document) {
     );
     assert!(kinds.contains("HTTP/1.1 400"), "{kinds:?}");
 
-    // The preface, empty settings, and the headers of `GET https://a/livez`.
+    // These are HTTP/2's preface, an empty SETTINGS frame, and the headers of `GET
+    // https://a/livez`.
     let frames = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0\0\0\x0d\x01\x05\0\0\0\x01\x82\x87\x04\x06/livez\x01\x01a";
     mutate::run(500, vec![frames.to_vec()], spoil_bytes, |bytes| {
         say_inside(b"h2", bytes).len().to_string()
@@ -257,11 +259,15 @@ fn connect(address: &str) -> TcpStream {
     socket
 }
 
-/// Once we have nothing more to say, the node must hang up.
+/// Closes our side of the connection, and returns all that the node sends. The node must then close
+/// its side too.
 fn hear_out(socket: &TcpStream, mut stream: impl Read) -> Vec<u8> {
     let _ = socket.shutdown(Shutdown::Write);
     let mut heard = Vec::new();
     let ended = stream.read_to_end(&mut heard);
-    assert!(!ended.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock), "it hangs");
+    assert!(
+        !ended.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock),
+        "the node did not close the connection"
+    );
     heard
 }

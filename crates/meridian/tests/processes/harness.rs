@@ -1,4 +1,4 @@
-//! Runs `meridian` as a script would, in a folder that is cleaned up however the test ends.
+//! Runs `meridian` as a script would, in a directory that is cleaned up however the test ends.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -16,16 +16,17 @@ use service::Caller;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_meridian");
 pub const LIGHT_LOAD: &str = "--rate 400 --accounts 1000";
-/// For what takes a moment on any machine, so that a hang fails the test.
+/// The timeout for anything that should take only a moment, so that a hang fails the test.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
-/// A folder for a lab. Commands run inside it, so the lab is `--dir .`.
+/// A temporary directory for a lab. Commands run inside it, so they name the lab as `--dir .`.
 pub struct Room {
     keeper: Watchdog,
     _turn: Turn,
 }
 
-/// The right to run a cluster. One at a time is enough for a laptop.
+/// A permit to run a cluster. The permits limit how many tests run clusters at once, so that they
+/// do not overload a small machine.
 struct Turn;
 
 const CORES_A_CLUSTER: usize = 6;
@@ -111,11 +112,11 @@ impl Drop for Room {
     }
 }
 
-/// Dropping it kills it.
+/// A running command, which is killed when this is dropped.
 pub struct Running(pub Child);
 
 impl Running {
-    /// Returns once its progress shows that the load is flowing.
+    /// Returns once the command's progress output shows that transfers are being answered.
     pub fn under_way(mut self) -> Self {
         let mut lines = BufReader::new(self.0.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
         let mut seen = lines.by_ref().inspect(|line| println!("{line}"));
@@ -123,7 +124,8 @@ impl Running {
         self
     }
 
-    /// The exit status, and the one JSON value on stdout if there is one.
+    /// Waits for the command. Returns its exit status and its JSON report, or null if it printed
+    /// none.
     pub fn finish(mut self) -> (Option<i32>, Value) {
         let (progress, report) = (self.0.stderr.take().unwrap(), self.0.stdout.take().unwrap());
         let progress = thread::spawn(|| io::read_to_string(progress).unwrap());
@@ -134,7 +136,8 @@ impl Running {
         (self.0.wait().unwrap().code(), report)
     }
 
-    /// Every request had a final answer, every answer kept the promises, and nothing crashed.
+    /// Waits for a bench or a drill. Asserts that every request had a final answer, that every
+    /// answer kept the promises, and that nothing crashed.
     #[track_caller]
     pub fn keeps_the_promises(self) -> Value {
         let (status, report) = self.finish();
@@ -167,12 +170,12 @@ pub fn member(number: u64) -> Caller {
 pub fn until(mut condition: impl FnMut() -> bool) {
     let started = Instant::now();
     while !condition() {
-        assert!(started.elapsed() < PATIENCE, "it never happened");
+        assert!(started.elapsed() < PATIENCE, "the condition did not become true in time");
         thread::sleep(Duration::from_millis(20));
     }
 }
 
-/// What `curl --cacert --cert --key https://ADDRESS/PATH` does, sent again while the answer is 503.
+/// Sends an HTTPS request with the caller's certificate, and retries it while the answer is 503.
 pub fn https(
     cluster: &Cluster,
     caller: Caller,
@@ -202,7 +205,7 @@ pub fn https_once(
     Ok((head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned()))
 }
 
-/// The response as it comes, with its head.
+/// Sends an HTTPS request, and returns the raw response as a stream, including its headers.
 pub fn https_stream(
     cluster: &Cluster,
     caller: Caller,

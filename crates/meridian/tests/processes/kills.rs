@@ -1,4 +1,4 @@
-//! Processes killed from outside, while a benchmark that knows nothing of it records every answer.
+//! Kills processes while a benchmark, which is not told of the faults, checks every answer.
 
 use lab::Roster;
 use load::Population;
@@ -29,7 +29,7 @@ fn killing_all_seven_under_load_loses_and_doubles_nothing() {
     load.keeps_the_promises();
 }
 
-/// The other tests mean nothing unless this one holds.
+/// Shows that the benchmark's checker can fail. Otherwise the other tests would prove nothing.
 #[test]
 fn money_that_moves_behind_the_clients_backs_fails_the_run_and_its_history() {
     let room = Room::new();

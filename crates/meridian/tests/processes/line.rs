@@ -1,4 +1,5 @@
-//! An HTTP/2 connection that sends whatever it is given, and waits for the whole answer.
+//! An HTTP/2 connection that sends any request without validating it, and waits for the whole
+//! answer.
 
 use std::sync::LazyLock;
 
@@ -19,13 +20,13 @@ use crate::harness::PATIENCE;
 static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap());
 
-/// The text, if any, is sent as the header `Meridian-Ledger`.
+/// The second field, if it is set, is sent as the header `Meridian-Ledger`.
 pub struct Line(SendRequest<Full<Bytes>>, Option<String>);
 
 #[derive(Debug)]
 pub struct Answer {
     pub status: u16,
-    /// With the trailers.
+    /// This includes the trailers.
     pub headers: HeaderMap,
     pub body: Bytes,
 }
@@ -70,7 +71,7 @@ impl Line {
             Answer { status: head.status.as_u16(), headers, body: body.to_bytes() }
         };
         RUNTIME.block_on(async {
-            tokio::time::timeout(PATIENCE, exchange).await.expect("it never answered")
+            tokio::time::timeout(PATIENCE, exchange).await.expect("the node did not answer in time")
         })
     }
 }

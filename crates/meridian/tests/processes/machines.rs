@@ -1,4 +1,4 @@
-//! Replacing, adding and removing machines, and all that must go on working afterwards.
+//! Tests replacing, adding and removing machines, and that the cluster still works afterwards.
 
 use std::fs;
 
@@ -157,7 +157,7 @@ fn partitions_spread_over_a_new_machine_and_leave_nothing_behind() {
         });
     }
 
-    // The topology is on the disks, and a2 is removed though it is dead.
+    // The new topology must survive a restart, and a2 can be removed although it is dead.
     room.succeed("lab kill all --dir .");
     room.succeed("lab up --dir .");
     room.succeed("lab kill a2 --dir .");

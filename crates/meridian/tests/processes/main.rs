@@ -1,7 +1,7 @@
-//! The real program: seven processes, with sockets, TLS and synced disks, driven from outside.
+//! Tests that drive the real program from outside, as seven processes with sockets, TLS and fsyncs.
 //!
-//! These tests judge answers and the return of service, never speed, so they hold on a small
-//! machine.
+//! They check the answers and that service resumes, but never the speed, so they also pass on a
+//! small machine.
 
 mod backups;
 mod certificates;

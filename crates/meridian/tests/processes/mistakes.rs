@@ -1,4 +1,4 @@
-//! An operator's mistakes each get a clear error, and harm nothing.
+//! Tests that each of an operator's mistakes gets a clear error, and does no harm.
 
 use std::fs;
 use std::net::TcpListener;
@@ -11,7 +11,7 @@ use crate::harness::{Room, https};
 
 const PAYMENT: &str = "transfer --cluster lab.json --debit 1 --credit 2 --amount 5";
 
-/// Writes `edited.json`: the lab's cluster file, changed.
+/// Writes a changed copy of the lab's cluster file to `edited.json`.
 fn edit(room: &Room, change: impl FnOnce(&mut Cluster)) {
     let mut cluster = Cluster { file: room.folder().join("edited.json"), ..room.cluster() };
     change(&mut cluster);

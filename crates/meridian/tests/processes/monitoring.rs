@@ -1,4 +1,4 @@
-//! What an operator's tools are told is true.
+//! Tests that the metrics, the health checks and the logs report the truth.
 
 use std::time::Instant;
 use std::{fs, thread};
@@ -23,7 +23,7 @@ fn metric(room: &Room, node: &str, series: &str) -> f64 {
 fn eventually(mut condition: impl FnMut() -> bool) {
     let began = Instant::now();
     while !condition() {
-        assert!(began.elapsed() < PATIENCE, "it never came true");
+        assert!(began.elapsed() < PATIENCE, "the condition did not become true in time");
         thread::sleep(PATIENCE / 1_000);
     }
 }
@@ -78,7 +78,8 @@ fn the_metrics_and_the_log_tell_of_a_lost_site_and_its_return() {
     assert_eq!(metric(&room, "a1", r#"meridian_peer_up{peer="b2",peer_site="b"}"#), 0.0);
     room.succeed("lab start b --dir .");
 
-    // The grant can arrive before this node has noticed the loss for itself.
+    // The grant can arrive before this node has detected the failure, so the events are checked as
+    // two sequences that may interleave.
     let stories =
         [["contact_lost", "resumed", "contact_made"], ["grant_held", "degraded", "recovering"]];
     let is_told = |story: [&str; 3]| {

@@ -1,4 +1,4 @@
-//! An operator's day, on the command line and over HTTP.
+//! Tests admin operations and the audit log, on the command line and over HTTP.
 
 use serde_json::{Value, json};
 use service::Caller;
@@ -8,7 +8,8 @@ use crate::harness::{Room, https};
 const BLOCK: &str = "accounts block 1 --id 0c0ffee0-0000-4000-8000-000000000001";
 const CUTOFF: &str = "cutoff take --id 0c0ffee0-0000-4000-8000-000000000002";
 
-/// Member 7 has account 1, with 100 and a limit of 50. Member 8 has account 2, which is empty.
+/// Starts a lab in which member 7 has account 1, with a balance of 100 and an overdraft limit of
+/// 50. Member 8 has account 2, which is empty.
 fn two_banks() -> Room {
     let room = Room::new();
     let accounts = "account,member,opening_balance,overdraft_limit\n1,7,100,50\n2,8,0,0\n";

@@ -1,4 +1,4 @@
-//! The server does what its OpenAPI document says, and nothing that the document leaves out.
+//! Tests that the server behaves as its OpenAPI document says, and has no undocumented routes.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -10,8 +10,7 @@ use crate::document::{Document, Example};
 use crate::harness::{Room, member, until};
 use crate::line::Line;
 
-/// A lab with the accounts that the document's examples speak of, in which each example has been
-/// carried out.
+/// Starts a lab that has the accounts that the document's examples use, and runs each example once.
 pub fn furnished_room() -> (Room, Document) {
     let room = Room::new();
     let accounts = "account,member,opening_balance,overdraft_limit\n12,7,100000,1000\n34,8,0,0\n";
@@ -30,7 +29,8 @@ pub fn furnished_room() -> (Room, Document) {
     (room, document)
 }
 
-/// The statuses that the examples get, each with an answer that the document allows.
+/// Alters and sends every example, validates each answer against the document, and returns the
+/// statuses.
 fn statuses(document: &Document, line: &Line, spoil: impl Fn(&mut Example)) -> BTreeSet<u16> {
     let mut examples = document.examples();
     examples.iter_mut().for_each(spoil);
@@ -95,7 +95,7 @@ fn every_operation_answers_as_documented_whoever_asks_and_whatever_is_wrong() {
     }
 }
 
-/// A router cannot list its routes, so they are read from its source.
+/// An axum router cannot list its routes, so this test reads them from the source code.
 #[test]
 fn every_route_is_in_the_document() {
     let root = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");

@@ -1,4 +1,4 @@
-//! A bank with nothing but HTTP and JSON.
+//! Tests transfers and balance reads by a bank that uses only HTTP and JSON.
 
 use std::fs;
 
@@ -41,7 +41,8 @@ fn a_transfer_settles_once_at_one_site_is_read_at_the_other_and_outlives_the_lab
     assert_eq!(pay(payer, "b1", 2, "751").1, "declined");
     assert_eq!(pay(payee, "a2", 3, "1"), (403, "forbidden".into(), false));
 
-    // The old cluster file still serves, so the addresses have survived too.
+    // The test still uses the old cluster file, so this also shows that the addresses survive a
+    // restart.
     room.succeed("lab down --dir .");
     room.succeed("lab up --dir . --accounts accounts.csv");
     assert_eq!(pay(payer, "a3", 1, "500"), (200, "settled".into(), true));

@@ -1,4 +1,4 @@
-//! A bank reads its past: lookups, its feed and its statements.
+//! Tests lookups, feeds and statements.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -52,7 +52,7 @@ impl Banks {
         self.room.succeed(&format!("{words} --cluster lab.json --timeout 60"))
     }
 
-    /// The amount is the ID too.
+    /// Sends a transfer whose ID is derived from its amount.
     fn pay(&self, debit: u64, credit: u64, amount: u64) {
         let [debit, credit, units] = [debit, credit, amount].map(|number| number.to_string());
         let body = json!({ "id": id(amount), "debit": debit, "credit": credit, "amount": units });
@@ -154,7 +154,8 @@ fn a_live_feed_misses_nothing_when_its_site_is_lost() {
     banks.pay(1, 2, 2);
     assert_eq!(next_balances(), [53]);
 
-    // The same over HTTP, as events. A reader that reconnects names the last one that it had.
+    // The same feed works over HTTP, as server-sent events. A reader that reconnects sends the ID
+    // of the last event that it received.
     let events = |last: &str| {
         let headers = format!("accept: text/event-stream\r\nlast-event-id: {last}\r\n");
         let stream =

@@ -1,5 +1,5 @@
-//! `meridian recover` in a lab: what it refuses, what it keeps, and what the machines that it gave
-//! up can still do.
+//! Tests `meridian recover` in a lab: when it refuses to run, which transfers it keeps, and what
+//! the machines that it gave up can still do.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -19,11 +19,11 @@ const OPENING_BALANCE: i64 = 1_000;
 const SITE_A: [&str; 3] = ["a1", "a2", "a3"];
 const POWER_LOSS_WITHOUT_A1: [&str; 5] =
     ["kill all", "start a2", "start a3", "start b", "start witness"];
-/// Old machines are questioned for this long. A site that may serve after a restart does so well
-/// within it.
+/// How long the tests send calls to old machines. If a restarted site were going to serve, it would
+/// do so well within this time.
 const QUESTIONING: Duration = Duration::from_secs(4);
 
-/// Every account belongs to member 7, and has no overdraft.
+/// Starts a lab in which every account belongs to member 7, and has no overdraft limit to draw on.
 fn room(partitions: u16) -> Room {
     let room = Room::new();
     let rows: String =
@@ -40,7 +40,7 @@ fn lab(room: &Room, actions: &[&str]) {
     }
 }
 
-/// The answer, whether it is yes or no.
+/// Runs a command, and returns its report whatever its exit status.
 fn ask(room: &Room, words: &str) -> Value {
     room.spawn(&format!("{words} --cluster lab.json")).finish().1
 }
@@ -55,8 +55,8 @@ fn pay(room: &Room, id: u128, [debit, credit]: [u64; 2], amount: i64) -> Value {
     )
 }
 
-/// Moves 10 from account 1 to account 2, and says whether the transfer with this ID had been
-/// settled before.
+/// Sends a transfer of 10 from account 1 to account 2, and returns whether this ID had been settled
+/// before.
 #[track_caller]
 fn was_settled(room: &Room, id: u128) -> bool {
     let before = balance(room, 1);
@@ -82,7 +82,8 @@ fn balances(room: &Room) -> Vec<i64> {
     balances
 }
 
-/// Until every partition has changed its voters, site A cannot spare a machine.
+/// Waits until every partition's voters are site A's three nodes. Before that, site A cannot
+/// survive the loss of a machine.
 fn await_site_a_serving_alone(room: &Room) {
     until(|| {
         let status = ask(room, "status");
@@ -91,7 +92,8 @@ fn await_site_a_serving_alone(room: &Room) {
     });
 }
 
-/// Requires a new ledger that is later than the old one, and that names it as its predecessor.
+/// Runs a recovery. Asserts that the new ledger ID is greater than the old one, and that the new
+/// ledger names the old one as its predecessor.
 #[track_caller]
 fn recover(room: &Room, lost: &str) -> Value {
     let old = room.cluster().id;
@@ -144,8 +146,8 @@ fn endpoint(cluster: &Cluster, node: &str) -> Endpoint {
     Endpoint::new(cluster, cluster.node(node).unwrap(), Caller::Operator).unwrap()
 }
 
-/// Asks as a member would that has not heard of the recovery, and so still has the `old` cluster
-/// file.
+/// Asserts that `nodes` answer every call with `retry`. It calls them as a member would that has
+/// not heard of the recovery, and so still has the `old` cluster file.
 #[track_caller]
 fn give_no_final_answer(old: &Cluster, nodes: &[&str]) {
     let ask = |node, call| block_on(endpoint(old, node).ask(call, PATIENCE));
@@ -173,7 +175,8 @@ fn give_no_final_answer(old: &Cluster, nodes: &[&str]) {
     });
 }
 
-/// The checksum of every file under `path`. A folder is listed too, so that an empty one shows.
+/// Returns the checksum of every file under `path`. Directories are listed too, so that a new empty
+/// one counts as a change.
 pub fn contents(path: &Path) -> BTreeMap<PathBuf, Option<u32>> {
     let Ok(entries) = fs::read_dir(path) else {
         return [(path.to_owned(), Some(crc32fast::hash(&fs::read(path).unwrap())))].into();
@@ -210,7 +213,8 @@ fn a_dry_run_and_a_declined_confirmation_change_nothing() {
     let room = room(6);
     assert!(!was_settled(&room, 1));
     let everything = || ["nodes", "lab.json"].map(|name| contents(&room.folder().join(name)));
-    // A node that runs writes by itself. A paused one does not, and it still holds its folder.
+    // A running node writes to its disk by itself. A paused one does not, but it still has its data
+    // directory locked.
     for survivors in ["pause all", "kill all"] {
         lab(&room, &POWER_LOSS_WITHOUT_A1);
         lab(&room, &[survivors]);
@@ -272,7 +276,7 @@ fn a_machine_that_was_given_up_can_be_removed_and_the_command_then_does_nothing(
 fn too_few_survivors_are_refused_until_an_empty_machine_makes_up_the_number() {
     let room = room(6);
     assert!(!was_settled(&room, 1));
-    // Site B is level once it has served alone, so b1 has the transfer.
+    // Site B must have caught up in order to serve alone, so after these reads b1 has the transfer.
     lab(&room, &["kill a"]);
     let before = balances(&room);
     lab(&room, &["kill b2", "kill b3"]);
@@ -291,9 +295,9 @@ fn a_lost_holder_takes_its_own_transfers_with_it_and_its_machines_never_serve_ag
     let room = room(6);
     assert!(!was_settled(&room, 1));
     let (old, in_both_sites) = (room.cluster(), balances(&room));
-    // A node notes the time up to which it is level only after it has run for a second.
+    // A node records the time up to which it has caught up only after it has run for a second.
     until(|| old.data_nodes().all(|node| node.data.join("up-to-date").exists()));
-    // Site A goes on alone, and is lost before site B has heard what it did.
+    // Site A serves alone, and is lost before site B has received its transfer.
     lab(&room, &["cut a:b"]);
     await_site_a_serving_alone(&room);
     let paid_at = UNIX_EPOCH.elapsed().unwrap().as_secs();
@@ -310,8 +314,8 @@ fn a_lost_holder_takes_its_own_transfers_with_it_and_its_machines_never_serve_ag
     assert_eq!(report["resend_since"], json!(loss.resend_since()));
     assert_eq!(balances(&room), in_both_sites);
 
-    // Its power returns before its links do. Account 1 is then emptied at site B, and must not pay
-    // at site A too.
+    // Site A is restarted while its links are still cut. Account 1 is then emptied at site B, and
+    // must not be able to spend the same money at site A.
     lab(&room, &["start a"]);
     assert_eq!(pay(&room, 3, [1, 3], in_both_sites[0])["outcome"], "settled");
     let emptied = balances(&room);
@@ -321,14 +325,15 @@ fn a_lost_holder_takes_its_own_transfers_with_it_and_its_machines_never_serve_ag
     assert_eq!(balances(&room), emptied);
     assert_eq!(pay(&room, 4, [3, 1], in_both_sites[0])["outcome"], "settled");
 
-    // With empty disks they rejoin, and can then carry the ledger alone.
+    // Site A's nodes rejoin with empty disks, and can then serve alone.
     rejoin(&room, &["a"]);
     lab(&room, &["kill b"]);
     assert_eq!(balances(&room), in_both_sites);
     assert!(was_settled(&room, 1) && !was_settled(&room, 2));
 }
 
-/// Site B has been recovered and serves. Site A then returns, and waits for site B.
+/// Site B has been recovered and is serving. Site A then returns, and waits for site B. An operator
+/// with the old cluster file must not be able to recover site A too.
 #[test]
 fn an_old_cluster_file_cannot_found_a_second_ledger_beside_the_one_that_serves() {
     let room = room(1);
@@ -391,7 +396,8 @@ fn a_cursor_is_refused_or_goes_on_correctly_after_a_recovery_that_lost_transfers
 
     is_lost(statement(&in_statement));
     is_lost(feed(&given_up));
-    // Other records now take the places of those that were lost. The cursor must not skip them.
+    // New records now have the archive offsets of those that were lost. The old cursor must still
+    // be refused, or its reader would skip them.
     (4..=6).for_each(|id| assert!(!was_settled(&room, id)));
     end_of_feed(10);
     is_lost(feed(&given_up));
@@ -417,8 +423,8 @@ fn a_backup_takes_nothing_from_machines_that_were_given_up() {
     recover(&room, "a");
     (21..=40).for_each(|id| assert!(!was_settled(&room, id)));
 
-    // Their snapshots have the numbers that the survivors' cuts will have, and their records the
-    // same places.
+    // The old machines' backup snapshots have the same numbers as the survivors' next ones, and
+    // their records have the same offsets, so a backup could confuse the two.
     lab(&room, &["start a"]);
     until(|| {
         SITE_A.iter().all(|node| block_on(endpoint(&old, node).ask(Call::Status, PATIENCE)).is_ok())
@@ -434,7 +440,8 @@ fn a_backup_takes_nothing_from_machines_that_were_given_up() {
     assert!(was_settled(&room, 40) && !was_settled(&room, 20));
 }
 
-/// The partitions' logs at the evicted site end at different moments, and they must still add up.
+/// The partitions' logs at the evicted site end at different moments, and the recovered books must
+/// still balance.
 #[test]
 fn an_evicted_site_that_kept_up_takes_over_when_the_holder_is_lost_under_load() {
     let room = room(6);
@@ -450,14 +457,14 @@ fn an_evicted_site_that_kept_up_takes_over_when_the_holder_is_lost_under_load() 
     assert_eq!(recover(&room, "a")["grant"], "b");
     assert!(was_settled(&room, 1) && !was_settled(&room, 2));
     room.succeed("backup take --to backups --cluster lab.json");
-    // The order to evict site B is part of the ledger, and so it outlives the recovery.
+    // The eviction of site B is still in force after the recovery, so it must be undone.
     lab(&room, &["wipe a", "start a"]);
     room.succeed("evict b --undo --cluster lab.json");
     rejoin(&room, &[]);
 }
 
-/// b1's volume holds committed transfers that b2 and b3 never saw. It is not mounted during the
-/// recovery.
+/// b1's volume has committed transfers that b2 and b3 never saw, and it is not mounted during the
+/// recovery. When it is mounted afterwards, it must not affect the new ledger.
 fn mount_a_survivors_volume_late(partitions: u16) {
     let room = room(partitions);
     let (old, half) = (room.cluster(), ACCOUNTS / 2);
@@ -465,7 +472,7 @@ fn mount_a_survivors_volume_late(partitions: u16) {
     room.succeed("verify --cluster lab.json --wait 60");
     lab(&room, &["cut a:b"]);
     await_site_a_serving_alone(&room);
-    // This election brings the old history to the term that the recovered one will have.
+    // This election gives the old ledger's logs the same Raft term as the new ledger's will have.
     lab(&room, &["kill a1", "heal a:b1"]);
     for account in 1..=half {
         assert_eq!(
@@ -494,8 +501,8 @@ fn mount_a_survivors_volume_late(partitions: u16) {
     lab(&room, &["kill b1"]);
     fs::remove_dir_all(data).unwrap();
     fs::rename(volume, data).unwrap();
-    // The node does not start with the new cluster file. With the old one it starts, and finds no
-    // peers.
+    // The node refuses to start with the new cluster file. With the old one it starts, but no peer
+    // accepts it.
     room.refuse("node --cluster lab.json --name b1", &old.id.to_string());
     lab(&room, &["start b1"]);
     give_no_final_answer(&old, &["b1"]);

@@ -1,5 +1,5 @@
-//! `meridian recover --shell`, on machines that were installed from bundles and each have their own
-//! cluster file.
+//! Tests `meridian recover --shell`, on machines that were installed from bundles and each have
+//! their own cluster file.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
@@ -18,8 +18,8 @@ const SITE_B: [&str; 3] = ["b1", "b2", "b3"];
 const SURVIVORS: [&str; 4] = ["b1", "b2", "b3", "witness"];
 const RECOVER: &str = "recover --lost a --yes --timeout 60 --shell=./{name}/ssh";
 
-/// It runs in the machine's root folder. The node's parent holds the lock on `running` until the
-/// node has ended.
+/// A fake `systemctl`, which runs in the machine's root directory. The node's parent process holds
+/// the lock on the file `running` until the node has exited.
 const SYSTEMCTL: &str = r#"#!/bin/sh
 exec 9>running
 case $1 in
@@ -39,7 +39,7 @@ stop)
 esac
 "#;
 
-/// The connection fails before or after a step if the machine has a file such as
+/// A fake `ssh`. It fails before or after a step of the recovery if the machine has a file such as
 /// `fail-before-Seal`.
 const SSH: &str = r#"#!/bin/sh
 cd "$(dirname "$0")"
@@ -55,11 +55,12 @@ printf %s "$request" | "PROGRAM" "$@" || exit
 fail after
 "#;
 
-/// Seven machines, each in a folder of its own, and the operator's files in `prod`.
+/// Seven machines, each in a directory of its own, and the operator's files in `prod`.
 struct Installation(Room);
 
 impl Installation {
-    /// Account 1 has 1,000. Site A held the grant, and has been lost.
+    /// Installs a cluster in which account 1 opened with 1,000. Site A then holds the grant,
+    /// settles transfer 0 alone, and is lost.
     fn after_the_loss_of_the_holder() -> Self {
         let this = Self::serving();
         this.systemctl("stop", &SITE_B);
@@ -95,14 +96,15 @@ impl Installation {
             let (draft, file) = (self.path(name, "draft"), self.path(name, file));
             fs::write(&draft, script.replace("PROGRAM", env!("CARGO_BIN_EXE_meridian"))).unwrap();
             fs::set_permissions(&draft, Permissions::from_mode(0o755)).unwrap();
-            // A file that this process has had open for writing may be "busy" in a child of
-            // another test.
+            // The script is copied by another process. If this process had it open for writing,
+            // another test's child could inherit that descriptor, and running the script would
+            // fail with "text file busy".
             assert!(Command::new("cp").arg(draft).arg(file).status().unwrap().success());
         }
     }
 
-    /// Does as the refusal says. The new machine has this last byte in its address, and the old one
-    /// is from now on in the folder `old`.
+    /// Installs a new, empty witness, whose address ends in the given byte. The old witness's
+    /// machine is moved to the directory `old`.
     fn replace_the_witness(&self, host: u8) {
         let api = self.operators_file().node("witness").unwrap().api.clone();
         let (network, _) = api.rsplit_once('.').unwrap();
@@ -118,7 +120,8 @@ impl Installation {
         fs::remove_dir_all(&data).and_then(|()| fs::create_dir(&data)).unwrap();
     }
 
-    /// Gives lost machines an empty folder and the operator's cluster file, and waits for them.
+    /// Restarts lost machines with empty data directories and the operator's cluster file, and
+    /// waits until they have rejoined.
     fn rejoin(&self, machines: &[&str]) {
         self.systemctl("stop", machines);
         for machine in machines {
@@ -166,9 +169,9 @@ impl Installation {
         Cluster::load(&self.path("prod", "cluster.json")).unwrap()
     }
 
-    /// Interrupts one recovery at `step` for each survivor, and one more just after that step. Each
-    /// recovery is finished by running the command again, and its ledger is the one that the next
-    /// recovery begins with.
+    /// Makes a recovery fail just before `step` on each survivor in turn, and once just after that
+    /// step. Each recovery is finished by running the command again, and the next one begins with
+    /// the resulting ledger.
     fn survives_failures_at(&self, step: &str) {
         self.systemctl("start", &SITE_B);
         let failures =
@@ -183,8 +186,8 @@ impl Installation {
                 message.contains(machine) && message.contains("run the command again"),
                 "{message}"
             );
-            // An operator is slower than the nodes that did start, so these have done what they can
-            // by the next run.
+            // A real operator would take a while to run the command again, so this gives the nodes
+            // that did start the time to make progress.
             if step == "Start" {
                 self.run(&format!("balance 1 --timeout {}", if when == "after" { 60 } else { 2 }));
             }
@@ -195,7 +198,7 @@ impl Installation {
             assert_eq!(
                 new.predecessor.map(|it| it.ledger),
                 Some(old),
-                "{case}: one ledger is founded"
+                "{case}: only one new ledger may be created"
             );
             for survivor in SURVIVORS {
                 let own = Cluster::load(&self.path(survivor, "etc/meridian/cluster.json")).unwrap();
@@ -206,7 +209,7 @@ impl Installation {
                 );
                 assert!(self.is_running(survivor), "{case}: {survivor} was left stopped: {report}");
             }
-            // The first recovery gives up transfer 0, and no later one may give up anything.
+            // The first recovery loses transfer 0, and no later one may lose anything.
             assert_eq!(self.pay(round)["replayed"], false, "{case}");
             assert_eq!(
                 self.succeed("balance 2 --timeout 60")["balance"],
@@ -251,7 +254,7 @@ fn a_recovery_that_cannot_read_every_survivor_changes_nothing() {
     assert_eq!(dry_run["may_lose_transfers"], true);
     assert_eq!(everything(), before);
 
-    // Another operator's copy of the cluster file is still the old one, and must not lead to a
+    // Another operator still has the old cluster file. Running the command with it must not cause a
     // second recovery.
     let stale = Cluster { file: machines.path("prod", "stale.json"), ..machines.operators_file() };
     stale.save().unwrap();
@@ -263,7 +266,7 @@ fn a_recovery_that_cannot_read_every_survivor_changes_nothing() {
     );
     assert_eq!(machines.pay(0)["replayed"], true);
 
-    // A lost machine rejoins with an empty folder and the new cluster file.
+    // A lost machine rejoins with an empty data directory and the new cluster file.
     for machine in SITE_A {
         let (data, file) =
             (machines.path(machine, "var/lib/meridian"), "etc/meridian/cluster.json");
@@ -349,7 +352,8 @@ fn an_interrupted_recovery_whose_witness_is_then_lost_is_finished_with_a_new_one
     assert!(machines.is_running("witness"));
 }
 
-/// A rival has written a later ID to one machine, and may go on to convert it.
+/// A concurrent recovery has written a greater ledger ID to one machine, and may go on to convert
+/// it.
 #[test]
 fn of_two_recoveries_at_once_the_one_with_the_earlier_id_converts_nothing() {
     let machines = Installation::after_the_loss_of_the_holder();

@@ -1,4 +1,5 @@
-//! Clusters in which each machine holds only some partitions, and load from several generators.
+//! Tests clusters in which each machine holds only some partitions, and load from several
+//! generators.
 
 use std::net::TcpListener;
 
@@ -12,8 +13,8 @@ fn ten_machines_that_each_hold_some_partitions_outlast_the_loss_of_a_site() {
     assert_eq!(room.cluster().partitions.get(), 10);
 }
 
-/// The first of three generators on a lab of eight machines, once all are under way; and the
-/// others.
+/// Starts three load generators against a lab of eight machines. Once the load is flowing, returns
+/// the first generator, which checks the history, and the other two.
 fn three_generators(room: &Room) -> (Running, [Running; 2]) {
     room.succeed("lab up --dir . --machines 4");
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();

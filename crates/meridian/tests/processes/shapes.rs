@@ -1,4 +1,4 @@
-//! The promises hold for traffic that is not the contract's.
+//! Tests that the promises hold for workloads other than the contract workload.
 
 use crate::harness::Room;
 

@@ -1,4 +1,4 @@
-//! Those who can reach a port, and have no right to what is behind it.
+//! Tests clients that can reach the peer port, but are not authorized to use it.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -10,7 +10,8 @@ use rustls::{ClientConnection, StreamOwned};
 
 use crate::harness::{PATIENCE, Room};
 
-/// Connects to a1 as a peer, asks for its store, and returns whether it is listened to.
+/// Connects to a1 as the named peer, and asks to begin a state transfer. Returns whether a1
+/// accepts.
 fn may_copy(room: &Room, name: &str) -> bool {
     const COPY: u8 = 2;
     let cluster = room.cluster();
@@ -22,7 +23,8 @@ fn may_copy(room: &Room, name: &str) -> bool {
     stream.read_exact(&mut hello).unwrap();
     hello[4 + service::RELEASE.len()] = COPY;
     stream.write_all(&hello).and_then(|()| stream.flush()).unwrap();
-    // A refusal closes the connection. A store waits for a request, far longer than this.
+    // If a1 refuses, it closes the connection. If it accepts, it waits for a request, for much
+    // longer than this timeout.
     stream.sock.set_read_timeout(Some(PATIENCE / 20)).unwrap();
     stream.read(&mut hello).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
 }
@@ -41,7 +43,7 @@ fn strangers_who_never_finish_a_handshake_keep_no_peer_out() {
     let mut strangers: Vec<_> = (0..300).map(|_| TcpStream::connect(&b3).unwrap()).collect();
     let (_until_the_end, ended) = mpsc::channel::<()>();
     thread::spawn(move || {
-        // The start of a long TLS record, one byte at a time, so that no read times out.
+        // This sends the start of a long TLS record one byte at a time, so that no read times out.
         for byte in [0x16, 3, 1, 0x10].into_iter().chain(std::iter::repeat(0)) {
             strangers.retain_mut(|stranger| stranger.write_all(&[byte]).is_ok());
             if ended.recv_timeout(Duration::from_millis(500)) != Err(RecvTimeoutError::Timeout) {
@@ -49,7 +51,8 @@ fn strangers_who_never_finish_a_handshake_keep_no_peer_out() {
             }
         }
     });
-    // The others must all dial b3 anew, and `up` returns only when every node is ready.
+    // The restarted nodes must all reconnect to b3, and `lab up` returns only when every node is
+    // ready.
     for target in ["a", "b1", "b2"] {
         room.succeed(&format!("lab kill {target} --dir ."));
     }

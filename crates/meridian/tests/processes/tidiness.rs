@@ -1,4 +1,4 @@
-//! A command that makes a lab for itself leaves nothing behind, however it ends.
+//! Tests that a command that creates a temporary lab leaves nothing behind, however it ends.
 
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -7,7 +7,8 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{LIGHT_LOAD, PATIENCE, Room};
 
-/// Files in the room, and processes whose command line names a place inside it.
+/// Returns the files in the test's directory, and the processes whose command line names a path
+/// inside it.
 fn leftovers(room: &Room) -> Vec<String> {
     let inside = format!("{}/", room.folder().display());
     let entries = |folder| fs::read_dir(folder).unwrap().flatten().map(|entry| entry.path());
@@ -21,7 +22,11 @@ fn leftovers(room: &Room) -> Vec<String> {
 fn a_demo_that_is_interrupted_is_gone_when_it_exits() {
     let room = Room::new();
     let demo = room.spawn("demo").under_way();
-    assert_eq!(leftovers(&room).len(), 10, "seven machines, the relay, the keeper and the folder");
+    assert_eq!(
+        leftovers(&room).len(),
+        10,
+        "seven nodes, the relay, the watchdog and the directory"
+    );
     kill_process(Pid::from_child(&demo.0), Signal::INT).unwrap();
     assert_eq!(demo.finish().0, Some(0));
     assert_eq!(leftovers(&room), [""; 0]);

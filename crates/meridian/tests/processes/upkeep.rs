@@ -1,4 +1,5 @@
-//! Planned work: stopping a process, draining, evicting, and releases that fit or do not.
+//! Tests planned maintenance: graceful shutdown, drain, eviction, and compatibility between
+//! releases.
 
 use std::fs;
 use std::io::{Read, Write};
@@ -39,7 +40,7 @@ fn log(room: &Room, node: &str) -> String {
     fs::read_to_string(room.lab().log_file(node)).unwrap()
 }
 
-/// Runs it as this test's own child, whose exit status can be seen.
+/// Restarts a node as a child of this test, so that the test can see its exit status.
 fn adopt(room: &Room, name: &str) -> Running {
     room.succeed(&format!("lab kill {name} --dir ."));
     let command = if name == "witness" { "witness" } else { "node" };
@@ -85,7 +86,7 @@ fn a_node_that_nobody_can_relieve_stops_even_so() {
 fn a_second_signal_ends_the_process_at_once() {
     let room = Room::with_lab();
     let process = adopt(&room, "a1");
-    // Frozen, so that both are there before it has handed anything over.
+    // The process is frozen first, so that both signals are pending before it begins to shut down.
     signal(&process, &[Signal::STOP, Signal::TERM, Signal::INT, Signal::CONT]);
     assert_eq!(process.finish(), (None, Value::Null));
 }
@@ -146,7 +147,8 @@ fn an_evicted_site_stays_out_through_a_restart_until_that_is_undone() {
     until(|| is_ready(&room, "a1"));
 }
 
-/// Says to b3 what a1 would if it ran another release. Returns whether b3 goes on to the next step.
+/// Sends b3 the handshake that a1 would send if it ran another release. Returns whether b3 accepts
+/// it.
 fn greet_as_release(room: &Room, name: &str, versions: impl Fn(u8) -> [u8; 3]) -> bool {
     const GOSSIP: u8 = 3;
     let cluster = room.cluster();

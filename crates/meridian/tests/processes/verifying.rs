@@ -1,5 +1,5 @@
-//! `meridian verify`, on healthy clusters and on ones whose files have been tampered with from
-//! outside.
+//! Tests `meridian verify` on healthy clusters, and on clusters whose files have been tampered
+//! with.
 
 use std::fmt::Write;
 use std::fs;
@@ -15,7 +15,8 @@ const NODES: [&str; 6] = ["a1", "a2", "a3", "b1", "b2", "b3"];
 const VERIFY: &str = "verify --cluster lab.json --wait 60";
 const SEGMENT: &str = "archive/0/000000000000.segment";
 
-/// The findings of a run that must end with this status, without their words.
+/// Runs a verification that must exit with `status`, and returns its findings without their
+/// messages.
 #[track_caller]
 fn findings(room: &Room, words: &str, status: i32) -> Vec<Value> {
     let (exit, report) = room.spawn(words).finish();
@@ -81,7 +82,8 @@ fn replicas_that_cannot_keep_up_are_not_checked() {
     assert_eq!((status, &report["not_checked"][0]["node"]), (Some(2), &json!("b3")), "{report:#}");
 }
 
-/// A node mends its archive from a peer within moments, so the same byte is flipped in all of them.
+/// A node repairs its archive from a peer within moments, so the same byte is flipped on every
+/// node.
 #[test]
 fn a_flipped_byte_and_a_forged_record_in_an_archive_are_named() {
     let room = Room::new();
@@ -113,8 +115,8 @@ fn a_flipped_byte_and_a_forged_record_in_an_archive_are_named() {
     assert!(found.iter().all(|it| it[1] == json!(["b2"])), "{found:?}");
 }
 
-/// Seven bytes in a checkpoint that nothing else is likely to be: a balance, as `postcard` writes
-/// it.
+/// A balance whose `postcard` encoding is seven bytes that are unlikely to occur elsewhere in a
+/// checkpoint, so that the test can find it there.
 const MARKED_BALANCE: u64 = 0x5a5a_1234_5678;
 
 fn marked_bytes() -> Vec<u8> {
@@ -123,7 +125,8 @@ fn marked_bytes() -> Vec<u8> {
         .collect()
 }
 
-/// Changes the marked balance in a checkpoint's file, and makes every checksum fit again.
+/// Changes the marked balance in a checkpoint file, and recomputes the checksums so that they are
+/// valid.
 fn forge_balance(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
     let at = bytes.windows(7).position(|it| it == marked_bytes()).unwrap();
@@ -143,7 +146,7 @@ fn forge_balance(path: &Path) {
     fs::write(path, bytes).unwrap();
 }
 
-/// It takes this many accounts in one partition for every node to write a checkpoint.
+/// The test needs two million accounts in one partition to make every node write a checkpoint.
 #[test]
 fn a_flipped_byte_in_a_checkpoint_and_a_replica_that_has_diverged_are_named() {
     let room = Room::new();
