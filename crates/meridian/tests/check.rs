@@ -12,11 +12,11 @@ const HONEST: &str = r#"{"event":"opening","account":"1","member":7,"balance":"9
 {"event":"read","caller":null,"site":"b","account":"1","sent":30,"answer":{"at":35,"outcome":"account","account":"1","member":7,"balance":"400","overdraft_limit":"0","status":"open"}}
 "#;
 
-fn check(folder: &Path, history: impl AsRef<[u8]>, flags: &[&str]) -> (i32, Value) {
-    fs::write(folder.join("history"), history).unwrap();
+fn check(directory: &Path, history: impl AsRef<[u8]>, flags: &[&str]) -> (i32, Value) {
+    fs::write(directory.join("history"), history).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_meridian"));
     let output = command
-        .current_dir(folder)
+        .current_dir(directory)
         .args(["check", "history", "--json"])
         .args(flags)
         .output()
@@ -32,14 +32,14 @@ fn binary(lines: &str) -> Vec<u8> {
 
 #[test]
 fn an_honest_history_passes_and_can_be_exported_but_over_no_other_file() {
-    let folder = tempfile::tempdir().unwrap();
-    let (status, report) = check(folder.path(), binary(HONEST), &["--export", "lines"]);
+    let directory = tempfile::tempdir().unwrap();
+    let (status, report) = check(directory.path(), binary(HONEST), &["--export", "lines"]);
     assert_eq!(
         (status, &report["violations"], &report["checked"]["reads"]),
         (0, &0.into(), &1.into())
     );
-    assert_eq!(fs::read_to_string(folder.path().join("lines")).unwrap(), HONEST);
-    assert_eq!(check(folder.path(), binary(HONEST), &["--export", "history"]).0, 2);
+    assert_eq!(fs::read_to_string(directory.path().join("lines")).unwrap(), HONEST);
+    assert_eq!(check(directory.path(), binary(HONEST), &["--export", "history"]).0, 2);
 }
 
 #[test]
@@ -51,11 +51,11 @@ fn a_stale_read_fails() {
 
 #[test]
 fn a_partial_or_empty_history_is_not_a_pass() {
-    for (history, complaint) in
+    for (history, expected) in
         [(&binary(HONEST)[..40], "cut short"), (&binary(""), "nothing to judge")]
     {
         let (status, report) = check(tempfile::tempdir().unwrap().path(), history, &[]);
         assert_eq!(status, 2);
-        assert!(report["message"].as_str().unwrap().contains(complaint), "{report}");
+        assert!(report["message"].as_str().unwrap().contains(expected), "{report}");
     }
 }

@@ -15,13 +15,13 @@ const HEADER: &str = "account,member,opening_balance,overdraft_limit";
 
 /// A directory that has a new cluster in `prod/`, with those of its processes that have been
 /// started.
-struct Desk {
-    folder: TempDir,
+struct AdminHost {
+    directory: TempDir,
     init: String,
     processes: Vec<Child>,
 }
 
-impl Desk {
+impl AdminHost {
     fn init() -> Self {
         // Every address in 127/8 is loopback, so a random subnet gives this test seven addresses
         // that no other test uses.
@@ -33,27 +33,27 @@ impl Desk {
             site(1),
             site(4)
         );
-        let desk = Self { folder: TempDir::new().unwrap(), init, processes: Vec::new() };
-        assert_eq!(desk.run(&desk.init).0, 0);
-        desk
+        let admin = Self { directory: TempDir::new().unwrap(), init, processes: Vec::new() };
+        assert_eq!(admin.run(&admin.init).0, 0);
+        admin
     }
 
     fn path(&self, name: &str) -> std::path::PathBuf {
-        self.folder.path().join(name)
+        self.directory.path().join(name)
     }
 
     /// Returns the exit status and the JSON report, which must be the only output on stdout.
     fn run(&self, words: &str) -> (i32, Value) {
-        let mut command = meridian(self.folder.path(), words);
+        let mut command = meridian(self.directory.path(), words);
         let output =
             command.env("MERIDIAN_CLUSTER", "prod/cluster.json").arg("--json").output().unwrap();
         (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap())
     }
 
-    fn refuses(&self, words: &str, complaint: &str) {
+    fn refuses(&self, words: &str, expected: &str) {
         let (status, error) = self.run(words);
         assert!(status == 2 && error["reason"].is_string(), "{words}: {error}");
-        assert!(error["message"].as_str().unwrap().contains(complaint), "{words}: {error}");
+        assert!(error["message"].as_str().unwrap().contains(expected), "{words}: {error}");
     }
 
     /// Runs the command from the systemd unit, with only the files that the machine's bundle
@@ -97,7 +97,7 @@ impl Desk {
     }
 }
 
-impl Drop for Desk {
+impl Drop for AdminHost {
     fn drop(&mut self) {
         for process in &mut self.processes {
             let _ = process.kill().and_then(|()| process.wait());
@@ -105,25 +105,25 @@ impl Drop for Desk {
     }
 }
 
-fn meridian(folder: &Path, words: &str) -> Command {
+fn meridian(directory: &Path, words: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_meridian"));
-    command.current_dir(folder).args(words.split(' '));
+    command.current_dir(directory).args(words.split(' '));
     command
 }
 
 #[test]
 fn a_cluster_set_up_as_init_says_settles_a_transfer_once() {
-    let mut desk = Desk::init();
-    desk.start_all();
+    let mut admin = AdminHost::init();
+    admin.start_all();
 
     // If any row is invalid, no account is opened. Importing a valid file again is harmless, but an
     // import cannot change an account that exists.
     let import = |rows: &str| {
-        fs::write(desk.path("accounts.csv"), format!("{HEADER}\n{rows}")).unwrap();
-        desk.run("accounts import accounts.csv")
+        fs::write(admin.path("accounts.csv"), format!("{HEADER}\n{rows}")).unwrap();
+        admin.run("accounts import accounts.csv")
     };
     assert_eq!(import("12,7,5000,0\n34,8,2.50,0").0, 2);
-    assert_eq!(desk.run("balance 12").1["reason"], "unknown_account");
+    assert_eq!(admin.run("balance 12").1["reason"], "unknown_account");
     assert_eq!(import("12,7,5000,0\n34,8,-250,1000").0, 0);
     assert_eq!(import("12,7,5000,0\n34,8,-250,1000").1["already_open"], 2);
     let (status, tally) = import("12,7,9999,0");
@@ -134,35 +134,38 @@ fn a_cluster_set_up_as_init_says_settles_a_transfer_once() {
     let key = rcgen::KeyPair::generate().unwrap();
     let mut terms = rcgen::CertificateParams::default();
     terms.distinguished_name.push(rcgen::DnType::CommonName, "operator mallory");
-    fs::write(desk.path("8.csr"), terms.serialize_request(&key).unwrap().pem().unwrap()).unwrap();
-    assert_eq!(desk.run("certs issue --member 8 --request 8.csr").0, 0);
-    desk.refuses("balance 34 --member 8", "there is no key");
-    fs::write(desk.path("prod/members/8.key"), key.serialize_pem()).unwrap();
-    assert_eq!((desk.run("balance 34 --member 8").0, desk.run("balance 12 --member 8").0), (0, 1));
-    desk.refuses("balance 12 --member 7", "meridian certs issue --member 7");
-    assert_eq!(desk.run("certs issue --member 7").0, 0);
+    fs::write(admin.path("8.csr"), terms.serialize_request(&key).unwrap().pem().unwrap()).unwrap();
+    assert_eq!(admin.run("certs issue --member 8 --request 8.csr").0, 0);
+    admin.refuses("balance 34 --member 8", "there is no key");
+    fs::write(admin.path("prod/members/8.key"), key.serialize_pem()).unwrap();
+    assert_eq!(
+        (admin.run("balance 34 --member 8").0, admin.run("balance 12 --member 8").0),
+        (0, 1)
+    );
+    admin.refuses("balance 12 --member 7", "meridian certs issue --member 7");
+    assert_eq!(admin.run("certs issue --member 7").0, 0);
     let (status, first) =
-        desk.run("transfer --member 7 --site a --debit 12 --credit 34 --amount 500");
+        admin.run("transfer --member 7 --site a --debit 12 --credit 34 --amount 500");
     assert_eq!((status, &first["outcome"]), (0, &json!("settled")));
 
     let id = first["id"].as_str().unwrap();
     let outcome = |words: &str| {
-        let (status, result) = desk.run(&format!("transfer --member 7 --site b {words}"));
+        let (status, result) = admin.run(&format!("transfer --member 7 --site b {words}"));
         format!("{status} {}", result["outcome"].as_str().unwrap())
     };
     assert_eq!(outcome(&format!("--debit 12 --credit 34 --amount 500 --id {id}")), "0 settled");
     assert_eq!(outcome(&format!("--debit 12 --credit 34 --amount 501 --id {id}")), "1 conflict");
     assert_eq!(outcome("--debit 12 --credit 34 --amount 4501"), "1 declined");
     assert_eq!(outcome("--debit 34 --credit 12 --amount 1"), "1 forbidden");
-    assert_eq!(desk.run("balance 34 --site b").1["balance"], "250");
-    assert_eq!(desk.run("balance 34 --member 7").0, 1);
+    assert_eq!(admin.run("balance 34 --site b").1["balance"], "250");
+    assert_eq!(admin.run("balance 34 --member 7").0, 1);
 }
 
-/// Returns the private keys and the install bundles under `folder`, and checks that only their
+/// Returns the private keys and the install bundles under `directory`, and checks that only their
 /// owner can read them.
-fn secrets(folder: &Path) -> Vec<String> {
+fn secrets(directory: &Path) -> Vec<String> {
     let mut found = Vec::new();
-    for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+    for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
         let name = path.file_name().unwrap().to_str().unwrap();
         if path.is_dir() {
             found.extend(secrets(&path).into_iter().map(|inner| format!("{name}/{inner}")));
@@ -180,10 +183,10 @@ fn secrets(folder: &Path) -> Vec<String> {
 }
 
 #[test]
-fn no_key_goes_or_stays_where_it_is_not_needed() {
-    let desk = Desk::init();
-    desk.install_all();
-    let on = |machine| secrets(&desk.path(machine));
+fn each_machine_has_only_the_keys_that_it_needs() {
+    let admin = AdminHost::init();
+    admin.install_all();
+    let on = |machine| secrets(&admin.path(machine));
     assert_eq!(on("b2"), ["etc/meridian/nodes/b2/node.key", "etc/meridian/sites/placement.key"]);
     assert_eq!(on("witness"), ["etc/meridian/nodes/witness/node.key"]);
     assert_eq!(on("prod"), ["authority/ca.key", "operator/operator.key", "sites/placement.key"]);
@@ -191,56 +194,56 @@ fn no_key_goes_or_stays_where_it_is_not_needed() {
 
 #[test]
 fn a_bundle_fits_only_its_own_machine_and_never_replaces_data() {
-    let desk = Desk::init();
-    assert_eq!(desk.run("pack").0, 0);
-    desk.refuses("pack a1", "packed only once");
-    let bundle = fs::read(desk.path("prod/bundles/a1.tar")).unwrap();
+    let admin = AdminHost::init();
+    assert_eq!(admin.run("pack").0, 0);
+    admin.refuses("pack a1", "packed only once");
+    let bundle = fs::read(admin.path("prod/bundles/a1.tar")).unwrap();
     for len in (0..bundle.len() - 1_536).step_by(512) {
-        fs::write(desk.path("copy.tar"), &bundle[..len]).unwrap();
-        desk.refuses("install copy.tar --root a1", "not a whole bundle");
+        fs::write(admin.path("copy.tar"), &bundle[..len]).unwrap();
+        admin.refuses("install copy.tar --root a1", "not a whole bundle");
     }
-    fs::create_dir_all(desk.path("a1/var/lib/meridian/unpacking/by/an/interrupted/install"))
+    fs::create_dir_all(admin.path("a1/var/lib/meridian/unpacking/by/an/interrupted/install"))
         .unwrap();
-    desk.install("a1");
-    fs::write(desk.path("copy.tar"), &bundle).unwrap();
-    desk.refuses("install copy.tar --root a1", "never replaces data");
-    desk.refuses("install prod/bundles/a2.tar --root a1", "this machine is a1");
-    desk.refuses(
+    admin.install("a1");
+    fs::write(admin.path("copy.tar"), &bundle).unwrap();
+    admin.refuses("install copy.tar --root a1", "never replaces data");
+    admin.refuses("install prod/bundles/a2.tar --root a1", "this machine is a1");
+    admin.refuses(
         "pack --cluster a1/etc/meridian/cluster.json",
         "where the cluster's certificates are issued",
     );
-    desk.refuses(
+    admin.refuses(
         "status --cluster a1/etc/meridian/cluster.json",
         "run this on a machine that has a key",
     );
 
     // A later bundle installs a new certificate, and leaves the data alone.
-    let cert = || fs::read(desk.path("a1/etc/meridian/nodes/a1/node.pem")).unwrap();
+    let cert = || fs::read(admin.path("a1/etc/meridian/nodes/a1/node.pem")).unwrap();
     let old = cert();
-    assert_eq!((desk.run("certs rotate --node a1").0, desk.run("pack").0), (0, 0));
-    desk.install("a1");
-    assert!(cert() != old && desk.path("a1/var/lib/meridian/identity").exists());
+    assert_eq!((admin.run("certs rotate --node a1").0, admin.run("pack").0), (0, 0));
+    admin.install("a1");
+    assert!(cert() != old && admin.path("a1/var/lib/meridian/identity").exists());
 
-    desk.run("init --dir far --site-a 203.0.113.1,h2,h3 --site-b h4,h5,h6 --witness h7");
-    desk.run("pack --cluster far/cluster.json");
-    desk.refuses("install far/bundles/a1.tar --root new", "is not this machine");
-    desk.refuses(
+    admin.run("init --dir far --site-a 203.0.113.1,h2,h3 --site-b h4,h5,h6 --witness h7");
+    admin.run("pack --cluster far/cluster.json");
+    admin.refuses("install far/bundles/a1.tar --root new", "is not this machine");
+    admin.refuses(
         "install far/bundles/a1.tar --root a1 --listen 0.0.0.0",
         "this machine is a1 of cluster",
     );
-    assert_eq!(desk.run("install far/bundles/a1.tar --root new --listen 0.0.0.0").0, 0);
+    assert_eq!(admin.run("install far/bundles/a1.tar --root new --listen 0.0.0.0").0, 0);
 }
 
 #[test]
 fn status_says_why_a_node_cannot_be_reached() {
-    let mut desk = Desk::init();
-    desk.install_all();
-    desk.start("a1");
+    let mut admin = AdminHost::init();
+    admin.install_all();
+    admin.start("a1");
     let says = |cluster: &str, cause: &str| {
         let deadline = Instant::now() + Duration::from_secs(60);
         loop {
             let awaited =
-                desk.run(&format!("status --cluster {cluster}")).1["waiting_for"].to_string();
+                admin.run(&format!("status --cluster {cluster}")).1["waiting_for"].to_string();
             if awaited.contains(cause) {
                 return;
             }
@@ -248,11 +251,11 @@ fn status_says_why_a_node_cannot_be_reached() {
             std::thread::sleep(Duration::from_millis(100));
         }
     };
-    desk.run(&desk.init.replace("prod", "second"));
+    admin.run(&admin.init.replace("prod", "second"));
     says("second/cluster.json", "belongs to another cluster");
     says("second/cluster.json", "it is not running");
 
-    let file = fs::read_to_string(desk.path("prod/cluster.json")).unwrap();
+    let file = fs::read_to_string(admin.path("prod/cluster.json")).unwrap();
     let swap = |one, other| file.replace(one, "@").replace(other, one).replace('@', other);
     for (edited, cause) in [
         (swap(".1:7400", ".2:7400"), "another node answers"),
@@ -260,23 +263,23 @@ fn status_says_why_a_node_cannot_be_reached() {
         (file.replace("operator/operator", "../second/operator/operator"), "as another cluster's"),
         (file.replace("operator/operator", "../a2/etc/meridian/nodes/a2/node"), "the wrong kind"),
     ] {
-        fs::write(desk.path("prod/edited.json"), edited).unwrap();
+        fs::write(admin.path("prod/edited.json"), edited).unwrap();
         says("prod/edited.json", cause);
     }
 }
 
 #[test]
 fn a_shell_can_complete_the_commands() {
-    let script = Desk::init().run("completions bash").1;
+    let script = AdminHost::init().run("completions bash").1;
     assert!(script["script"].as_str().unwrap().contains("--site-a"));
 }
 
 #[test]
 fn with_no_node_running_nothing_hangs_and_no_outcome_is_invented() {
-    let desk = Desk::init();
-    let (status, view) = desk.run("status");
+    let admin = AdminHost::init();
+    let (status, view) = admin.run("status");
     assert_eq!((status, &view["mode"]), (1, &json!("unavailable")));
-    let (status, result) = desk.run("transfer --debit 1 --credit 2 --amount 5 --timeout 1");
+    let (status, result) = admin.run("transfer --debit 1 --credit 2 --amount 5 --timeout 1");
     assert_eq!(
         (status, &result["outcome"], &result["reason"]),
         (2, &json!("retry"), &json!("outcome_unknown"))
@@ -286,20 +289,20 @@ fn with_no_node_running_nothing_hangs_and_no_outcome_is_invented() {
 
 #[test]
 fn a_mistake_gets_a_clear_error() {
-    let desk = Desk::init();
-    desk.refuses(&desk.init, "already exists");
-    desk.refuses(
+    let admin = AdminHost::init();
+    admin.refuses(&admin.init, "already exists");
+    admin.refuses(
         "init --dir x --site-a h1,h2 --site-b h3,h4,h5 --witness h6",
         "site a needs at least 3",
     );
-    desk.refuses("transfer --debit 1 --credit 2 --amount 1.5", "whole number of minor units");
-    desk.refuses("transfer --debit 1 --credit 1 --amount 5", "the same account");
-    desk.refuses("transfer --debit 1", "--credit");
-    desk.refuses("status --cluster prod/ca.pem", "cannot read the cluster file");
-    desk.refuses("accounts import missing.csv", "missing.csv");
-    desk.refuses("node --name c1", "its nodes are a1, a2");
-    desk.refuses("node --name a1 --data prod/ca.pem/data", "cannot use the data folder");
-    desk.refuses(
+    admin.refuses("transfer --debit 1 --credit 2 --amount 1.5", "whole number of minor units");
+    admin.refuses("transfer --debit 1 --credit 1 --amount 5", "the same account");
+    admin.refuses("transfer --debit 1", "--credit");
+    admin.refuses("status --cluster prod/ca.pem", "cannot read the cluster file");
+    admin.refuses("accounts import missing.csv", "missing.csv");
+    admin.refuses("node --name c1", "its nodes are a1, a2");
+    admin.refuses("node --name a1 --data prod/ca.pem/data", "cannot use the data folder");
+    admin.refuses(
         "certs issue --member 7 --request prod/ca.pem",
         "cannot read the certificate request",
     );
@@ -309,41 +312,41 @@ fn a_mistake_gets_a_clear_error() {
 /// machine's address from the topology.
 #[test]
 fn machines_are_replaced_added_and_removed_as_the_guide_says() {
-    let mut desk = Desk::init();
-    desk.start_all();
-    let network = desk.init.rsplit_once(' ').unwrap().1.trim_end_matches(".7").to_owned();
-    let await_status = |desk: &Desk, is_so: &dyn Fn(&Value) -> bool| {
+    let mut admin = AdminHost::init();
+    admin.start_all();
+    let network = admin.init.rsplit_once(' ').unwrap().1.trim_end_matches(".7").to_owned();
+    let await_status = |admin: &AdminHost, is_so: &dyn Fn(&Value) -> bool| {
         let deadline = Instant::now() + Duration::from_secs(60);
-        while !is_so(&desk.run("status").1) {
-            assert!(Instant::now() < deadline, "{}", desk.run("status").1);
+        while !is_so(&admin.run("status").1) {
+            assert!(Instant::now() < deadline, "{}", admin.run("status").1);
             std::thread::sleep(Duration::from_millis(100));
         }
     };
     let is_whole =
         |status: &Value| status["mode"] == "normal" && status["waiting_for"] == json!([]);
-    let bring_in = |desk: &mut Desk, name: &str, words: &str| {
-        let (status, report) = desk.run(&format!("machines {words}"));
+    let bring_in = |admin: &mut AdminHost, name: &str, words: &str| {
+        let (status, report) = admin.run(&format!("machines {words}"));
         assert_eq!(status, 0, "{report}");
-        let _ = fs::remove_file(desk.path(&format!("prod/bundles/{name}.tar")));
-        let _ = fs::remove_dir_all(desk.path(name));
-        assert_eq!(desk.run(&format!("pack {name}")).0, 0);
-        desk.install(name);
-        desk.start(name);
-        await_status(desk, &is_whole);
+        let _ = fs::remove_file(admin.path(&format!("prod/bundles/{name}.tar")));
+        let _ = fs::remove_dir_all(admin.path(name));
+        assert_eq!(admin.run(&format!("pack {name}")).0, 0);
+        admin.install(name);
+        admin.start(name);
+        await_status(admin, &is_whole);
     };
 
-    await_status(&desk, &is_whole);
+    await_status(&admin, &is_whole);
     for (place, host) in [(4, 15), (6, 17)] {
-        desk.processes[place].kill().and_then(|()| desk.processes[place].wait()).unwrap();
+        admin.processes[place].kill().and_then(|()| admin.processes[place].wait()).unwrap();
         let name = MACHINES[place];
-        bring_in(&mut desk, name, &format!("replace {name} --at {network}.{host}"));
+        bring_in(&mut admin, name, &format!("replace {name} --at {network}.{host}"));
     }
-    bring_in(&mut desk, "b4", &format!("add b4 --site b --at {network}.8"));
-    assert_eq!(desk.run("machines remove b3").0, 0);
+    bring_in(&mut admin, "b4", &format!("add b4 --site b --at {network}.8"));
+    assert_eq!(admin.run("machines remove b3").0, 0);
     assert_eq!(
-        desk.processes[5].wait().unwrap().code(),
+        admin.processes[5].wait().unwrap().code(),
         Some(2),
         "a removed node should exit by itself"
     );
-    await_status(&desk, &is_whole);
+    await_status(&admin, &is_whole);
 }

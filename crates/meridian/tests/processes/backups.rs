@@ -6,7 +6,7 @@ use std::path::Path;
 use serde_json::{Value, json};
 use service::Caller;
 
-use crate::harness::{LIGHT_LOAD, Room, https, member, until};
+use crate::harness::{LIGHT_LOAD, TestDir, https, member, until};
 
 const TAKE: &str = "backup take --to backups --cluster lab.json";
 const ELSEWHERE: &str = "--dir new --site-a h1,h2,h3 --site-b h4,h5,h6 --witness h7";
@@ -14,90 +14,90 @@ const ID: &str = "--id 0c0ffee0-0000-4000-8000-00000000000";
 
 /// Starts a lab in which member 7 has account 1, with a balance of 100. Member 8 has account 2, and
 /// member 9 has account 3.
-fn three_banks() -> Room {
-    let room = Room::new();
+fn three_banks() -> TestDir {
+    let dir = TestDir::new();
     let accounts = "account,member,opening_balance,overdraft_limit\n1,7,100,0\n2,8,0,0\n3,9,0,0\n";
-    fs::write(room.folder().join("accounts.csv"), accounts).unwrap();
-    room.succeed("lab up --dir . --accounts accounts.csv");
-    room
+    fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
+    dir.succeed("lab up --dir . --accounts accounts.csv");
+    dir
 }
 
 /// Runs a command, and returns its report whatever its exit status.
-fn ask(room: &Room, words: &str) -> Value {
-    room.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish().1
+fn ask(dir: &TestDir, words: &str) -> Value {
+    dir.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish().1
 }
 
-fn pay(room: &Room, id: u8, amount: u64) -> Value {
-    ask(room, &format!("transfer --debit 1 --credit 2 --amount {amount} {ID}{id} --member 7"))
+fn pay(dir: &TestDir, id: u8, amount: u64) -> Value {
+    ask(dir, &format!("transfer --debit 1 --credit 2 --amount {amount} {ID}{id} --member 7"))
 }
 
 #[test]
 fn a_restored_ledger_remembers_all_that_came_before_its_backup_and_nothing_after() {
-    let room = three_banks();
+    let dir = three_banks();
     assert_eq!(
-        [&pay(&room, 1, 30)["outcome"], &pay(&room, 2, 90)["outcome"]],
+        [&pay(&dir, 1, 30)["outcome"], &pay(&dir, 2, 90)["outcome"]],
         ["settled", "declined"]
     );
-    ask(&room, "cutoff take");
-    assert_eq!(room.succeed(TAKE)["builds_on"], json!([]));
+    ask(&dir, "cutoff take");
+    assert_eq!(dir.succeed(TAKE)["builds_on"], json!([]));
     for change in
         ["accounts fund 1 --amount 500", "accounts set-limit 2 --limit 40", "accounts block 3"]
     {
-        room.succeed(&format!("{change} --cluster lab.json --timeout 60"));
+        dir.succeed(&format!("{change} --cluster lab.json --timeout 60"));
     }
-    room.succeed("certs revoke --member 9 --cluster lab.json");
-    room.succeed("limits set 8 --reads 5000 --cluster lab.json");
+    dir.succeed("certs revoke --member 9 --cluster lab.json");
+    dir.succeed("limits set 8 --reads 5000 --cluster lab.json");
     let pasts = ["audit", "cutoff show 1", "statement 1", "balance 2", "balance 3"];
     let (before, within) =
-        (pasts.map(|it| ask(&room, it)), ask(&room, "feed --member 8")["next"].clone());
-    let second = room.succeed(TAKE);
+        (pasts.map(|it| ask(&dir, it)), ask(&dir, "feed --member 8")["next"].clone());
+    let second = dir.succeed(TAKE);
     assert!(
         second["builds_on"] == json!([1])
             && second["new_bytes"].as_u64() < second["bytes"].as_u64()
     );
-    pay(&room, 3, 5);
-    let beyond = ask(&room, "feed --member 8")["next"].clone();
+    pay(&dir, 3, 5);
+    let beyond = ask(&dir, "feed --member 8")["next"].clone();
 
-    room.succeed("lab wipe all --dir .");
-    room.succeed("lab restore --from backups --dir .");
-    assert_eq!(pasts.map(|it| ask(&room, it)), before);
-    assert_eq!(ask(&room, &format!("lookup {}3", &ID[5..]))["reason"], "unknown_transfer");
+    dir.succeed("lab wipe all --dir .");
+    dir.succeed("lab restore --from backups --dir .");
+    assert_eq!(pasts.map(|it| ask(&dir, it)), before);
+    assert_eq!(ask(&dir, &format!("lookup {}3", &ID[5..]))["reason"], "unknown_transfer");
     let feed = |cursor: &Value| {
-        ask(&room, &format!("feed --member 8 --after {}", cursor.as_str().unwrap()))
+        ask(&dir, &format!("feed --member 8 --after {}", cursor.as_str().unwrap()))
     };
     assert_eq!(feed(&beyond)["reason"], "cursor_lost");
-    for (again, outcome) in [(pay(&room, 1, 30), "settled"), (pay(&room, 2, 90), "declined")] {
+    for (again, outcome) in [(pay(&dir, 1, 30), "settled"), (pay(&dir, 2, 90), "declined")] {
         assert_eq!((&again["outcome"], &again["replayed"]), (&json!(outcome), &json!(true)));
     }
-    assert_eq!(pay(&room, 4, 7)["replayed"], false);
+    assert_eq!(pay(&dir, 4, 7)["replayed"], false);
     until(|| feed(&within)["postings"][0]["balance"] == "37");
     assert_eq!(feed(&beyond)["reason"], "cursor_lost");
     let at_a1 =
-        |caller, request| https(&room.cluster(), caller, "a1", request, &Value::Null).unwrap().1;
+        |caller, request| https(&dir.cluster(), caller, "a1", request, &Value::Null).unwrap().1;
     assert_eq!(at_a1(member(9), "GET /livez")["reason"], "certificate_revoked");
     assert_eq!(
         at_a1(Caller::Operator, "GET /v1/policy")["limits"]["8"]["limit"]["reads_per_s"],
         5000
     );
     assert_eq!(
-        room.succeed(TAKE)["builds_on"],
+        dir.succeed(TAKE)["builds_on"],
         json!([1, 2]),
         "the restored archives should continue from the backup"
     );
 }
 
 #[test]
-fn a_desk_with_the_old_cluster_file_is_told_of_the_restore_and_can_adopt_the_new_ledger() {
-    let room = three_banks();
-    let backup = room.succeed(TAKE);
-    config::Cluster { file: room.folder().join("desk.json"), ..room.cluster() }.save().unwrap();
-    room.succeed("lab restore --from backups --dir .");
+fn an_admin_host_with_the_old_cluster_file_is_told_of_the_restore_and_can_adopt_the_new_ledger() {
+    let dir = three_banks();
+    let backup = dir.succeed(TAKE);
+    config::Cluster { file: dir.path().join("desk.json"), ..dir.cluster() }.save().unwrap();
+    dir.succeed("lab restore --from backups --dir .");
     let since = json!(format!("{}Z", &backup["begun_at"].as_str().unwrap()[..19]));
 
     let payment = "transfer --debit 1 --credit 2 --amount 5";
     let others = ["status", "balance 1", "feed 7", "cutoff take", "machines list", "limits show"];
     for command in others.into_iter().chain([payment]) {
-        let (status, report) = room.spawn(&format!("{command} --cluster desk.json")).finish();
+        let (status, report) = dir.spawn(&format!("{command} --cluster desk.json")).finish();
         assert_eq!(
             (status, &report["reason"]),
             (Some(2), &json!("ledger_changed")),
@@ -105,95 +105,94 @@ fn a_desk_with_the_old_cluster_file_is_told_of_the_restore_and_can_adopt_the_new
         );
         assert_eq!(
             (&report["ledger"], &report["resend_since"]),
-            (&json!(room.cluster().id), &since)
+            (&json!(dir.cluster().id), &since)
         );
         assert!(report["message"].as_str().unwrap().contains("meridian machines refresh"));
     }
     for command in ["verify", "backup take --to backups"] {
-        room.refuse(&format!("{command} --cluster desk.json"), "has been recovered or restored");
+        dir.refuse(&format!("{command} --cluster desk.json"), "has been recovered or restored");
     }
-    assert_eq!(ask(&room, "balance 2")["balance"], "0");
+    assert_eq!(ask(&dir, "balance 2")["balance"], "0");
 
     assert_eq!(
-        room.succeed("machines refresh --member 7 --cluster desk.json")["resend_since"],
+        dir.succeed("machines refresh --member 7 --cluster desk.json")["resend_since"],
         since
     );
-    let (desk, lab) =
-        (config::Cluster::load(&room.folder().join("desk.json")).unwrap(), room.cluster());
-    assert_eq!((desk.id, desk.predecessor), (lab.id, lab.predecessor));
-    room.succeed(&format!("{payment} --cluster desk.json --timeout 60"));
+    let (admin, lab) =
+        (config::Cluster::load(&dir.path().join("desk.json")).unwrap(), dir.cluster());
+    assert_eq!((admin.id, admin.predecessor), (lab.id, lab.predecessor));
+    dir.succeed(&format!("{payment} --cluster desk.json --timeout 60"));
 }
 
 #[test]
 fn after_a_restore_of_an_earlier_backup_the_next_builds_on_no_other_history() {
-    let room = three_banks();
-    room.succeed(TAKE);
-    pay(&room, 1, 30);
-    room.succeed(TAKE);
-    room.succeed("lab restore --from backups --backup 1 --dir .");
+    let dir = three_banks();
+    dir.succeed(TAKE);
+    pay(&dir, 1, 30);
+    dir.succeed(TAKE);
+    dir.succeed("lab restore --from backups --backup 1 --dir .");
     // This transfer's records are as long as those that it replaces, so the archive's length does
     // not reveal that the history has changed.
-    pay(&room, 1, 31);
-    let third = room.succeed(TAKE);
+    pay(&dir, 1, 31);
+    let third = dir.succeed(TAKE);
     assert!(third["builds_on"] == json!([]) && third["why_full"].is_string(), "{third}");
-    assert_eq!(room.succeed("backup check backups")["contents"]["transfers"], 1);
+    assert_eq!(dir.succeed("backup check backups")["contents"]["transfers"], 1);
 }
 
 #[test]
 fn a_ledger_that_is_spread_over_changed_machines_is_backed_up_and_restored() {
-    let room = Room::new();
-    room.succeed("lab up --dir . --machines 4 --sample 100");
-    room.succeed("lab replace a1 --dir .");
-    room.succeed(TAKE);
-    room.succeed("lab restore --from backups --dir .");
-    assert_eq!(ask(&room, "transfer --debit 1 --credit 2 --amount 1")["outcome"], "settled");
-    room.succeed("verify --cluster lab.json");
+    let dir = TestDir::new();
+    dir.succeed("lab up --dir . --machines 4 --sample 100");
+    dir.succeed("lab replace a1 --dir .");
+    dir.succeed(TAKE);
+    dir.succeed("lab restore --from backups --dir .");
+    assert_eq!(ask(&dir, "transfer --debit 1 --credit 2 --amount 1")["outcome"], "settled");
+    dir.succeed("verify --cluster lab.json");
 }
 
 #[test]
 fn an_old_node_cannot_join_the_restored_cluster_and_an_empty_one_gets_the_restored_ledger() {
-    let room = three_banks();
-    room.succeed(TAKE);
-    room.succeed("lab restore --from backups --dir .");
-    room.succeed("lab wipe b1 --dir .");
+    let dir = three_banks();
+    dir.succeed(TAKE);
+    dir.succeed("lab restore --from backups --dir .");
+    dir.succeed("lab wipe b1 --dir .");
     let old_data = "node --name b1 --cluster lab.json --data former/1/nodes/b1/data";
-    room.refuse(old_data, "of cluster");
+    dir.refuse(old_data, "of cluster");
 
-    let is_up = || room.succeed("status --cluster lab.json")["nodes"][3]["up"] == true;
+    let is_up = || dir.succeed("status --cluster lab.json")["nodes"][3]["up"] == true;
     until(|| !is_up());
-    let old_node = room.spawn("node --name b1 --cluster former/1/lab.json");
-    let said = |words| fs::read_to_string(room.lab().log_file("a1")).unwrap().contains(words);
+    let old_node = dir.spawn("node --name b1 --cluster former/1/lab.json");
+    let said = |words| fs::read_to_string(dir.lab().log_file("a1")).unwrap().contains(words);
     until(|| said("another cluster"));
     assert!(!is_up());
     drop(old_node);
-    let old_certificate =
-        config::Certificate::load(&room.folder().join("former/1/nodes/b1/node.pem"));
+    let old_certificate = config::Certificate::load(&dir.path().join("former/1/nodes/b1/node.pem"));
     let policy =
-        https(&room.cluster(), Caller::Operator, "a2", "GET /v1/policy", &Value::Null).unwrap().1;
+        https(&dir.cluster(), Caller::Operator, "a2", "GET /v1/policy", &Value::Null).unwrap().1;
     assert!(policy["revoked"][old_certificate.unwrap().serial.to_string()].is_object());
 
-    room.succeed("lab up --dir .");
-    assert_eq!(pay(&room, 1, 100)["outcome"], "settled");
-    room.succeed("verify --cluster lab.json");
+    dir.succeed("lab up --dir .");
+    assert_eq!(pay(&dir, 1, 100)["outcome"], "settled");
+    dir.succeed("verify --cluster lab.json");
 }
 
 /// The one node that has the data is only a learner in two of the partitions, so all their voters
 /// are empty.
 #[test]
-fn empty_nodes_copy_the_restored_ledger_from_the_one_that_has_it_and_never_found_another() {
-    let room = Room::new();
-    room.succeed("lab up --dir . --sample 100");
-    room.succeed(TAKE);
+fn empty_nodes_copy_the_restored_ledger_from_the_one_that_has_it_and_never_bootstrap_another() {
+    let dir = TestDir::new();
+    dir.succeed("lab up --dir . --sample 100");
+    dir.succeed(TAKE);
     let checked =
-        backup::BackupDirectory::new(&room.folder().join("backups")).check(1, &|_| ()).unwrap();
-    room.lab().restore_backup(checked, &|_| ()).unwrap();
+        backup::BackupDirectory::new(&dir.path().join("backups")).check(1, &|_| ()).unwrap();
+    dir.lab().restore_backup(checked, &|_| ()).unwrap();
     for node in ["a", "b1", "b3"] {
-        room.succeed(&format!("lab wipe {node} --dir ."));
+        dir.succeed(&format!("lab wipe {node} --dir ."));
     }
-    room.succeed("lab start all --dir .");
+    dir.succeed("lab start all --dir .");
     for account in 1..=100 {
         let answer = https(
-            &room.cluster(),
+            &dir.cluster(),
             Caller::Operator,
             "a1",
             &format!("GET /v1/accounts/{account}"),
@@ -201,17 +200,17 @@ fn empty_nodes_copy_the_restored_ledger_from_the_one_that_has_it_and_never_found
         );
         assert_eq!(answer.unwrap().0, 200, "account {account}");
     }
-    room.succeed("lab up --dir .");
-    room.succeed("verify --cluster lab.json");
+    dir.succeed("lab up --dir .");
+    dir.succeed("verify --cluster lab.json");
 }
 
 #[test]
 fn whatever_is_wrong_with_a_backup_is_named_and_nothing_is_restored_from_it() {
-    let room = three_banks();
-    room.succeed(TAKE);
-    pay(&room, 1, 30);
-    room.succeed(TAKE);
-    room.succeed("lab down --dir .");
+    let dir = three_banks();
+    dir.succeed(TAKE);
+    pay(&dir, 1, 30);
+    dir.succeed(TAKE);
+    dir.succeed("lab down --dir .");
     let flip = |file: &Path| {
         let mut bytes = fs::read(file).unwrap();
         let middle = bytes.len() / 2;
@@ -221,7 +220,7 @@ fn whatever_is_wrong_with_a_backup_is_named_and_nothing_is_restored_from_it() {
     let truncate = |file: &Path| fs::write(file, &fs::read(file).unwrap()[2..]).unwrap();
     let remove = |file: &Path| fs::remove_file(file).unwrap();
     let [first, second] =
-        ["000001", "000002"].map(|it| fs::read_dir(room.folder().join("backups").join(it)));
+        ["000001", "000002"].map(|it| fs::read_dir(dir.path().join("backups").join(it)));
     let records = first
         .unwrap()
         .map(|it| it.unwrap().path())
@@ -230,7 +229,7 @@ fn whatever_is_wrong_with_a_backup_is_named_and_nothing_is_restored_from_it() {
         let sound = fs::read(&file).unwrap();
         for spoil in [flip, truncate, remove].iter().skip(if sound.is_empty() { 2 } else { 0 }) {
             spoil(&file);
-            let (status, report) = room.spawn("backup check backups").finish();
+            let (status, report) = dir.spawn("backup check backups").finish();
             assert!(
                 status == Some(1) && file.ends_with(report["file"].as_str().unwrap()),
                 "{file:?}: {report}"
@@ -240,26 +239,25 @@ fn whatever_is_wrong_with_a_backup_is_named_and_nothing_is_restored_from_it() {
     }
 
     let restore = &format!("restore --from backups --succeeds lab.json {ELSEWHERE}");
-    flip(&room.folder().join("backups/000002/0.snapshot"));
-    assert_eq!(room.spawn(restore).finish().0, Some(1));
-    assert!(!room.folder().join("new").exists());
-    room.succeed(&format!("{restore} --backup 1 --fill a1"));
-    let has_data =
-        |node| room.folder().join(format!("new/nodes/{node}/data/checkpoints/0")).exists();
+    flip(&dir.path().join("backups/000002/0.snapshot"));
+    assert_eq!(dir.spawn(restore).finish().0, Some(1));
+    assert!(!dir.path().join("new").exists());
+    dir.succeed(&format!("{restore} --backup 1 --fill a1"));
+    let has_data = |node| dir.path().join(format!("new/nodes/{node}/data/checkpoints/0")).exists();
     assert_eq!(["a1", "a2"].map(has_data), [true, false]);
 }
 
 #[test]
-fn the_vault_and_a_backup_are_enough_to_restore_and_its_key_stays_there() {
-    let room = three_banks();
-    room.succeed(TAKE);
-    let (old, vault) = (room.folder(), room.folder().join("vault"));
+fn a_restore_needs_only_a_backup_and_the_offline_files_and_does_not_copy_the_authoritys_key() {
+    let dir = three_banks();
+    dir.succeed(TAKE);
+    let (old, vault) = (dir.path(), dir.path().join("vault"));
     fs::create_dir(&vault).unwrap();
     for name in ["lab.json", "ca.pem"] {
         fs::copy(old.join(name), vault.join(name)).unwrap();
     }
     std::os::unix::fs::symlink(old.join("authority"), vault.join("authority")).unwrap();
-    room.succeed(&format!("restore --from backups --succeeds vault/lab.json {ELSEWHERE}"));
+    dir.succeed(&format!("restore --from backups --succeeds vault/lab.json {ELSEWHERE}"));
 
     let new = config::Cluster::load(&old.join("new/cluster.json")).unwrap();
     assert!(
@@ -267,7 +265,7 @@ fn the_vault_and_a_backup_are_enough_to_restore_and_its_key_stays_there() {
             && new.api_client_tls(Caller::Operator).is_ok()
     );
     let policy = config::PolicyFile::open(&new.node("witness").unwrap().data).unwrap().current();
-    for node in room.cluster().nodes {
+    for node in dir.cluster().nodes {
         assert!(
             policy.is_revoked(config::Certificate::load(&node.cert).unwrap().serial),
             "{}",
@@ -277,29 +275,28 @@ fn the_vault_and_a_backup_are_enough_to_restore_and_its_key_stays_there() {
 }
 
 #[test]
-fn a_backup_outlasts_its_nodes_and_one_that_is_interrupted_spoils_nothing() {
-    let room = Room::new();
-    room.succeed("lab up --dir . --sample 200000");
-    room.succeed(TAKE);
-    let load =
-        room.spawn(&format!("bench --cluster lab.json --seconds 5 {LIGHT_LOAD}")).under_way();
+fn a_backup_survives_node_failures_and_an_interrupted_one_damages_nothing() {
+    let dir = TestDir::new();
+    dir.succeed("lab up --dir . --sample 200000");
+    dir.succeed(TAKE);
+    let load = dir.spawn(&format!("bench --cluster lab.json --seconds 5 {LIGHT_LOAD}")).under_way();
     let slowly = format!("{TAKE} --full --mb-per-s 1");
     let copied = || {
-        let files = fs::read_dir(room.folder().join("backups/partial")).into_iter().flatten();
+        let files = fs::read_dir(dir.path().join("backups/partial")).into_iter().flatten();
         files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>()
     };
-    let interrupted = room.spawn(&slowly);
+    let interrupted = dir.spawn(&slowly);
     until(|| copied() > 0);
-    room.refuse(TAKE, "another backup");
+    dir.refuse(TAKE, "another backup");
     drop(interrupted);
-    assert_eq!(room.succeed("backup check backups")["backup"], 1);
+    assert_eq!(dir.succeed("backup check backups")["backup"], 1);
 
-    let (left, resumed) = (copied(), room.spawn(&slowly));
+    let (left, resumed) = (copied(), dir.spawn(&slowly));
     until(|| copied() > left);
-    room.succeed("lab kill a --dir .");
-    room.succeed("lab pause b1 --dir .");
+    dir.succeed("lab kill a --dir .");
+    dir.succeed("lab pause b1 --dir .");
     assert_eq!(resumed.finish().1["backup"], 2);
-    room.succeed("lab up --dir .");
-    assert_eq!(room.succeed("backup check backups")["contents"]["accounts"], 201_000);
+    dir.succeed("lab up --dir .");
+    assert_eq!(dir.succeed("backup check backups")["contents"]["accounts"], 201_000);
     load.keeps_the_promises();
 }

@@ -8,7 +8,7 @@ use config::Cluster;
 use serde_json::{Value, json};
 use service::Caller;
 
-use crate::harness::{LIGHT_LOAD, PATIENCE, Room, https, member, until};
+use crate::harness::{LIGHT_LOAD, TIMEOUT, TestDir, https, member, until};
 
 const NODES: [&str; 7] = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"];
 
@@ -18,11 +18,11 @@ fn bank() -> Caller {
 
 /// Copies the bank's certificate and key, as a thief would. Returns a cluster file that uses the
 /// copies.
-fn steal(room: &Room) -> Cluster {
-    let mut cluster = room.cluster();
+fn steal(dir: &TestDir) -> Cluster {
+    let mut cluster = dir.cluster();
     let files = cluster.members.values_mut().next().unwrap();
     for path in [&mut files.cert, &mut files.key] {
-        let copy = room.folder().join(path.file_name().unwrap());
+        let copy = dir.path().join(path.file_name().unwrap());
         fs::copy(&path, &copy).unwrap();
         *path = copy;
     }
@@ -35,15 +35,15 @@ fn reason_at(cluster: &Cluster, node: &str) -> Value {
 
 #[test]
 fn a_rotation_overlaps_and_a_revocation_told_to_one_node_ends_connections_to_another() {
-    let room = Room::with_lab();
-    let (thief, runtime) = (steal(&room), tokio::runtime::Runtime::new().unwrap());
+    let dir = TestDir::with_lab();
+    let (thief, runtime) = (steal(&dir), tokio::runtime::Runtime::new().unwrap());
     let b2 = Endpoint::new(&thief, thief.node("b2").unwrap(), bank()).unwrap();
     let (_calls, mut replies) = runtime.block_on(b2.connect()).unwrap();
     let old = config::Certificate::load(&thief.credentials(bank()).unwrap().cert).unwrap().serial;
 
-    room.succeed("certs rotate --member 1 --cluster lab.json");
+    dir.succeed("certs rotate --member 1 --cluster lab.json");
     assert_eq!(
-        [reason_at(&thief, "a1"), reason_at(&room.cluster(), "a1")],
+        [reason_at(&thief, "a1"), reason_at(&dir.cluster(), "a1")],
         [Value::Null, Value::Null]
     );
 
@@ -52,33 +52,33 @@ fn a_rotation_overlaps_and_a_revocation_told_to_one_node_ends_connections_to_ano
         https(&thief, Caller::Operator, "a1", "POST /v1/policy", &revocation).unwrap().0,
         200
     );
-    let heard = runtime.block_on(async { tokio::time::timeout(PATIENCE, replies.next()).await });
+    let heard = runtime.block_on(async { tokio::time::timeout(TIMEOUT, replies.next()).await });
     assert!(heard.expect("the stream is still open").is_err());
     let refusal = runtime.block_on(b2.connect()).err().unwrap().to_string();
     assert!(refusal.contains("has been revoked"), "{refusal}");
     for node in NODES {
         until(|| reason_at(&thief, node) == "certificate_revoked");
-        assert_eq!(reason_at(&room.cluster(), node), Value::Null);
+        assert_eq!(reason_at(&dir.cluster(), node), Value::Null);
     }
 }
 
 #[test]
 fn a_node_that_missed_a_revocation_or_forgot_it_never_serves_the_thief() {
-    let room = Room::with_lab();
-    let thief = steal(&room);
+    let dir = TestDir::with_lab();
+    let thief = steal(&dir);
     let a2 = "a2".parse().unwrap();
-    room.lab().copy_disk(a2).unwrap();
-    room.succeed("lab up --dir .");
-    room.succeed("lab kill b1 --dir .");
-    room.succeed("certs issue --operator alice --cluster lab.json");
-    let revoked = room.succeed("certs revoke --member 1 --as alice --cluster lab.json");
+    dir.lab().copy_disk(a2).unwrap();
+    dir.succeed("lab up --dir .");
+    dir.succeed("lab kill b1 --dir .");
+    dir.succeed("certs issue --operator alice --cluster lab.json");
+    let revoked = dir.succeed("certs revoke --member 1 --as alice --cluster lab.json");
     assert_eq!(revoked["saved_at"].as_array().unwrap().len(), 6);
-    room.succeed("limits set 2 --reads 9 --cluster lab.json");
+    dir.succeed("limits set 2 --reads 9 --cluster lab.json");
 
-    room.succeed("lab kill all --dir .");
-    room.lab().restore_disk(a2).unwrap();
-    room.succeed("lab wipe a3 --dir .");
-    room.succeed("lab start all --dir .");
+    dir.succeed("lab kill all --dir .");
+    dir.lab().restore_disk(a2).unwrap();
+    dir.succeed("lab wipe a3 --dir .");
+    dir.succeed("lab start all --dir .");
     // The thief calls each node as soon as its port opens. Even `forbidden` would be a failure,
     // because it would mean that the node had read the account.
     thread::scope(|scope| {
@@ -101,23 +101,23 @@ fn a_node_that_missed_a_revocation_or_forgot_it_never_serves_the_thief() {
 
 #[test]
 fn every_nodes_certificate_is_replaced_under_load_and_a_revoked_node_is_shut_out() {
-    let room = Room::with_lab();
+    let dir = TestDir::with_lab();
     let all: String = NODES.iter().map(|node| format!(" --node {node}")).collect();
     let bench =
-        room.spawn(&format!("bench --cluster lab.json --seconds 6 {LIGHT_LOAD}")).under_way();
-    room.succeed(&format!("certs rotate {all} --cluster lab.json"));
-    room.succeed(&format!("certs revoke {all} --superseded --cluster lab.json"));
+        dir.spawn(&format!("bench --cluster lab.json --seconds 6 {LIGHT_LOAD}")).under_way();
+    dir.succeed(&format!("certs rotate {all} --cluster lab.json"));
+    dir.succeed(&format!("certs revoke {all} --superseded --cluster lab.json"));
     bench.keeps_the_promises();
 
     let b3_is_up = || {
         let (_, status) =
-            https(&room.cluster(), bank(), "a1", "GET /v1/status", &Value::Null).unwrap();
+            https(&dir.cluster(), bank(), "a1", "GET /v1/status", &Value::Null).unwrap();
         status["nodes"][5]["up"] == true
     };
     until(b3_is_up);
-    room.succeed("certs revoke --node b3 --cluster lab.json");
+    dir.succeed("certs revoke --node b3 --cluster lab.json");
     until(|| !b3_is_up());
-    room.succeed("certs rotate --node b3 --cluster lab.json");
+    dir.succeed("certs rotate --node b3 --cluster lab.json");
     until(b3_is_up);
-    room.refuse("certs revoke --operator operator --cluster lab.json", "rotate it first");
+    dir.refuse("certs revoke --operator operator --cluster lab.json", "rotate it first");
 }

@@ -3,11 +3,11 @@
 
 use serde_json::Value;
 
-use crate::harness::{LIGHT_LOAD, Room};
+use crate::harness::{LIGHT_LOAD, TestDir};
 
 fn drill(words: &str) -> Value {
-    let room = Room::new();
-    let report = room.spawn(&format!("drill {words} --keep . {LIGHT_LOAD}")).keeps_the_promises();
+    let dir = TestDir::new();
+    let report = dir.spawn(&format!("drill {words} --keep . {LIGHT_LOAD}")).keeps_the_promises();
     assert!(report["outage_ms"].is_u64());
     report
 }
@@ -46,12 +46,12 @@ fn a_storm_of_retries_moves_no_money_twice() {
 /// instead. With any seed, the bank that has the hot debit account sends at least 225 transfers a
 /// second to each of its two nodes, which is over that limit.
 #[test]
-fn what_a_surge_has_refused_is_decided_once_when_it_is_sent_again() {
-    let room = Room::with_lab();
-    room.succeed("limits set default --transfers 150 --cluster lab.json");
+fn a_transfer_that_was_shed_under_overload_is_decided_once_when_it_is_retried() {
+    let dir = TestDir::with_lab();
+    dir.succeed("limits set default --transfers 150 --cluster lab.json");
     let drill =
         format!("drill overload --highest 1500 --seconds 1 --cluster lab.json {LIGHT_LOAD}");
-    let report = room.spawn(&drill).keeps_the_promises();
+    let report = dir.spawn(&drill).keeps_the_promises();
     assert!(report["surge_offered_per_s"].as_u64().unwrap() > 2_500);
     assert_ne!(report["surge_put_off"], 0);
 }
@@ -62,7 +62,7 @@ fn a_site_that_is_far_behind_catches_up_under_load() {
 }
 
 #[test]
-fn old_and_empty_disks_cost_no_right_answer() {
+fn old_and_empty_disks_cause_no_wrong_answer() {
     drill("old-disk --seconds 1");
 }
 

@@ -16,10 +16,10 @@ use rustls::{ClientConnection, StreamOwned};
 use service::{Call, Caller, Cursor, FeedQuery};
 use wire::proto;
 
-use crate::document::{Document, Example};
-use crate::harness::{PATIENCE, Room, member};
-use crate::line::Line;
-use crate::openapi::furnished_room;
+use crate::connection::Connection;
+use crate::harness::{TIMEOUT, TestDir, member};
+use crate::openapi::lab_with_examples;
+use crate::openapi_client::{Document, Example};
 
 /// Marks the position of an ID in an encoded call. Most inputs get a new ID, because a call with a
 /// used ID is answered without acting on its other fields.
@@ -27,18 +27,18 @@ const ID_PREFIX: [u8; 4] = *b"fuzz";
 
 #[test]
 fn fuzz_a_running_cluster() {
-    let (room, document) = furnished_room();
-    cursors(&room);
-    raw_connections(&room, &document);
-    json(&room, &document);
-    grpc(&room);
-    room.lab().ensure_running(lab::Target::All).unwrap();
-    assert_eq!(room.succeed("cutoff take --cluster lab.json")["total"], "0");
+    let (dir, document) = lab_with_examples();
+    cursors(&dir);
+    raw_connections(&dir, &document);
+    json(&dir, &document);
+    grpc(&dir);
+    dir.lab().ensure_running(lab::Target::All).unwrap();
+    assert_eq!(dir.succeed("cutoff take --cluster lab.json")["total"], "0");
 }
 
-fn json(room: &Room, document: &Document) {
+fn json(dir: &TestDir, document: &Document) {
     let lines =
-        [Caller::Operator, member(7)].map(|caller| Line::open(&room.cluster(), caller, "a1"));
+        [Caller::Operator, member(7)].map(|caller| Connection::open(&dir.cluster(), caller, "a1"));
     let spoil = |example: &mut Example, dice: &mut Dice| match &mut example.body {
         Some(body) => {
             if let Some(id) = body.get_mut("id").filter(|_| dice.random_bool(0.9)) {
@@ -96,8 +96,8 @@ fn json(room: &Room, document: &Document) {
 }
 
 /// Requires that any altered cursor is refused, so that a corrupt cursor can never skip a posting.
-fn cursors(room: &Room) {
-    let bank = Line::open(&room.cluster(), member(7), "b1");
+fn cursors(dir: &TestDir) {
+    let bank = Connection::open(&dir.cluster(), member(7), "b1");
     for (path, parameter) in
         [("/v1/members/7/feed", "after"), ("/v1/accounts/12/statement", "cursor")]
     {
@@ -122,9 +122,9 @@ fn cursors(room: &Room) {
     }
 }
 
-fn grpc(room: &Room) {
+fn grpc(dir: &TestDir) {
     let lines =
-        [Caller::Operator, member(7)].map(|caller| Line::open(&room.cluster(), caller, "b2"));
+        [Caller::Operator, member(7)].map(|caller| Connection::open(&dir.cluster(), caller, "b2"));
     let corpus = calls()
         .iter()
         .map(|call| proto::Call { tag: 1, kind: Some(wire::encode_call(call)) }.encode_to_vec())
@@ -158,7 +158,7 @@ fn grpc(room: &Room) {
 }
 
 /// A call that can be decoded gets exactly one reply, and any other ends the stream with an error.
-fn exchange(line: &Line, call: &Vec<u8>) -> Option<proto::Reply> {
+fn exchange(line: &Connection, call: &Vec<u8>) -> Option<proto::Reply> {
     let mut calls = Vec::new();
     prost::encoding::bytes::encode(1, call, &mut calls);
     let frame = [&[0][..], &(calls.len() as u32).to_be_bytes(), &calls].concat();
@@ -197,18 +197,18 @@ fn calls() -> Vec<Call> {
 }
 
 /// Fuzzes the layers below requests: TLS on both ports, HTTP/1.1's framing and HTTP/2's frames.
-fn raw_connections(room: &Room, document: &Document) {
-    let cluster = room.cluster();
+fn raw_connections(dir: &TestDir, document: &Document) {
+    let cluster = dir.cluster();
     let (node, tls) = (cluster.node("a3").unwrap(), cluster.api_client_tls(member(7)).unwrap());
     let client = |protocol: &[u8]| {
         let mut config = (*tls).clone();
         config.alpn_protocols = vec![protocol.into()];
         ClientConnection::new(config.into(), node.server_name()).unwrap()
     };
-    let say_inside = |protocol, bytes: &Vec<u8>| {
+    let send_over_tls = |protocol, bytes: &Vec<u8>| {
         let mut stream = StreamOwned::new(client(protocol), connect(&node.api));
         let _ = stream.write_all(bytes).and_then(|()| stream.flush());
-        hear_out(&stream.sock.try_clone().unwrap(), stream)
+        read_until_closed(&stream.sock.try_clone().unwrap(), stream)
     };
 
     let mut greeting = Vec::new();
@@ -217,7 +217,7 @@ fn raw_connections(room: &Room, document: &Document) {
         let heard = [&node.api, &node.peer].map(|address| {
             let mut socket = connect(address);
             let _ = socket.write_all(bytes);
-            hear_out(&socket, &socket).first().copied()
+            read_until_closed(&socket, &socket).first().copied()
         });
         format!("{heard:?}")
     });
@@ -233,7 +233,7 @@ fn raw_connections(room: &Room, document: &Document) {
         document.examples().iter().map(request).collect(),
         spoil_bytes,
         |bytes| {
-            let heard = String::from_utf8_lossy(&say_inside(b"http/1.1", bytes)).into_owned();
+            let heard = String::from_utf8_lossy(&send_over_tls(b"http/1.1", bytes)).into_owned();
             let is_error =
                 heard.get(9..10).is_some_and(|class| class >= "4") && !bytes.starts_with(b"HEAD");
             assert!(
@@ -249,19 +249,19 @@ fn raw_connections(room: &Room, document: &Document) {
     // https://a/livez`.
     let frames = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0\0\0\x0d\x01\x05\0\0\0\x01\x82\x87\x04\x06/livez\x01\x01a";
     mutate::run(500, vec![frames.to_vec()], spoil_bytes, |bytes| {
-        say_inside(b"h2", bytes).len().to_string()
+        send_over_tls(b"h2", bytes).len().to_string()
     });
 }
 
 fn connect(address: &str) -> TcpStream {
     let socket = TcpStream::connect(address).unwrap();
-    socket.set_nodelay(true).and_then(|()| socket.set_read_timeout(Some(PATIENCE))).unwrap();
+    socket.set_nodelay(true).and_then(|()| socket.set_read_timeout(Some(TIMEOUT))).unwrap();
     socket
 }
 
 /// Closes our side of the connection, and returns all that the node sends. The node must then close
 /// its side too.
-fn hear_out(socket: &TcpStream, mut stream: impl Read) -> Vec<u8> {
+fn read_until_closed(socket: &TcpStream, mut stream: impl Read) -> Vec<u8> {
     let _ = socket.shutdown(Shutdown::Write);
     let mut heard = Vec::new();
     let ended = stream.read_to_end(&mut heard);

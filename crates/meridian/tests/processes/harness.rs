@@ -17,54 +17,56 @@ use service::Caller;
 const PROGRAM: &str = env!("CARGO_BIN_EXE_meridian");
 pub const LIGHT_LOAD: &str = "--rate 400 --accounts 1000";
 /// The timeout for anything that should take only a moment, so that a hang fails the test.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A temporary directory for a lab. Commands run inside it, so they name the lab as `--dir .`.
-pub struct Room {
-    keeper: Watchdog,
-    _turn: Turn,
+pub struct TestDir {
+    watchdog: Watchdog,
+    _permit: Permit,
 }
 
 /// A permit to run a cluster. The permits limit how many tests run clusters at once, so that they
 /// do not overload a small machine.
-struct Turn;
+struct Permit;
 
-const CORES_A_CLUSTER: usize = 6;
-static TURNS_TAKEN: Mutex<usize> = Mutex::new(0);
-static TURN_ENDED: Condvar = Condvar::new();
+const CORES_PER_CLUSTER: usize = 6;
+static PERMITS_TAKEN: Mutex<usize> = Mutex::new(0);
+static PERMIT_RELEASED: Condvar = Condvar::new();
 
-impl Turn {
+impl Permit {
     fn wait() -> Self {
-        let turns = thread::available_parallelism().unwrap().get().div_ceil(CORES_A_CLUSTER);
-        *TURN_ENDED.wait_while(TURNS_TAKEN.lock().unwrap(), |taken| *taken >= turns).unwrap() += 1;
+        let permits = thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_CLUSTER);
+        *PERMIT_RELEASED
+            .wait_while(PERMITS_TAKEN.lock().unwrap(), |taken| *taken >= permits)
+            .unwrap() += 1;
         Self
     }
 }
 
-impl Drop for Turn {
+impl Drop for Permit {
     fn drop(&mut self) {
-        *TURNS_TAKEN.lock().unwrap() -= 1;
-        TURN_ENDED.notify_one();
+        *PERMITS_TAKEN.lock().unwrap() -= 1;
+        PERMIT_RELEASED.notify_one();
     }
 }
 
-impl Room {
+impl TestDir {
     pub fn new() -> Self {
-        let turn = Turn::wait();
-        Self { keeper: Watchdog::of_temporary_lab(PROGRAM.as_ref()).unwrap(), _turn: turn }
+        let permit = Permit::wait();
+        Self { watchdog: Watchdog::of_temporary_lab(PROGRAM.as_ref()).unwrap(), _permit: permit }
     }
 
     pub fn with_lab() -> Self {
-        let room = Self::new();
-        room.succeed("lab up --dir . --sample 10");
-        room
+        let dir = Self::new();
+        dir.succeed("lab up --dir . --sample 10");
+        dir
     }
 
     pub fn lab(&self) -> &Lab {
-        self.keeper.lab()
+        self.watchdog.lab()
     }
 
-    pub fn folder(&self) -> &Path {
+    pub fn path(&self) -> &Path {
         self.lab().directory()
     }
 
@@ -74,8 +76,8 @@ impl Room {
 
     pub fn spawn(&self, words: &str) -> Running {
         let mut command = Command::new(PROGRAM);
-        command.args(words.split_whitespace()).arg("--json").current_dir(self.folder());
-        command.env("TMPDIR", self.folder()).env_remove("MERIDIAN_CLUSTER");
+        command.args(words.split_whitespace()).arg("--json").current_dir(self.path());
+        command.env("TMPDIR", self.path()).env_remove("MERIDIAN_CLUSTER");
         Running(
             command
                 .stdin(Stdio::null())
@@ -94,14 +96,14 @@ impl Room {
     }
 
     #[track_caller]
-    pub fn refuse(&self, words: &str, complaint: &str) {
+    pub fn refuse(&self, words: &str, expected: &str) {
         let (status, report) = self.spawn(words).finish();
         assert_eq!(status, Some(2), "{words}: {report}");
-        assert!(report["message"].as_str().unwrap().contains(complaint), "{words}: {report}");
+        assert!(report["message"].as_str().unwrap().contains(expected), "{words}: {report}");
     }
 }
 
-impl Drop for Room {
+impl Drop for TestDir {
     fn drop(&mut self) {
         for machine in
             self.lab().roster().into_iter().flat_map(Roster::all).filter(|_| thread::panicking())
@@ -170,7 +172,7 @@ pub fn member(number: u64) -> Caller {
 pub fn until(mut condition: impl FnMut() -> bool) {
     let started = Instant::now();
     while !condition() {
-        assert!(started.elapsed() < PATIENCE, "the condition did not become true in time");
+        assert!(started.elapsed() < TIMEOUT, "the condition did not become true in time");
         thread::sleep(Duration::from_millis(20));
     }
 }
@@ -184,7 +186,7 @@ pub fn https(
     body: &Value,
 ) -> io::Result<(u16, Value)> {
     let body = if body.is_null() { String::new() } else { body.to_string() };
-    for _ in 0..PATIENCE.as_secs() {
+    for _ in 0..TIMEOUT.as_secs() {
         match https_once(cluster, caller, node, request, &body)? {
             (503, _) => thread::sleep(Duration::from_secs(1)),
             (status, body) => return Ok((status, serde_json::from_str(&body)?)),
@@ -222,7 +224,7 @@ pub fn https_stream(
     );
     let tls = ClientConnection::new(config.into(), address.ip().into()).unwrap();
     let mut stream = StreamOwned::new(tls, TcpStream::connect(address)?);
-    stream.sock.set_read_timeout(Some(PATIENCE))?;
+    stream.sock.set_read_timeout(Some(TIMEOUT))?;
     write!(
         stream,
         "{request} HTTP/1.1\r\n{headers}\r\ncontent-length: {}\r\n\r\n{body}",

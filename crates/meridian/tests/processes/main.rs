@@ -3,26 +3,26 @@
 //! They check the answers and that service resumes, but never the speed, so they also pass on a
 //! small machine.
 
+mod admin;
 mod backups;
 mod certificates;
-mod document;
+mod cleanup;
+mod connection;
 mod drills;
 mod fuzzing;
 mod harness;
 mod kills;
-mod line;
 mod machines;
+mod maintenance;
 mod mistakes;
 mod monitoring;
-mod office;
 mod openapi;
+mod openapi_client;
 mod payments;
-mod reading;
+mod peer_port;
+mod queries;
 mod recovery;
 mod recovery_by_shell;
 mod scale;
-mod shapes;
-mod strangers;
-mod tidiness;
-mod upkeep;
-mod verifying;
+mod verify;
+mod workloads;

@@ -6,15 +6,15 @@ use std::{fs, thread};
 use serde_json::{Value, json};
 use service::Caller;
 
-use crate::harness::{PATIENCE, Room, https, https_once};
+use crate::harness::{TIMEOUT, TestDir, https, https_once};
 
-fn get(room: &Room, node: &str, path: &str) -> (u16, String) {
-    https_once(&room.cluster(), Caller::Operator, node, &format!("GET {path}"), "")
+fn get(dir: &TestDir, node: &str, path: &str) -> (u16, String) {
+    https_once(&dir.cluster(), Caller::Operator, node, &format!("GET {path}"), "")
         .unwrap_or_default()
 }
 
-fn metric(room: &Room, node: &str, series: &str) -> f64 {
-    let (_, metrics) = get(room, node, "/metrics");
+fn metric(dir: &TestDir, node: &str, series: &str) -> f64 {
+    let (_, metrics) = get(dir, node, "/metrics");
     let value = metrics.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
     value.unwrap_or_else(|| panic!("no {series} in:\n{metrics}")).parse().unwrap()
 }
@@ -23,18 +23,18 @@ fn metric(room: &Room, node: &str, series: &str) -> f64 {
 fn eventually(mut condition: impl FnMut() -> bool) {
     let began = Instant::now();
     while !condition() {
-        assert!(began.elapsed() < PATIENCE, "the condition did not become true in time");
-        thread::sleep(PATIENCE / 1_000);
+        assert!(began.elapsed() < TIMEOUT, "the condition did not become true in time");
+        thread::sleep(TIMEOUT / 1_000);
     }
 }
 
 #[test]
 fn each_answer_is_counted_once_at_the_node_that_gave_it() {
-    let room = Room::with_lab();
+    let dir = TestDir::with_lab();
     let send = |id: u8, amount: &str| {
         let id = format!("00000000-0000-0000-0000-{id:012}");
         let order = json!({ "id": id, "debit": "1", "credit": "2", "amount": amount });
-        https(&room.cluster(), Caller::Operator, "b2", "POST /v1/transfers", &order).unwrap().1
+        https(&dir.cluster(), Caller::Operator, "b2", "POST /v1/transfers", &order).unwrap().1
     };
     let too_much = i64::MAX.to_string();
     let answers = [send(1, "5"), send(1, "5"), send(1, "6"), send(2, &too_much), send(3, "5")];
@@ -45,38 +45,38 @@ fn each_answer_is_counted_once_at_the_node_that_gave_it() {
         };
         let series = format!(r#"meridian_transfers_total{{outcome="{outcome}"}}"#);
         assert_eq!(
-            metric(&room, "b2", &series),
+            metric(&dir, "b2", &series),
             answers.iter().filter(is_counted).count() as f64,
             "{outcome}"
         );
-        assert_eq!(metric(&room, "a1", &series), 0.0);
+        assert_eq!(metric(&dir, "a1", &series), 0.0);
     }
-    assert_eq!(metric(&room, "b2", "meridian_transfer_duration_seconds_count"), 5.0);
+    assert_eq!(metric(&dir, "b2", "meridian_transfer_duration_seconds_count"), 5.0);
 }
 
 #[test]
 fn a_node_is_not_ready_until_it_has_caught_up() {
-    let room = Room::with_lab();
+    let dir = TestDir::with_lab();
     for words in ["wipe b1", "cut b1:all", "start b1"] {
-        room.succeed(&format!("lab {words} --dir ."));
+        dir.succeed(&format!("lab {words} --dir ."));
     }
-    eventually(|| get(&room, "b1", "/livez").0 == 200);
-    assert_eq!(get(&room, "b1", "/readyz").0, 503);
-    assert_eq!(metric(&room, "b1", "meridian_ready"), 0.0);
-    room.succeed("lab heal --dir .");
-    eventually(|| get(&room, "b1", "/readyz").0 == 200);
+    eventually(|| get(&dir, "b1", "/livez").0 == 200);
+    assert_eq!(get(&dir, "b1", "/readyz").0, 503);
+    assert_eq!(metric(&dir, "b1", "meridian_ready"), 0.0);
+    dir.succeed("lab heal --dir .");
+    eventually(|| get(&dir, "b1", "/readyz").0 == 200);
 }
 
 #[test]
 fn the_metrics_and_the_log_tell_of_a_lost_site_and_its_return() {
-    let room = Room::with_lab();
-    let log = || fs::read_to_string(room.lab().log_file("a1")).unwrap();
+    let dir = TestDir::with_lab();
+    let log = || fs::read_to_string(dir.lab().log_file("a1")).unwrap();
     let before = log().len();
-    room.succeed("lab kill b --dir .");
-    eventually(|| metric(&room, "a1", r#"meridian_mode{mode="degraded"}"#) == 1.0);
-    assert_eq!(metric(&room, "a1", r#"meridian_grant{holder="a"}"#), 1.0);
-    assert_eq!(metric(&room, "a1", r#"meridian_peer_up{peer="b2",peer_site="b"}"#), 0.0);
-    room.succeed("lab start b --dir .");
+    dir.succeed("lab kill b --dir .");
+    eventually(|| metric(&dir, "a1", r#"meridian_mode{mode="degraded"}"#) == 1.0);
+    assert_eq!(metric(&dir, "a1", r#"meridian_grant{holder="a"}"#), 1.0);
+    assert_eq!(metric(&dir, "a1", r#"meridian_peer_up{peer="b2",peer_site="b"}"#), 0.0);
+    dir.succeed("lab start b --dir .");
 
     // The grant can arrive before this node has detected the failure, so the events are checked as
     // two sequences that may interleave.
@@ -98,7 +98,7 @@ fn every_alert_uses_metrics_that_exist_and_links_to_its_section_of_the_runbook()
         include_str!("../../../../monitoring/alerts.yml"),
         include_str!("../../../../docs/runbook.md"),
     );
-    let (_, metrics) = get(&Room::with_lab(), "a1", "/metrics");
+    let (_, metrics) = get(&TestDir::with_lab(), "a1", "/metrics");
     let words = rules.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
     for name in words.filter(|word| word.starts_with("meridian_")) {
         assert!(metrics.lines().any(|line| line.split(['{', ' ']).next() == Some(name)), "{name}");

@@ -6,18 +6,18 @@ use std::fs;
 use serde_json::json;
 use service::Caller;
 
-use crate::document::{Document, Example};
-use crate::harness::{Room, member, until};
-use crate::line::Line;
+use crate::connection::Connection;
+use crate::harness::{TestDir, member, until};
+use crate::openapi_client::{Document, Example};
 
 /// Starts a lab that has the accounts that the document's examples use, and runs each example once.
-pub fn furnished_room() -> (Room, Document) {
-    let room = Room::new();
+pub fn lab_with_examples() -> (TestDir, Document) {
+    let dir = TestDir::new();
     let accounts = "account,member,opening_balance,overdraft_limit\n12,7,100000,1000\n34,8,0,0\n";
-    fs::write(room.folder().join("accounts.csv"), accounts).unwrap();
-    room.succeed("lab up --dir . --accounts accounts.csv");
+    fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
+    dir.succeed("lab up --dir . --accounts accounts.csv");
     let (document, operator) =
-        (Document::fetch(&room.cluster()), Line::open(&room.cluster(), Caller::Operator, "a1"));
+        (Document::fetch(&dir.cluster()), Connection::open(&dir.cluster(), Caller::Operator, "a1"));
     for example in document.examples() {
         let mut status = 0;
         until(|| {
@@ -26,12 +26,12 @@ pub fn furnished_room() -> (Room, Document) {
         });
         assert_eq!(status, 200, "{example:?}");
     }
-    (room, document)
+    (dir, document)
 }
 
 /// Alters and sends every example, validates each answer against the document, and returns the
 /// statuses.
-fn statuses(document: &Document, line: &Line, spoil: impl Fn(&mut Example)) -> BTreeSet<u16> {
+fn statuses(document: &Document, line: &Connection, spoil: impl Fn(&mut Example)) -> BTreeSet<u16> {
     let mut examples = document.examples();
     examples.iter_mut().for_each(spoil);
     examples.iter().map(|example| document.send(line, example).status).collect()
@@ -39,11 +39,11 @@ fn statuses(document: &Document, line: &Line, spoil: impl Fn(&mut Example)) -> B
 
 #[test]
 fn every_operation_answers_as_documented_whoever_asks_and_whatever_is_wrong() {
-    let (room, document) = furnished_room();
-    let open = |caller, node| Line::open(&room.cluster(), caller, node);
+    let (dir, document) = lab_with_examples();
+    let open = |caller, node| Connection::open(&dir.cluster(), caller, node);
     let (operator, owner, stranger) =
         (open(Caller::Operator, "b1"), open(member(7), "a2"), open(member(8), "b2"));
-    let expect = |line: &Line, status, spoil: fn(&mut Example)| {
+    let expect = |line: &Connection, status, spoil: fn(&mut Example)| {
         until(|| statuses(&document, line, spoil).contains(&status));
     };
     expect(&owner, 200, |_| ());
@@ -73,9 +73,9 @@ fn every_operation_answers_as_documented_whoever_asks_and_whatever_is_wrong() {
         );
     }
 
-    room.succeed("limits set 7 --transfers 1 --reads 1 --cluster lab.json");
+    dir.succeed("limits set 7 --transfers 1 --reads 1 --cluster lab.json");
     (0..3).for_each(|_| expect(&owner, 429, |_| ()));
-    room.succeed("certs revoke --member 8 --cluster lab.json");
+    dir.succeed("certs revoke --member 8 --cluster lab.json");
     for example in document.examples() {
         assert_eq!(document.send(&open(member(8), "b2"), &example).status, 401);
     }

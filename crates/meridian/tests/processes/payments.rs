@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 use service::Caller;
 
-use crate::harness::{Room, https};
+use crate::harness::{TestDir, https};
 
 const ACCOUNTS: &str = "\
 account,member,opening_balance,overdraft_limit
@@ -15,10 +15,10 @@ account,member,opening_balance,overdraft_limit
 
 #[test]
 fn a_transfer_settles_once_at_one_site_is_read_at_the_other_and_outlives_the_lab() {
-    let room = Room::new();
-    fs::write(room.folder().join("accounts.csv"), ACCOUNTS).unwrap();
-    room.succeed("lab up --dir . --accounts accounts.csv");
-    let cluster = room.cluster();
+    let dir = TestDir::new();
+    fs::write(dir.path().join("accounts.csv"), ACCOUNTS).unwrap();
+    dir.succeed("lab up --dir . --accounts accounts.csv");
+    let cluster = dir.cluster();
     let [payer, payee] = [7, 60_000].map(|number| Caller::Member(number.try_into().unwrap()));
     let pay = |caller, node, id: u8, amount: &str| {
         let id = format!("975835de-1c97-46ce-8000-0a00000000{id:02}");
@@ -43,8 +43,8 @@ fn a_transfer_settles_once_at_one_site_is_read_at_the_other_and_outlives_the_lab
 
     // The test still uses the old cluster file, so this also shows that the addresses survive a
     // restart.
-    room.succeed("lab down --dir .");
-    room.succeed("lab up --dir . --accounts accounts.csv");
+    dir.succeed("lab down --dir .");
+    dir.succeed("lab up --dir . --accounts accounts.csv");
     assert_eq!(pay(payer, "a3", 1, "500"), (200, "settled".into(), true));
     assert_eq!(pay(payer, "a3", 2, "751"), (200, "declined".into(), true));
     assert_eq!(balances("a2"), ["-250", "500"]);

@@ -10,7 +10,7 @@ use config::Cluster;
 use ledger::TransferId;
 use serde_json::{Value, json};
 
-use crate::harness::{Room, until};
+use crate::harness::{TestDir, until};
 use crate::recovery::contents;
 
 const SITE_A: [&str; 3] = ["a1", "a2", "a3"];
@@ -56,7 +56,7 @@ fail after
 "#;
 
 /// Seven machines, each in a directory of its own, and the operator's files in `prod`.
-struct Installation(Room);
+struct Installation(TestDir);
 
 impl Installation {
     /// Installs a cluster in which account 1 opened with 1,000. Site A then holds the grant,
@@ -72,7 +72,7 @@ impl Installation {
 
     /// Account 1 has 1,000, and both sites serve.
     fn serving() -> Self {
-        let this = Self(Room::new());
+        let this = Self(TestDir::new());
         let network = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
         let [a, b] = [1, 4]
             .map(|first| [0, 1, 2].map(|step| format!("{network}.{}", first + step)).join(","));
@@ -135,7 +135,7 @@ impl Installation {
     }
 
     fn path(&self, machine: &str, file: &str) -> PathBuf {
-        self.0.folder().join(machine).join(file)
+        self.0.path().join(machine).join(file)
     }
 
     fn systemctl(&self, action: &str, machines: &[&str]) {
@@ -237,8 +237,9 @@ impl Drop for Installation {
 fn a_recovery_that_cannot_read_every_survivor_changes_nothing() {
     let machines = Installation::after_the_loss_of_the_holder();
     machines.systemctl("stop", &["witness"]);
-    let folders = |name| ["etc", "var"].map(|folder| contents(&machines.path(name, folder)));
-    let everything = || (SURVIVORS.map(folders), machines.operators_file());
+    let directories =
+        |name| ["etc", "var"].map(|directory| contents(&machines.path(name, directory)));
+    let everything = || (SURVIVORS.map(directories), machines.operators_file());
     let before = everything();
     let fails = |words: &str, why: &str| {
         let (status, report) = machines.run(words);
@@ -283,8 +284,8 @@ fn an_interrupted_recovery_goes_on_with_other_survivors_only_when_the_operator_s
     let machines = Installation::after_the_loss_of_the_holder();
     fs::write(machines.path("b2", "fail-before-Convert"), "").unwrap();
     assert_eq!(machines.run(RECOVER).0, Some(2));
-    let folder = || contents(&machines.path("b2", "var"));
-    let (before, shell) = (folder(), "--shell=./{name}/ssh");
+    let directory = || contents(&machines.path("b2", "var"));
+    let (before, shell) = (directory(), "--shell=./{name}/ssh");
 
     let (status, report) = machines.run(&format!("recover --yes {shell}"));
     let message = report["message"].as_str().unwrap();
@@ -293,7 +294,7 @@ fn an_interrupted_recovery_goes_on_with_other_survivors_only_when_the_operator_s
     assert_eq!((status, &report["reason"]), (Some(1), &json!("not_confirmed")), "{report}");
     let report = machines.succeed(&format!("recover --lost a,b3 --dry-run {shell}"));
     assert!(report["verdict"].as_str().unwrap().contains("a second one will follow"), "{report}");
-    assert_eq!(folder(), before);
+    assert_eq!(directory(), before);
 }
 
 #[test]

@@ -3,32 +3,31 @@
 
 use std::net::TcpListener;
 
-use crate::harness::{LIGHT_LOAD, Room, Running};
+use crate::harness::{LIGHT_LOAD, Running, TestDir};
 
 #[test]
 fn ten_machines_that_each_hold_some_partitions_outlast_the_loss_of_a_site() {
     let words = format!("drill site-loss --machines 5 --keep . --seconds 1 {LIGHT_LOAD}");
-    let room = Room::new();
-    assert_ne!(room.spawn(&words).keeps_the_promises()["grants"], 0);
-    assert_eq!(room.cluster().partitions.get(), 10);
+    let dir = TestDir::new();
+    assert_ne!(dir.spawn(&words).keeps_the_promises()["grants"], 0);
+    assert_eq!(dir.cluster().partitions.get(), 10);
 }
 
 /// Starts three load generators against a lab of eight machines. Once the load is flowing, returns
 /// the first generator, which checks the history, and the other two.
-fn three_generators(room: &Room) -> (Running, [Running; 2]) {
-    room.succeed("lab up --dir . --machines 4");
+fn three_generators(dir: &TestDir) -> (Running, [Running; 2]) {
+    dir.succeed("lab up --dir . --machines 4");
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    let others =
-        [(); 2].map(|()| room.spawn(&format!("bench --cluster lab.json --join {address}")));
+    let others = [(); 2].map(|()| dir.spawn(&format!("bench --cluster lab.json --join {address}")));
     let words = "bench --cluster lab.json --rate 900 --accounts 1000 --seconds 6 --history seen --generators 3";
-    (room.spawn(&format!("{words} --listen {address}")).under_way(), others)
+    (dir.spawn(&format!("{words} --listen {address}")).under_way(), others)
 }
 
 #[test]
 fn the_histories_of_three_generators_are_checked_as_one_through_a_failover() {
-    let room = Room::new();
-    let (first, others) = three_generators(&room);
-    room.succeed("lab kill a4 --dir .");
+    let dir = TestDir::new();
+    let (first, others) = three_generators(&dir);
+    dir.succeed("lab kill a4 --dir .");
     let report = first.keeps_the_promises();
     assert!((4_900..5_900).contains(&report["transfers"].as_u64().unwrap()), "{report:#}");
     assert!(
@@ -36,13 +35,13 @@ fn the_histories_of_three_generators_are_checked_as_one_through_a_failover() {
         "the generators share no hot account"
     );
     assert!(others.into_iter().all(|other| other.finish().0 == Some(0)));
-    assert_eq!(room.succeed("check seen")["checked"], report["verdict"]["checked"]);
+    assert_eq!(dir.succeed("check seen")["checked"], report["verdict"]["checked"]);
 }
 
 #[test]
 fn a_run_that_loses_a_generator_has_no_verdict() {
-    let room = Room::new();
-    let (first, [lost, _other]) = three_generators(&room);
+    let dir = TestDir::new();
+    let (first, [lost, _other]) = three_generators(&dir);
     drop(lost);
     let (status, report) = first.finish();
     assert_eq!(status, Some(2), "{report:#}");

@@ -8,7 +8,7 @@ use config::Cluster;
 use serde_json::{Value, json};
 use service::Caller;
 
-use crate::line::{Answer, Line};
+use crate::connection::{Answer, Connection};
 
 /// One request for one of the document's operations.
 #[derive(Clone, Debug)]
@@ -57,8 +57,9 @@ pub struct Document {
 impl Document {
     /// Fetches the document from a node.
     pub fn fetch(cluster: &Cluster) -> Self {
-        let mut json =
-            Line::open(cluster, Caller::Operator, "a1").send("get", "/openapi.json", []).json();
+        let mut json = Connection::open(cluster, Caller::Operator, "a1")
+            .send("get", "/openapi.json", [])
+            .json();
         forbid_other_fields(&mut json);
         let mut compiler = Compiler::new();
         compiler.enable_format_assertions();
@@ -115,7 +116,7 @@ impl Document {
         listed.filter(|it| it["in"] != "header").map(|it| it["name"].as_str().unwrap().to_owned())
     }
 
-    pub fn send(&self, line: &Line, example: &Example) -> Answer {
+    pub fn send(&self, line: &Connection, example: &Example) -> Answer {
         self.judge(example, line.send(&example.method, &example.url(), example.body()))
     }
 

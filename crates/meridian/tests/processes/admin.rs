@@ -3,27 +3,26 @@
 use serde_json::{Value, json};
 use service::Caller;
 
-use crate::harness::{Room, https};
+use crate::harness::{TestDir, https};
 
 const BLOCK: &str = "accounts block 1 --id 0c0ffee0-0000-4000-8000-000000000001";
 const CUTOFF: &str = "cutoff take --id 0c0ffee0-0000-4000-8000-000000000002";
 
 /// Starts a lab in which member 7 has account 1, with a balance of 100 and an overdraft limit of
 /// 50. Member 8 has account 2, which is empty.
-fn two_banks() -> Room {
-    let room = Room::new();
+fn two_banks() -> TestDir {
+    let dir = TestDir::new();
     let accounts = "account,member,opening_balance,overdraft_limit\n1,7,100,50\n2,8,0,0\n";
-    std::fs::write(room.folder().join("accounts.csv"), accounts).unwrap();
-    room.succeed("lab up --dir . --accounts accounts.csv");
-    room
+    std::fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
+    dir.succeed("lab up --dir . --accounts accounts.csv");
+    dir
 }
 
 #[test]
 fn changes_and_cutoffs_take_effect_once_and_are_remembered_after_a_power_cut() {
-    let room = two_banks();
-    let run =
-        |words: &str| room.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish();
-    let yes = |words: &str| room.succeed(&format!("{words} --cluster lab.json --timeout 60"));
+    let dir = two_banks();
+    let run = |words: &str| dir.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish();
+    let yes = |words: &str| dir.succeed(&format!("{words} --cluster lab.json --timeout 60"));
     let no = |words: &str| {
         Some(run(words)).filter(|it| it.0 == Some(1)).expect(words).1["reason"].clone()
     };
@@ -41,15 +40,15 @@ fn changes_and_cutoffs_take_effect_once_and_are_remembered_after_a_power_cut() {
     assert_eq!([&first["cutoff"], &first["issuer"], &first["total"]], ["1", "-100", "0"]);
     assert_eq!(balances(&first), ["-30", "130"]);
 
-    room.succeed("lab kill all --dir .");
-    room.succeed("lab start all --dir .");
+    dir.succeed("lab kill all --dir .");
+    dir.succeed("lab start all --dir .");
     assert_eq!(yes(BLOCK)["replayed"], true);
     assert_eq!(yes("balance 1")["status"], "open", "a late repeat of a block undid the unblock");
     yes("accounts fund 1 --amount 30");
     yes("accounts close 1");
     assert_eq!(no("transfer --debit 2 --credit 1 --amount 1"), "account_closed");
     yes("accounts open 3 --owner 8 --balance -5 --limit 5");
-    room.succeed("certs issue --operator alice --cluster lab.json");
+    dir.succeed("certs issue --operator alice --cluster lab.json");
     yes("members suspend 8 --as alice");
     assert_eq!(no("transfer --debit 2 --credit 3 --amount 1"), "account_blocked");
     yes("members reinstate 8");
@@ -77,9 +76,9 @@ fn changes_and_cutoffs_take_effect_once_and_are_remembered_after_a_power_cut() {
 }
 
 #[test]
-fn over_http_a_member_sees_its_own_position_and_only_operators_give_orders() {
-    let room = two_banks();
-    let cluster = room.cluster();
+fn over_http_a_member_sees_its_own_position_and_cannot_send_admin_operations() {
+    let dir = two_banks();
+    let cluster = dir.cluster();
     let operator =
         |request, body: Value| https(&cluster, Caller::Operator, "a1", request, &body).unwrap();
     let member = |request, body: Value| {

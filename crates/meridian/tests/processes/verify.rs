@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use ledger::{ArchiveBatch, ArchiveOffset, Record};
 use serde_json::{Value, json};
 
-use crate::harness::{LIGHT_LOAD, Room, until};
+use crate::harness::{LIGHT_LOAD, TestDir, until};
 
 const NODES: [&str; 6] = ["a1", "a2", "a3", "b1", "b2", "b3"];
 const VERIFY: &str = "verify --cluster lab.json --wait 60";
@@ -18,8 +18,8 @@ const SEGMENT: &str = "archive/0/000000000000.segment";
 /// Runs a verification that must exit with `status`, and returns its findings without their
 /// messages.
 #[track_caller]
-fn findings(room: &Room, words: &str, status: i32) -> Vec<Value> {
-    let (exit, report) = room.spawn(words).finish();
+fn findings(dir: &TestDir, words: &str, status: i32) -> Vec<Value> {
+    let (exit, report) = dir.spawn(words).finish();
     assert_eq!(exit, Some(status), "{report:#}");
     let brief =
         |it: &Value| json!([it["kind"], it["nodes"], it["partition"], it["file"], it["accounts"]]);
@@ -27,8 +27,8 @@ fn findings(room: &Room, words: &str, status: i32) -> Vec<Value> {
 }
 
 #[track_caller]
-fn assert_sound(room: &Room) -> Value {
-    let report = room.succeed(VERIFY);
+fn assert_sound(dir: &TestDir) -> Value {
+    let report = dir.succeed(VERIFY);
     assert_eq!((&report["verdict"], &report["total"]), (&json!("sound"), &json!("0")));
     assert!(
         report["partitions"].as_array().unwrap().iter().all(|it| it["agreeing"] == json!(NODES)),
@@ -37,8 +37,8 @@ fn assert_sound(room: &Room) -> Value {
     report
 }
 
-fn data(room: &Room, node: &str) -> PathBuf {
-    room.cluster().node(node).unwrap().data.clone()
+fn data(dir: &TestDir, node: &str) -> PathBuf {
+    dir.cluster().node(node).unwrap().data.clone()
 }
 
 fn overwrite(path: &Path, offset: u64, bytes: &[u8]) {
@@ -50,13 +50,13 @@ fn flip(path: &Path, offset: u64) {
 }
 
 #[test]
-fn a_healthy_cluster_is_sound_under_load_and_a_node_that_is_down_is_never_called_so() {
-    let room = Room::with_lab();
+fn a_healthy_cluster_is_sound_under_load_and_incomplete_while_a_site_is_down() {
+    let dir = TestDir::with_lab();
     let load =
-        room.spawn(&format!("bench --cluster lab.json --seconds 10 {LIGHT_LOAD}")).under_way();
-    assert_sound(&room);
-    room.succeed("lab kill a --dir .");
-    let (status, report) = room.spawn(VERIFY).finish();
+        dir.spawn(&format!("bench --cluster lab.json --seconds 10 {LIGHT_LOAD}")).under_way();
+    assert_sound(&dir);
+    dir.succeed("lab kill a --dir .");
+    let (status, report) = dir.spawn(VERIFY).finish();
     assert_eq!(
         (status, &report["verdict"], &report["total"]),
         (Some(2), &json!("incomplete"), &json!("0"))
@@ -64,21 +64,21 @@ fn a_healthy_cluster_is_sound_under_load_and_a_node_that_is_down_is_never_called
     let missing: Vec<_> =
         report["not_checked"].as_array().unwrap().iter().map(|it| &it["node"]).collect();
     assert_eq!(missing, NODES[..3], "{report:#}");
-    room.succeed("lab up --dir .");
-    assert_sound(&room);
+    dir.succeed("lab up --dir .");
+    assert_sound(&dir);
     let settled = load.keeps_the_promises()["verdict"]["checked"]["settled"].as_u64().unwrap();
-    let report = assert_sound(&room);
+    let report = assert_sound(&dir);
     let postings =
         report["partitions"].as_array().unwrap().iter().map(|it| it["postings"].as_u64().unwrap());
     assert!(postings.sum::<u64>() >= 2 * settled, "{report:#}");
-    assert_eq!(room.spawn("cutoff show --cluster lab.json").finish().1["reason"], "unknown_cutoff");
+    assert_eq!(dir.spawn("cutoff show --cluster lab.json").finish().1["reason"], "unknown_cutoff");
 }
 
 #[test]
 fn replicas_that_cannot_keep_up_are_not_checked() {
-    let room = Room::with_lab();
-    room.succeed("lab cut b3:all --dir .");
-    let (status, report) = room.spawn("verify --cluster lab.json --wait 10").finish();
+    let dir = TestDir::with_lab();
+    dir.succeed("lab cut b3:all --dir .");
+    let (status, report) = dir.spawn("verify --cluster lab.json --wait 10").finish();
     assert_eq!((status, &report["not_checked"][0]["node"]), (Some(2), &json!("b3")), "{report:#}");
 }
 
@@ -86,30 +86,30 @@ fn replicas_that_cannot_keep_up_are_not_checked() {
 /// node.
 #[test]
 fn a_flipped_byte_and_a_forged_record_in_an_archive_are_named() {
-    let room = Room::new();
-    room.succeed("lab up --dir . --sample 100 --partitions 1");
-    assert_sound(&room);
-    let segment = |node: &str| data(&room, node).join(SEGMENT);
+    let dir = TestDir::new();
+    dir.succeed("lab up --dir . --sample 100 --partitions 1");
+    assert_sound(&dir);
+    let segment = |node: &str| data(&dir, node).join(SEGMENT);
     let (first, len) = Record::decode(&fs::read(segment("a1")).unwrap(), ArchiveOffset(0)).unwrap();
 
-    room.succeed("lab pause all --dir .");
+    dir.succeed("lab pause all --dir .");
     NODES.iter().for_each(|node| flip(&segment(node), len as u64 + 3));
-    room.succeed("lab resume all --dir .");
-    let (status, report) = room.spawn(VERIFY).finish();
+    dir.succeed("lab resume all --dir .");
+    let (status, report) = dir.spawn(VERIFY).finish();
     assert_eq!((status, report["findings"].as_array().unwrap().len()), (Some(1), 6), "{report:#}");
     for (finding, node) in report["findings"].as_array().unwrap().iter().zip(NODES) {
         let place = json!([finding["kind"], finding["nodes"], finding["file"], finding["offset"]]);
         assert_eq!(place, json!(["damaged_archive", [node], SEGMENT, len]));
     }
     flip(&segment("a1"), len as u64 + 3);
-    until(|| room.spawn(VERIFY).finish().0 == Some(0));
+    until(|| dir.spawn(VERIFY).finish().0 == Some(0));
 
     let Record::Opened(mut opening) = first else { panic!("{first:?}") };
     opening.balance.0 ^= 1;
     let mut forged = ArchiveBatch::default();
     forged.push(&Record::Opened(opening));
     overwrite(&segment("b2"), 0, &forged.bytes);
-    let found = findings(&room, VERIFY, 1);
+    let found = findings(&dir, VERIFY, 1);
     assert_eq!(found[0], json!(["unproved", ["b2"], 0, null, [opening.account.to_string()]]));
     assert!(found.contains(&json!(["archives_differ", ["b2"], 0, SEGMENT, []])), "{found:?}");
     assert!(found.iter().all(|it| it[1] == json!(["b2"])), "{found:?}");
@@ -149,19 +149,19 @@ fn forge_balance(path: &Path) {
 /// The test needs two million accounts in one partition to make every node write a checkpoint.
 #[test]
 fn a_flipped_byte_in_a_checkpoint_and_a_replica_that_has_diverged_are_named() {
-    let room = Room::new();
+    let dir = TestDir::new();
     let mut accounts =
         format!("account,member,opening_balance,overdraft_limit\n1,1,{MARKED_BALANCE},0\n");
     (2..=2_000_000).for_each(|account| writeln!(accounts, "{account},1,5,0").unwrap());
-    fs::write(room.folder().join("accounts.csv"), accounts).unwrap();
-    room.succeed("lab up --dir . --accounts accounts.csv --partitions 1");
-    let checkpoint = |node: &str| data(&room, node).join("checkpoints/0");
+    fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
+    dir.succeed("lab up --dir . --accounts accounts.csv --partitions 1");
+    let checkpoint = |node: &str| data(&dir, node).join("checkpoints/0");
     until(|| NODES.iter().all(|node| checkpoint(node).exists()));
-    let offline = format!("verify --data {}", data(&room, "a3").display());
-    room.refuse(&offline, "its node is running");
+    let offline = format!("verify --data {}", data(&dir, "a3").display());
+    dir.refuse(&offline, "its node is running");
 
     flip(&checkpoint("b1"), 1_000_000);
-    let (status, report) = room.spawn(VERIFY).finish();
+    let (status, report) = dir.spawn(VERIFY).finish();
     let finding = &report["findings"][0];
     assert_eq!(
         (status, &finding["nodes"], &finding["file"]),
@@ -170,25 +170,25 @@ fn a_flipped_byte_in_a_checkpoint_and_a_replica_that_has_diverged_are_named() {
     assert!((700_000..=1_000_000).contains(&finding["offset"].as_u64().unwrap()), "{report:#}");
     flip(&checkpoint("b1"), 1_000_000);
 
-    room.succeed("lab kill a3 --dir .");
-    assert_eq!(findings(&room, &offline, 0), Vec::<Value>::new());
-    flip(&data(&room, "a3").join(SEGMENT), 5000);
-    assert_eq!(findings(&room, &offline, 1), [json!(["damaged_archive", ["a3"], 0, SEGMENT, []])]);
-    flip(&data(&room, "a3").join(SEGMENT), 5000);
+    dir.succeed("lab kill a3 --dir .");
+    assert_eq!(findings(&dir, &offline, 0), Vec::<Value>::new());
+    flip(&data(&dir, "a3").join(SEGMENT), 5000);
+    assert_eq!(findings(&dir, &offline, 1), [json!(["damaged_archive", ["a3"], 0, SEGMENT, []])]);
+    flip(&data(&dir, "a3").join(SEGMENT), 5000);
     forge_balance(&checkpoint("a3"));
     let unproved = json!(["unproved", ["a3"], 0, null, ["1"]]);
-    assert_eq!(findings(&room, &offline, 1)[0], unproved);
+    assert_eq!(findings(&dir, &offline, 1)[0], unproved);
 
-    room.succeed("lab up --dir .");
-    let found = findings(&room, VERIFY, 1);
+    dir.succeed("lab up --dir .");
+    let found = findings(&dir, VERIFY, 1);
     assert!(
         found.contains(&unproved)
             && found.contains(&json!(["accounts_differ", ["a3"], 0, null, ["1"]]))
     );
     assert!(found.iter().all(|it| it[1] == json!(["a3"])), "{found:?}");
 
-    room.succeed("lab kill a3 --dir .");
-    room.succeed("lab wipe a3 --dir .");
-    room.succeed("lab up --dir .");
-    assert_sound(&room);
+    dir.succeed("lab kill a3 --dir .");
+    dir.succeed("lab wipe a3 --dir .");
+    dir.succeed("lab up --dir .");
+    assert_sound(&dir);
 }

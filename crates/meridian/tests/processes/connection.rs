@@ -15,13 +15,13 @@ use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
 use tokio_rustls::TlsConnector;
 
-use crate::harness::PATIENCE;
+use crate::harness::TIMEOUT;
 
 static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap());
 
 /// The second field, if it is set, is sent as the header `Meridian-Ledger`.
-pub struct Line(SendRequest<Full<Bytes>>, Option<String>);
+pub struct Connection(SendRequest<Full<Bytes>>, Option<String>);
 
 #[derive(Debug)]
 pub struct Answer {
@@ -37,7 +37,7 @@ impl Answer {
     }
 }
 
-impl Line {
+impl Connection {
     pub fn open(cluster: &Cluster, caller: Caller, node: &str) -> Self {
         let (node, tls) = (cluster.node(node).unwrap(), cluster.api_client_tls(caller).unwrap());
         RUNTIME.block_on(async {
@@ -71,7 +71,7 @@ impl Line {
             Answer { status: head.status.as_u16(), headers, body: body.to_bytes() }
         };
         RUNTIME.block_on(async {
-            tokio::time::timeout(PATIENCE, exchange).await.expect("the node did not answer in time")
+            tokio::time::timeout(TIMEOUT, exchange).await.expect("the node did not answer in time")
         })
     }
 }

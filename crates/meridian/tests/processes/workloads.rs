@@ -1,11 +1,11 @@
 //! Tests that the promises hold for workloads other than the contract workload.
 
-use crate::harness::Room;
+use crate::harness::TestDir;
 
 #[test]
 fn few_accounts_near_their_limits_get_right_answers_in_bursts_through_a_failover() {
     let words = "drill leader-kill --keep . --seconds 1 --rate 1000 --accounts 140 --near-limits --burst 100";
-    let report = Room::new().spawn(words).keeps_the_promises();
+    let report = TestDir::new().spawn(words).keeps_the_promises();
     assert!(report["declined_share"].as_f64().unwrap() > 0.05, "{report:#}");
 }
 
@@ -13,7 +13,7 @@ fn few_accounts_near_their_limits_get_right_answers_in_bursts_through_a_failover
 fn structured_ids_and_a_very_hot_creditor_get_right_answers() {
     let words =
         "bench --keep . --seconds 3 --rate 1000 --accounts 1000 --structured --hot-credits 80";
-    let report = Room::new().spawn(words).keeps_the_promises();
+    let report = TestDir::new().spawn(words).keeps_the_promises();
     assert!(report["hot_credit_share"].as_f64().unwrap() > 0.5, "{report:#}");
 }
 
@@ -21,7 +21,7 @@ fn structured_ids_and_a_very_hot_creditor_get_right_answers() {
 fn accounts_near_their_limits_get_right_answers_while_an_operator_changes_them_and_takes_cutoffs() {
     let load = "--seconds 3 --rate 1000 --accounts 140 --near-limits";
     let words = format!("bench --keep . {load} --changes --cutoff-every 1");
-    let report = Room::new().spawn(&words).keeps_the_promises();
+    let report = TestDir::new().spawn(&words).keeps_the_promises();
     assert!(
         report["cutoff_max_ms"].is_f64() && report["verdict"]["checked"]["changes"] != 0,
         "{report:#}"

@@ -5,40 +5,36 @@ use std::{fs, thread};
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{LIGHT_LOAD, PATIENCE, Room};
+use crate::harness::{LIGHT_LOAD, TIMEOUT, TestDir};
 
 /// Returns the files in the test's directory, and the processes whose command line names a path
 /// inside it.
-fn leftovers(room: &Room) -> Vec<String> {
-    let inside = format!("{}/", room.folder().display());
-    let entries = |folder| fs::read_dir(folder).unwrap().flatten().map(|entry| entry.path());
+fn leftovers(dir: &TestDir) -> Vec<String> {
+    let inside = format!("{}/", dir.path().display());
+    let entries = |directory| fs::read_dir(directory).unwrap().flatten().map(|entry| entry.path());
     let commands = entries("/proc".as_ref())
         .filter_map(|process| fs::read_to_string(process.join("cmdline")).ok());
-    let files = entries(room.folder()).map(|path| path.display().to_string());
+    let files = entries(dir.path()).map(|path| path.display().to_string());
     commands.filter(|command| command.contains(&inside)).chain(files).collect()
 }
 
 #[test]
 fn a_demo_that_is_interrupted_is_gone_when_it_exits() {
-    let room = Room::new();
-    let demo = room.spawn("demo").under_way();
-    assert_eq!(
-        leftovers(&room).len(),
-        10,
-        "seven nodes, the relay, the watchdog and the directory"
-    );
+    let dir = TestDir::new();
+    let demo = dir.spawn("demo").under_way();
+    assert_eq!(leftovers(&dir).len(), 10, "seven nodes, the relay, the watchdog and the directory");
     kill_process(Pid::from_child(&demo.0), Signal::INT).unwrap();
     assert_eq!(demo.finish().0, Some(0));
-    assert_eq!(leftovers(&room), [""; 0]);
+    assert_eq!(leftovers(&dir), [""; 0]);
 }
 
 #[test]
 fn a_benchmark_that_is_killed_outright_is_cleaned_up_after() {
-    let room = Room::new();
-    drop(room.spawn(&format!("bench {LIGHT_LOAD}")).under_way());
+    let dir = TestDir::new();
+    drop(dir.spawn(&format!("bench {LIGHT_LOAD}")).under_way());
     let killed = Instant::now();
-    while !leftovers(&room).is_empty() {
-        assert!(killed.elapsed() < PATIENCE, "{:?}", leftovers(&room));
+    while !leftovers(&dir).is_empty() {
+        assert!(killed.elapsed() < TIMEOUT, "{:?}", leftovers(&dir));
         thread::sleep(Duration::from_millis(50));
     }
 }

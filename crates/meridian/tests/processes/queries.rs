@@ -8,7 +8,7 @@ use config::{Cluster, Site};
 use serde_json::{Value, json};
 use service::{Caller, Cursor, FeedQuery};
 
-use crate::harness::{Room, https, https_once, https_stream};
+use crate::harness::{TestDir, https, https_once, https_stream};
 
 const ACCOUNTS: &str = "\
 account,member,opening_balance,overdraft_limit
@@ -19,7 +19,7 @@ account,member,opening_balance,overdraft_limit
 ";
 
 struct Banks {
-    room: Room,
+    dir: TestDir,
     cluster: Cluster,
 }
 
@@ -42,14 +42,14 @@ fn column(page: &Value, name: &str) -> Vec<String> {
 
 impl Banks {
     fn open() -> Self {
-        let room = Room::new();
-        fs::write(room.folder().join("accounts.csv"), ACCOUNTS).unwrap();
-        room.succeed("lab up --dir . --accounts accounts.csv");
-        Self { cluster: room.cluster(), room }
+        let dir = TestDir::new();
+        fs::write(dir.path().join("accounts.csv"), ACCOUNTS).unwrap();
+        dir.succeed("lab up --dir . --accounts accounts.csv");
+        Self { cluster: dir.cluster(), dir }
     }
 
     fn run(&self, words: &str) -> Value {
-        self.room.succeed(&format!("{words} --cluster lab.json --timeout 60"))
+        self.dir.succeed(&format!("{words} --cluster lab.json --timeout 60"))
     }
 
     /// Sends a transfer whose ID is derived from its amount.
@@ -88,22 +88,22 @@ fn a_lookup_shows_a_transfer_to_its_two_members_and_executes_nothing() {
     assert_eq!(banks.refusal(9, &path(30)), "403 forbidden");
     assert_eq!(banks.refusal(7, "transfers/30"), "400 invalid_id");
     assert_eq!(
-        banks.room.spawn(&format!("lookup {} --cluster lab.json", id(31))).finish().0,
+        banks.dir.spawn(&format!("lookup {} --cluster lab.json", id(31))).finish().0,
         Some(1)
     );
     assert_eq!(banks.get(7, "a1", "accounts/1").1["balance"], "970");
 }
 
 #[test]
-fn a_cursor_goes_on_at_the_other_site_and_after_a_restart_and_for_nobody_else() {
+fn a_cursor_works_at_the_other_site_and_after_a_restart_but_not_for_another_member() {
     let banks = Banks::open();
     (1..=20).for_each(|amount| banks.pay(1, 2 + amount % 2, amount));
     let cutoff = banks.run("cutoff take");
     let (mut amounts, mut cursor) = (Vec::<i64>::new(), String::new());
     for (turn, node) in ["a1", "b2", "a3", "b1"].into_iter().cycle().enumerate() {
         if turn == 2 {
-            banks.room.succeed("lab down --dir .");
-            banks.room.succeed("lab up --dir . --accounts accounts.csv");
+            banks.dir.succeed("lab down --dir .");
+            banks.dir.succeed("lab up --dir . --accounts accounts.csv");
         }
         let (_, page) = banks.get(8, node, &format!("members/8/feed?after={cursor}&limit=3"));
         assert!(column(&page, "amount").len() <= 3);
@@ -138,7 +138,7 @@ fn a_cursor_goes_on_at_the_other_site_and_after_a_restart_and_for_nobody_else() 
 #[test]
 fn a_live_feed_misses_nothing_when_its_site_is_lost() {
     let banks = Banks::open();
-    let options = Options { site: Some(Site::A), deadline: crate::harness::PATIENCE };
+    let options = Options { site: Some(Site::A), deadline: crate::harness::TIMEOUT };
     let query = FeedQuery { member: 8.try_into().unwrap(), after: Cursor::default(), limit: 100 };
     let mut follower = Client::new(&banks.cluster, member(8), options).unwrap().follow(query);
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -150,7 +150,7 @@ fn a_live_feed_misses_nothing_when_its_site_is_lost() {
     };
     banks.pay(1, 2, 1);
     assert_eq!(next_balances(), [51]);
-    banks.room.succeed("lab kill a --dir .");
+    banks.dir.succeed("lab kill a --dir .");
     banks.pay(1, 2, 2);
     assert_eq!(next_balances(), [53]);
 

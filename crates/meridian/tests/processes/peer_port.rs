@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use rustls::{ClientConnection, StreamOwned};
 
-use crate::harness::{PATIENCE, Room};
+use crate::harness::{TIMEOUT, TestDir};
 
 /// Connects to a1 as the named peer, and asks to begin a state transfer. Returns whether a1
 /// accepts.
-fn may_copy(room: &Room, name: &str) -> bool {
+fn may_copy(dir: &TestDir, name: &str) -> bool {
     const COPY: u8 = 2;
-    let cluster = room.cluster();
+    let cluster = dir.cluster();
     let (a1, tls) =
         (cluster.node("a1").unwrap(), cluster.peer_client_tls(cluster.node(name).unwrap()));
     let tls = ClientConnection::new(tls.unwrap(), a1.server_name()).unwrap();
@@ -25,21 +25,21 @@ fn may_copy(room: &Room, name: &str) -> bool {
     stream.write_all(&hello).and_then(|()| stream.flush()).unwrap();
     // If a1 refuses, it closes the connection. If it accepts, it waits for a request, for much
     // longer than this timeout.
-    stream.sock.set_read_timeout(Some(PATIENCE / 20)).unwrap();
+    stream.sock.set_read_timeout(Some(TIMEOUT / 20)).unwrap();
     stream.read(&mut hello).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
 }
 
 #[test]
 fn the_witness_cannot_copy_the_ledger() {
-    let room = Room::with_lab();
-    assert!(may_copy(&room, "b1"));
-    assert!(!may_copy(&room, "witness"));
+    let dir = TestDir::with_lab();
+    assert!(may_copy(&dir, "b1"));
+    assert!(!may_copy(&dir, "witness"));
 }
 
 #[test]
 fn strangers_who_never_finish_a_handshake_keep_no_peer_out() {
-    let room = Room::with_lab();
-    let b3 = room.cluster().node("b3").unwrap().peer.clone();
+    let dir = TestDir::with_lab();
+    let b3 = dir.cluster().node("b3").unwrap().peer.clone();
     let mut strangers: Vec<_> = (0..300).map(|_| TcpStream::connect(&b3).unwrap()).collect();
     let (_until_the_end, ended) = mpsc::channel::<()>();
     thread::spawn(move || {
@@ -54,7 +54,7 @@ fn strangers_who_never_finish_a_handshake_keep_no_peer_out() {
     // The restarted nodes must all reconnect to b3, and `lab up` returns only when every node is
     // ready.
     for target in ["a", "b1", "b2"] {
-        room.succeed(&format!("lab kill {target} --dir ."));
+        dir.succeed(&format!("lab kill {target} --dir ."));
     }
-    room.succeed("lab up --dir .");
+    dir.succeed("lab up --dir .");
 }
