@@ -45,5 +45,5 @@ fn a_run_that_loses_a_generator_has_no_verdict() {
     drop(lost);
     let (status, report) = first.finish();
     assert_eq!(status, Some(2), "{report:#}");
-    assert!(report["message"].as_str().unwrap().contains("not whole"), "{report:#}");
+    assert!(report["message"].as_str().unwrap().contains("history is incomplete"), "{report:#}");
 }
