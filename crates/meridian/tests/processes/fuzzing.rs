@@ -1,8 +1,8 @@
-//! Spoiled requests, sent to a real cluster, so that what a decoder lets through meets all that is
-//! behind it.
+//! Fuzzes a real cluster with mutated requests, so that any input that a decoder accepts also
+//! reaches the code behind it.
 //!
-//! Each must get a well-formed answer. Afterwards every process must be alive, and the books must
-//! balance.
+//! Each request must get a well-formed answer. Afterwards every process must still be running, and
+//! the books must balance.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
@@ -16,28 +16,29 @@ use rustls::{ClientConnection, StreamOwned};
 use service::{Call, Caller, Cursor, FeedQuery};
 use wire::proto;
 
-use crate::document::{Document, Example};
-use crate::harness::{PATIENCE, Room, member};
-use crate::line::Line;
-use crate::openapi::furnished_room;
+use crate::connection::Connection;
+use crate::harness::{TIMEOUT, TestDir, member};
+use crate::openapi::lab_with_examples;
+use crate::openapi_client::{Document, Example};
 
-/// Marks where an ID is. Most inputs get a new one, or their other fields would never be acted on.
+/// Marks the position of an ID in an encoded call. Most inputs get a new ID, because a call with a
+/// used ID is answered without acting on its other fields.
 const ID_PREFIX: [u8; 4] = *b"fuzz";
 
 #[test]
 fn fuzz_a_running_cluster() {
-    let (room, document) = furnished_room();
-    cursors(&room);
-    raw_connections(&room, &document);
-    json(&room, &document);
-    grpc(&room);
-    room.lab().ensure_running(lab::Target::All).unwrap();
-    assert_eq!(room.succeed("cutoff take --cluster lab.json")["total"], "0");
+    let (dir, document) = lab_with_examples();
+    cursors(&dir);
+    raw_connections(&dir, &document);
+    json(&dir, &document);
+    grpc(&dir);
+    dir.lab().ensure_running(lab::Target::All).unwrap();
+    assert_eq!(dir.succeed("cutoff take --cluster lab.json")["total"], "0");
 }
 
-fn json(room: &Room, document: &Document) {
+fn json(dir: &TestDir, document: &Document) {
     let lines =
-        [Caller::Operator, member(7)].map(|caller| Line::open(&room.cluster(), caller, "a1"));
+        [Caller::Operator, member(7)].map(|caller| Connection::open(&dir.cluster(), caller, "a1"));
     let spoil = |example: &mut Example, dice: &mut Dice| match &mut example.body {
         Some(body) => {
             if let Some(id) = body.get_mut("id").filter(|_| dice.random_bool(0.9)) {
@@ -60,10 +61,10 @@ fn json(room: &Room, document: &Document) {
             .take();
         format!("{} {} {reason}", example.path, answers[0].status)
     };
-    // Among so many operations, an input whose only fault is its amount is too rare to leave to
-    // chance.
+    // There are so many operations that random mutation would rarely change only a transfer's
+    // amount, so that case gets a run of its own.
     let spoil_amount = |example: &mut Example, dice: &mut Dice| {
-        let body = example.body.as_mut().expect("a transfer has one");
+        let body = example.body.as_mut().expect("a transfer has a body");
         body["id"] = wire::text::of_id(TransferId(dice.random())).into();
         spoil_json(&mut body["amount"], dice);
     };
@@ -72,12 +73,12 @@ fn json(room: &Room, document: &Document) {
     let kinds = mutate::run(500, transfers, spoil_amount, send);
     assert!(
         kinds.contains(r#"/v1/transfers 200 "insufficient_funds""#),
-        "it never got deep: {kinds:#?}"
+        "no mutated transfer was declined for insufficient funds: {kinds:#?}"
     );
     let kinds = mutate::run(3_000, examples, spoil, send);
     assert!(
         kinds.iter().any(|it| it.starts_with(r#"/v1/transfers 200 ""#)),
-        "it met no decline: {kinds:#?}"
+        "no mutated transfer was declined: {kinds:#?}"
     );
 
     let mut bodies: Vec<_> = document.examples().into_iter().map(|it| (it.body(), it)).collect();
@@ -94,9 +95,9 @@ fn json(room: &Room, document: &Document) {
     );
 }
 
-/// A cursor that is not exactly as it was given out is refused, and so can never skip a posting.
-fn cursors(room: &Room) {
-    let bank = Line::open(&room.cluster(), member(7), "b1");
+/// Requires that any altered cursor is refused, so that a corrupt cursor can never skip a posting.
+fn cursors(dir: &TestDir) {
+    let bank = Connection::open(&dir.cluster(), member(7), "b1");
     for (path, parameter) in
         [("/v1/members/7/feed", "after"), ("/v1/accounts/12/statement", "cursor")]
     {
@@ -121,9 +122,9 @@ fn cursors(room: &Room) {
     }
 }
 
-fn grpc(room: &Room) {
+fn grpc(dir: &TestDir) {
     let lines =
-        [Caller::Operator, member(7)].map(|caller| Line::open(&room.cluster(), caller, "b2"));
+        [Caller::Operator, member(7)].map(|caller| Connection::open(&dir.cluster(), caller, "b2"));
     let corpus = calls()
         .iter()
         .map(|call| proto::Call { tag: 1, kind: Some(wire::encode_call(call)) }.encode_to_vec())
@@ -150,14 +151,14 @@ fn grpc(room: &Room) {
         "{kinds:#?}"
     );
 
-    // What a client reads comes from the network too.
+    // A client also decodes bytes from the network, so its decoder is fuzzed too.
     mutate::run(50_000, replies, spoil_protobuf, |reply| {
         kinds_in(&proto::Reply::decode(&reply[..]).map(|reply| wire::decode_reply(reply.kind)).ok())
     });
 }
 
 /// A call that can be decoded gets exactly one reply, and any other ends the stream with an error.
-fn exchange(line: &Line, call: &Vec<u8>) -> Option<proto::Reply> {
+fn exchange(line: &Connection, call: &Vec<u8>) -> Option<proto::Reply> {
     let mut calls = Vec::new();
     prost::encoding::bytes::encode(1, call, &mut calls);
     let frame = [&[0][..], &(calls.len() as u32).to_be_bytes(), &calls].concat();
@@ -195,19 +196,19 @@ fn calls() -> Vec<Call> {
     ]
 }
 
-/// Below any request: TLS on both ports, HTTP/1.1's lines, and HTTP/2's frames.
-fn raw_connections(room: &Room, document: &Document) {
-    let cluster = room.cluster();
+/// Fuzzes the layers below requests: TLS on both ports, HTTP/1.1's framing and HTTP/2's frames.
+fn raw_connections(dir: &TestDir, document: &Document) {
+    let cluster = dir.cluster();
     let (node, tls) = (cluster.node("a3").unwrap(), cluster.api_client_tls(member(7)).unwrap());
     let client = |protocol: &[u8]| {
         let mut config = (*tls).clone();
         config.alpn_protocols = vec![protocol.into()];
         ClientConnection::new(config.into(), node.server_name()).unwrap()
     };
-    let say_inside = |protocol, bytes: &Vec<u8>| {
+    let send_over_tls = |protocol, bytes: &Vec<u8>| {
         let mut stream = StreamOwned::new(client(protocol), connect(&node.api));
         let _ = stream.write_all(bytes).and_then(|()| stream.flush());
-        hear_out(&stream.sock.try_clone().unwrap(), stream)
+        read_until_closed(&stream.sock.try_clone().unwrap(), stream)
     };
 
     let mut greeting = Vec::new();
@@ -216,7 +217,7 @@ fn raw_connections(room: &Room, document: &Document) {
         let heard = [&node.api, &node.peer].map(|address| {
             let mut socket = connect(address);
             let _ = socket.write_all(bytes);
-            hear_out(&socket, &socket).first().copied()
+            read_until_closed(&socket, &socket).first().copied()
         });
         format!("{heard:?}")
     });
@@ -232,7 +233,7 @@ fn raw_connections(room: &Room, document: &Document) {
         document.examples().iter().map(request).collect(),
         spoil_bytes,
         |bytes| {
-            let heard = String::from_utf8_lossy(&say_inside(b"http/1.1", bytes)).into_owned();
+            let heard = String::from_utf8_lossy(&send_over_tls(b"http/1.1", bytes)).into_owned();
             let is_error =
                 heard.get(9..10).is_some_and(|class| class >= "4") && !bytes.starts_with(b"HEAD");
             assert!(
@@ -244,24 +245,29 @@ fn raw_connections(room: &Room, document: &Document) {
     );
     assert!(kinds.contains("HTTP/1.1 400"), "{kinds:?}");
 
-    // The preface, empty settings, and the headers of `GET https://a/livez`.
+    // These are HTTP/2's preface, an empty SETTINGS frame, and the headers of `GET
+    // https://a/livez`.
     let frames = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0\0\0\x0d\x01\x05\0\0\0\x01\x82\x87\x04\x06/livez\x01\x01a";
     mutate::run(500, vec![frames.to_vec()], spoil_bytes, |bytes| {
-        say_inside(b"h2", bytes).len().to_string()
+        send_over_tls(b"h2", bytes).len().to_string()
     });
 }
 
 fn connect(address: &str) -> TcpStream {
     let socket = TcpStream::connect(address).unwrap();
-    socket.set_nodelay(true).and_then(|()| socket.set_read_timeout(Some(PATIENCE))).unwrap();
+    socket.set_nodelay(true).and_then(|()| socket.set_read_timeout(Some(TIMEOUT))).unwrap();
     socket
 }
 
-/// Once we have nothing more to say, the node must hang up.
-fn hear_out(socket: &TcpStream, mut stream: impl Read) -> Vec<u8> {
+/// Closes our side of the connection, and returns all that the node sends. The node must then close
+/// its side too.
+fn read_until_closed(socket: &TcpStream, mut stream: impl Read) -> Vec<u8> {
     let _ = socket.shutdown(Shutdown::Write);
     let mut heard = Vec::new();
     let ended = stream.read_to_end(&mut heard);
-    assert!(!ended.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock), "it hangs");
+    assert!(
+        !ended.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock),
+        "the node did not close the connection"
+    );
     heard
 }

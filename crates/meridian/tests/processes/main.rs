@@ -1,28 +1,28 @@
-//! The real program: seven processes, with sockets, TLS and synced disks, driven from outside.
+//! Tests that drive the real program from outside, as seven processes with sockets, TLS and fsyncs.
 //!
-//! These tests judge answers and the return of service, never speed, so they hold on a small
-//! machine.
+//! They check the answers and that service resumes, but never the speed, so they also pass on a
+//! small machine.
 
+mod admin;
 mod backups;
 mod certificates;
-mod document;
+mod cleanup;
+mod connection;
 mod drills;
 mod fuzzing;
 mod harness;
 mod kills;
-mod line;
 mod machines;
+mod maintenance;
 mod mistakes;
 mod monitoring;
-mod office;
 mod openapi;
+mod openapi_client;
 mod payments;
-mod reading;
+mod peer_port;
+mod queries;
 mod recovery;
 mod recovery_by_shell;
 mod scale;
-mod shapes;
-mod strangers;
-mod tidiness;
-mod upkeep;
-mod verifying;
+mod verify;
+mod workloads;

@@ -1,11 +1,11 @@
-//! A bank with nothing but HTTP and JSON.
+//! Tests transfers and balance reads by a bank that uses only HTTP and JSON.
 
 use std::fs;
 
 use serde_json::{Value, json};
 use service::Caller;
 
-use crate::harness::{Room, https};
+use crate::harness::{TestDir, https};
 
 const ACCOUNTS: &str = "\
 account,member,opening_balance,overdraft_limit
@@ -15,10 +15,10 @@ account,member,opening_balance,overdraft_limit
 
 #[test]
 fn a_transfer_settles_once_at_one_site_is_read_at_the_other_and_outlives_the_lab() {
-    let room = Room::new();
-    fs::write(room.folder().join("accounts.csv"), ACCOUNTS).unwrap();
-    room.succeed("lab up --dir . --accounts accounts.csv");
-    let cluster = room.cluster();
+    let dir = TestDir::new();
+    fs::write(dir.path().join("accounts.csv"), ACCOUNTS).unwrap();
+    dir.succeed("lab up --dir . --accounts accounts.csv");
+    let cluster = dir.cluster();
     let [payer, payee] = [7, 60_000].map(|number| Caller::Member(number.try_into().unwrap()));
     let pay = |caller, node, id: u8, amount: &str| {
         let id = format!("975835de-1c97-46ce-8000-0a00000000{id:02}");
@@ -41,9 +41,10 @@ fn a_transfer_settles_once_at_one_site_is_read_at_the_other_and_outlives_the_lab
     assert_eq!(pay(payer, "b1", 2, "751").1, "declined");
     assert_eq!(pay(payee, "a2", 3, "1"), (403, "forbidden".into(), false));
 
-    // The old cluster file still serves, so the addresses have survived too.
-    room.succeed("lab down --dir .");
-    room.succeed("lab up --dir . --accounts accounts.csv");
+    // The test still uses the old cluster file, so this also shows that the addresses survive a
+    // restart.
+    dir.succeed("lab down --dir .");
+    dir.succeed("lab up --dir . --accounts accounts.csv");
     assert_eq!(pay(payer, "a3", 1, "500"), (200, "settled".into(), true));
     assert_eq!(pay(payer, "a3", 2, "751"), (200, "declined".into(), true));
     assert_eq!(balances("a2"), ["-250", "500"]);

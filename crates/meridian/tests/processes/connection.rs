@@ -1,4 +1,5 @@
-//! An HTTP/2 connection that sends whatever it is given, and waits for the whole answer.
+//! An HTTP/2 connection that sends any request without validating it, and waits for the whole
+//! answer.
 
 use std::sync::LazyLock;
 
@@ -14,18 +15,18 @@ use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
 use tokio_rustls::TlsConnector;
 
-use crate::harness::PATIENCE;
+use crate::harness::TIMEOUT;
 
 static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap());
 
-/// The text, if any, is sent as the header `Meridian-Ledger`.
-pub struct Line(SendRequest<Full<Bytes>>, Option<String>);
+/// The second field, if it is set, is sent as the header `Meridian-Ledger`.
+pub struct Connection(SendRequest<Full<Bytes>>, Option<String>);
 
 #[derive(Debug)]
 pub struct Answer {
     pub status: u16,
-    /// With the trailers.
+    /// This includes the trailers.
     pub headers: HeaderMap,
     pub body: Bytes,
 }
@@ -36,7 +37,7 @@ impl Answer {
     }
 }
 
-impl Line {
+impl Connection {
     pub fn open(cluster: &Cluster, caller: Caller, node: &str) -> Self {
         let (node, tls) = (cluster.node(node).unwrap(), cluster.api_client_tls(caller).unwrap());
         RUNTIME.block_on(async {
@@ -70,7 +71,7 @@ impl Line {
             Answer { status: head.status.as_u16(), headers, body: body.to_bytes() }
         };
         RUNTIME.block_on(async {
-            tokio::time::timeout(PATIENCE, exchange).await.expect("it never answered")
+            tokio::time::timeout(TIMEOUT, exchange).await.expect("the node did not answer in time")
         })
     }
 }
