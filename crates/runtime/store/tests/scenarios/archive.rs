@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use ledger::{CallRef, FeedRequest, Scan, ScanResult};
+use ledger::{ArchiveOffset, CallRef, FeedRequest, Record, Scan, ScanResult};
 use node::disk::{ArchiveRead, Done, Job, LookupResult};
 
 use crate::books::Settled;
@@ -122,12 +122,13 @@ fn no_flipped_bit_in_the_index_makes_an_id_absent() {
 
 #[test]
 fn an_index_that_leads_to_the_decisions_of_other_ids_is_rebuilt() {
-    // The two archives have their decisions at the same positions, under different IDs.
+    // The two archives have their first decisions at the same position, under different IDs.
     let [(mut machine, ours), (stranger, theirs)] = [false, true].map(|counting_ids| {
         let (mut machine, mut books, _) = Machine::with_history(1);
         books.counting_ids = counting_ids;
         // Ours is the longer, because a start discards an index that reaches beyond the archive.
-        let decisions = machine.settle(&mut books, if counting_ids { MANY } else { MANY + 100 });
+        let count = if counting_ids { MANY } else { MANY + 100 };
+        let decisions = [1, count - 1].map(|count| machine.settle(&mut books, count)).concat();
         wait_for_a_run(&machine);
         machine.checkpoint(&books, 20);
         machine.crash();
@@ -161,7 +162,7 @@ fn a_damaged_decision_is_unreadable_until_a_peer_repairs_it() {
 
 #[test]
 fn a_feed_stops_at_a_damaged_posting_until_a_peer_repairs_it() {
-    let ((machine, books, decisions), (peer, ..)) =
+    let ((machine, books, _), (peer, ..)) =
         (Machine::with_history(400), Machine::with_history(400));
     let postings_read = || {
         let request = FeedRequest {
@@ -183,8 +184,13 @@ fn a_feed_stops_at_a_damaged_posting_until_a_peer_repairs_it() {
         Some(excerpt.movements.len())
     };
     assert_eq!(postings_read(), Some(800));
-    // A decision follows its credit, and comes before its debit.
-    flip(&machine.path(FIRST_SEGMENT), decisions[300].1.0 - 10);
+    let (bytes, mut end, mut postings) = (machine.archive_bytes(), 0, 0);
+    while postings < 600 {
+        let (record, len) = Record::decode(&bytes[end..], ArchiveOffset(end as u64)).unwrap();
+        postings += usize::from(matches!(record, Record::Posted(_)));
+        end += len;
+    }
+    flip(&machine.path(FIRST_SEGMENT), end as u64 - 10);
     assert_eq!(postings_read(), None);
 
     machine.connect_to(&peer);

@@ -1,11 +1,12 @@
 //! A real ledger partition that makes archives and images to store. Two with the same ID, told to
 //! do the same, make the same bytes, as replicas do.
 
+use std::mem;
 use std::num::NonZeroU16;
 
 use ledger::{
-    AccountId, ArchiveBatch, ArchiveLookup, ArchiveOffset, Balance, CallRef, Command, Decision,
-    Opening, Outcome, Partition, PartitionId, Placement, Request, Transfer, TransferId,
+    AccountId, Advance, ArchiveBatch, ArchiveOffset, Balance, CallRef, Command, Decision, Entry,
+    Executor, Opening, Outcome, Partition, PartitionId, Placement, Request, Transfer, TransferId,
 };
 use node::disk::Job;
 use replication::Applied;
@@ -20,6 +21,8 @@ pub struct Books {
     pub ledger: Partition,
     /// Whether IDs are plain counters, or are scrambled to look random.
     pub counting_ids: bool,
+    /// The other partitions, which take part in each epoch and are given nothing to do.
+    others: Vec<Partition>,
     accounts: Vec<AccountId>,
     ids_tried: u128,
 }
@@ -27,7 +30,9 @@ pub struct Books {
 impl Books {
     pub fn new(partition: PartitionId) -> Self {
         let ledger = Partition::new(partition, PLACEMENT);
-        Self { ledger, counting_ids: false, accounts: Vec::new(), ids_tried: 0 }
+        let others = PLACEMENT.all().filter(|&other| other != partition);
+        let others = others.map(|other| Partition::new(other, PLACEMENT)).collect();
+        Self { ledger, counting_ids: false, others, accounts: Vec::new(), ids_tried: 0 }
     }
 
     pub fn open(&mut self, count: usize) -> ArchiveBatch {
@@ -39,10 +44,7 @@ impl Books {
             (1.try_into().unwrap(), Balance(1 << 40), 0.try_into().unwrap());
         let openings =
             opened.iter().map(|&account| Opening::new(account, member, balance, limit).unwrap());
-        self.ledger.apply(
-            Command::Open(CallRef(0), openings.collect(), Default::default()),
-            &mut Vec::new(),
-        );
+        self.execute(vec![Command::Open(CallRef(0), openings.collect(), Default::default())]);
         self.accounts.extend(opened);
         self.ledger.take_records().unwrap()
     }
@@ -61,24 +63,54 @@ impl Books {
     }
 
     pub fn settle(&mut self, count: usize) -> (ArchiveBatch, Vec<Settled>) {
-        let decisions: Vec<_> = (0..count).map(|_| self.settle_one()).collect();
+        let transfers: Vec<_> = (0..count).map(|_| self.fresh_transfer()).collect();
+        let (origin, absent_below) = (CallRef(0), self.ledger.archive_end());
+        let command = |&transfer| Command::Transfer(Request { transfer, origin, absent_below });
+        self.execute(transfers.iter().map(command).collect());
         let batch = self.ledger.take_records().unwrap();
-        let settled =
-            decisions.into_iter().zip(batch.decisions.iter().map(|&(_, at)| at)).collect();
+        let decisions =
+            transfers.into_iter().map(|transfer| Decision { transfer, outcome: Outcome::Settled });
+        let settled = decisions.zip(batch.decisions.iter().map(|&(_, at)| at)).collect();
         (batch, settled)
     }
 
-    fn settle_one(&mut self) -> Decision {
+    fn fresh_transfer(&mut self) -> Transfer {
         let id = self.fresh_id();
         let first = (self.ids_tried * 7_919) as usize;
         let [debit, credit] =
             [first, first + 1].map(|place| self.accounts[place % self.accounts.len()]);
-        let transfer = Transfer::new(id, debit, credit, 2_500.try_into().unwrap()).unwrap();
-        let request = Request { transfer, origin: CallRef(0) };
-        let prior = ArchiveLookup::AbsentBelow(self.ledger.archive_end());
-        self.ledger.apply(Command::Claim(request, prior), &mut Vec::new());
-        self.ledger.apply(Command::Reserve(request), &mut Vec::new());
-        Decision { transfer, outcome: Outcome::Settled }
+        Transfer::new(id, debit, credit, 2_500.try_into().unwrap()).unwrap()
+    }
+
+    /// Executes one epoch in which this partition logs these commands. The executors last only for
+    /// that epoch, because they would keep every message until its receipts were logged.
+    fn execute(&mut self, mut commands: Vec<Command>) {
+        let (epoch, empty) =
+            (self.ledger.epoch().next(), Partition::new(self.ledger.id(), PLACEMENT));
+        let partitions = [mem::replace(&mut self.ledger, empty)].into_iter();
+        let mut executors: Vec<_> =
+            partitions.chain(self.others.drain(..)).map(Executor::new).collect();
+        for executor in &mut executors {
+            let commands = mem::take(&mut commands);
+            executor.commit(Entry { epoch, commands, ..Entry::default() }).unwrap();
+        }
+        while executors.iter().any(|executor| executor.partition().epoch() < epoch) {
+            for place in 0..executors.len() {
+                let mut receiver = executors.remove(place);
+                for sender in &executors {
+                    let (from, to) = (sender.partition().id(), receiver.partition().id());
+                    while let Some(step) = receiver.awaited(from)
+                        && let Some(message) = sender.message(to, step)
+                    {
+                        receiver.receive(from, step, message.clone());
+                    }
+                }
+                while receiver.advance(&mut Vec::new()).unwrap() != Advance::Blocked {}
+                executors.insert(place, receiver);
+            }
+        }
+        self.others.extend(executors.into_iter().map(Executor::into_partition));
+        self.ledger = self.others.remove(0);
     }
 
     pub fn checkpoint(&self, index: u64) -> Job {

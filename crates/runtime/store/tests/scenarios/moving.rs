@@ -63,7 +63,7 @@ fn a_crash_at_any_step_of_leaving_leaves_a_folder_that_can_take_the_partition_ag
 fn a_partition_that_leaves_stays_whole_for_a_verification_under_way() {
     let (machine, books, _) = Machine::with_history(20_000);
     let (store, mut leaves) = (machine.store(), true);
-    let check = store.check(Proof::of_image(books.ledger.image()), u64::MAX, &mut |_, _| {
+    let check = store.check(Proof::begin(books.ledger.image(), || {}), u64::MAX, &mut |_, _| {
         if std::mem::take(&mut leaves) {
             store.submit(Job::Release(PARTITION));
             store.submit(Job::Hold(PartitionId(1)));
