@@ -51,7 +51,7 @@ pub struct Bounds {
     /// An entry with this much work, in transfers, takes no more batches, so that executing one never
     /// stalls the event loop for long.
     pub full_entry_weight: usize,
-    /// An entry with this many bytes of receipts takes no more of them.
+    /// An entry with this many bytes of receipts takes no more of them, once it has two.
     pub receipt_bytes: usize,
     /// How much work a node executes in one poll, so that a replay or a bulk import does not stall
     /// other work.

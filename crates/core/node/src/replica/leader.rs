@@ -79,6 +79,9 @@ impl Leader {
     }
 
     /// The next receipts, as far as another replica has confirmed them.
+    ///
+    /// There is always room for two, because the entry's own epoch will need a receipt too. With
+    /// room for only one, the receipts would never catch up.
     fn take_receipts(
         &mut self,
         executor: &Executor,
@@ -87,7 +90,7 @@ impl Leader {
     ) -> Vec<Receipt> {
         let (mut receipts, mut bytes) = (Vec::new(), 0);
         while self.receipted < confirmed
-            && bytes < room
+            && (bytes < room || receipts.len() < 2)
             && let Some(receipt) = executor.receipt(self.receipted.next())
         {
             (self.receipted, bytes) = (receipt.epoch, bytes + receipt.len_in_bytes());

@@ -144,7 +144,7 @@ impl Replica {
                     outbox.respond(barrier, Response::Barrier(entry.epoch));
                 }
             }
-            self.note_committed(entry.epoch, payload.len(), replicator);
+            self.note_committed(&entry, payload.len(), replicator);
             self.executor.commit(entry)?;
         }
         self.confirmations.compare(&self.executor)

@@ -12,7 +12,8 @@ use std::mem;
 use std::sync::Arc;
 
 use ledger::{
-    ArchiveBatch, ArchiveOffset, BackupCut, CheckpointImage, Epoch, Partition, Scan, VerifyImage,
+    ArchiveBatch, ArchiveOffset, BackupCut, CheckpointImage, Entry, Epoch, Partition, Scan,
+    VerifyImage,
 };
 use replication::{Applied, Replicator};
 
@@ -26,6 +27,10 @@ use crate::{Effect, Time, Tuning, group};
 const UNARCHIVED_BYTES_MAX: u64 = 32 << 20;
 /// What a log entry counts for towards a checkpoint, in addition to its payload.
 const ENTRY_OVERHEAD_BYTES: u64 = 48;
+/// Entries without commands count towards a checkpoint only once a command follows them, or once
+/// there is this much of them. A checkpoint needs such entries in every log to become stable, so
+/// checkpoints could otherwise keep causing each other in an idle cluster.
+const IDLE_BYTES_MAX: u64 = 64 << 10;
 /// What a newly opened account counts for towards a checkpoint, for the work of replaying it.
 const ACCOUNT_BYTES: u64 = 32;
 /// The cost of a checkpoint grows with the number of accounts, so the log between two checkpoints
@@ -49,6 +54,8 @@ pub(super) struct Storage {
     /// The bytes of log that have been taken since the last checkpoint, and its number of accounts.
     bytes_since_checkpoint: u64,
     accounts_checkpointed: u64,
+    /// The bytes of log that do not count yet: see [`IDLE_BYTES_MAX`].
+    idle_bytes: u64,
     backup_cut: Option<Arc<BackupCut>>,
 }
 
@@ -83,6 +90,7 @@ impl Storage {
             checkpoint_asked_at: None,
             bytes_since_checkpoint: 0,
             accounts_checkpointed: ledger.account_count() as u64,
+            idle_bytes: 0,
             backup_cut: None,
         }
     }
@@ -131,11 +139,15 @@ impl Replica {
         self.storage.backup_cut.as_ref()
     }
 
-    pub(super) fn note_committed(&mut self, epoch: Epoch, len: usize, replicator: &Replicator) {
-        self.storage.bytes_since_checkpoint += len as u64 + ENTRY_OVERHEAD_BYTES;
+    pub(super) fn note_committed(&mut self, entry: &Entry, len: usize, replicator: &Replicator) {
+        let Storage { bytes_since_checkpoint, idle_bytes, .. } = &mut self.storage;
+        *idle_bytes += len as u64 + ENTRY_OVERHEAD_BYTES;
+        if !entry.commands.is_empty() || *idle_bytes >= IDLE_BYTES_MAX {
+            *bytes_since_checkpoint += mem::take(idle_bytes);
+        }
         if matches!(self.storage.checkpoint, Checkpoint::AwaitsEntry) {
             let applied = replicator.applied(group(self.id));
-            self.storage.checkpoint = Checkpoint::AwaitsExecution(epoch, applied);
+            self.storage.checkpoint = Checkpoint::AwaitsExecution(entry.epoch, applied);
         }
     }
 
