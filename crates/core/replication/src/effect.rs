@@ -19,13 +19,6 @@ pub enum Effect {
         group: GroupId,
         from: NodeId,
     },
-    /// The reads to which `confirm_read` gave a number up to `through`, in the current term, may
-    /// now be served. `next_committed` has returned every entry that was committed before they
-    /// arrived.
-    ReadsConfirmed {
-        group: GroupId,
-        through: u64,
-    },
     /// This node has been given a replica of the group, and needs a place for it on its disk.
     /// Answer with `held`.
     Hold(GroupId),

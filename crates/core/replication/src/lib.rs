@@ -15,7 +15,7 @@
 //! | `replicator` | The public interface, the filtering of incoming packets, and the poll loop |
 //! | `offline` | What a disaster recovery reads from and writes to a stopped node's log |
 //! | `status` | Routing to leaders, and what operators are told |
-//! | `replica` | One Raft replica: elections, log replication, the witness gate, ReadIndex |
+//! | `replica` | One Raft replica: elections, log replication, the witness gate, learnt commits |
 //! | `failover` | The witness, its decisions about the grant, and restart recovery |
 //! | `membership` | Replacing, adding and removing machines, and rebalancing |
 //! | `writer` | The log write in flight, and the messages that wait for its fsync |

@@ -101,14 +101,6 @@ pub enum Message {
         index: u64,
         hint: LogId,
     },
-    /// Asks whether the receiver knows of a later term, so that the leader can serve linearizable
-    /// reads.
-    ReadIndex {
-        round: u64,
-    },
-    ReadIndexAck {
-        round: u64,
-    },
     /// Asks for a vote. A pre-vote changes no state, and is for the term after the sender's own.
     RequestVote {
         pre_vote: bool,

@@ -30,8 +30,6 @@ pub enum Rule {
     /// At the end of restart recovery, the witness gives the grant to the site that the logs show
     /// to be using one.
     GrantInUse,
-    /// A read waits for a quorum to confirm the leader.
-    ReadQuorum,
     /// A machine that has been replaced is ignored, and stops when it learns that it was replaced.
     Retire,
     /// The next version of the topology is not logged before the last has committed.
@@ -50,7 +48,7 @@ pub enum Rule {
 }
 
 impl Rule {
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 18] = [
         Self::WitnessGate,
         Self::Grant,
         Self::WitnessFilter,
@@ -62,7 +60,6 @@ impl Rule {
         Self::IncarnationOrder,
         Self::Outbid,
         Self::GrantInUse,
-        Self::ReadQuorum,
         Self::Retire,
         Self::OneVersion,
         Self::Vacate,

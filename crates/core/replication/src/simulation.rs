@@ -24,8 +24,6 @@ pub enum PacketKind {
     Append,
     /// An answer to an append, for or against.
     Acknowledgement,
-    /// A ReadIndex request, or the answer to one.
-    ReadIndex,
     RequestVote,
     Vote,
     TimeoutNow,
@@ -42,8 +40,6 @@ pub enum Assertion {
     Acknowledgement(u64),
     /// The witness may count the leader's log through this position.
     Record(LogId),
-    /// The sender knows of no later term.
-    Confirmation,
 }
 
 impl Packet {
@@ -54,7 +50,6 @@ impl Packet {
             Message::Vote { pre_vote: false, granted: true, .. } => Assertion::Vote,
             Message::AppendAck { index, .. } => Assertion::Acknowledgement(index),
             Message::WitnessAppend { position, .. } => Assertion::Record(position),
-            Message::ReadIndexAck { .. } => Assertion::Confirmation,
             _ => return None,
         };
         Some((*term, assertion))
@@ -65,7 +60,6 @@ impl Packet {
         match message {
             Message::Append(_) | Message::WitnessAppend { .. } => PacketKind::Append,
             Message::AppendAck { .. } | Message::AppendReject { .. } => PacketKind::Acknowledgement,
-            Message::ReadIndex { .. } | Message::ReadIndexAck { .. } => PacketKind::ReadIndex,
             Message::RequestVote { .. } => PacketKind::RequestVote,
             Message::Vote { .. } => PacketKind::Vote,
             Message::TimeoutNow => PacketKind::TimeoutNow,

@@ -48,8 +48,6 @@ pub struct Tuning {
     pub large_backlog_bytes: u64,
     /// A replica with this much to apply is sent no more.
     pub full_backlog_bytes: u64,
-    /// How many ReadIndex rounds a leader may have outstanding.
-    pub read_rounds_max: usize,
 
     #[cfg(feature = "simulation")]
     pub removed: Option<Rule>,
@@ -76,7 +74,6 @@ impl Default for Tuning {
             unapplied_bytes_max: 16 * MIB,
             large_backlog_bytes: 2 * MIB,
             full_backlog_bytes: 64 * MIB,
-            read_rounds_max: 256,
             #[cfg(feature = "simulation")]
             removed: None,
         }

@@ -61,7 +61,6 @@ impl Node {
                 }
                 replication::Effect::Hold(group) => outbox.disk(Job::Hold(PartitionId(group.0))),
                 replication::Effect::Release(group) => self.leaving.push(PartitionId(group.0)),
-                replication::Effect::ReadsConfirmed { .. } => {}
             }
         }
     }

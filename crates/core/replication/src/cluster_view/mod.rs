@@ -48,10 +48,6 @@ pub struct ClusterView {
     has_caught_up: bool,
     /// The status of this node's own replicas, indexed by group.
     statuses: Vec<Option<ReplicaStatus>>,
-    /// The number of the last ReadIndex round begun in any group. It is kept here, and not in the
-    /// replica, so that a replica that is removed and added again in one incarnation cannot reuse a
-    /// number and count a delayed answer.
-    read_round: u64,
     effects: Vec<Effect>,
 }
 
@@ -85,7 +81,6 @@ impl ClusterView {
             own_drain_state: DrainState::Serving,
             has_caught_up: false,
             statuses: topology.groups().map(|_| None).collect(),
-            read_round: 0,
             effects: Vec::new(),
             topology,
         }
@@ -131,16 +126,6 @@ impl ClusterView {
 
     pub fn is_grant_announced(&self) -> bool {
         self.grant == self.announced_grant
-    }
-
-    /// The number that the next ReadIndex round will have, in whichever group it begins.
-    pub fn next_read_round(&self) -> u64 {
-        self.read_round + 1
-    }
-
-    pub fn begin_read_round(&mut self) -> u64 {
-        self.read_round += 1;
-        self.read_round
     }
 
     pub fn state(&self) -> NodeState {

@@ -235,9 +235,6 @@ impl WitnessReplica {
                     Message::AppendReject { index: position.index, hint: LogId::default() },
                 );
             }
-            Message::ReadIndex { round } => {
-                cluster.send(from, self.group, self.state.term, Message::ReadIndexAck { round })
-            }
             Message::RequestVote { pre_vote, last, .. } => {
                 self.vote(cluster, from, term, pre_vote, last)
             }

@@ -79,12 +79,6 @@ impl Replica {
             Message::TimeoutNow if self.restart_recovery.allows_vote_for(self.storage.durable) => {
                 self.step(cluster, blank(MsgTimeoutNow))
             }
-            Message::ReadIndex { round } => cluster.send(
-                from,
-                self.group,
-                term.max(self.raft.term),
-                Message::ReadIndexAck { round },
-            ),
             _ if term > self.raft.term => {
                 self.raft.become_follower(term, raft::INVALID_ID);
                 self.drain_raft(cluster);
@@ -95,7 +89,6 @@ impl Replica {
                 self.step(cluster, eraftpb::Message { index, ..blank(MsgAppendResponse) });
             }
             Message::AppendReject { index, hint } => self.note_rejected(from, index, hint),
-            Message::ReadIndexAck { round } => self.note_confirmed(from, round),
             Message::AppendAck { .. } | Message::WitnessAppend { .. } | Message::TimeoutNow => {}
         }
     }

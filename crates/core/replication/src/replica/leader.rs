@@ -6,7 +6,6 @@ use bytes::Bytes;
 use raft::eraftpb::Entry;
 
 use super::Replica;
-use super::read_index::Reads;
 use super::replicate::FollowerStream;
 use super::witness_gate::WitnessGate;
 use crate::cluster_view::ClusterView;
@@ -21,7 +20,6 @@ pub struct Leader {
     /// One for each of the other data replicas.
     pub followers: Vec<FollowerStream>,
     pub gate: WitnessGate,
-    pub reads: Reads,
     /// One for each peer in the group, including this replica and the witness.
     lags: Vec<PeerLag>,
     pub listening: NodeSet,
@@ -33,9 +31,9 @@ pub struct Leader {
     ticked: (u64, u64, u64),
     /// The time since which entries have been waiting and none has committed.
     stalled_since: Option<Time>,
-    /// Whether commits may be waiting for a learner or the witness. They are then sent to at once,
-    /// and not on the next tick.
-    pub hurried: bool,
+    /// Whether commits may be waiting for the witness. It is then sent to at once, and not on the
+    /// next tick.
+    pub needs_witness: bool,
     /// The time since which the other site has been fit to vote again. The hold-down runs from
     /// here.
     pub back_since: Option<Time>,
@@ -69,14 +67,13 @@ impl Leader {
                 .map(|node| FollowerStream::new(node, log))
                 .collect(),
             gate: WitnessGate::default(),
-            reads: Reads::default(),
             lags: replica.group_config.all().iter().map(lag).collect(),
             listening: cluster.listening(replica.group),
             horizons: [committed; 2],
             horizon_at: cluster.now(),
             ticked: (committed, committed, log.appended_bytes()),
             stalled_since: None,
-            hurried: true,
+            needs_witness: true,
             back_since: None,
             last_transfer: None,
         }
@@ -178,7 +175,7 @@ impl Replica {
             leader.followers.iter_mut().for_each(|follower| {
                 follower.refill_budget(cluster, log.appended_bytes() - was_bytes)
             });
-            leader.hurried = stalled
+            leader.needs_witness = stalled
                 || !self.log_config.voters.is_quorum(leader.caught_up() & self.group_config.data());
         }
         let starved = leader
@@ -186,7 +183,6 @@ impl Replica {
             .is_some_and(|since| cluster.now() >= since + cluster.tuning().failure_timeout);
         self.replicate_to_followers(cluster, starved);
         self.replicate_to_witness(cluster, tick);
-        self.serve_reads(cluster);
     }
 
     pub(super) fn lead(&mut self, cluster: &mut ClusterView) {

@@ -9,7 +9,6 @@
 //! | `election` | When to campaign |
 //! | `replicate`, `witness_gate` | What to send to the followers, and to the witness |
 //! | `conf_change`, `leader_transfer` | Who should vote, and who should lead |
-//! | `read_index` | When a linearizable read may be served |
 //! | `catch_up` | When to compact the log, and when to fetch a checkpoint |
 //!
 //! Invariant: between calls, raft-rs holds no entry that `Log` lacks, and no unsent message.
@@ -21,7 +20,6 @@ mod election;
 mod inbox;
 mod leader;
 mod leader_transfer;
-mod read_index;
 mod relocate;
 mod replicate;
 pub mod storage;

@@ -71,7 +71,7 @@ impl Replica {
         if !self
             .leader
             .as_ref()
-            .is_some_and(|leader| leader.listening.has(witness) && (tick || leader.hurried))
+            .is_some_and(|leader| leader.listening.has(witness) && (tick || leader.needs_witness))
         {
             return;
         }

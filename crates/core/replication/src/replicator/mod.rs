@@ -168,13 +168,6 @@ impl Replicator {
         }
     }
 
-    /// Starts the ReadIndex check for a linearizable read, and returns a number to wait for in
-    /// `Effect::ReadsConfirmed`. Returns `None` if this node cannot serve reads as the leader. The
-    /// numbers never decrease. Reads share rounds, so it is cheap to call this for each one.
-    pub fn confirm_read(&mut self, group: GroupId) -> Option<u64> {
-        self.replicas.get_mut(group)?.confirm_read(&self.cluster)
-    }
-
     /// The next committed payload and its index. The caller applies it at once, and sets the pace.
     pub fn next_committed(&mut self, group: GroupId) -> Option<(u64, Bytes)> {
         self.replicas.get_mut(group)?.next_committed(&self.cluster)

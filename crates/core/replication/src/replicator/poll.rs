@@ -28,12 +28,7 @@ impl Replicator {
         if take(&mut self.should_reconcile) || self.should_heartbeat || news || tick {
             self.reconcile();
         }
-        for replica in self.replicas.iter_mut() {
-            replica.flush(&mut self.cluster, tick);
-            if replica.round_due().is_some_and(|due| due <= now) {
-                replica.begin_round(&mut self.cluster);
-            }
-        }
+        self.replicas.iter_mut().for_each(|replica| replica.flush(&mut self.cluster, tick));
         if !self.writer.is_busy() {
             self.begin_write();
         }
@@ -42,9 +37,7 @@ impl Replicator {
 
     /// When `poll` is next due if nothing else happens.
     pub fn wake_at(&self) -> Time {
-        self.cluster.clock.outside(
-            self.replicas.iter().filter_map(Replica::round_due).fold(self.next_tick, Time::min),
-        )
+        self.cluster.clock.outside(self.next_tick)
     }
 
     /// Answers `Effect::WriteLog`, once the write has been fsynced.

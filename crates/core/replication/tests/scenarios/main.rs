@@ -133,7 +133,7 @@ fn across_a_cut_one_site_serves_and_the_other_refuses() {
     assert_outage(&mut world, 500);
     assert_eq!(world.node(4).overview().grant, Some(Site::A));
     assert_eq!(world.node(4).route(GroupId(1)), Route::OtherSiteServes);
-    assert_eq!(world.node(5).confirm_read(GroupId(1)), None);
+    assert!(!world.node(5).takes_proposals(GroupId(1)));
     assert_eq!(leaders(&mut world, 1), [1, 2, 3, 1, 2, 3]);
     world.heal();
     world.run(SECOND);

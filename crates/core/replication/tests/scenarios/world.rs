@@ -274,7 +274,7 @@ impl World {
             Effect::FetchCheckpoint { group, from } => {
                 (me, self.fetch_time, Event::Fetch(group, from))
             }
-            Effect::ReadsConfirmed { .. } | Effect::Hold(_) | Effect::Release(_) => return,
+            Effect::Hold(_) | Effect::Release(_) => return,
         };
         self.schedule(at, delay, event);
     }
