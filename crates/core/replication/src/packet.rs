@@ -90,7 +90,10 @@ pub enum Message {
         position: LogId,
         under: Option<u64>,
     },
-    /// The sender has fsynced the leader's log through `index`.
+    /// Tells a follower that the log is committed through this position. It is not answered.
+    Commit(LogId),
+    /// The sender has fsynced the leader's log through `index`. A voter sends this to the other
+    /// followers too, so that they can learn of commits by themselves.
     AppendAck {
         index: u64,
         committed: u64,

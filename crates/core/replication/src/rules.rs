@@ -45,10 +45,19 @@ pub enum Rule {
     /// As a grant ends, the witness's position moves past every log in which the holder votes
     /// alone.
     RecordClosing,
+    /// A replica learns of a commit by itself only for an entry of its current term.
+    LearnOwnTerm,
+    /// It counts only the acknowledgements that were made in that term.
+    LearnFromSameTerm,
+    /// It counts only the acknowledgements of voters.
+    LearnFromVoters,
+    /// It learns nothing during a change of voters, or beyond a control entry that has yet to take
+    /// effect on it.
+    LearnUnderCurrentVoters,
 }
 
 impl Rule {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 22] = [
         Self::WitnessGate,
         Self::Grant,
         Self::WitnessFilter,
@@ -67,5 +76,9 @@ impl Rule {
         Self::EarlierStay,
         Self::ReachWitness,
         Self::RecordClosing,
+        Self::LearnOwnTerm,
+        Self::LearnFromSameTerm,
+        Self::LearnFromVoters,
+        Self::LearnUnderCurrentVoters,
     ];
 }

@@ -20,7 +20,7 @@ use crate::topology::{GroupId, NodeId};
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum PacketKind {
     Heartbeat,
-    /// Entries for a replica, or a position for the witness.
+    /// Entries or a commit index for a replica, or a position for the witness.
     Append,
     /// An answer to an append, for or against.
     Acknowledgement,
@@ -58,7 +58,9 @@ impl Packet {
     pub fn kind(&self) -> PacketKind {
         let Body::Group { message, .. } = &self.body else { return PacketKind::Heartbeat };
         match message {
-            Message::Append(_) | Message::WitnessAppend { .. } => PacketKind::Append,
+            Message::Append(_) | Message::Commit(_) | Message::WitnessAppend { .. } => {
+                PacketKind::Append
+            }
             Message::AppendAck { .. } | Message::AppendReject { .. } => PacketKind::Acknowledgement,
             Message::RequestVote { .. } => PacketKind::RequestVote,
             Message::Vote { .. } => PacketKind::Vote,
@@ -112,6 +114,8 @@ pub struct ReplicaProbe {
     pub backlog_is_full: bool,
     /// The commit index, including entries that are not on this disk yet.
     pub known_committed: u64,
+    /// The same, or a higher index that it has learnt from the voters' acknowledgements.
+    pub learnt: u64,
     /// The peers that it counts on for commits.
     pub up: NodeSet,
     /// The voters, including the outgoing ones if the configuration is joint.
@@ -192,6 +196,7 @@ impl Replicator {
                 .replicas
                 .get(group)
                 .map_or(0, |replica| replica.raft.raft_log.committed),
+            learnt: self.replicas.get(group).map_or(0, |it| it.known_committed(&self.cluster)),
             up: status.up,
             voters: status.voters.all().iter().collect(),
             joint: status.voters.is_joint(),

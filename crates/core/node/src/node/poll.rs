@@ -159,7 +159,7 @@ impl Node {
         self.next_tick = self.outbox.now + self.config.tuning.tick;
         self.advance_shutdown();
         let Self { replicas, replicator, config, outbox, .. } = self;
-        replicas.values_mut().for_each(|replica| replica.tick(&config.tuning, outbox));
+        replicas.values_mut().for_each(|replica| replica.tick(replicator, &config.tuning, outbox));
         if replicator.topology().location(config.me) != Location::Witness {
             replicas.values().for_each(|replica| self.exchange.goals.raise(replica.goals()));
             // A new nearest replica does not repeat the answers that the old one failed to give.

@@ -134,7 +134,7 @@ impl Replica {
         outbox: &mut Outbox,
     ) -> Result<(), Divergence> {
         while !self.has_enough_to_replay()
-            && let Some((_, payload)) = replicator.next_committed(group(self.id))
+            && let Some((index, payload)) = replicator.next_committed(group(self.id))
         {
             let entry = entry::decode(&payload);
             for command in &entry.commands {
@@ -144,7 +144,7 @@ impl Replica {
                     outbox.respond(barrier, Response::Barrier(entry.epoch));
                 }
             }
-            self.note_committed(&entry, payload.len(), replicator);
+            self.note_committed(index, &entry, payload.len(), replicator);
             self.executor.commit(entry)?;
         }
         self.confirmations.compare(&self.executor)
@@ -202,10 +202,11 @@ impl Replica {
         outbox.respond(origin, response);
     }
 
-    pub fn tick(&mut self, tuning: &Tuning, outbox: &mut Outbox) {
+    pub fn tick(&mut self, replicator: &Replicator, tuning: &Tuning, outbox: &mut Outbox) {
         self.backlog.expire(outbox.now.saturating_sub(tuning.resend_after));
         self.expire_requests(outbox.now.saturating_sub(tuning.call_deadline));
         self.serve_waiting_requests(outbox);
         self.tick_storage(outbox);
+        self.write_checkpoint(replicator, outbox);
     }
 }

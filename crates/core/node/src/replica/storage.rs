@@ -48,6 +48,8 @@ pub(super) struct Storage {
     /// How much of the archive has been sent to the disk, and how much the disk has written.
     submitted: ArchiveOffset,
     archived: ArchiveOffset,
+    /// The log index of the last entry that the executor has been given.
+    last_index: u64,
     checkpoint: Checkpoint,
     /// When the last checkpoint was asked for, if it has not been written.
     checkpoint_asked_at: Option<Time>,
@@ -76,6 +78,10 @@ enum Checkpoint {
     AwaitsEntry,
     AwaitsExecution(Epoch, Applied),
     AwaitsStability(Applied, CheckpointImage),
+    /// The entries that made the epoch stable were executed without waiting for this node's disk.
+    /// The log must reach this index first, or a crash could leave a checkpoint of an epoch that the
+    /// log beside it does not show to be stable.
+    AwaitsLog(u64, Applied, CheckpointImage),
     Writing,
 }
 
@@ -86,6 +92,7 @@ impl Storage {
             is_flush_due: false,
             submitted: ledger.archive_end(),
             archived: ledger.archive_end(),
+            last_index: 0,
             checkpoint: Checkpoint::None,
             checkpoint_asked_at: None,
             bytes_since_checkpoint: 0,
@@ -119,7 +126,10 @@ impl Replica {
     /// The epoch that must become stable for everything here to reach the disk.
     pub(super) fn stable_epoch_for_storage(&self) -> Option<Epoch> {
         let for_checkpoint = match &self.storage.checkpoint {
-            Checkpoint::None | Checkpoint::AwaitsExecution(..) | Checkpoint::Writing => None,
+            Checkpoint::None
+            | Checkpoint::AwaitsExecution(..)
+            | Checkpoint::AwaitsLog(..)
+            | Checkpoint::Writing => None,
             Checkpoint::AwaitsEntry => Some(self.ledger().epoch().next()),
             Checkpoint::AwaitsStability(_, image) => Some(image.epoch()),
         };
@@ -139,7 +149,14 @@ impl Replica {
         self.storage.backup_cut.as_ref()
     }
 
-    pub(super) fn note_committed(&mut self, entry: &Entry, len: usize, replicator: &Replicator) {
+    pub(super) fn note_committed(
+        &mut self,
+        index: u64,
+        entry: &Entry,
+        len: usize,
+        replicator: &Replicator,
+    ) {
+        self.storage.last_index = index;
         let Storage { bytes_since_checkpoint, idle_bytes, .. } = &mut self.storage;
         *idle_bytes += len as u64 + ENTRY_OVERHEAD_BYTES;
         if !entry.commands.is_empty() || *idle_bytes >= IDLE_BYTES_MAX {
@@ -218,6 +235,18 @@ impl Replica {
         }
         storage.checkpoint = match mem::take(&mut storage.checkpoint) {
             Checkpoint::AwaitsStability(applied, image) if image.epoch() <= stable => {
+                Checkpoint::AwaitsLog(storage.last_index, applied, image)
+            }
+            other => other,
+        };
+    }
+
+    /// Writes the checkpoint that waits for this node's log, if the log has got far enough.
+    pub(super) fn write_checkpoint(&mut self, replicator: &Replicator, outbox: &mut Outbox) {
+        let (durable, storage) =
+            (replicator.committed_and_durable(group(self.id)), &mut self.storage);
+        storage.checkpoint = match mem::take(&mut storage.checkpoint) {
+            Checkpoint::AwaitsLog(index, applied, image) if index <= durable => {
                 (storage.bytes_since_checkpoint, storage.checkpoint_asked_at) = (0, None);
                 storage.accounts_checkpointed = image.account_count() as u64;
                 outbox.disk(Job::Checkpoint { partition: self.id, applied, image });

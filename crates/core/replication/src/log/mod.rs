@@ -1,9 +1,12 @@
 //! One replica's Raft log, as far as it is held in memory.
 //!
 //! ```text
-//! base           window_start          applied                committed               last
-//!  | on disk only | kept for followers  | waiting to be applied | may yet be replaced  |
+//! base           window_start         applied            handed_out                    last
+//!  | on disk only | kept for followers | held by the caller | waiting to be handed out    |
 //! ```
+//!
+//! The caller is handed an entry as soon as it is known to be committed. The entry counts as
+//! applied only once it is also on this disk, and the leader's commit index has reached it.
 //!
 //! The term of every entry is known without the disk, so only a follower that is far behind causes
 //! a read.
@@ -37,6 +40,7 @@ pub struct Log {
     base: LogId,
     last: LogId,
     applied: Applied,
+    handed_out: u64,
     /// The first position of each term, from one at or before `base`.
     terms: Vec<LogId>,
     window: VecDeque<Entry>,
@@ -58,6 +62,7 @@ impl Log {
             base,
             last: base,
             applied,
+            handed_out: base.index,
             terms: vec![base],
             window: VecDeque::new(),
             controls: VecDeque::new(),
@@ -78,6 +83,11 @@ impl Log {
 
     pub fn applied(&self) -> &Applied {
         &self.applied
+    }
+
+    /// The index of the last entry that `hand_out_next` has returned.
+    pub fn handed_out(&self) -> u64 {
+        self.handed_out
     }
 
     pub fn unapplied_bytes(&self) -> u64 {
@@ -142,10 +152,8 @@ impl Log {
 
     /// Replaces whatever the log holds from this entry's index on.
     pub fn append(&mut self, entry: Entry) {
-        assert!(
-            self.applied.index < entry.index && entry.index <= self.last.index + 1,
-            "a gap in the log"
-        );
+        assert!(self.handed_out < entry.index, "a committed entry is being replaced");
+        assert!(entry.index <= self.last.index + 1, "a gap in the log");
         if entry.index <= self.last.index {
             let replaced = self.window.drain((entry.index - self.window_start()) as usize..);
             self.unapplied_bytes -= replaced.map(|entry| weight(&entry)).sum::<u64>();
@@ -162,12 +170,17 @@ impl Log {
         self.window.push_back(entry);
     }
 
-    /// Applies one more entry and returns its payload. Control entries and Raft's no-op entries
-    /// have an empty payload.
-    pub fn apply_next(&mut self, window_bytes: u64) -> Bytes {
-        assert!(self.applied.index < self.last.index, "there is no entry to apply");
+    /// Returns the payload of the next entry, which must be committed. Control entries and Raft's
+    /// no-op entries have an empty payload.
+    pub fn hand_out_next(&mut self) -> Bytes {
+        self.handed_out += 1;
+        self.entries_from(self.handed_out).next().expect("the entry is in the log").data.clone()
+    }
+
+    /// Counts one more entry as applied, after which it may leave memory.
+    pub fn apply_next(&mut self, window_bytes: u64) {
+        assert!(self.applied.index < self.handed_out, "there is no entry to apply");
         let entry = &self.window[(self.applied.index + 1 - self.window_start()) as usize];
-        let payload = entry.data.clone();
         (self.applied.term, self.applied.index) = (entry.term, entry.index);
         self.unapplied_bytes -= weight(entry);
         self.applied_bytes += weight(entry);
@@ -179,7 +192,6 @@ impl Log {
         while let Some(oldest) = self.window.pop_front_if(|_| self.applied_bytes > window_bytes) {
             self.applied_bytes -= weight(&oldest);
         }
-        payload
     }
 
     /// Compacts the log up to `index`, which must have been applied.

@@ -98,6 +98,7 @@ impl Replica {
         self.follow_role(cluster);
         self.take_entries();
         self.take_commits(cluster);
+        self.advance_applied(cluster);
         for message in take(&mut self.raft.msgs) {
             self.pass_on(cluster, &message);
         }
@@ -148,6 +149,7 @@ impl Replica {
 
     fn take_control(&mut self, cluster: &ClusterView, position: LogId, control: Control) {
         self.log_config.note(position.index, &control);
+        self.last_control = position.index;
         // Write the commit index now. Otherwise an idle group would restart after a power loss and
         // still wait for its former voters.
         self.storage.commit_matters |= matches!(control, Control::ConfChangeDone);

@@ -19,6 +19,7 @@ impl Replica {
             return;
         }
         self.after_sync.forget(node);
+        self.acks.forget(node);
         self.raft
             .mut_prs()
             .get_mut(node.0.into())
@@ -46,6 +47,9 @@ impl Replica {
         use MessageType::*;
         if !self.restart_recovery.has_rejoined() || !self.group_config.all().has(from) {
             return;
+        }
+        if let Message::AppendAck { index, .. } = message {
+            self.acks.note(from, term, index);
         }
         let blank = |msg_type| eraftpb::Message {
             msg_type,
@@ -84,7 +88,14 @@ impl Replica {
                 self.drain_raft(cluster);
             }
             _ if term < self.raft.term => {}
-            Message::AppendAck { index, committed } if index <= self.log().last().index => {
+            Message::Commit(position) => {
+                if self.raft.raft_log.maybe_commit(position.index, position.term) {
+                    self.drain_raft(cluster);
+                }
+            }
+            Message::AppendAck { index, committed }
+                if self.leader.is_some() && index <= self.log().last().index =>
+            {
                 self.note_appended(from, index, committed);
                 self.step(cluster, eraftpb::Message { index, ..blank(MsgAppendResponse) });
             }

@@ -9,6 +9,7 @@
 //! | `election` | When to campaign |
 //! | `replicate`, `witness_gate` | What to send to the followers, and to the witness |
 //! | `conf_change`, `leader_transfer` | Who should vote, and who should lead |
+//! | `learn` | Which entries are committed, before the leader says so |
 //! | `catch_up` | When to compact the log, and when to fetch a checkpoint |
 //!
 //! Invariant: between calls, raft-rs holds no entry that `Log` lacks, and no unsent message.
@@ -20,6 +21,7 @@ mod election;
 mod inbox;
 mod leader;
 mod leader_transfer;
+mod learn;
 mod relocate;
 mod replicate;
 pub mod storage;
@@ -34,6 +36,7 @@ use raft::{Raft, StateRole};
 use self::catch_up::CatchUp;
 use self::election::Election;
 use self::leader::Leader;
+use self::learn::Acks;
 #[cfg(feature = "simulation")]
 pub use self::storage::GroupState;
 use self::storage::Storage;
@@ -63,6 +66,9 @@ pub struct Replica {
     /// The configuration as of `committed_here()`. Control entries take effect without waiting for
     /// the caller to apply the payloads before them.
     log_config: LogConfig,
+    /// The index of the last control entry that has taken effect since this replica started.
+    last_control: u64,
+    acks: Acks,
     /// For each node, the incarnation in its newest committed recovery entry, and that entry's
     /// position.
     recovery_entries: BTreeMap<NodeId, (u64, LogId)>,
@@ -101,6 +107,8 @@ impl Replica {
             founding,
             raft: consensus::start(cluster.me(), &group_config, log_config.voters, log, state),
             log_config,
+            last_control: 0,
+            acks: Acks::default(),
             recovery_entries: BTreeMap::new(),
             restart_recovery: RestartRecovery::begin(group),
             storage,
@@ -143,24 +151,41 @@ impl Replica {
     }
 
     pub fn next_committed(&mut self, cluster: &ClusterView) -> Option<(u64, Bytes)> {
-        while self.log().applied().index < self.committed_here() {
-            let served = self.leading();
-            let payload = self.raft.mut_store().apply_next(cluster.tuning().window_bytes);
-            self.has_news |= served != self.leading();
-            self.dirty = true;
+        let committed = self.known_committed(cluster);
+        while self.log().handed_out() < committed {
+            let payload = self.raft.mut_store().hand_out_next();
+            self.advance_applied(cluster);
             if !payload.is_empty() {
-                return Some((self.log().applied().index, payload));
+                return Some((self.log().handed_out(), payload));
             }
         }
         None
+    }
+
+    /// Counts as applied the entries that have been handed out, and are committed and on this disk.
+    fn advance_applied(&mut self, cluster: &ClusterView) {
+        let served = self.leading();
+        while self.log().applied().index < self.committed_here().min(self.log().handed_out()) {
+            self.raft.mut_store().apply_next(cluster.tuning().window_bytes);
+        }
+        self.has_news |= served != self.leading();
+    }
+
+    /// How far `next_committed` has got, in the form that a checkpoint stores.
+    pub fn handed_out(&self) -> Applied {
+        let (log, index) = (self.log(), self.log().handed_out());
+        let term = log.position(index).expect("only what is applied is compacted").term;
+        let mut applied = log.applied().clone();
+        (applied.term, applied.index, applied.log_config) = (term, index, log.config_at(index));
+        applied
     }
 
     pub fn committed_and_durable(&self) -> u64 {
         self.log().applied().index.min(self.storage.durable.index)
     }
 
-    pub fn has_applied_all(&self) -> bool {
-        self.log().applied().index >= self.raft.raft_log.committed
+    pub fn has_applied_all(&self, cluster: &ClusterView) -> bool {
+        self.log().handed_out() >= self.known_committed(cluster)
     }
 
     pub fn leading(&self) -> Option<u64> {

@@ -4,6 +4,9 @@
 //! without waiting for earlier acknowledgements. That includes the learners, because each node
 //! answers its own gateway.
 //!
+//! A follower that can learn of a commit from the voters gets the commit index with the next entry,
+//! or after a tick or two if there is none. Any other follower is told at once.
+//!
 //! A follower that is sent entries that are already committed is catching up, and is throttled so
 //! that live traffic keeps its latency. Its budget includes the growth of the log, so it always
 //! catches up in the end.
@@ -24,6 +27,7 @@ use crate::log::{Log, weight};
 use crate::log_id::LogId;
 use crate::packet::{Append, Message, WireEntry};
 use crate::replica_status::Backlog;
+use crate::topology::voters::NodeSet;
 use crate::topology::{GroupId, NodeId};
 
 /// The leader's replication state for one follower, like `Progress` in other Raft libraries.
@@ -138,14 +142,21 @@ impl FollowerStream {
         }
     }
 
-    /// Sends an empty append to deliver a new commit index when no entry carries it, or to find out
-    /// whether earlier appends were lost.
+    /// The commit index, as far as the entries that have been sent reach.
+    fn commit_owed(&self, committed: u64) -> u64 {
+        committed.min(self.next - 1)
+    }
+
+    fn quiet_for(&self, cluster: &ClusterView) -> Time {
+        self.sent_at.map_or(Time::MAX, |at| cluster.now() - at)
+    }
+
+    /// Sends an empty append if an answer is overdue, to find out whether earlier messages were lost.
     fn send_empty_append(&mut self, cluster: &mut ClusterView, source: &Source) {
-        let quiet_for = self.sent_at.map_or(Time::MAX, |at| cluster.now() - at);
-        let owed = source.committed.min(self.next - 1);
-        let unanswered = self.probing || self.matched < self.next - 1 || self.commit_known < owed;
-        if self.commit_sent < owed || unanswered && quiet_for >= 2 * cluster.answer_time(self.node)
-        {
+        let unanswered = self.probing
+            || self.matched < self.next - 1
+            || self.commit_known < self.commit_owed(source.committed);
+        if unanswered && self.quiet_for(cluster) >= 2 * cluster.answer_time(self.node) {
             self.send(cluster, source, Vec::new());
         }
     }
@@ -154,7 +165,7 @@ impl FollowerStream {
         let previous = source.log.position(self.next - 1).expect("a feed stays within the log");
         self.next += entries.len() as u64;
         (self.commit_sent, self.sent_at) =
-            (source.committed.min(self.next - 1), Some(cluster.now()));
+            (self.commit_owed(source.committed), Some(cluster.now()));
         let dependencies = if entries.is_empty() {
             CommitDependencies::default()
         } else {
@@ -212,6 +223,27 @@ impl Replica {
                 follower.send_entries(cluster, &source, !starved);
             }
             follower.send_empty_append(cluster, &source);
+        }
+        self.announce_commit(cluster);
+    }
+
+    /// Sends the commit index to the followers that need it, if no entry has carried it.
+    fn announce_commit(&mut self, cluster: &mut ClusterView) {
+        let Some(leader) = &self.leader else { return };
+        let committed = self.raft.raft_log.committed;
+        let is_due = |follower: &&FollowerStream| {
+            !follower.probing
+                && follower.commit_sent < follower.commit_owed(committed)
+                && (follower.quiet_for(cluster) >= TICK
+                    || !self.learns_unaided(follower.node, cluster))
+        };
+        let due: NodeSet = leader.followers.iter().filter(is_due).map(|it| it.node).collect();
+        let followers = self.leader.iter_mut().flat_map(|leader| &mut leader.followers);
+        for follower in followers.filter(|follower| due.has(follower.node)) {
+            follower.commit_sent = follower.commit_owed(committed);
+            let position = self.raft.store().position(follower.commit_sent);
+            let message = Message::Commit(position.expect("a stream stays within the log"));
+            cluster.send(follower.node, self.group, self.raft.term, message);
         }
     }
 

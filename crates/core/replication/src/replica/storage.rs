@@ -6,7 +6,7 @@
 //! restarted replica could use a configuration that is two changes old, whose quorums need not
 //! overlap with the current ones.
 
-use std::mem::take;
+use std::mem::{replace, take};
 
 use serde::{Deserialize, Serialize};
 
@@ -137,8 +137,11 @@ impl Replica {
 
     pub fn finish_write(&mut self, cluster: &mut ClusterView) {
         let written = self.storage.written;
-        self.storage.durable = written;
+        let has_grown = replace(&mut self.storage.durable, written) != written;
         self.after_sync.release(cluster, self.group);
+        if has_grown {
+            self.acknowledge_to_peers(cluster);
+        }
         if written.index > self.raft.raft_log.persisted {
             self.raft.on_persist_entries(written.index, written.term);
             self.drain_raft(cluster);

@@ -169,20 +169,27 @@ impl Replicator {
     }
 
     /// The next committed payload and its index. The caller applies it at once, and sets the pace.
+    /// The entry is durable on a quorum, but it may not be on this node's disk yet.
     pub fn next_committed(&mut self, group: GroupId) -> Option<(u64, Bytes)> {
         self.replicas.get_mut(group)?.next_committed(&self.cluster)
     }
 
     /// Whether `next_committed` has returned all that is known here to be committed.
     pub fn has_applied_all(&self, group: GroupId) -> bool {
-        self.replicas.get(group).is_some_and(Replica::has_applied_all)
+        self.replicas.get(group).is_some_and(|replica| replica.has_applied_all(&self.cluster))
     }
 
-    /// How far `next_committed` has got, in the form that a checkpoint stores.
+    /// How many of the entries that `next_committed` has returned are on this node's disk, and are
+    /// covered by the leader's commit index. It is the index of the last of them.
+    pub fn committed_and_durable(&self, group: GroupId) -> u64 {
+        self.replicas.get(group).map_or(0, Replica::committed_and_durable)
+    }
+
+    /// How far `next_committed` has got, in the form that a checkpoint stores. The checkpoint must
+    /// not be written before `committed_and_durable` has reached it.
     pub fn applied(&self, group: GroupId) -> Applied {
         let origin = || Applied::origin(self.cluster.group_config(group));
-        let applied =
-            self.replicas.get(group).map_or_else(origin, |replica| replica.log().applied().clone());
+        let applied = self.replicas.get(group).map_or_else(origin, Replica::handed_out);
         Applied { dependencies: self.cluster.dependencies.clone(), ..applied }
     }
 

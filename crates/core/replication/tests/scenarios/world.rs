@@ -247,9 +247,9 @@ impl World {
             *count += 1;
         }
         let (applied, last) = (replicator.applied(group), machine.disk.checkpoints.get(&group));
-        if replicator.wants_checkpoint(group)
-            || applied.index >= last.map_or(0, |(last, _)| last.index) + CHECKPOINT_EVERY
-        {
+        let is_due = replicator.wants_checkpoint(group)
+            || applied.index >= last.map_or(0, |(last, _)| last.index) + CHECKPOINT_EVERY;
+        if is_due && replicator.committed_and_durable(group) >= applied.index {
             replicator.checkpointed(group, applied.index);
             machine
                 .disk
