@@ -283,7 +283,6 @@ fn hold(world: &mut World, from: Nodes) {
     let kinds = [
         Some(Append),
         Some(Acknowledgement),
-        Some(ReadIndex),
         Some(RequestVote),
         Some(Vote),
         Some(TimeoutNow),

@@ -186,7 +186,6 @@ fn replication_tuning(rng: &mut SimRng, percent: u32) -> replication::Tuning {
             &[4 * large_backlog_bytes],
             usual.full_backlog_bytes,
         ),
-        read_rounds_max: bound(rng, percent, &[2, 4], usual.read_rounds_max),
         ..usual
     }
 }

@@ -106,7 +106,10 @@ fn scripts_that_need(rule: Rule) -> &'static [&'static str] {
             "site_gets_back_its_old_disks_while_the_other_site_holds_the_grant",
             "site_gets_back_its_old_disks_as_it_is_given_the_grant_again",
         ],
-        Rule::ReadQuorum => &["read_at_a_leader_that_slept"],
+        Rule::LearnOwnTerm
+        | Rule::LearnFromSameTerm
+        | Rule::LearnFromVoters
+        | Rule::LearnUnderCurrentVoters => &[],
     }
 }
 

@@ -147,7 +147,6 @@ impl World<'_> {
             Assertion::Record(position) => {
                 self.check_witness_append(from, partition, term, position)
             }
-            Assertion::Confirmation => {}
         }
     }
 

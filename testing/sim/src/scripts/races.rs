@@ -277,7 +277,7 @@ fn elect_b2_if_it_may(world: &mut World) {
 }
 
 /// The leader is paused through an election. When it wakes, it receives a new read, and the
-/// ReadIndex answers for its earlier reads.
+/// acknowledgements of the barrier for its earlier read.
 fn read_at_a_leader_that_slept(world: &mut World) {
     world.hold(|packet| packet.goes(ALL, A1));
     world.read(A1);
@@ -288,7 +288,7 @@ fn read_at_a_leader_that_slept(world: &mut World) {
     depose_a1_and_wake_it_to_a_read(world);
 }
 
-pub fn depose_a1_and_wake_it_to_a_read(world: &mut World) {
+fn depose_a1_and_wake_it_to_a_read(world: &mut World) {
     world.pay_until_settled(B1);
     world.require("a1 believes that it leads", world.p0_replica(A1).leads);
     world.read(A1);
