@@ -10,6 +10,7 @@ use super::helpers::{P0, P1, P2, append};
 use super::scripts;
 use crate::clock::ms;
 use crate::failure::check;
+use crate::faults::FOR_EVER;
 use crate::invariants::Reference;
 use crate::network::Envelope;
 use crate::nodes::*;
@@ -127,7 +128,12 @@ fn deposed_leader_hears_the_commit_of_a_debit_that_it_logged(world: &mut World) 
     let new_leader = hide_the_next_election(world);
     let transfer = pay_from_p0_to_p1(world, new_leader);
     world.wait(15..=20);
+    // The followers learn of commits without a1, so epochs go on. If a1 logged one during the
+    // campaign, the candidate's log would be too short.
+    world.pause(A1, FOR_EVER);
+    world.wait(2..=3);
     elect(world, new_leader);
+    world.pause(A1, ms(0));
     read_at_a1_after(world, transfer);
 }
 
