@@ -41,8 +41,8 @@ pub struct Process {
     /// The calls that are waiting for a reply, each with the time on this machine's clock at which
     /// the node received it.
     pub calls: BTreeMap<CallId, Time>,
-    /// How many iterations in a row had no input and no effect, and yet asked for another at once.
-    /// This detects a busy loop.
+    /// How many iterations in a row had no input, executed nothing and had no effect, and yet asked
+    /// for another at once. This detects a busy loop.
     pub idle_iterations: u32,
     pub up_to_date: UpToDate,
 }

@@ -195,9 +195,16 @@ impl<'run> World<'run> {
             let is_told = now_known == known || process.node.status().topology_version == now_known;
             check!(is_told, "a status call in this iteration would report an old topology");
         }
+        let steps_executed = |node: &Node| -> u64 {
+            let executors = self.setup.placement.all().filter_map(|it| node.executor(it));
+            executors.map(|it| it.sent().0 + it.partition().epoch().0).sum()
+        };
+        let executed_before = steps_executed(&process.node);
         process.node.poll(reading, &mut effects);
         process.next_iteration_at = clock.when(process.node.wake_at()).max(self.now + us(1));
-        let spins = !had_input && effects.is_empty() && process.node.wake_at() <= reading;
+        let has_executed = steps_executed(&process.node) != executed_before;
+        let spins =
+            !had_input && !has_executed && effects.is_empty() && process.node.wake_at() <= reading;
         process.idle_iterations = if spins { process.idle_iterations + 1 } else { 0 };
         if process.idle_iterations > IDLE_ITERATIONS_MAX {
             fail!(

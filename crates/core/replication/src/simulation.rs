@@ -81,6 +81,12 @@ impl Packet {
         [self.from_incarnation, self.to_incarnation]
     }
 
+    /// Whether this is a heartbeat in which some replica reports a full backlog.
+    pub fn reports_full_backlog(&self) -> bool {
+        let Body::Heartbeat(heartbeat) = &self.body else { return false };
+        heartbeat.statuses.iter().flatten().any(|status| status.backlog == Backlog::Full)
+    }
+
     pub fn since(&self) -> u64 {
         self.since
     }

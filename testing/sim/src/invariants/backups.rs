@@ -11,9 +11,13 @@ use node::{Input, Time};
 use service::{Call, Reply};
 
 use super::Reference;
+use crate::clock::ms;
 use crate::coverage::Seen;
 use crate::failure::{check, fail};
 use crate::world::World;
+
+/// A request for a cut may be dropped, so it is repeated as the backup command would.
+const CUT_REQUESTS_MAX: usize = 5;
 
 impl World<'_> {
     /// Asks some nodes to begin a backup cut. The cut's tag is the time at which it was first asked
@@ -29,9 +33,14 @@ impl World<'_> {
             let cuts = &world.invariants.reference(AuditLog::ADMIN_PARTITION).backup_cuts;
             cuts.values().any(|cut| cut.tag() == tag)
         };
-        let gateway = self.any_gateway().expect("every node is running");
-        self.give(gateway, Input::Cut(tag));
-        self.await_that("the last backup cut is taken", is_taken);
+        for _ in 0..CUT_REQUESTS_MAX {
+            let gateway = self.any_gateway().expect("every node is running");
+            self.give(gateway, Input::Cut(tag));
+            if self.run_until(ms(500), is_taken) {
+                return;
+            }
+        }
+        fail!(Stuck, "an idle cluster takes no backup cut");
     }
 
     /// Restores each backup cut, and checks that it invents no decision, lacks none that had been

@@ -15,6 +15,7 @@ use replication::{LogId, NodeId};
 
 use super::logs::{group, voters};
 use super::quorums::Quorums;
+use crate::coverage::Seen;
 use crate::network::Envelope;
 use crate::nodes::{A, B, DATA, Nodes, W, name};
 use crate::trace::say;
@@ -126,6 +127,7 @@ impl World<'_> {
             return;
         };
         self.invariants.protocol.quorums.note_sent(from, packet);
+        self.trace.coverage.note_if(packet.reports_full_backlog(), Seen::FullBacklog);
         if W.has(from) {
             let (told, stored) = (packet.grant(), self.machine(from).disk.contents.grant());
             invariant!(

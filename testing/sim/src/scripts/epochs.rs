@@ -26,6 +26,7 @@ scripts![
     rivals_for_an_id_are_answered_after_a_stall,
     transfers_drain_through_a_leader_whose_backlog_is_full,
     logs_stop_growing_while_one_is_stalled,
+    leader_cannot_read_the_entries_that_its_next_commit_needs,
 ];
 
 /// Has the leader of the credit's partition `to` answer a transfer, and kills it.
@@ -241,4 +242,28 @@ fn logs_stop_growing_while_one_is_stalled(world: &mut World) {
     world.run(ms(5000));
     check!(latest(world) == halfway, "the logs grow from {halfway:?} to {:?}", latest(world));
     world.resume();
+}
+
+/// a1 can commit only once b1 has caught up, and cannot read what b1 lacks. It cannot replace those
+/// entries with a checkpoint either, because no further epoch becomes stable.
+fn leader_cannot_read_the_entries_that_its_next_commit_needs(world: &mut World) {
+    world.quiesce();
+    let tuning = &mut world.setup.tuning;
+    (tuning.checkpoint_after_bytes, tuning.replication.window_bytes) = (u64::MAX / 4, 0);
+    world.restart(ALL);
+    world.reach("a1 leads again", |world| world.is_normal() && world.p0_replica(A1).leads);
+    let lag = |nodes| move |it: &Envelope| append(it, ALL, nodes) && it.partition() == Some(P0);
+    world.hold(lag(B1 | B3));
+    for _ in 0..5 {
+        world.pay_until_settled(A1);
+    }
+    world.damage_disk(A1.id(), 100);
+    world.kill(B2);
+    // The restart loses the appends that were held back.
+    world.kill(B1 | B3);
+    world.repair_links();
+    world.wait(1..=2);
+    world.start(B1 | B3);
+    world.start_load();
+    world.expect_service_at(A2);
 }

@@ -99,7 +99,7 @@ fn checkpoint_arrives_after_the_log_has_passed_it(world: &mut World) {
     let end_of_b1 = world.p0_replica(B1).last.index;
     // Both keep sending heartbeats, so the others retain their logs for them. b3 stays behind
     // throughout.
-    world.hold(|packet| append(packet, ALL, B1 | B3));
+    world.hold(|packet| append(packet, ALL, B1 | B3) && packet.partition() == Some(P0));
     let is_past_b1 =
         |world: &World, node: Nodes| world.disk(node).checkpoint_index(group(P0)) > end_of_b1;
     while !is_past_b1(world, A1) {
@@ -114,7 +114,7 @@ fn checkpoint_arrives_after_the_log_has_passed_it(world: &mut World) {
     world.campaign(A1, P0);
     world.reach("a1 leads again", |world| world.leader(P0) == Some(A1.id()));
     world.wait(5..=10);
-    world.hold(|packet| append(packet, ALL, B3));
+    world.hold(|packet| append(packet, ALL, B3) && packet.partition() == Some(P0));
     world.reach("b1 copies a checkpoint", |world| {
         world.machine(B1.id()).disk.any(|task| matches!(task, Task::Fetch { .. }))
     });

@@ -53,12 +53,23 @@ pub(super) struct Storage {
     checkpoint: Checkpoint,
     /// When the last checkpoint was asked for, if it has not been written.
     checkpoint_asked_at: Option<Time>,
-    /// The bytes of log that have been taken since the last checkpoint, and its number of accounts.
-    bytes_since_checkpoint: u64,
+    log_bytes: LogBytes,
+    /// The number of accounts in the last checkpoint.
     accounts_checkpointed: u64,
-    /// The bytes of log that do not count yet: see [`IDLE_BYTES_MAX`].
-    idle_bytes: u64,
     backup_cut: Option<Arc<BackupCut>>,
+}
+
+/// Places in the log, in bytes since this replica started.
+#[derive(Clone, Copy, Debug, Default)]
+struct LogBytes {
+    /// The end of the entries that the executor has taken.
+    taken: u64,
+    /// The end of those that count towards a checkpoint: see [`IDLE_BYTES_MAX`].
+    counted: u64,
+    /// The end of the entry of the latest checkpoint that was attempted, and of the last that went
+    /// to the disk.
+    attempted: u64,
+    checkpointed: u64,
 }
 
 #[derive(Debug)]
@@ -95,9 +106,8 @@ impl Storage {
             last_index: 0,
             checkpoint: Checkpoint::None,
             checkpoint_asked_at: None,
-            bytes_since_checkpoint: 0,
+            log_bytes: LogBytes::default(),
             accounts_checkpointed: ledger.account_count() as u64,
-            idle_bytes: 0,
             backup_cut: None,
         }
     }
@@ -157,12 +167,13 @@ impl Replica {
         replicator: &Replicator,
     ) {
         self.storage.last_index = index;
-        let Storage { bytes_since_checkpoint, idle_bytes, .. } = &mut self.storage;
-        *idle_bytes += len as u64 + ENTRY_OVERHEAD_BYTES;
-        if !entry.commands.is_empty() || *idle_bytes >= IDLE_BYTES_MAX {
-            *bytes_since_checkpoint += mem::take(idle_bytes);
+        let bytes = &mut self.storage.log_bytes;
+        bytes.taken += len as u64 + ENTRY_OVERHEAD_BYTES;
+        if !entry.commands.is_empty() || bytes.taken >= bytes.counted + IDLE_BYTES_MAX {
+            bytes.counted = bytes.taken;
         }
         if matches!(self.storage.checkpoint, Checkpoint::AwaitsEntry) {
+            bytes.attempted = bytes.taken;
             let applied = replicator.applied(group(self.id));
             self.storage.checkpoint = Checkpoint::AwaitsExecution(entry.epoch, applied);
         }
@@ -247,7 +258,8 @@ impl Replica {
             (replicator.committed_and_durable(group(self.id)), &mut self.storage);
         storage.checkpoint = match mem::take(&mut storage.checkpoint) {
             Checkpoint::AwaitsLog(index, applied, image) if index <= durable => {
-                (storage.bytes_since_checkpoint, storage.checkpoint_asked_at) = (0, None);
+                storage.log_bytes.checkpointed = storage.log_bytes.attempted;
+                storage.checkpoint_asked_at = None;
                 storage.accounts_checkpointed = image.account_count() as u64;
                 outbox.disk(Job::Checkpoint { partition: self.id, applied, image });
                 Checkpoint::Writing
@@ -259,7 +271,7 @@ impl Replica {
     /// Returns how much a restart would have to replay, as a percentage of the amount that calls
     /// for a checkpoint. It is 0 for a while after an attempt that gave up.
     pub fn checkpoint_urgency(&self, replicator: &Replicator, tuning: &Tuning, now: Time) -> u64 {
-        let Storage { checkpoint_asked_at, accounts_checkpointed, .. } = self.storage;
+        let Storage { checkpoint_asked_at, accounts_checkpointed, log_bytes, .. } = self.storage;
         if !replicator.holds_group(group(self.id))
             || checkpoint_asked_at.is_some_and(|at| now < at + 2 * CHECKPOINT_PATIENCE)
         {
@@ -271,7 +283,8 @@ impl Replica {
         let opened = self.ledger().account_count() as u64 - accounts_checkpointed;
         let worth =
             tuning.checkpoint_after_bytes.max(accounts_checkpointed * LOG_BYTES_PER_ACCOUNT);
-        100 * (self.storage.bytes_since_checkpoint + opened * ACCOUNT_BYTES) / worth
+        let logged = log_bytes.counted.saturating_sub(log_bytes.checkpointed);
+        100 * (logged + opened * ACCOUNT_BYTES) / worth
     }
 
     pub fn is_checkpointing(&self) -> bool {

@@ -129,6 +129,12 @@ impl Leader {
         self.those(|lag| now < lag.last_caught_up + time)
     }
 
+    /// Whether entries have been waiting for a failure timeout, and none has committed.
+    pub fn is_starved(&self, cluster: &ClusterView) -> bool {
+        let timeout = cluster.tuning().failure_timeout;
+        self.stalled_since.is_some_and(|since| cluster.now() >= since + timeout)
+    }
+
     fn those(&self, test: impl Fn(&PeerLag) -> bool) -> NodeSet {
         self.lags.iter().filter(|lag| test(lag)).map(|lag| lag.node).collect()
     }
@@ -178,10 +184,8 @@ impl Replica {
             leader.needs_witness = stalled
                 || !self.log_config.voters.is_quorum(leader.caught_up() & self.group_config.data());
         }
-        let starved = leader
-            .stalled_since
-            .is_some_and(|since| cluster.now() >= since + cluster.tuning().failure_timeout);
-        self.replicate_to_followers(cluster, starved);
+        let starved = leader.is_starved(cluster);
+        self.replicate_to_followers(cluster, tick, starved);
         self.replicate_to_witness(cluster, tick);
     }
 

@@ -54,7 +54,9 @@ impl Replica {
         leader: &Leader,
     ) -> Option<(NodeId, &'static str)> {
         let (tuning, voters) = (&cluster.tuning(), self.log_config.voters);
-        let can_wait = cluster.drain_state(self.me) < DrainState::Stopping;
+        // A leader in the site without the grant takes no proposals, and that stops every log.
+        let can_wait =
+            cluster.drain_state(self.me) < DrainState::Stopping && !cluster.is_excluded(self.me);
         if can_wait
             && leader.last_transfer.is_some_and(|at| cluster.now() < at + tuning.stable_after)
         {
@@ -88,6 +90,11 @@ impl Replica {
                 first(transferees)?,
                 "this replica does not vote, or its site lacks the grant",
             ));
+        }
+        // A checkpoint replaces a damaged entry only once later entries have committed, and those
+        // may be waiting for a follower that needs the damaged one.
+        if self.wants_checkpoint() && leader.is_starved(cluster) {
+            return Some((first(transferees)?, "this replica cannot read its log"));
         }
         if let Some(transferee) =
             first(transferees).filter(|&transferee| drain_state(transferee) < drain_state(self.me))

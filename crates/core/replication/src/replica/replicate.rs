@@ -197,7 +197,12 @@ fn batch<'a>(entries: impl Iterator<Item = &'a Entry>, allowance: u64) -> (Vec<W
 impl Replica {
     /// Sends each follower what is due. `starved` means that commits have stopped, so there is no
     /// live traffic to protect, and catching up is not throttled.
-    pub(super) fn replicate_to_followers(&mut self, cluster: &mut ClusterView, starved: bool) {
+    pub(super) fn replicate_to_followers(
+        &mut self,
+        cluster: &mut ClusterView,
+        tick: bool,
+        starved: bool,
+    ) {
         let Some(leader) = &mut self.leader else { return };
         let (log, committed) = (self.raft.store(), self.raft.raft_log.committed);
         let source = Source {
@@ -205,7 +210,8 @@ impl Replica {
             term: self.raft.term,
             log,
             committed,
-            unreadable: self.catch_up.unreadable,
+            // No checkpoint can replace the entry while nothing commits, so try to read it again.
+            unreadable: self.catch_up.unreadable.filter(|_| !(starved && tick)),
         };
         for follower in &mut leader.followers {
             if follower.next <= log.base().index || !leader.listening.has(follower.node) {
@@ -286,13 +292,14 @@ impl Replica {
     /// Takes entries that were read from the disk. Only applied entries are read, and those never
     /// change, so any stream that is waiting for this index can use them.
     pub fn log_read(&mut self, read: LogRead, entries: &[Entry]) {
-        if entries.is_empty() && read.from > self.log().base().index {
+        let is_news = Some(read.from) > self.catch_up.unreadable;
+        if entries.is_empty() && read.from > self.log().base().index && is_news {
             tracing::error!(
                 group = self.group.0,
                 index = read.from,
                 "an entry of the log is damaged: a checkpoint will replace it"
             );
-            self.catch_up.unreadable = self.catch_up.unreadable.max(Some(read.from));
+            self.catch_up.unreadable = Some(read.from);
         }
         for follower in self.leader.iter_mut().flat_map(|leader| &mut leader.followers) {
             if follower.next == read.from && follower.read.is_empty() {
