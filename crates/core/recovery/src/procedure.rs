@@ -182,7 +182,11 @@ fn complete<M: Machines>(
     });
     // Only a folder that has been emptied since the earlier run is not sealed, or else the next
     // step refuses it.
-    let emptied = remaining.clone().into_iter().filter(|(_, folder)| folder.is_blank()).collect();
+    let emptied = remaining
+        .clone()
+        .into_iter()
+        .filter(|(_, folder)| !folder.has_heard_from_its_ledger())
+        .collect();
     seal(machines, &emptied, plan.old_ledger)?;
     let converted = convert(machines, plan, &remaining.into_keys().collect::<Vec<_>>(), true)?;
     Ok(folders.clone().into_iter().chain(converted).collect())

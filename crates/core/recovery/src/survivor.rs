@@ -127,7 +127,8 @@ impl Folder {
                 // up. Raft would not replace those, and the node would serve a history of its own.
                 let is_planned = plan.survivors.get(name) == Some(&self.disk);
                 // A folder that has been emptied since the seal joins as any empty disk does.
-                let is_fit = self.has_begun(plan) || self.sealed && (is_planned || self.is_blank());
+                let is_fit = self.has_begun(plan)
+                    || self.sealed && (is_planned || !self.has_heard_from_its_ledger());
                 let has_rival = self.plan.as_ref().is_some_and(|it| Some(it.ledger) != self.ledger)
                     && !self.has_begun(plan);
                 if is_fit && !has_rival { Ok(true) } else { Err(StepRefused::NotTheSealedFolder) }

@@ -7,7 +7,9 @@ use replication::offline::{DiskSummary, Grant, LogSummary, NodeSet, UpToDate, Vo
 use replication::{GroupId, Location, LogId, Machine, NodeId, Site, Topology};
 use uuid::Uuid;
 
-use crate::{Folder, Folders, Plan, Reason, Refusal, Roster, Step, StepRefused};
+use crate::{
+    Folder, Folders, Machines, Plan, Reason, Refusal, Roster, Step, StepRefused, Stop, recover,
+};
 
 const NAMES: [&str; 7] = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"];
 const OLD: Uuid = Uuid::from_u128(1);
@@ -359,4 +361,56 @@ fn a_seal_that_arrives_late_does_not_stop_the_new_ledger() {
         Folder { ledger: Some(NEW), ..Folder::default() }.needs("b1", &step),
         Err(StepRefused::Changed)
     );
+}
+
+/// Machines that check each step, and carry out only a seal.
+struct Sealing(Folders);
+
+impl Machines for Sealing {
+    type Error = StepRefused;
+
+    fn perform(&mut self, names: &[String], step: &Step) -> Result<Folders, StepRefused> {
+        let mut named = self.0.iter_mut().filter(|(name, _)| names.contains(name));
+        named.try_for_each(|(name, folder)| {
+            folder.sealed |= folder.needs(name, step)? && matches!(step, Step::Seal { .. });
+            Ok(())
+        })?;
+        Ok(self.0.clone().into_iter().filter(|(name, _)| names.contains(name)).collect())
+    }
+
+    fn new_ledger_id(&mut self, _: Uuid) -> Uuid {
+        Uuid::max()
+    }
+
+    fn confirm(&mut self, _: &Plan) -> Result<bool, StepRefused> {
+        Ok(false)
+    }
+
+    fn confirm_resuming(&mut self, _: &Plan, _: &[String]) -> Result<bool, StepRefused> {
+        Ok(true)
+    }
+
+    fn record(&mut self, _: &Plan) -> Result<(), StepRefused> {
+        Ok(())
+    }
+}
+
+/// The plan never checked its commit dependencies. If it belongs to a later ledger, a seal would
+/// also stop one of that ledger's nodes.
+#[test]
+fn a_resumed_recovery_does_not_take_a_directory_that_has_heard_from_a_ledger_for_an_empty_one() {
+    for (ledger, sealed) in [(Uuid::from_u128(3), false), (OLD, true)] {
+        let mut folders = folders(nodes("b1 b2 b3 witness"), Some(Site::A));
+        folders.get_mut("b1").unwrap().plan = Some(plan(&folders).unwrap().into());
+        folders.values_mut().for_each(|folder| folder.sealed = true);
+        let mut b3 = Folder { ledger: Some(ledger), sealed, ..Folder::default() };
+        b3.disk.dependencies.note(GROUP, at(19, 807));
+        folders.insert("b3".into(), b3.clone());
+
+        let names: Vec<_> = folders.keys().cloned().collect();
+        let mut machines = Sealing(folders);
+        let result = recover(&mut machines, roster(), &names);
+        assert_eq!(machines.0["b3"], b3);
+        assert!(matches!(result, Err(Stop::Failed(StepRefused::NotTheSealedFolder))), "{result:?}");
+    }
 }
