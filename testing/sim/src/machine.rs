@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use node::disk::Done;
 use node::{CallId, Input, Node, Time};
+use recovery::UpToDateTimer;
 use replication::{Maintenance, NodeId, Topology};
 use uuid::Uuid;
 
 use crate::clock::Clock;
 use crate::disk::{Contents, Disk, Task};
-use crate::recovery::{FIRST_LEDGER, Metadata, UpToDate};
+use crate::recovery::{FIRST_LEDGER, Metadata};
 use crate::setup::Setup;
 
 pub struct Machine {
@@ -47,7 +48,7 @@ pub struct Process {
     /// How many iterations in a row had no input and no effect, and yet asked for another at once.
     /// This detects a busy loop.
     pub idle_iterations: u32,
-    pub up_to_date: UpToDate,
+    pub up_to_date: UpToDateTimer,
 }
 
 impl Machine {
@@ -110,7 +111,7 @@ impl Process {
             is_stopping: false,
             calls: BTreeMap::new(),
             idle_iterations: 0,
-            up_to_date: UpToDate::default(),
+            up_to_date: UpToDateTimer::default(),
         }
     }
 }

@@ -16,6 +16,7 @@
 //! | `plan` | which logs are kept, who votes, and whether the logs are consistent with each other |
 //! | `risk` | whether the lost machines may have acknowledged a transfer that no survivor has |
 //! | `procedure` | the order of the steps, which makes the command safe to kill and to run again |
+//! | `up_to_date` | when a running node notes the time up to which it has every transfer |
 
 mod plan;
 mod procedure;
@@ -23,8 +24,10 @@ mod risk;
 mod survivor;
 #[cfg(test)]
 mod tests;
+mod up_to_date;
 
 pub use plan::{Plan, Refusal, Roster};
 pub use procedure::{Machines, Outcome, Stop, recover};
 pub use risk::{Reason, Risk};
 pub use survivor::{Folder, Folders, Step, StepRefused};
+pub use up_to_date::UpToDateTimer;

@@ -43,7 +43,6 @@ pub enum Step {
     /// the old ledger even if it is given an old volume or an empty one.
     ///
     /// A machine whose file already has a later ID refuses, unless a survivor has stored the plan.
-    /// Otherwise two operators could each convert some of the survivors.
     Adopt { plan: Box<Plan>, is_stored: bool },
     /// Stores the plan, writes [`DiskSummary::conversion`] unless it is written, and then, in one
     /// atomic step, gives the folder the new ID and removes the seal.
@@ -61,6 +60,21 @@ pub enum StepRefused {
          folder, or name the machine as lost"
     )]
     NotTheSealedFolder,
+    #[error("another recovery is under way on this machine; let only one operator run the command")]
+    Rival,
+}
+
+impl Step {
+    /// Checks the step against the ledger ID in the machine's own cluster file. Without this check,
+    /// two operators could each convert some of the survivors, to different ledgers.
+    pub fn check_cluster_file(&self, ledger: Uuid) -> Result<(), StepRefused> {
+        let has_rival = match self {
+            Self::Adopt { plan, is_stored } => !is_stored && ledger > plan.ledger,
+            Self::Convert(plan) => ledger != plan.ledger,
+            Self::Inspect | Self::Seal { .. } | Self::Start => false,
+        };
+        if has_rival { Err(StepRefused::Rival) } else { Ok(()) }
+    }
 }
 
 impl Folder {

@@ -118,8 +118,8 @@ impl EventLoop {
                 );
             }
             let instant = Instant::now();
-            up_to_date.follow(instant, gap > STALL_THRESHOLD, &self.node);
             let now = instant - self.started;
+            up_to_date.follow(now, &self.node);
             self.links.each(|peer, link| match readable.next() {
                 Some(true) => link.receive(&mut buffer, instant, |it| {
                     self.node.step(now, Input::Message(peer, it))

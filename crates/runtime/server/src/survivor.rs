@@ -14,9 +14,6 @@ use uuid::Uuid;
 
 use crate::setup::{self, ClusterIdentity};
 
-const RIVAL: &str =
-    "another recovery is under way on this machine; let only one operator run the command";
-
 /// Whatever runs the node on this machine, such as systemd.
 pub trait Service {
     /// Returns once the process has ended.
@@ -69,21 +66,19 @@ impl Survivor<'_> {
     }
 
     fn change(&self, claim: &Claim, folder: &Folder, step: &Step) -> Result<()> {
+        if self.owns_cluster_file {
+            step.check_cluster_file(Cluster::load(&self.cluster.file)?.id)?;
+        }
         match step {
             Step::Inspect | Step::Start => Ok(()),
             Step::Seal { ledger, .. } => Ok(claim.seal(&self.identity(*ledger)?)?),
             Step::Adopt { .. } if !self.owns_cluster_file => Ok(()),
-            Step::Adopt { plan, is_stored } => {
+            Step::Adopt { plan, .. } => {
                 let mut cluster = Cluster::load(&self.cluster.file)?;
-                ensure!(*is_stored || cluster.id <= plan.ledger, RIVAL);
                 adopt(&mut cluster, plan);
                 Ok(cluster.save()?)
             }
             Step::Convert(plan) => {
-                ensure!(
-                    !self.owns_cluster_file || Cluster::load(&self.cluster.file)?.id == plan.ledger,
-                    RIVAL
-                );
                 claim.store_plan(&serde_json::to_vec(plan)?)?;
                 if !folder.has_written(plan) {
                     let me = plan

@@ -1,24 +1,15 @@
-//! Records, once a second, a time before which this node has stored every acknowledged transfer.
-//!
-//! If the other machines are lost, `meridian recover` tells the members to send again whatever was
-//! acknowledged after that time. No answer depends on it.
+//! Stores the notes of [`UpToDateTimer`] on a thread of its own, so that the event loop never waits
+//! for their fsync.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender};
-use std::time::{Duration, Instant};
 
-use node::Node;
+use node::{Node, Time};
+use recovery::UpToDateTimer;
 use store::Store;
 
-/// It is longer than a replica may lag while it counts as level, and than it takes to notice a dead
-/// leader.
-const INTERVAL: Duration = Duration::from_secs(1);
-
 pub(crate) struct UpToDate {
-    /// When the present interval began, on both clocks.
-    began: (Instant, Duration),
-    /// When the process started, until the first note has been made.
-    started: Option<Duration>,
+    timer: UpToDateTimer,
     writer: SyncSender<replication::offline::UpToDate>,
 }
 
@@ -29,28 +20,13 @@ impl UpToDate {
         crate::spawn("up-to-date", move || {
             notes.iter().for_each(|note| drop(store.note_up_to_date(&note)))
         });
-        let now = telemetry::unix_time();
-        Self { began: (Instant::now(), now), started: Some(now), writer }
+        Self { timer: UpToDateTimer::default(), writer }
     }
 
-    /// A node that has just stalled believes what it heard before that, so the interval then
-    /// begins again.
-    pub fn follow(&mut self, now: Instant, stood_still: bool, node: &Node) {
-        // A recovery counts an emptied node as lost until it has a note, so the first one does not
-        // wait for an interval. A node that has caught up has all that came before its start.
-        if let Some(started) = self.started
-            && let Some(note) =
-                node.replicator().up_to_date(started.saturating_sub(INTERVAL).as_secs())
-        {
-            self.started = None;
+    pub fn follow(&mut self, now: Time, node: &Node) {
+        let note = |at| node.replicator().up_to_date(at);
+        if let Some(note) = self.timer.poll(now, telemetry::unix_time, note) {
             let _ = self.writer.try_send(note);
-        }
-        if stood_still || now >= self.began.0 + INTERVAL {
-            let (_, began) = std::mem::replace(&mut self.began, (now, telemetry::unix_time()));
-            let at = began.saturating_sub(INTERVAL).as_secs();
-            if let Some(note) = node.replicator().up_to_date(at).filter(|_| !stood_still) {
-                let _ = self.writer.try_send(note);
-            }
         }
     }
 }

@@ -57,8 +57,6 @@ pub enum Failed {
     Declined,
     Refused(Refusal),
     Step(NodeId, StepRefused),
-    /// The machine's cluster file has the ID of another recovery.
-    Rival(NodeId),
     /// The cluster file lists a machine that has been removed or replaced.
     Unreachable(NodeId),
 }
@@ -175,7 +173,7 @@ impl World<'_> {
                 Seen::RecoveryRefusedForCatchingUp
             }
             Failed::Refused(why @ Refusal::Diverged(_)) => return check!(false, "{why}"),
-            Failed::Declined | Failed::Rival(_) | Failed::Unreachable(_) => return,
+            Failed::Declined | Failed::Unreachable(_) => return,
         };
         self.trace.coverage.note(seen);
     }

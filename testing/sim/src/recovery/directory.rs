@@ -1,25 +1,18 @@
 //! One machine's part in a disaster recovery. It does on a simulated disk what `server::Survivor`
-//! and the server's `up_to_date` module do on a real one.
+//! does on a real one.
 
 use std::rc::Rc;
-use std::time::Duration;
 
-use node::Time;
 use recovery::{Folder, Plan, Step};
 use replication::offline::DiskSummary;
 use replication::{GroupId, NodeId};
 use uuid::Uuid;
 
 use super::command::{Failed, Stage};
-use crate::clock::ms;
 use crate::machine::Machine;
 use crate::nodes::{self, W, name};
 use crate::trace::say;
 use crate::world::World;
-
-/// `INTERVAL` and `STALL` have the same values as in the server.
-const INTERVAL: Duration = ms(1000);
-const STALL: Duration = ms(100);
 
 /// The small files in a data directory that a disaster recovery uses.
 #[derive(Clone, Default)]
@@ -32,18 +25,6 @@ pub struct Metadata {
     /// Whether this disk is a backup or an earlier volume that was put back. A real node cannot
     /// know that, so only the checks use it.
     pub is_earlier_copy: bool,
-}
-
-/// A process's timer for [`Metadata::up_to_date`].
-#[derive(Default)]
-pub struct UpToDate {
-    /// The time of the last iteration, on the machine's clock.
-    last_iteration: Option<Time>,
-    /// When the present interval began, on the machine's clock and in the simulation's time.
-    began: (Time, Time),
-    /// The simulation's time at the process's first iteration.
-    started: Option<Time>,
-    has_noted: bool,
 }
 
 impl Machine {
@@ -66,21 +47,9 @@ impl World<'_> {
     pub fn note_if_up_to_date(&mut self, node: NodeId) {
         let Machine { process, clock, disk, .. } = &mut self.machines[nodes::index(node)];
         let (process, reading) = (process.as_mut().expect("it is running"), clock.read(self.now));
-        let timer = &mut process.up_to_date;
-        let started = timer.started.get_or_insert(self.now).saturating_sub(INTERVAL).as_secs();
-        if !timer.has_noted
-            && let Some(note) = process.node.replicator().up_to_date(started)
-        {
-            (timer.has_noted, disk.contents.metadata.up_to_date) = (true, Some(note));
-        }
-        let has_stalled =
-            timer.last_iteration.replace(reading).is_none_or(|last| reading > last + STALL);
-        if has_stalled || reading >= timer.began.0 + INTERVAL {
-            let (_, began) = std::mem::replace(&mut timer.began, (reading, self.now));
-            let at = began.saturating_sub(INTERVAL).as_secs();
-            if let Some(note) = process.node.replicator().up_to_date(at).filter(|_| !has_stalled) {
-                disk.contents.metadata.up_to_date = Some(note);
-            }
+        let note = |at| process.node.replicator().up_to_date(at);
+        if let Some(note) = process.up_to_date.poll(reading, || self.now, note) {
+            disk.contents.metadata.up_to_date = Some(note);
         }
     }
 
@@ -105,6 +74,8 @@ impl World<'_> {
         if !folder.needs(name(node), step).map_err(|why| Failed::Step(node, why))? {
             return Ok(folder);
         }
+        step.check_cluster_file(self.machine(node).ledger)
+            .map_err(|why| Failed::Step(node, why))?;
         match step {
             Step::Inspect => {}
             Step::Start => {
@@ -118,9 +89,6 @@ impl World<'_> {
                 let metadata = self.metadata(node);
                 (metadata.ledger, metadata.sealed) = (Some(*ledger), true);
             }
-            Step::Adopt { plan, is_stored: false } if self.machine(node).ledger > plan.ledger => {
-                return Err(Failed::Rival(node));
-            }
             Step::Adopt { plan, .. } => {
                 begin(self, Stage::Adopt)?;
                 let machine = self.machine_mut(node);
@@ -130,9 +98,6 @@ impl World<'_> {
                 if machine.topology.version() > 0 {
                     machine.topology = (*plan.start.topology).clone();
                 }
-            }
-            Step::Convert(plan) if self.machine(node).ledger != plan.ledger => {
-                return Err(Failed::Rival(node));
             }
             Step::Convert(plan) => {
                 begin(self, Stage::StorePlan)?;

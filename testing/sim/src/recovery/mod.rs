@@ -23,5 +23,5 @@ mod operator;
 mod succession;
 
 pub use self::command::{Attempt, Failed, Stage};
-pub use self::directory::{Metadata, UpToDate};
+pub use self::directory::Metadata;
 pub use self::ledgers::{FIRST_LEDGER, Ledgers};
