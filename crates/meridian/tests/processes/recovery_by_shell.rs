@@ -307,6 +307,7 @@ fn a_site_and_the_witness_are_lost_together_and_a_new_witness_at_another_address
     let refusal = refusal["message"].as_str().unwrap();
     assert!(status == Some(1) && refusal.contains("--for-recovery"), "{refusal}");
 
+    machines.succeed("machines refresh");
     machines.replace_the_witness(8);
     let (status, report) =
         machines.run(&RECOVER.replace("{name}", "$(echo${IFS}{name}|sed${IFS}s/witness/old/)"));
