@@ -108,8 +108,9 @@ These ten decisions explain the system, and are best read in this order.
 - [17 Recover from a lost quorum online, with `declare-lost`](decisions/17-online-unsafe-recovery.md) (superseded by 87)
 - [72 A backup is the archive and a consistent cut without accounts](decisions/72-backup-is-the-archive-and-a-consistent-cut.md)
 - [73 A restore keeps the certificate authority, and takes a new cluster ID](decisions/73-restore-keeps-the-ca-and-changes-the-id.md)
-- [87 Disaster recovery is offline, and starts a ledger with a new ID](decisions/87-offline-recovery-with-a-new-ledger-id.md)
+- [87 Disaster recovery is offline, and starts a ledger with a new ID](decisions/87-offline-recovery-with-a-new-ledger-id.md) (one choice superseded by 101)
 - [97 A recovery keeps the requests that it cannot judge, even if that decides an ID anew](decisions/97-recovery-keeps-undecided-requests.md)
+- [101 A disaster recovery requires a witness, which may be empty](decisions/101-recovery-requires-a-witness.md)
 
 ### Testing
 
@@ -120,7 +121,7 @@ These ten decisions explain the system, and are best read in this order.
 - [30 Test the real node code in a deterministic simulation](decisions/30-deterministic-simulation-of-real-nodes.md)
 - [46 Several load generators share one workload and one clock](decisions/46-load-generators-share-one-clock.md)
 - [56 Fuzz a real cluster by mutation, and check its answers against the OpenAPI document](decisions/56-mutation-fuzzing-against-a-real-cluster.md)
-- [91 The simulator models forked archives, returning disks and tiny bounds](decisions/91-realistic-disks-in-the-simulator.md)
+- [91 The simulator models forked archives, returning disks and tiny bounds](decisions/91-realistic-disks-in-the-simulator.md) (one rule superseded by 101)
 - [92 Keep a suite of planted bugs, and check invariants in random runs](decisions/92-planted-bugs-test-the-tests.md)
 - [93 Simulate disaster recovery with one history for each ledger](decisions/93-simulate-recovery-with-a-history-per-ledger.md)
 - [99 The simulator is a separate program, so the shipped one cannot switch a safety rule off](decisions/99-simulator-is-a-separate-program.md)

@@ -1,6 +1,6 @@
 # 87 Disaster recovery is offline, and starts a ledger with a new ID
 
-**Status:** Current. It supersedes the override of [17](17-online-unsafe-recovery.md) and [83](../reports/83-review-of-the-grant-and-unsafe-recovery.md), whose last commit is `814882d`. [93](93-simulate-recovery-with-a-history-per-ledger.md), [94](../reports/94-recovery-drill.md) and [95](../reports/95-fifth-audit.md) test it, and [96](96-tell-log-corruption-from-a-torn-write.md) and [97](97-recovery-keeps-undecided-requests.md) correct it.
+**Status:** Current. It supersedes the override of [17](17-online-unsafe-recovery.md) and [83](../reports/83-review-of-the-grant-and-unsafe-recovery.md), whose last commit is `814882d`. [93](93-simulate-recovery-with-a-history-per-ledger.md), [94](../reports/94-recovery-drill.md) and [95](../reports/95-fifth-audit.md) test it, and [96](96-tell-log-corruption-from-a-torn-write.md) and [97](97-recovery-keeps-undecided-requests.md) correct it. [101](101-recovery-requires-a-witness.md) supersedes its choice to run without a witness.
 
 - The online command for unsafe recovery, `declare-lost`, could spend money twice, and three rounds of patches had not converged.
 - `meridian recover` stops the survivors, appends an ordinary Raft membership change to their logs, and gives their data directories a new ledger ID.
@@ -80,7 +80,7 @@ grant, and the site can commit alone, in the moment before both die.
 survivor received an entry would be wrong in the dangerous direction, because a replica that is catching up receives old
 entries late. So once a second, each node records a time before which it is known to have had every commit.
 
-**A lost witness does not block service.** Requiring a new witness first would keep promise P1 to the letter, and would
+**A lost witness does not block service.** (Superseded by [101](101-recovery-requires-a-witness.md), because this let a site serve a fork.) Requiring a new witness first would keep promise P1 to the letter, and would
 need no flag. But the operator would have to find a machine in the middle of a disaster. Instead, the grant now says
 whether a witness has recorded it. Until one has, a restarted site does not wait for a witness. As soon as one has, it
 waits again.

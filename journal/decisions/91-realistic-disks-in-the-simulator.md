@@ -1,6 +1,6 @@
 # 91 The simulator models forked archives, returning disks and tiny bounds
 
-**Status:** Current. It extends the simulator of [30](30-deterministic-simulation-of-real-nodes.md) and [31](../reports/31-simulator-against-removed-rules.md).
+**Status:** Current. It extends the simulator of [30](30-deterministic-simulation-of-real-nodes.md) and [31](../reports/31-simulator-against-removed-rules.md). [101](101-recovery-requires-a-witness.md) supersedes its 180 ms wait for a witness, and the limit that went with it.
 
 - Each simulated node now has its own archive bytes, any disk that it ever had may return, nodes tick out of step, and the seed chooses 18 bounds.
 - That found seven ways for the system to stop making progress, and one to lose commits when a whole site's disks go back in time. All are fixed, but a saturated partition can still keep a replica from catching up.
@@ -71,6 +71,7 @@ it copies a committed position at or after each group's `Close` from the heartbe
 census needs no second kind of evidence. We could have delayed the release until the leaders had told the witness of each `Close`, but that
 would lengthen the time in which the other site cannot take over.
 
+(This paragraph is superseded by [101](101-recovery-requires-a-witness.md), which deletes the wait and the limit.)
 In the fifth script, the disks are from just after a recovery without the witness, so they say that there is no witness to wait for. It failed
 in 48 of 48 runs. A node with such a disk now gives the witness 180 ms to make contact, and compares its log if it does. None of the 48 fails.
 **If the site reaches neither the witness nor the other site, it still serves.** It sees exactly what it would see after a power failure in that
@@ -136,7 +137,7 @@ The first fix let the script for the chases pass without their back-off. That sc
 
 ## What a second reading, and the next soak, found
 
-**A witness that died was forgotten.** A site whose disks say that there is no witness waits for one that makes contact. It stopped waiting
+**A witness that died was forgotten.** (Superseded by [101](101-recovery-requires-a-witness.md).) A site whose disks say that there is no witness waits for one that makes contact. It stopped waiting
 when that witness died, and then elected a leader from its old disks, in 24 of 24 scripted runs. It now waits for any witness that it has met
 since it started. Random runs cannot find a defect of this kind, because the simulator never takes the third disk of a site that has any volume
 from such a period. That exception is wider than the limit in [failures.md](../../docs/failures.md), and only two scripts cover the difference.
