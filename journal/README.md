@@ -35,6 +35,7 @@ These ten decisions explain the system, and are best read in this order.
 - [19 After a site fails, shrink the voters to the surviving site](decisions/19-shrink-voters-to-the-surviving-site.md)
 - [89 Heartbeats carry the peers' incarnations, so that no quorum counts a forgotten answer](decisions/89-heartbeats-carry-incarnations.md)
 - [90 In single-site mode, check the grant against the logs, replicate at once and allow removals](decisions/90-three-rules-for-single-site-mode.md)
+- [102 Put plain data below the logic, so that modules form layers](decisions/102-modules-in-layers.md)
 
 ### Transfers and reads
 
