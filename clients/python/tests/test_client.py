@@ -1,4 +1,4 @@
-"""The client against scripted nodes. The repository's tests/ folder runs it against real ones."""
+"""The client against scripted nodes. The tests in testing/e2e run it against real ones."""
 
 import asyncio
 import os

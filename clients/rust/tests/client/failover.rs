@@ -97,7 +97,8 @@ async fn a_call_in_flight_survives_the_death_of_all_nodes_but_one() {
     assert_eq!(world.balance(2), 600);
 }
 
-/// An opening would wait for a slow node past the deadline, so only noticing the silence saves it.
+/// An opening waits for a slow node for longer than the deadline, so it can succeed only if the
+/// client detects that the node has gone silent.
 #[tokio::test]
 async fn it_leaves_a_paused_site_and_returns_when_that_wakes() {
     let world = World::start();

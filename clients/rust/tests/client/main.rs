@@ -1,4 +1,4 @@
-//! The client against real fronts, which refuse, lose replies, pause and die.
+//! The client against real API servers, which refuse, lose replies, pause and die.
 
 mod dependencies;
 mod failover;

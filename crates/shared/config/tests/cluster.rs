@@ -1,4 +1,4 @@
-//! The cluster's files, and who gets in where.
+//! The cluster's files, and which certificates each port accepts.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -64,7 +64,7 @@ fn handshake(
     handshake_of(client, name, server).map(|certificate| certificate.identity)
 }
 
-/// What the server takes for the client's certificate, if both ends finish the handshake.
+/// Returns the client's certificate as the server sees it, if both ends finish the handshake.
 fn handshake_of(
     client: Arc<ClientConfig>,
     name: ServerName<'static>,

@@ -1,4 +1,4 @@
-//! Copies of the policy agree, and outlast a restart.
+//! Copies of the policy agree, and survive a restart.
 
 use std::num::NonZeroU32;
 
@@ -41,7 +41,7 @@ fn both_sides_of_a_cut_keep_their_revocations_and_a_slow_clock_still_replaces_a_
 }
 
 #[test]
-fn the_file_outlasts_a_restart_and_a_damaged_one_is_not_believed() {
+fn the_file_survives_a_restart_and_a_damaged_one_is_not_believed() {
     let directory = tempfile::TempDir::new().unwrap();
     let open = || PolicyFile::open(directory.path()).unwrap();
     let policy = amended(&Policy::default(), 1, json!({ "revoke": ["A".repeat(32)] }));

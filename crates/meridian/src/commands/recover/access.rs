@@ -1,5 +1,5 @@
-//! How `meridian recover` reaches the survivors' data folders: directly in a lab, and through a
-//! shell elsewhere.
+//! How `meridian recover` reaches the survivors' data directories: directly in a lab, and through a
+//! shell otherwise.
 //!
 //! No step goes through a node's own ports, so no message to a node can change which ledger it
 //! belongs to.
@@ -19,11 +19,11 @@ use server::{Service, Survivor};
 use crate::report::Report;
 
 pub struct Access {
-    way: Way,
+    transport: Transport,
     is_untouched: bool,
 }
 
-enum Way {
+enum Transport {
     Lab(Lab),
     Shell(String),
 }
@@ -32,8 +32,8 @@ enum Way {
 #[derive(Deserialize, Serialize)]
 struct Request {
     release: String,
-    /// The machine that the step is meant for, and the authority of its cluster, which tells it
-    /// from another's.
+    /// The machine that the step is meant for, and its cluster's CA certificate, which
+    /// distinguishes it from a machine with the same name in another cluster.
     name: String,
     since: u64,
     authority: String,
@@ -42,34 +42,36 @@ struct Request {
 
 impl Access {
     pub fn new(cluster: &Cluster, shell: Option<String>) -> Result<Self> {
-        let way = match shell {
-            Some(shell) => Way::Shell(shell),
-            None => Way::Lab(Lab::open(cluster.directory(), &std::env::current_exe()?).ok().context(
-                "a recovery works on the survivors' data folders; say how to reach them, as in --shell 'ssh {name} sudo'",
+        let transport = match shell {
+            Some(shell) => Transport::Shell(shell),
+            None => Transport::Lab(Lab::open(cluster.directory(), &std::env::current_exe()?).ok().context(
+                "a recovery works on the survivors' data directories; say how to reach them, as in \
+                 --shell 'ssh {name} sudo'",
             )?),
         };
-        Ok(Self { way, is_untouched: true })
+        Ok(Self { transport, is_untouched: true })
     }
 
-    /// Whether the machines have only been inspected.
+    /// Returns true if the machines have only been inspected, so that nothing has changed.
     pub fn is_untouched(&self) -> bool {
         self.is_untouched
     }
 
-    /// Works on all the machines at once, and waits for every one of them even if some fail.
+    /// Performs a step on all the named machines concurrently. It waits for every one of them, even
+    /// if some fail.
     pub fn perform(&mut self, cluster: &Cluster, names: &[String], step: &Step) -> Result<Folders> {
         self.is_untouched &= matches!(step, Step::Inspect);
         if !names.is_empty() {
             eprintln!("{} {}", describe(step), names.join(", "));
         }
-        let way = &self.way;
+        let transport = &self.transport;
         let perform = |name: &String| {
             let node = cluster.node(name)?;
-            let folder = match way {
-                Way::Lab(lab) => in_lab(lab, cluster, node, step),
-                Way::Shell(shell) => through_shell(shell, cluster, node, step),
+            let directory = match transport {
+                Transport::Lab(lab) => in_lab(lab, cluster, node, step),
+                Transport::Shell(shell) => through_shell(shell, cluster, node, step),
             };
-            Ok((name.clone(), folder.with_context(|| format!("on {name}"))?))
+            Ok((name.clone(), directory.with_context(|| format!("on {name}"))?))
         };
         thread::scope(|scope| {
             let workers: Vec<_> = names.iter().map(|name| scope.spawn(|| perform(name))).collect();
@@ -119,8 +121,8 @@ fn through_shell(shell: &str, cluster: &Cluster, node: &Node, step: &Step) -> Re
     let mut command = Command::new("sh");
     command.args(["-c", &line]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().with_context(|| format!("cannot run `{line}`"))?;
-    // If the other end fails before it has read this, its own message says more than a broken pipe
-    // would.
+    // Ignore a write error. If the remote command fails before it reads the request, its own
+    // message is more useful than a broken pipe.
     let _ = child.stdin.take().expect("it is piped").write_all(&serde_json::to_vec(&request)?);
     let output = child.wait_with_output()?;
     if !output.status.success() {
@@ -131,7 +133,7 @@ fn through_shell(shell: &str, cluster: &Cluster, node: &Node, step: &Step) -> Re
     let answer =
         output.stdout.trim_ascii_end().rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
     serde_json::from_slice(answer)
-        .with_context(|| format!("`{line}` did not describe a data folder"))
+        .with_context(|| format!("`{line}` did not describe a data directory"))
 }
 
 fn authority(cluster: &Cluster) -> Result<String> {
@@ -139,15 +141,15 @@ fn authority(cluster: &Cluster) -> Result<String> {
         .with_context(|| format!("cannot read {}", cluster.ca.display()))
 }
 
-/// Carry out one step of a recovery on this machine. `meridian recover` runs this, and gives it the
-/// step
+/// Perform one step of a recovery on this machine. `meridian recover` runs this, and sends the step
+/// on standard input
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian recover --lost a --shell 'ssh {name} sudo'")]
 pub struct StepArgs {
     /// The cluster file with which this machine's node starts
     #[arg(long, env = "MERIDIAN_NODE_CLUSTER", default_value = "/etc/meridian/cluster.json")]
     cluster: PathBuf,
-    /// Its data folder
+    /// This machine's data directory
     #[arg(long, env = "MERIDIAN_NODE_DATA", default_value = "/var/lib/meridian")]
     data: PathBuf,
     /// The program that is run as `PROGRAM stop meridian` and `PROGRAM start meridian`
@@ -157,7 +159,8 @@ pub struct StepArgs {
 
 pub fn run_step(args: StepArgs) -> Result<Report> {
     let request: Request = serde_json::from_reader(io::stdin().lock()).context(
-        "the request is incomplete, or is of another release; run the same release everywhere",
+        "the request is incomplete, or comes from another release; run the same release \
+         everywhere",
     )?;
     let (cluster, name) = (&Cluster::load(&args.cluster)?, &request.name);
     ensure!(

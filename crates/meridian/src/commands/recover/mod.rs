@@ -1,5 +1,5 @@
-//! `meridian recover`: the checks before a recovery, the dialogue with the operator, and the wait
-//! for service.
+//! `meridian recover`: the checks before a recovery, the operator's confirmation, and the wait for
+//! service to resume.
 
 mod access;
 
@@ -24,9 +24,10 @@ use crate::progress::Progress;
 use crate::report::Report;
 use crate::runtime::block_on;
 
-const STATUS_PATIENCE: Duration = Duration::from_secs(2);
-/// One status proves little. A node reports service until it has missed the heartbeats of a machine
-/// that has died, and it reports none during an election. Both take less than this.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the nodes' answers must stay the same before they are believed. A single status is not
+/// enough: a node reports that it serves until it misses a dead machine's heartbeats, and reports
+/// that it does not during an election. Both take less time than this.
 const STEADY_FOR: Duration = Duration::from_secs(2);
 const POLL_EVERY: Duration = Duration::from_millis(200);
 
@@ -36,34 +37,35 @@ Examples:
   meridian recover --lost a,b3 --cluster prod/cluster.json --shell 'ssh {name} sudo'
   meridian recover --lost a1 --cluster my-lab/lab.json
 
-Exit status: 0 the ledger serves, or a dry run found a plan; 1 refused or not confirmed; 2 could not finish.
+Exit status: 0 the ledger is serving, or a dry run found a plan; 1 the recovery was refused or not
+confirmed; 2 it could not finish.
 docs/recovery.md has the whole procedure.";
 
-/// Disaster recovery: found a new ledger on the surviving machines, without those that will never
-/// come back
+/// Recover from a disaster, by giving up the machines that will not return
 ///
-/// The cluster survives the loss of a machine, a site or the witness by itself. It waits only where
-/// absent nodes may know something that the others do not, and `meridian status` then names them.
-/// Bringing them back loses nothing. This command gives them up instead. It first says whether an
-/// acknowledged transfer can be lost, and asks. It then stops the survivors, converts their data
-/// folders to a new ledger ID, and starts them. The witness must be one of them, but it may be a new
-/// and empty machine.
+/// The cluster survives the loss of a machine, a site or the witness by itself. It stops and waits
+/// only when absent nodes may have data that the others lack, and `meridian status` then names
+/// those nodes. Bringing them back loses nothing. This command gives them up instead. It first says
+/// whether an acknowledged transfer can be lost, and asks for confirmation. It then stops the
+/// survivors, converts their data directories to a new ledger ID, and starts them. The witness must
+/// be one of the survivors, but it may be a new and empty machine.
 ///
-/// If it is interrupted, run it again. The lost machines can never rejoin with their present data.
+/// If the command is interrupted, run it again. The lost machines can never rejoin with their
+/// existing data.
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
-    /// The machines that will not come back; a or b stands for a whole site. All others must be
+    /// The machines that will not return. `a` or `b` means a whole site. All other machines must be
     /// reachable
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     lost: Vec<String>,
     #[command(flatten)]
     cluster: ClusterArgs,
-    /// How to run a program as root on a survivor, with {name} or {host} for the machine. A lab
-    /// needs none
+    /// A command prefix that runs a program as root on a survivor, in which {name} or {host} stands
+    /// for the machine. A lab does not need one
     #[arg(long, value_name = "COMMAND", env = "MERIDIAN_SHELL")]
     shell: Option<String>,
-    /// Only say what would be lost, and change nothing
+    /// Report what could be lost, without changing anything
     #[arg(long, conflicts_with = "yes")]
     dry_run: bool,
     /// Do not ask for confirmation, even if acknowledged transfers may be lost
@@ -76,7 +78,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Report> {
     let cluster = args.cluster.load()?;
-    let _only_run = (!args.dry_run).then(|| lock(&cluster)).transpose()?;
+    let _lock = (!args.dry_run).then(|| lock(&cluster)).transpose()?;
     let (lost, survivors) = split(&cluster, &args.lost)?;
     let access = Access::new(&cluster, args.shell.clone())?;
 
@@ -88,15 +90,15 @@ pub fn run(args: Args) -> Result<Report> {
         lost,
         any_sealed: false,
         second_follows: false,
-        objection: None,
+        early_report: None,
     };
     match recovery::recover(&mut operator, roster, &survivors) {
         Ok(Outcome::Recovered(plan)) => operator.await_service(&plan),
         Ok(Outcome::Declined(plan)) => {
-            Ok(operator.objection.take().unwrap_or_else(|| operator.declined(&plan)))
+            Ok(operator.early_report.take().unwrap_or_else(|| operator.declined(&plan)))
         }
         Err(Stop::Refused(why)) => {
-            Ok(operator.object()?.unwrap_or_else(|| operator.refused_by_plan(&why)))
+            Ok(operator.precheck()?.unwrap_or_else(|| operator.refused_by_plan(&why)))
         }
         Err(Stop::Failed(error)) if operator.access.is_untouched() => {
             Err(error.context("nothing has changed"))
@@ -107,14 +109,15 @@ pub fn run(args: Args) -> Result<Report> {
     }
 }
 
-/// Two runs at once could each convert some of the survivors, to different ledgers.
+/// Takes a lock, because two concurrent runs could each convert some of the survivors to a
+/// different ledger.
 fn lock(cluster: &Cluster) -> Result<File> {
     let lock = File::create(cluster.file.with_extension("recovery.lock"))?;
     lock.try_lock().context("another `meridian recover` is running with this cluster file")?;
     Ok(lock)
 }
 
-/// The names of the lost machines, and of the survivors.
+/// Returns the names of the lost machines, and the names of the survivors.
 fn split(cluster: &Cluster, targets: &[String]) -> Result<(Vec<String>, Vec<String>)> {
     for name in targets.iter().filter(|target| target.parse::<Site>().is_err()) {
         cluster.node(name)?;
@@ -128,9 +131,9 @@ fn split(cluster: &Cluster, targets: &[String]) -> Result<(Vec<String>, Vec<Stri
 
 /// What the nodes answer when they are asked for their status.
 struct Views {
-    /// Of those that belong to the cluster file's ledger.
+    /// The statuses of the nodes that belong to the cluster file's ledger.
     statuses: Vec<(String, Status)>,
-    /// The newest ledger that any of them belongs to, and that node's name, if it is not the
+    /// The newest ledger that any node reported, with that node's name, if it is newer than the
     /// cluster file's.
     successor: Option<(Uuid, String)>,
 }
@@ -138,7 +141,7 @@ struct Views {
 async fn views(cluster: &Cluster) -> Result<Views> {
     let endpoints = cluster.nodes.iter().map(|node| Endpoint::new(cluster, node, Caller::Operator));
     let endpoints = endpoints.collect::<Result<Vec<_>, _>>()?;
-    let view = async |endpoint: &Endpoint| match endpoint.ask(Call::Status, STATUS_PATIENCE).await {
+    let view = async |endpoint: &Endpoint| match endpoint.ask(Call::Status, STATUS_TIMEOUT).await {
         Ok(Reply::Status(view)) => Some((endpoint.name.clone(), *view)),
         _ => None,
     };
@@ -158,19 +161,19 @@ struct Operator<'a> {
     access: Access,
     lost: Vec<String>,
     any_sealed: bool,
-    /// Whether the plan at hand is an earlier run's, and another recovery must follow it.
+    /// Whether the current plan comes from an interrupted run, and another recovery must follow it.
     second_follows: bool,
-    /// Why the operator was not asked to confirm.
-    objection: Option<Report>,
+    /// The report to end with, if a check stopped the recovery before the operator was asked.
+    early_report: Option<Report>,
 }
 
 impl Machines for Operator<'_> {
     type Error = anyhow::Error;
 
     fn perform(&mut self, names: &[String], step: &Step) -> Result<Folders> {
-        let folders = self.access.perform(&self.cluster, names, step)?;
-        self.any_sealed = folders.values().any(|folder| folder.sealed);
-        Ok(folders)
+        let directories = self.access.perform(&self.cluster, names, step)?;
+        self.any_sealed = directories.values().any(|directory| directory.sealed);
+        Ok(directories)
     }
 
     fn new_ledger_id(&mut self, after: Uuid) -> Uuid {
@@ -178,21 +181,22 @@ impl Machines for Operator<'_> {
     }
 
     fn confirm(&mut self, plan: &Plan) -> Result<bool> {
-        self.objection = self.object()?;
-        if self.objection.is_some() || self.args.dry_run {
+        self.early_report = self.precheck()?;
+        if self.early_report.is_some() || self.args.dry_run {
             return Ok(false);
         }
-        eprintln!("{}", self.stakes(plan));
-        Ok(self.args.yes || asked_to_go_on())
+        eprintln!("{}", self.consequences(plan));
+        Ok(self.args.yes || ask_for_confirmation())
     }
 
-    /// The operator has confirmed this plan before and it cannot be withdrawn, so only a change is
-    /// asked about.
+    /// The operator has already confirmed this plan, and it cannot be withdrawn. They are asked
+    /// again only if the set of survivors has changed.
     fn confirm_resuming(&mut self, plan: &Plan, survivors: &[String]) -> Result<bool> {
-        self.objection = self.danger(&block_on(views(&self.cluster))??, plan.ledger);
+        self.early_report =
+            self.split_brain_refusal(&block_on(views(&self.cluster))??, plan.ledger);
         self.second_follows =
             survivors.iter().collect::<BTreeSet<_>>() != plan.survivors.keys().collect();
-        if self.objection.is_some() || self.args.dry_run {
+        if self.early_report.is_some() || self.args.dry_run {
             return Ok(false);
         }
         eprintln!(
@@ -200,7 +204,7 @@ impl Machines for Operator<'_> {
             plan.ledger,
             self.verdict(plan)
         );
-        Ok(!std::mem::take(&mut self.second_follows) || self.args.yes || asked_to_go_on())
+        Ok(!std::mem::take(&mut self.second_follows) || self.args.yes || ask_for_confirmation())
     }
 
     fn record(&mut self, plan: &Plan) -> Result<()> {
@@ -219,9 +223,9 @@ impl Machines for Operator<'_> {
 }
 
 impl Operator<'_> {
-    /// What the nodes say, and whether the survivors serve, once that has not changed for a while.
-    /// A ledger that keeps going in and out of service is taken to serve, since it does not wait
-    /// for any lost machine.
+    /// Returns the nodes' views and whether the survivors are serving, once the latter has stayed
+    /// the same for [`STEADY_FOR`]. A ledger that keeps going in and out of service counts as
+    /// serving, because it is evidently not waiting for a lost machine.
     fn steady_views(&self) -> Result<(Views, bool)> {
         let (began, mut last) = (Instant::now(), None);
         loop {
@@ -241,19 +245,20 @@ impl Operator<'_> {
         }
     }
 
-    /// The report to end with, if what the nodes say shows that a recovery is needless or unsafe.
-    fn object(&self) -> Result<Option<Report>> {
+    /// Returns the report to end with, if the nodes' views show that a recovery is unnecessary or
+    /// unsafe.
+    fn precheck(&self) -> Result<Option<Report>> {
         let (views, is_serving) = self.steady_views()?;
         if is_serving && views.successor.is_none() {
             return Ok(Some(self.nothing_to_recover(&views)));
         }
-        Ok(self.danger(&views, self.cluster.id))
+        Ok(self.split_brain_refusal(&views, self.cluster.id))
     }
 
-    /// A refusal, if going on from `ledger` could leave two ledgers serving. The survivors cannot
-    /// tell a dead machine from one that is cut off and still serves, but the operator's machine
-    /// may reach it.
-    fn danger(&self, views: &Views, ledger: Uuid) -> Option<Report> {
+    /// Returns a refusal if continuing from `ledger` could cause split brain, with two ledgers
+    /// serving. The survivors cannot tell a dead machine from one that is cut off and still
+    /// serving, but the operator's machine may be able to reach it.
+    fn split_brain_refusal(&self, views: &Views, ledger: Uuid) -> Option<Report> {
         if let Some((found, name)) = views.successor.clone().filter(|&(found, _)| found > ledger) {
             return Some(self.refused(&Refusal::NewerLedger { name, found }.to_string()));
         }
@@ -261,7 +266,7 @@ impl Operator<'_> {
         Some(self.refused(&format!("{name} still answers; stop it, or do not name it as lost")))
     }
 
-    /// The one line that says what the plan may lose.
+    /// Returns one line that says what the plan may lose.
     fn verdict(&self, plan: &Plan) -> String {
         let own = verdict_on(plan.risk.as_ref());
         if !self.second_follows {
@@ -273,8 +278,8 @@ impl Operator<'_> {
         )
     }
 
-    /// A reminder of what the ledger's last recovery or restore lost, in case nobody saw that
-    /// command finish.
+    /// Returns a reminder of what the ledger's previous recovery or restore lost, in case nobody
+    /// saw that command finish.
     fn earlier_loss(&self) -> String {
         match self.cluster.predecessor.filter(|it| it.loss != Loss::Nothing) {
             Some(Predecessor { ledger, loss }) => format!(
@@ -285,12 +290,12 @@ impl Operator<'_> {
         }
     }
 
-    /// All that the operator should know before confirming.
-    fn stakes(&self, plan: &Plan) -> String {
+    /// Returns everything that the operator should know before confirming.
+    fn consequences(&self, plan: &Plan) -> String {
         let mut verdict = self.verdict(plan) + &self.earlier_loss();
         if plan.risk.is_some() && !plan.incomplete.is_empty() {
             verdict += &format!(
-                "\nThe data folders of {} are empty or incomplete, and count as lost. Check that their volumes \
+                "\nThe data directories of {} are empty or incomplete, and count as lost. Check that their volumes \
                  are mounted.",
                 plan.incomplete.join(", ")
             );
@@ -319,7 +324,7 @@ impl Operator<'_> {
         let mut json = self.summary(plan);
         if self.args.dry_run {
             json["dry_run"] = true.into();
-            return Report::new(&json, self.stakes(plan));
+            return Report::new(&json, self.consequences(plan));
         }
         let text = format!("Not confirmed. {} A script confirms with --yes.", self.state());
         (json["reason"], json["message"]) = ("not_confirmed".into(), text.as_str().into());
@@ -334,7 +339,8 @@ impl Operator<'_> {
 
     fn refused_by_plan(&self, why: &Refusal) -> Report {
         match why {
-            // The operator may want to know what is at stake before looking for a machine.
+            // Include the possible loss, which the operator may want to know before finding a new
+            // witness.
             Refusal::NoWitness { risk, .. } => {
                 let verdict = verdict_on(risk.as_ref());
                 let verdict = verdict.trim_end_matches('.');
@@ -418,7 +424,7 @@ impl Operator<'_> {
              1. Tell every member the new ID and the line above. docs/integration.md says what they must do.\n\
              2. Give every operator the changed {}.\n\
              3. Take a backup.\n\
-             4. Bring the lost machines back with empty data folders, or replace them: see docs/recovery.md.\n\
+             4. Bring the lost machines back with empty data directories, or replace them: see docs/recovery.md.\n\
              5. Run `meridian verify`.",
             plan.ledger,
             self.verdict(plan),
@@ -444,7 +450,7 @@ fn resend_since(risk: Option<&Risk>) -> Option<String> {
     Loss::Since(risk?.since?).resend_since()
 }
 
-fn asked_to_go_on() -> bool {
+fn ask_for_confirmation() -> bool {
     eprint!("Type \"recover\" to go on: ");
     io::stdin().lines().next().is_some_and(|line| line.is_ok_and(|line| line.trim() == "recover"))
 }

@@ -1,4 +1,4 @@
-//! One member's excess is its own problem.
+//! A member that floods a node does not slow down or lock out the other members.
 
 use axum::body::Body;
 use futures_util::stream;

@@ -1,6 +1,6 @@
-//! Real fronts with real certificates, before a ledger that is only a table.
+//! Real API servers with real certificates, backed by a fake ledger that is only a table in memory.
 
-#![allow(dead_code, reason = "the front's tests and the client's each use a part")]
+#![allow(dead_code, reason = "the API's tests and the client's each use a part")]
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
@@ -151,7 +151,7 @@ impl FakeNode {
         self.state.desk.lock().unwrap().received
     }
 
-    /// Until the result is dropped.
+    /// Pauses the node until the result is dropped.
     pub fn pause(&self) -> impl Sized + use<> {
         let ((pause, resumption), (paused, confirmation)) =
             (mpsc::channel::<()>(), mpsc::channel());
@@ -197,7 +197,7 @@ impl Backend for State {
 }
 
 impl State {
-    /// Last first, so that nothing passes by relying on an order that no backend promises.
+    /// Answers in reverse order, so that no test can rely on an order that is not promised.
     fn work(&self, desk: &mut Desk) {
         while !matches!(desk.behaviour, Behaviour::Hold)
             && let Some((caller, call, responder)) = desk.held.pop()
@@ -214,7 +214,7 @@ impl State {
         }
     }
 
-    /// Its cursor is the node's name.
+    /// The page's cursor is the node's name.
     fn empty_page(&self) -> Reply {
         let (next, complete_through) = (Cursor(self.name.clone()), ledger::CutoffNumber(0));
         Reply::Feed(Box::new(FeedPage {

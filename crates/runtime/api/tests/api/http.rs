@@ -165,8 +165,8 @@ async fn strangers_who_stall_or_babble_keep_nobody_out() {
     assert_eq!(Connection::open(&world, member(7)).await.get("/livez").await.0, 200);
 }
 
-/// The alternative is to wait until the strangers time out, which they would simply outlast by
-/// coming again.
+/// Waiting for the stalled handshakes to time out would not be enough, because an attacker could
+/// simply reconnect.
 #[tokio::test]
 async fn a_stranger_who_stalls_gives_way_when_the_port_is_crowded() {
     let world = World::start();
@@ -177,7 +177,7 @@ async fn a_stranger_who_stalls_gives_way_when_the_port_is_crowded() {
     }
     assert_eq!(Connection::open(&world, member(7)).await.get("/livez").await.0, 200);
 
-    // Had it kept its place, it would be told to use TLS.
+    // If this handshake had not been aborted, it would be told to use TLS.
     let mut answer = Vec::new();
     let _ = first.write_all(b"GET / HTTP/1.1\r\n\r\n").await;
     let _ = first.read_to_end(&mut answer).await;

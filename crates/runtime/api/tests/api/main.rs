@@ -1,4 +1,4 @@
-//! What callers see of the front, through real sockets and mutual TLS.
+//! What callers see of the API, through real sockets and mutual TLS.
 
 mod batches;
 mod fairness;

@@ -36,7 +36,7 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * The client against scripted nodes, which run on its own thread and so are never late by chance.
- * The repository's tests/ folder runs it against real ones.
+ * The tests in testing/e2e run it against real ones.
  */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ClientTest {
