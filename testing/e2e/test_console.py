@@ -179,7 +179,8 @@ def test_a_node_serves_the_console_itself_to_operators_alone_even_at_the_refusin
         assert page.request.get(f"https://{lab.addresses('a')[0]}/console/views").status == 403
     lab.run("cut", "a:b")
     with as_caller(None, "a") as at_a, as_caller(None, "b") as at_b:
-        expect(at_a.locator("#verdict")).to_contain_text(re.compile("serves alone|refuses"))
+        # Either site refuses calls until the grant is issued, so wait until the holder is known.
+        expect(at_a.locator("#verdict")).to_contain_text(re.compile("serves alone|which holds the grant"))
         page = at_b if "serves alone" in at_a.inner_text("#verdict") else at_a
         expect(page.locator("#verdict")).to_contain_text(re.compile("refuses calls.*which holds the grant"))
         expect(page.locator("#lab")).to_be_empty()
