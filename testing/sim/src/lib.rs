@@ -12,7 +12,7 @@
 //! | `machine`, `clock`, `network`, `disk` | The simulated hardware |
 //! | `setup`, `nodes` | The cluster's size and tuning, and the names of its machines |
 //! | `workload`, `admin_workload`, `clients`, `readers` | What banks and operators send |
-//! | `faults`, `volumes`, `zombie` | The faults that can be injected |
+//! | `faults`, `volumes`, `zombie`, `corruption` | The faults that can be injected |
 //! | `maintenance`, `machine_changes` | Stops, drains, evictions and changes of machines |
 //! | `schedule`, `triggers`, `scripts` | Faults at random, just after an event, or scripted |
 //! | `recovery` | `meridian recover`, and the several ledgers that a run then has |
@@ -22,6 +22,7 @@
 mod admin_workload;
 mod clients;
 mod clock;
+mod corruption;
 mod coverage;
 mod disk;
 mod failure;

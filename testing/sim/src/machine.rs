@@ -9,6 +9,7 @@ use replication::{Maintenance, NodeId, Topology};
 use uuid::Uuid;
 
 use crate::clock::Clock;
+use crate::corruption::Memory;
 use crate::disk::{Contents, Disk, Task};
 use crate::recovery::{FIRST_LEDGER, Metadata};
 use crate::setup::Setup;
@@ -39,6 +40,7 @@ pub struct Process {
     pub next_iteration_at: Time,
     pub paused_until: Time,
     pub is_stopping: bool,
+    pub memory: Memory,
     /// The calls that are waiting for a reply, each with the time on this machine's clock at which
     /// the node received it.
     pub calls: BTreeMap<CallId, Time>,
@@ -105,6 +107,7 @@ impl Process {
             next_iteration_at: first_iteration,
             paused_until: first_iteration,
             is_stopping: false,
+            memory: Memory::Sound,
             calls: BTreeMap::new(),
             idle_iterations: 0,
             up_to_date: UpToDateTimer::default(),

@@ -167,7 +167,9 @@ impl<'run> World<'run> {
     }
 
     fn deliver(&mut self) {
-        if let Some(Envelope { from, to, message, ledger }) = self.network.arrive() {
+        if let Some(mut envelope) = self.network.arrive() {
+            self.corrupt_if_due(&mut envelope);
+            let Envelope { from, to, message, ledger } = envelope;
             if ledger != self.ledger_of(to) {
                 return self
                     .trace
@@ -225,9 +227,7 @@ impl<'run> World<'run> {
                 Effect::Disk(job) => self.begin_disk_job(node, job),
                 Effect::VerifyImage(image) => self.check_verify_image(node, *image),
                 Effect::Discard(_) => {}
-                Effect::Halt(partition, why) => {
-                    fail!(Unsafe, "p{}: {} halts, because {why}", partition.0, name(node))
-                }
+                Effect::Halt(partition, why) => return self.halt(node, partition, why),
             }
         }
         self.check_waiting_calls(node);

@@ -26,6 +26,8 @@ mod commit;
 mod model;
 mod partition;
 mod query;
+#[cfg(feature = "simulation")]
+mod simulation;
 mod verify;
 
 pub use admin::admin_op::{AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditEntry};

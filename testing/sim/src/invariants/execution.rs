@@ -92,7 +92,10 @@ impl World<'_> {
         let (p, who, reference) = (partition.0, name(node), self.invariants.reference(partition));
         let (epoch, stable) = (executor.partition().epoch(), executor.stable());
         check!(
-            reference.state_at(epoch).is_some_and(|it| it.0 == executor.partition().digest()),
+            self.is_corrupt(node)
+                || reference
+                    .state_at(epoch)
+                    .is_some_and(|it| it.0 == executor.partition().digest()),
             "p{p}: {who}'s result for epoch {epoch} differs from the reference's"
         );
         let cut = self.node(node).and_then(|node| node.backup_cut(partition));

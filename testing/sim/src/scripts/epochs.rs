@@ -258,12 +258,7 @@ fn leader_cannot_read_the_entries_that_its_next_commit_needs(world: &mut World) 
         world.pay_until_settled(A1);
     }
     world.damage_disk(A1.id(), 100);
-    world.kill(B2);
-    // The restart loses the appends that were held back.
-    world.kill(B1 | B3);
-    world.repair_links();
-    world.wait(1..=2);
-    world.start(B1 | B3);
+    world.hold(lag(B2));
     world.start_load();
     world.expect_service_at(A2);
 }

@@ -9,6 +9,7 @@
 //! `helpers` has the functions that scripts are written with.
 
 mod admin;
+mod corruptions;
 mod degraded;
 mod disks;
 mod epochs;
@@ -44,6 +45,7 @@ impl Script {
             races::SCRIPTS,
             lost_state::SCRIPTS,
             epochs::SCRIPTS,
+            corruptions::SCRIPTS,
             targeted_faults::SCRIPTS,
             admin::SCRIPTS,
             gateways::SCRIPTS,

@@ -151,6 +151,11 @@ impl Node {
     }
 
     #[cfg(feature = "simulation")]
+    pub fn executor_mut(&mut self, partition: PartitionId) -> Option<&mut Executor> {
+        self.replicas.get_mut(&partition).map(Replica::executor_mut)
+    }
+
+    #[cfg(feature = "simulation")]
     pub fn replicator_mut(&mut self) -> &mut Replicator {
         &mut self.replicator
     }

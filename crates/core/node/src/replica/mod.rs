@@ -68,6 +68,11 @@ impl Replica {
         &self.executor
     }
 
+    #[cfg(feature = "simulation")]
+    pub fn executor_mut(&mut self) -> &mut Executor {
+        &mut self.executor
+    }
+
     pub fn ledger(&self) -> &Partition {
         self.executor.partition()
     }

@@ -1,0 +1,20 @@
+//! Corruptions of memory, with which the simulator shows that a wrong result is caught.
+
+use crate::commit::message::Body;
+use crate::{AccountId, Executor, PassMessage};
+
+impl Executor {
+    /// Flips a bit in an account's balance.
+    pub fn corrupt_balance(&mut self, account: AccountId) {
+        let row = self.partition_mut().accounts.get_mut(account).expect("the account is here");
+        row.balance.0 ^= 1 << 20;
+    }
+}
+
+impl PassMessage {
+    /// Reverses the first verdict on a credit. Returns false if the message has none.
+    pub fn corrupt_verdict(&mut self) -> bool {
+        let Body::Verdicts(verdicts) = &mut self.0 else { return false };
+        verdicts.credits.first_mut().map(|is_posted| *is_posted ^= true).is_some()
+    }
+}

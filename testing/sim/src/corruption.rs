@@ -1,0 +1,63 @@
+//! Faults that corrupt a node's memory.
+//!
+//! Such a node may compute wrong results until it halts, so its replicas are not compared with the
+//! reference. Every other check still applies to it, including those of its archives and its
+//! checkpoints. No other node may halt.
+
+use ledger::{AccountId, Divergence, PartitionId};
+use node::Message;
+use replication::NodeId;
+
+use crate::failure::check;
+use crate::network::Envelope;
+use crate::nodes::name;
+use crate::trace::say;
+use crate::world::World;
+
+#[derive(Clone, Copy, Default, Eq, PartialEq)]
+pub enum Memory {
+    #[default]
+    Sound,
+    /// The next verdict on a credit that the node receives from another will be reversed.
+    AwaitsVerdict,
+    Corrupt,
+}
+
+impl World<'_> {
+    pub fn corrupt_balance(&mut self, node: NodeId, account: AccountId) {
+        say!(self, Events, "CORRUPT the balance of account {account} at {}", name(node));
+        let partition = self.setup.placement.of_account(account);
+        let process = self.machine_mut(node).process.as_mut().expect("it is running");
+        process.node.executor_mut(partition).expect("it holds it").corrupt_balance(account);
+        process.memory = Memory::Corrupt;
+    }
+
+    pub fn corrupt_next_verdict(&mut self, node: NodeId) {
+        say!(self, Events, "CORRUPT the next verdict that {} receives", name(node));
+        let process = self.machine_mut(node).process.as_mut().expect("it is running");
+        process.memory = Memory::AwaitsVerdict;
+    }
+
+    pub fn is_corrupt(&self, node: NodeId) -> bool {
+        self.machine(node).process.as_ref().is_some_and(|it| it.memory == Memory::Corrupt)
+    }
+
+    /// Corrupts a packet as it arrives, if its receiver awaits a verdict and it holds one.
+    pub fn corrupt_if_due(&mut self, envelope: &mut Envelope) {
+        if let Message::Deliveries(deliveries) = &mut envelope.message
+            && let Some(process) = &mut self.machine_mut(envelope.to).process
+            && process.memory == Memory::AwaitsVerdict
+            && deliveries.iter_mut().flat_map(|it| &mut it.messages).any(|it| it.corrupt_verdict())
+        {
+            process.memory = Memory::Corrupt;
+        }
+    }
+
+    /// Ends the process of a node that has found its result to be wrong.
+    pub fn halt(&mut self, node: NodeId, partition: PartitionId, why: Divergence) {
+        let message = format!("p{}: {} halts, because {why}", partition.0, name(node));
+        check!(self.is_corrupt(node), "{message}");
+        say!(self, Events, "{message}");
+        self.kill(node.into());
+    }
+}

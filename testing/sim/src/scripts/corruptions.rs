@@ -1,0 +1,92 @@
+//! Scripts in which one node's memory is corrupt. That node must halt, the others must go on, and a
+//! restart must cure it.
+//!
+//! The checks of every run show the rest. The reference compares each committed receipt with its own
+//! result, and each batch for an archive and each checkpoint is compared with the reference.
+
+use service::{Call, Caller};
+
+use super::helpers::{P0, P1, append};
+use super::scripts;
+use crate::failure::check;
+use crate::nodes::*;
+use crate::world::World;
+
+scripts![
+    follower_with_a_corrupt_balance_halts,
+    leader_with_a_corrupt_balance_halts,
+    follower_that_takes_a_corrupt_verdict_halts,
+    leader_that_takes_a_corrupt_verdict_halts,
+    corrupt_leader_that_hears_no_other_result_logs_no_receipt,
+];
+
+fn follower_with_a_corrupt_balance_halts(world: &mut World) {
+    corrupt_a_balance(world, A2);
+    expect_halt(world, A2);
+}
+
+fn leader_with_a_corrupt_balance_halts(world: &mut World) {
+    corrupt_a_balance(world, A1);
+    expect_halt(world, A1);
+}
+
+fn follower_that_takes_a_corrupt_verdict_halts(world: &mut World) {
+    corrupt_a_verdict(world, B1);
+    expect_halt(world, B1);
+}
+
+fn leader_that_takes_a_corrupt_verdict_halts(world: &mut World) {
+    corrupt_a_verdict(world, A1);
+    expect_halt(world, A1);
+}
+
+/// Nobody contradicts a1, but nobody confirms its result either.
+fn corrupt_leader_that_hears_no_other_result_logs_no_receipt(world: &mut World) {
+    world.quiesce();
+    let before = world.invariants.reference(P0).logged();
+    world.hold(|packet| {
+        packet.goes(ALL, A1) && matches!(packet.message, node::Message::Progress(_))
+    });
+    world.corrupt_balance(A1.id(), world.clients.workload.probe_account(P0));
+    for _ in 0..10 {
+        world.pay_until_settled(B2);
+        world.wait(20..=30);
+    }
+    let receipted = world.invariants.reference(P0).receipted();
+    check!(receipted <= before.next(), "a1 has logged the receipt of epoch {receipted}");
+    world.require("a1 still leads", world.p0_replica(A1).leads);
+    world.repair_links();
+    expect_halt(world, A1);
+}
+
+/// The load is stopped, because the corrupt node would give its own clients wrong answers until it
+/// halts.
+fn corrupt_a_balance(world: &mut World, node: Nodes) {
+    world.quiesce();
+    world.corrupt_balance(node.id(), world.clients.workload.probe_account(P0));
+    world.pay_until_settled(B2);
+}
+
+/// The node's own replica of partition 1 falls behind, so its replica of partition 0 takes that
+/// partition's verdicts from the network. It then misses a credit.
+fn corrupt_a_verdict(world: &mut World, node: Nodes) {
+    world.quiesce();
+    world.hold(move |packet| append(packet, ALL, node) && packet.partition() == Some(P1));
+    world.corrupt_next_verdict(node.id());
+    for _ in 0..20 {
+        let transfer = world.clients.workload.probe_transfer_between(P1, P0);
+        world.call(B2.id(), Caller::Operator, Call::Transfer(transfer));
+        world.wait(10..=20);
+    }
+    world.require(
+        "a verdict is corrupt",
+        world.is_corrupt(node.id()) || !world.running().has(node.id()),
+    );
+}
+
+fn expect_halt(world: &mut World, node: Nodes) {
+    world.expect(&format!("{node} has halted"), |world| !world.running().has(node.id()));
+    world.resume();
+    world.start(node);
+    world.expect_service_at(node);
+}
