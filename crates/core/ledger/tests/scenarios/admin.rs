@@ -1,12 +1,17 @@
-//! Operators' changes and cut-offs, given while transfers are half done.
+//! Operators' changes and cut-offs, sent while transfers are under way.
 
-use meridian_ledger::AdminAction::CutOff;
+use meridian_ledger::AdminAction::{self, CutOff};
 use meridian_ledger::Change::{Block, Close, Fund, Reinstate, SetLimit, Suspend, Unblock};
-use meridian_ledger::DeclineReason::{AccountBlocked, AccountClosed, InsufficientFunds};
+use meridian_ledger::DeclineReason::{
+    AccountBlocked, AccountClosed, InsufficientFunds, UnknownAccount,
+};
 use meridian_ledger::Outcome::{Declined, Settled};
-use meridian_ledger::{AdminAction, Change, Refusal};
+use meridian_ledger::{
+    AdminOp, AuditAction, CallRef, Change, Command, Event, PartitionId, Refusal, TransferId,
+};
 
-use crate::bank::{Bank, account};
+use crate::bank::{ADMIN, Bank, account, opening, transfer};
+use crate::epochs::exchange_but_verdicts;
 
 fn limit(number: u64, units: u64) -> Change {
     SetLimit(account(number), units.try_into().unwrap())
@@ -23,59 +28,105 @@ fn a_late_repeat_of_a_block_does_not_undo_the_unblock_nor_does_a_funding_pay_twi
         assert_eq!(bank.change(1, fund(1, 30)), None);
         assert_eq!(bank.change(2, Block(account(1))), None);
         assert_eq!(bank.change(3, Unblock(account(1))), None);
-        bank.restore(bank.images());
+        let checkpoints = bank.checkpoints();
+        bank.restart(checkpoints);
     }
     assert_eq!(bank.change(2, Block(account(1))), None);
-    assert_eq!(bank.submit(bank.payment(1, 2, 30)), Some(Settled));
+    assert_eq!(bank.submit(transfer(1, 1, 2, 30)), Some(Settled));
     bank.finish();
     assert_eq!(bank.statement(1), [(30, 30), (-30, 0)]);
 }
 
 #[test]
-fn p1_a_block_cannot_undo_a_credit_that_a_lost_leader_answered() {
-    let mut bank = Bank::with(&[(100, 0), (0, 0)]);
-    let payment = bank.payment(1, 2, 30);
-    bank.vote_on(payment);
-    bank.show_votes_to(2);
-    assert_eq!(bank.outcome(payment), Some(Settled));
-    bank.replace_leader_of(2);
-    bank.order(1, AdminAction::Change(Block(account(2))));
-    bank.carry_all_but(2, 1);
+fn an_operation_repeated_before_it_is_in_the_audit_log_acts_once_and_each_repeat_is_answered() {
+    let mut bank = Bank::with(&[(0, 0)]);
+    for _ in 0..3 {
+        bank.send_op(1, AdminAction::Change(fund(1, 30)));
+        bank.send_op(1, AdminAction::Change(fund(1, 40)));
+        bank.run_epoch();
+    }
     bank.finish();
-    assert_eq!((bank.outcome(payment), bank.balance(2)), (Some(Settled), 30));
-    assert_eq!(bank.submit(bank.payment(1, 2, 1)), Some(Declined(AccountBlocked)));
+    assert_eq!(bank.statement(1), [(30, 30)]);
+    let logged = AuditAction::Changed { id: TransferId(1), change: fund(1, 30), refusal: None };
+    assert_eq!(Vec::from_iter(bank.audit_log().entries_after(1).map(|it| it.action)), [logged]);
+    let answer = Event::AdminOpFinished(CallRef(0), TransferId(1));
+    assert_eq!(bank.replica(ADMIN).events, vec![answer; 6]);
 }
 
 #[test]
-fn p3_no_change_leaves_a_reserved_debit_uncovered() {
-    let mut bank = Bank::with(&[(0, 100), (0, 0)]);
-    let payment = bank.payment(1, 2, 60);
-    bank.reserve(payment);
-    bank.order(1, AdminAction::Change(limit(1, 59)));
-    bank.order(2, AdminAction::Change(Close(account(1))));
-    assert_eq!(bank.change(3, limit(1, 60)), None);
-    assert_eq!(bank.change(4, Block(account(1))), None);
-    assert_eq!([1, 2].map(|id| bank.refusal(id)), [None, None]);
-    bank.finish();
-    assert_eq!(bank.outcome(payment), Some(Settled));
+fn an_operation_that_is_half_done_at_a_checkpoint_is_finished_after_a_restart() {
+    let mut bank = Bank::with(&[(5, 0)]);
+    bank.send_op(1, AdminAction::Change(Close(account(1))));
+    bank.send_op(2, CutOff);
+    bank.run_epoch();
+    assert!(bank.replica(ADMIN).partition().has_unfinished_admin_work());
+    let checkpoints = bank.checkpoints();
+    bank.restart(checkpoints);
+    assert_eq!((bank.refusal(1), bank.positions(1)), (None, None));
+    bank.exchange();
     assert_eq!(
-        [1, 2].map(|id| bank.refusal(id).unwrap()),
-        [Some(Refusal::LimitInUse), Some(Refusal::NotEmpty)]
+        (bank.refusal(1), bank.positions(1)),
+        (Some(Some(Refusal::NotEmpty)), Some(vec![5]))
+    );
+    assert!(!bank.replica(ADMIN).partition().has_unfinished_admin_work());
+}
+
+#[test]
+fn an_operation_in_another_partitions_log_does_nothing() {
+    let mut bank = Bank::with(&[(0, 0)]);
+    let op = AdminOp::new(TransferId(1), AdminAction::Change(fund(1, 30)));
+    bank.queue(PartitionId(1), Command::AdminOp(CallRef(0), op.into()));
+    bank.finish();
+    assert_eq!((bank.balance(1), bank.refusal(1)), (0, None));
+}
+
+#[test]
+fn p1_a_block_cannot_undo_a_credit_that_was_answered_before_a_power_loss() {
+    let mut bank = Bank::with(&[(100, 0), (0, 0)]);
+    let (payment, checkpoints) = (transfer(1, 1, 2, 30), bank.checkpoints());
+    bank.send(&[payment]);
+    bank.send_op(1, AdminAction::Change(Block(account(2))));
+    let epoch = bank.commit_epoch();
+    exchange_but_verdicts(&mut bank, epoch, 1, 2);
+    assert_eq!(bank.outcome(payment), Some(Settled));
+    bank.restart(checkpoints);
+    bank.finish();
+    assert_eq!((bank.outcome(payment), bank.balance(2)), (Some(Settled), 30));
+    assert_eq!(bank.submit(transfer(2, 1, 2, 1)), Some(Declined(AccountBlocked)));
+}
+
+#[test]
+fn p3_no_change_leaves_a_debit_of_its_own_epoch_uncovered() {
+    let mut bank = Bank::with(&[(0, 100), (0, 0)]);
+    for (id, change) in
+        (1..).zip([limit(1, 59), Close(account(1)), limit(1, 60), Block(account(1))])
+    {
+        bank.send_op(id, AdminAction::Change(change));
+    }
+    assert_eq!(bank.submit(transfer(1, 1, 2, 60)), Some(Settled));
+    bank.finish();
+    assert_eq!(
+        [1, 2, 3, 4].map(|id| bank.refusal(id).unwrap()),
+        [Some(Refusal::LimitInUse), Some(Refusal::NotEmpty), None, None]
     );
     assert_eq!(bank.change(5, limit(1, 59)), Some(Refusal::LimitInUse));
     assert_eq!(bank.change(6, Close(account(1))), Some(Refusal::NotEmpty));
 }
 
 #[test]
-fn a_change_waits_for_the_reservations_that_it_finds_and_later_debits_wait_for_the_change() {
+fn a_change_is_not_refused_for_a_debit_that_is_declined_and_later_debits_follow_the_change() {
     for (change, fate) in [(Close(account(1)), AccountClosed), (limit(1, 0), InsufficientFunds)] {
         let mut bank = Bank::with(&[(0, 100), (0, 0)]);
-        let (doomed, later) = (bank.payment(1, 9, 60), bank.payment(1, 2, 10));
-        bank.reserve(doomed);
-        bank.order(1, AdminAction::Change(change));
-        bank.carry();
-        assert_eq!((bank.submit(later), bank.refusal(1)), (None, None), "{change}");
-        bank.restore(bank.images());
+        let (doomed, later) = (transfer(1, 1, 9, 60), transfer(2, 1, 2, 10));
+        let checkpoints = bank.checkpoints();
+        bank.send(&[doomed]);
+        bank.send_op(1, AdminAction::Change(change));
+        let epoch = bank.commit_epoch();
+        bank.send(&[later]);
+        bank.commit_epoch();
+        exchange_but_verdicts(&mut bank, epoch, 2, 1);
+        assert_eq!((bank.outcome(later), bank.refusal(1)), (None, None), "{change}");
+        bank.restart(checkpoints);
         bank.finish();
         assert_eq!(
             (bank.refusal(1), bank.outcome(later)),
@@ -86,34 +137,42 @@ fn a_change_waits_for_the_reservations_that_it_finds_and_later_debits_wait_for_t
 }
 
 #[test]
-fn a_funding_gets_the_room_that_a_debit_under_way_makes() {
+fn a_funding_gets_the_room_that_a_debit_of_its_own_epoch_makes() {
     let mut bank = Bank::with(&[(i64::MAX, 0), (0, 0)]);
-    bank.reserve(bank.payment(1, 2, 5));
-    assert_eq!(bank.change(1, fund(1, 6)), Some(Refusal::Overflow));
-    bank.order(2, AdminAction::Change(fund(1, 5)));
+    bank.send(&[transfer(1, 1, 2, 5)]);
+    bank.send_op(1, AdminAction::Change(fund(1, 6)));
+    bank.send_op(2, AdminAction::Change(fund(1, 5)));
     bank.finish();
+    assert_eq!(bank.refusal(1), Some(Some(Refusal::Overflow)));
     assert_eq!((bank.refusal(2), bank.balance(1)), (Some(None), i64::MAX));
 }
 
 #[test]
-fn p1_a_closing_that_has_waited_cannot_undo_a_credit_that_was_answered_meanwhile() {
+fn p1_a_funding_cannot_take_the_room_of_a_credit_of_its_own_epoch() {
+    let mut bank = Bank::with(&[(100, 0), (i64::MAX - 5, 0)]);
+    bank.send_op(1, AdminAction::Change(fund(2, 1)));
+    assert_eq!(bank.submit(transfer(1, 1, 2, 5)), Some(Settled));
+    bank.finish();
+    assert_eq!((bank.refusal(1), bank.balance(2)), (Some(Some(Refusal::Overflow)), i64::MAX));
+}
+
+#[test]
+fn p1_a_closing_cannot_undo_a_credit_of_its_own_epoch() {
     let mut bank = Bank::with(&[(30, 0), (0, 0), (100, 0)]);
-    let (out, back) = (bank.payment(1, 2, 30), bank.payment(3, 1, 7));
-    bank.reserve(out);
-    bank.order(1, AdminAction::Change(Close(account(1))));
-    bank.carry();
-    bank.vote_on(back);
-    bank.show_votes_to(1);
-    assert_eq!(bank.outcome(back), Some(Settled));
-    bank.replace_leader_of(1);
-    bank.claim(out);
-    bank.carry_all_but(1, 3);
+    let (out, back) = (transfer(1, 1, 2, 30), transfer(2, 3, 1, 7));
+    let checkpoints = bank.checkpoints();
+    bank.send(&[out, back]);
+    bank.send_op(1, AdminAction::Change(Close(account(1))));
+    let epoch = bank.commit_epoch();
+    exchange_but_verdicts(&mut bank, epoch, 3, 1);
+    assert_eq!((bank.outcome(back), bank.balance(1)), (Some(Settled), 0));
+    bank.restart(checkpoints);
     bank.finish();
     assert_eq!((bank.refusal(1), bank.balance(1)), (Some(Some(Refusal::NotEmpty)), 7));
 }
 
 #[test]
-fn a_debit_that_is_parked_is_decided_by_the_change_that_settles_its_fate() {
+fn a_change_decides_the_debits_of_the_very_next_epoch() {
     let fates = [
         (fund(1, 20), Settled),
         (limit(1, 120), Settled),
@@ -123,11 +182,22 @@ fn a_debit_that_is_parked_is_decided_by_the_change_that_settles_its_fate() {
     ];
     for (change, fate) in fates {
         let mut bank = Bank::with(&[(0, 100), (0, 0)]);
-        let parked = bank.payment(1, 2, 70);
-        bank.reserve(bank.payment(1, 2, 50));
-        assert_eq!(bank.submit(parked), None);
-        assert_eq!((bank.change(1, change), bank.outcome(parked)), (None, Some(fate)), "{change}");
+        bank.send_op(1, AdminAction::Change(change));
+        assert_eq!(bank.submit(transfer(1, 1, 2, 50)), Some(Settled));
+        let outcome = bank.submit(transfer(2, 1, 2, 70));
+        assert_eq!((bank.refusal(1), outcome), (Some(None), Some(fate)), "{change}");
     }
+}
+
+#[test]
+fn an_account_takes_credits_from_the_epoch_after_its_opening_which_the_audit_log_records() {
+    let mut bank = Bank::with(&[(100, 0)]);
+    bank.queue(PartitionId(2), opening(2, 0, 0));
+    assert_eq!(bank.submit(transfer(1, 1, 2, 5)), Some(Declined(UnknownAccount)));
+    assert_eq!(bank.submit(transfer(2, 1, 2, 5)), Some(Settled));
+    bank.finish();
+    let opened = AuditAction::Opened { count: 1, lowest: account(2), highest: account(2) };
+    assert_eq!(Vec::from_iter(bank.audit_log().entries_after(1).map(|it| it.action)), [opened]);
 }
 
 #[test]
@@ -142,25 +212,27 @@ fn a_closed_account_stays_closed_and_reinstating_a_member_lifts_no_block() {
     for (id, change) in (5..).zip([Unblock(account(2)), fund(2, 1), limit(2, 1)]) {
         assert_eq!(bank.change(id, change), Some(Refusal::AccountClosed));
     }
-    assert_eq!(bank.submit(bank.payment(1, 2, 1)), Some(Declined(AccountClosed)));
-    assert_eq!(bank.submit(bank.payment(1, 3, 2)), Some(Declined(AccountBlocked)));
+    assert_eq!(bank.submit(transfer(1, 1, 2, 1)), Some(Declined(AccountClosed)));
+    assert_eq!(bank.submit(transfer(2, 1, 3, 2)), Some(Declined(AccountBlocked)));
 }
 
 #[test]
-fn a_cutoff_waits_for_a_debit_that_committed_before_it_and_leaves_out_what_came_after() {
+fn a_cutoff_holds_both_legs_of_the_transfers_through_its_epoch_and_leaves_out_what_came_after() {
     let mut bank = Bank::with(&[(100, 0), (0, 0), (50, 0)]);
-    bank.vote_on(bank.payment(1, 2, 30));
-    bank.carry_all_but(1, 2);
-    for (id, amount) in [(1, 7), (2, 9)] {
-        bank.order(id, CutOff);
-        bank.carry_all_but(1, 2);
-        bank.vote_on(bank.payment(3, 1, amount));
-        bank.carry_all_but(1, 2);
+    let (checkpoints, first) = (bank.checkpoints(), bank.epoch().next());
+    for (id, payment) in
+        (1..).zip([transfer(1, 1, 2, 30), transfer(2, 3, 1, 7), transfer(3, 3, 1, 9)])
+    {
+        bank.send(&[payment]);
+        bank.send_op(id, CutOff);
+        bank.commit_epoch();
     }
-    assert_eq!((bank.balance(1), bank.positions(1)), (116, None));
-    bank.restore(bank.images());
-    bank.order(3, CutOff);
+    exchange_but_verdicts(&mut bank, first, 1, 2);
+    assert_eq!((bank.balance(1), bank.balance(2), bank.positions(1)), (70, 0, None));
+    bank.restart(checkpoints);
     bank.finish();
     let positions = [1, 2, 3].map(|cutoff| bank.positions(cutoff).unwrap());
     assert_eq!(positions, [[70, 30, 50], [77, 30, 43], [86, 30, 34]]);
+    let cutoffs = [1, 2, 3].map(|it| Vec::from_iter(bank.postings(it).map(|it| it.cutoff.0)));
+    assert_eq!(cutoffs, [vec![1, 2, 3], vec![1], vec![2, 3]]);
 }

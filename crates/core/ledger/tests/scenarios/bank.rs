@@ -1,45 +1,50 @@
-//! Four partitions with their channels carried by hand, so that a scenario can stop a transfer half
-//! way.
+//! Four partitions whose entries and messages are carried by hand, so that a scenario can stop an
+//! epoch half way.
+
+use std::mem;
 
 use meridian_ledger::{
-    AccountId, AdminAction, AdminOp, ArchiveLookup, ArchiveOffset, AuditAction, AuditLog, Balance,
-    CallRef, Change, CheckpointImage, Command, CutoffNumber, Decision, Event, Foresight,
-    MissingHalf, Opening, OpeningResult, Outcome, Partition, PartitionId, Placement, Posting,
-    Reads, Record, Refusal, Request, Transfer, TransferId, VerifyId, VerifyImage,
+    AccountId, AdminAction, AdminOp, ArchiveOffset, AuditAction, AuditLog, Balance, CallRef,
+    Change, CheckpointImage, Command, CutoffNumber, Divergence, Entry, Epoch, Event, Opening,
+    OpeningResult, Outcome, Partition, PartitionId, PassMessage, Placement, Posting, Record,
+    Refusal, Request, Step, Transfer, TransferId, VerifyId, VerifyImage,
 };
 
-/// Few enough that a scenario soon leaves a decision to the archive alone.
-const RECALL: usize = 2;
+use crate::replica::{Replica, reload};
+
+/// So small that a scenario soon leaves a decision to the archive alone.
+pub const DEDUP_WINDOW: usize = 2;
+pub const ADMIN: PartitionId = AuditLog::ADMIN_PARTITION;
 
 pub struct Bank {
-    placement: Placement,
-    partitions: Vec<Partition>,
-    archives: Vec<Vec<Record>>,
-    leaders: Vec<Leader>,
-    pub balances_read: Vec<(&'static str, i64)>,
-    rulings: Vec<Decision>,
-    opened: Vec<OpeningResult>,
+    pub placement: Placement,
+    replicas: Vec<Replica>,
+    pub logs: Vec<Vec<Entry>>,
+    /// For each partition, the commands of its next entry.
+    queued: Vec<Vec<Command>>,
+    /// The partition whose leader logs no receipts.
+    pub withholds_receipts: Option<PartitionId>,
 }
 
-/// What a partition's leader has in its memory alone.
-struct Leader {
-    foresight: Foresight,
-    reads: Reads<&'static str>,
-    /// Logged, and not yet committed.
-    log: Vec<Command>,
-    /// How many messages it has taken from each channel.
-    taken: Vec<u64>,
+/// Where a message is going, and its place in the stream.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Hop {
+    pub from: PartitionId,
+    pub to: PartitionId,
+    pub step: Step,
 }
 
-impl Leader {
-    fn of(partition: &Partition) -> Self {
-        let taken = (0..4).map(|other| partition.channel(PartitionId(other)).received()).collect();
-        Self {
-            foresight: Foresight::new(partition),
-            reads: Reads::default(),
-            log: vec![Command::Barrier],
-            taken,
-        }
+/// The three messages of an epoch.
+#[derive(Clone, Copy, Debug)]
+pub enum Phase {
+    Requests,
+    Votes,
+    Verdicts,
+}
+
+impl Phase {
+    pub fn of(self, epoch: Epoch) -> Step {
+        Step(3 * epoch.0 + self as u64)
     }
 }
 
@@ -52,321 +57,304 @@ pub fn account(number: u64) -> AccountId {
     number.try_into().unwrap()
 }
 
-fn request(transfer: Transfer) -> Request {
-    Request { transfer, origin: CallRef(0) }
+/// Opens an account for the member with the same number.
+pub fn opening(number: u64, balance: i64, limit: u64) -> Command {
+    let (member, limit) = (number.try_into().unwrap(), limit.try_into().unwrap());
+    let opening = Opening::new(account(number), member, Balance(balance), limit).unwrap();
+    Command::Open(CallRef(0), vec![opening], Default::default())
 }
 
 impl Bank {
-    /// Accounts 1, 2 and so on, each with its balance and limit, and each of the member with its
-    /// number. Accounts 1 to 3 lie in different partitions.
+    /// Opens accounts 1, 2 and so on, each with its balance and limit. Accounts 1 to 3 lie in the
+    /// partitions with the same numbers, so none of them is in the admin partition.
     pub fn with(accounts: &[(i64, u64)]) -> Self {
-        let placements =
-            (0..).map(|key| Placement { key: [key; 16], partitions: 4.try_into().unwrap() });
-        let apart = |it: &Placement| {
-            [(1, 2), (1, 3), (2, 3)]
-                .iter()
-                .all(|&(a, b)| it.of_account(account(a)) != it.of_account(account(b)))
+        let partitions = 4.try_into().unwrap();
+        let is_in_order = |placement: &Placement| {
+            (1..=3).all(|number| u64::from(placement.of_account(account(number)).0) == number)
         };
-        let placement = placements.into_iter().find(apart).unwrap();
+        let mut placements = (0..).map(|key| Placement { key: u128::to_le_bytes(key), partitions });
+        let placement = placements.find(is_in_order).unwrap();
+        let replica = |id| Replica::new(Partition::with_dedup_window(id, placement, DEDUP_WINDOW));
         let mut bank = Self {
             placement,
-            partitions: placement
-                .all()
-                .map(|id| Partition::with_dedup_window(id, placement, RECALL))
-                .collect(),
-            archives: vec![Vec::new(); 4],
-            leaders: Vec::new(),
-            balances_read: Vec::new(),
-            rulings: Vec::new(),
-            opened: Vec::new(),
+            replicas: placement.all().map(replica).collect(),
+            logs: vec![Vec::new(); 4],
+            queued: vec![Vec::new(); 4],
+            withholds_receipts: None,
         };
-        bank.elect_all();
         for (number, &(balance, limit)) in (1..).zip(accounts) {
             assert_eq!(bank.open(number, balance, limit), OpeningResult::Opened);
         }
         bank
     }
 
-    pub fn open(&mut self, number: u64, balance: i64, limit: u64) -> OpeningResult {
-        let opening = Opening::new(
-            account(number),
-            number.try_into().unwrap(),
-            Balance(balance),
-            limit.try_into().unwrap(),
-        );
-        self.apply(
-            self.placement.of_account(account(number)),
-            Command::Open(CallRef(0), vec![opening.unwrap()], Default::default()),
-        );
-        self.opened.pop().unwrap()
+    pub fn replica(&self, partition: PartitionId) -> &Replica {
+        &self.replicas[partition.index()]
     }
 
-    /// What the home's archive says of the ID now.
-    pub fn look_up(&self, transfer: Transfer) -> ArchiveLookup {
-        let home = self.placement.of_id(transfer.id).index();
-        let decides = |record: &Record| matches!(record, Record::Decided(it) if it.transfer.id == transfer.id);
-        if self.archives[home].iter().any(decides) {
-            ArchiveLookup::Decided
-        } else {
-            ArchiveLookup::AbsentBelow(self.partitions[home].archive_end())
-        }
+    pub fn replica_mut(&mut self, partition: PartitionId) -> &mut Replica {
+        &mut self.replicas[partition.index()]
     }
 
-    pub fn claim_with(&mut self, transfer: Transfer, prior: ArchiveLookup) {
-        self.apply(self.placement.of_id(transfer.id), Command::Claim(request(transfer), prior));
-    }
-
-    pub fn claim(&mut self, transfer: Transfer) {
-        self.claim_with(transfer, self.look_up(transfer));
-    }
-
-    pub fn reserve(&mut self, transfer: Transfer) {
-        self.apply(self.placement.of_account(transfer.debit), Command::Reserve(request(transfer)));
-    }
-
-    /// Sends both halves and carries every message, but chases nothing.
-    pub fn submit(&mut self, transfer: Transfer) -> Option<Outcome> {
-        self.vote_on(transfer);
-        self.carry();
-        self.outcome(transfer)
-    }
-
-    /// Delivers every outbox twice over, until all are empty.
-    pub fn carry(&mut self) {
-        self.carry_between(|_, _| true);
-    }
-
-    /// Likewise, but nothing passes from the second account's partition to the first's.
-    pub fn carry_all_but(&mut self, to: u64, from: u64) {
-        let cut = (self.partition_of(from), self.partition_of(to));
-        self.carry_between(|from, to| (from, to) != cut);
-    }
-
-    fn carry_between(&mut self, is_open: impl Fn(PartitionId, PartitionId) -> bool) {
-        let all: Vec<_> = self.placement.all().collect();
-        for _ in 0..8 {
-            for &to in &all {
-                for &from in all.iter().filter(|&&from| is_open(from, to)) {
-                    self.hand_over(from, to);
-                    self.hand_over(from, to);
-                }
-                self.commit(to);
-            }
-        }
-    }
-
-    /// The account's leader receives all that has been sent to it, and commits none of it.
-    pub fn show_votes_to(&mut self, number: u64) {
-        let to = self.partition_of(number);
-        self.placement.all().for_each(|from| self.hand_over(from, to));
-    }
-
-    fn hand_over(&mut self, from: PartitionId, to: PartitionId) {
-        let channel = self.partitions[from.index()].channel(to);
-        let mut delivery =
-            self.partitions[from.index()].delivery(to, channel.acknowledged()..channel.posted());
-        let (leader, mut events) = (&mut self.leaders[to.index()], Vec::new());
-        // The ledger is given the repeats too, and must drop them itself.
-        leader.log.push(Command::Deliver(delivery.clone()));
-        leader.taken[from.index()] += delivery.keep_from(leader.taken[from.index()]);
-        leader.foresight.take(&delivery, &self.partitions[to.index()], &mut events);
-        self.act_on(to, events);
-    }
-
-    /// What the old leader had logged is lost.
-    pub fn replace_leader_of(&mut self, number: u64) {
-        let at = self.partition_of(number).index();
-        self.leaders[at] = Leader::of(&self.partitions[at]);
-    }
-
-    pub fn has_caught_up(&self, number: u64) -> bool {
-        let at = self.partition_of(number).index();
-        self.leaders[at].foresight.has_caught_up(&self.partitions[at])
-    }
-
-    fn elect_all(&mut self) {
-        self.leaders = self.partitions.iter().map(Leader::of).collect();
-        self.carry();
-    }
-
-    /// A transfer whose ID is at home with its debit, so that both votes take one channel.
-    pub fn payment(&self, debit: u64, credit: u64, amount: u64) -> Transfer {
-        let mut ids = (u128::from(amount) << 8..).map(|id| transfer(id, debit, credit, amount));
-        ids.find(|it| self.placement.of_id(it.id) == self.partition_of(debit)).unwrap()
-    }
-
-    /// The first round.
-    pub fn vote_on(&mut self, transfer: Transfer) {
-        self.claim(transfer);
-        self.reserve(transfer);
-        self.apply(self.placement.of_account(transfer.credit), Command::Expect(transfer.credit));
-    }
-
-    pub fn age_expected_at(&mut self, number: u64) {
-        self.apply(self.partition_of(number), Command::AgeExpected);
-    }
-
-    pub fn expects(&self, number: u64) -> bool {
-        self.partitions[self.partition_of(number).index()].expected().lists(account(number))
-    }
-
-    fn partition_of(&self, number: u64) -> PartitionId {
+    pub fn partition_of(&self, number: u64) -> PartitionId {
         self.placement.of_account(account(number))
     }
 
-    /// Sends the missing halves until nothing is in flight, and checks that no money was made or
-    /// lost.
-    pub fn finish(&mut self) {
-        for _ in 0..4 {
-            self.carry();
-            let missing = self
-                .partitions
-                .iter()
-                .flat_map(|it| it.lone_votes().filter_map(|lone| it.missing_half(lone)));
-            for half in missing.collect::<Vec<_>>() {
-                match half {
-                    MissingHalf::Claim(request) => self.claim(request.transfer),
-                    MissingHalf::Reserve(request) => self.reserve(request.transfer),
-                }
-            }
-        }
-        assert_eq!(self.partitions.iter().map(Partition::work_in_flight).sum::<usize>(), 0);
-        assert_eq!(self.partitions.iter().map(Partition::net_position).sum::<i128>(), 0);
+    // Commands
+
+    pub fn queue(&mut self, partition: PartitionId, command: Command) {
+        self.queued[partition.index()].push(command);
     }
 
-    /// Every ruling on the transfer so far must agree.
+    /// The request that a gateway makes after looking the ID up now.
+    pub fn request(&self, transfer: Transfer) -> Request {
+        let absent_below =
+            self.replica(self.placement.of_id(transfer.id)).absent_below(transfer.id);
+        Request { transfer, origin: CallRef(0), absent_below }
+    }
+
+    pub fn send_request(&mut self, request: Request) {
+        self.queue(self.placement.of_account(request.transfer.debit), Command::Transfer(request));
+    }
+
+    /// Puts the transfers into the next epoch.
+    pub fn send(&mut self, transfers: &[Transfer]) {
+        transfers.iter().for_each(|&transfer| self.send_request(self.request(transfer)));
+    }
+
+    /// Puts debits of one account into the next epoch, each chained to the one before.
+    pub fn send_chain(&mut self, transfers: &[Transfer]) {
+        self.send(&transfers[..1]);
+        for &transfer in &transfers[1..] {
+            let partition = self.placement.of_account(transfer.debit);
+            self.queue(partition, Command::Chained(self.request(transfer)));
+        }
+    }
+
+    /// Puts an admin operation into the next epoch.
+    pub fn send_op(&mut self, id: u128, action: AdminAction) {
+        let op = AdminOp::new(TransferId(id), action);
+        self.queue(ADMIN, Command::AdminOp(CallRef(0), op.into()));
+    }
+
+    pub fn send_verify(&mut self, id: u64) {
+        self.queue(ADMIN, Command::Verify(VerifyId(id)));
+    }
+
+    /// Executes the transfers in one epoch.
+    pub fn submit_all<const N: usize>(&mut self, transfers: [Transfer; N]) -> [Option<Outcome>; N] {
+        self.send(&transfers);
+        self.run_epoch();
+        transfers.map(|transfer| self.outcome(transfer))
+    }
+
+    pub fn submit(&mut self, transfer: Transfer) -> Option<Outcome> {
+        self.submit_all([transfer])[0]
+    }
+
+    pub fn open(&mut self, number: u64, balance: i64, limit: u64) -> OpeningResult {
+        self.queue(self.partition_of(number), opening(number, balance, limit));
+        self.run_epoch();
+        match self.replica(self.partition_of(number)).events.last() {
+            Some(Event::Opened(_, results)) => results[0],
+            other => panic!("the last answer is {other:?}"),
+        }
+    }
+
+    /// Makes the change, and returns its refusal if any.
+    pub fn change(&mut self, id: u128, change: Change) -> Option<Refusal> {
+        self.send_op(id, AdminAction::Change(change));
+        self.run_epoch();
+        self.run_epoch();
+        self.refusal(id).unwrap_or_else(|| panic!("the operation to {change} is unfinished"))
+    }
+
+    // Logs and messages
+
+    /// The latest epoch in any log.
+    pub fn epoch(&self) -> Epoch {
+        self.logs.iter().filter_map(|log| Some(log.last()?.epoch)).max().unwrap_or_default()
+    }
+
+    /// Commits an entry with the partition's queued commands, and all the receipts that it has.
+    pub fn commit(&mut self, partition: PartitionId, epoch: Epoch) {
+        let executor = &mut self.replicas[partition.index()].executor;
+        let receipts = (executor.receipted().0 + 1..)
+            .map_while(|epoch| executor.receipt(Epoch(epoch)))
+            .filter(|_| self.withholds_receipts != Some(partition));
+        let commands = mem::take(&mut self.queued[partition.index()]);
+        let entry = Entry { epoch, commands, receipts: receipts.collect() };
+        self.logs[partition.index()].push(entry.clone());
+        executor.commit(entry).unwrap();
+    }
+
+    /// Commits the next epoch in every log, and executes nothing.
+    pub fn commit_epoch(&mut self) -> Epoch {
+        let epoch = self.epoch().next();
+        self.placement.all().for_each(|partition| self.commit(partition, epoch));
+        epoch
+    }
+
+    pub fn run_epoch(&mut self) -> Epoch {
+        let epoch = self.commit_epoch();
+        self.exchange();
+        epoch
+    }
+
+    /// Executes and carries messages until nothing more can be done.
+    pub fn exchange(&mut self) {
+        self.exchange_only(|_| true);
+    }
+
+    /// Likewise, but carries only some of the messages.
+    pub fn exchange_only(&mut self, passes: impl Fn(Hop) -> bool) {
+        self.try_exchange(|hop, message| passes(hop).then_some(message)).unwrap();
+    }
+
+    /// Likewise, but `carry` may change each message. Stops at the first replica that diverges.
+    pub fn try_exchange(
+        &mut self,
+        mut carry: impl FnMut(Hop, PassMessage) -> Option<PassMessage>,
+    ) -> Result<(), (PartitionId, Divergence)> {
+        let mut has_advanced = true;
+        while mem::take(&mut has_advanced) {
+            for to in self.placement.all() {
+                for from in self.placement.all().filter(|&from| from != to) {
+                    if let Some(step) = self.replica(to).executor.awaited(from)
+                        && let Some(message) = self.replica(from).executor.message(to, step)
+                        && let Some(message) = carry(Hop { from, to, step }, message.clone())
+                    {
+                        // The executor is given each message twice, and must drop the repeat.
+                        let executor = &mut self.replica_mut(to).executor;
+                        executor.receive(from, step, message.clone());
+                        executor.receive(from, step, message);
+                        has_advanced |= executor.awaited(from) != Some(step);
+                    }
+                }
+                has_advanced |= self.replica_mut(to).run().map_err(|error| (to, error))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs epochs until everything that was sent is stable. Checks that no money was made or lost,
+    /// and that every answer has been archived.
+    pub fn finish(&mut self) {
+        let epoch = self.run_epoch();
+        self.run_epoch();
+        assert!(self.replicas.iter().all(|replica| replica.executor.stable() >= epoch));
+        assert_eq!(self.replicas.iter().map(|it| it.partition().net_position()).sum::<i128>(), 0);
+        for event in self.replicas.iter().flat_map(|replica| &replica.events) {
+            if let Event::Decided(_, answer) = event {
+                let id = answer.transfer.id;
+                let stored = self.replica(self.placement.of_id(id)).decisions().map(|it| it.1);
+                assert_eq!(Vec::from_iter(stored.filter(|it| it.transfer.id == id)), [*answer]);
+            }
+        }
+    }
+
+    // Checkpoints
+
+    pub fn images(&self) -> Vec<CheckpointImage> {
+        self.replicas.iter().map(|replica| replica.partition().image()).collect()
+    }
+
+    /// Takes every partition's image, and runs one more epoch, which makes the images stable.
+    pub fn checkpoints(&mut self) -> Vec<CheckpointImage> {
+        let images = self.images();
+        self.run_epoch();
+        assert!(self.replicas.iter().all(|replica| replica.executor.stable() >= images[0].epoch()));
+        images
+    }
+
+    /// Restarts each of these partitions from its checkpoint and its log, and executes nothing.
+    pub fn restart(&mut self, checkpoints: Vec<CheckpointImage>) {
+        for checkpoint in checkpoints {
+            let place = checkpoint.partition().index();
+            self.replicas[place].restart(reload(checkpoint));
+            while self.replicas[place].take_entry(&self.logs[place]).unwrap() {}
+        }
+    }
+
+    // What members and operators see
+
+    /// Every answer about the transfer so far must agree.
     pub fn outcome(&self, transfer: Transfer) -> Option<Outcome> {
-        let mut outcomes =
-            self.rulings.iter().filter(|it| it.transfer == transfer).map(|it| it.outcome);
+        let events = self.replicas.iter().flat_map(|replica| &replica.events);
+        let mut outcomes = events.filter_map(|event| match event {
+            Event::Decided(_, decision) if decision.transfer == transfer => Some(decision.outcome),
+            _ => None,
+        });
         let first = outcomes.next();
         assert!(outcomes.all(|outcome| Some(outcome) == first));
         first
     }
 
-    pub fn balance(&self, number: u64) -> i64 {
-        self.partitions[self.placement.of_account(account(number)).index()]
-            .account(account(number))
-            .unwrap()
-            .balance
-            .0
+    /// The epochs in which a gateway was told to look this ID up again.
+    pub fn undecided_in(&self, transfer: Transfer) -> Vec<Epoch> {
+        let events = self.replicas.iter().flat_map(|replica| &replica.events);
+        let epoch = |event: &Event| match *event {
+            Event::Undecided(_, id, epoch) if id == transfer.id => Some(epoch),
+            _ => None,
+        };
+        events.filter_map(epoch).collect()
     }
 
-    pub fn begin_read(&mut self, name: &'static str, number: u64) {
-        let at = self.placement.of_account(account(number)).index();
-        let Leader { reads, foresight, .. } = &mut self.leaders[at];
-        reads.begin(&self.partitions[at], foresight, account(number), name, |name, account| {
-            self.balances_read.push((name, account.unwrap().balance.0));
-        });
+    pub fn balance(&self, number: u64) -> i64 {
+        let partition = self.replica(self.partition_of(number)).partition();
+        partition.account(account(number)).unwrap().balance.0
+    }
+
+    /// Commits an epoch that holds a barrier, as a gateway does for a read that has arrived.
+    pub fn barrier(&mut self) -> Epoch {
+        self.queue(ADMIN, Command::Barrier(CallRef(0)));
+        self.commit_epoch()
+    }
+
+    /// The answer to a read with this barrier, or `None` while it must wait.
+    pub fn read(&self, number: u64, barrier: Epoch) -> Option<i64> {
+        let finished = self.replica(self.partition_of(number)).partition().epoch();
+        (finished >= barrier.previous()).then(|| self.balance(number))
     }
 
     /// Each change to the account, with the balance after it.
     pub fn statement(&self, number: u64) -> Vec<(i64, i64)> {
-        let postings = self.archives.iter().flatten().filter_map(|record| match *record {
-            Record::Posted(Posting { account, change, balance, .. }) if account.get() == number => {
-                Some((change, balance.0))
-            }
+        self.postings(number).map(|posting| (posting.change, posting.balance.0)).collect()
+    }
+
+    pub fn postings(&self, number: u64) -> impl Iterator<Item = Posting> {
+        let archive = &self.replica(self.partition_of(number)).archive;
+        archive.iter().filter_map(move |(_, record): &(ArchiveOffset, _)| match *record {
+            Record::Posted(posting) if posting.account.get() == number => Some(posting),
             _ => None,
-        });
-        postings.collect()
-    }
-
-    pub fn order(&mut self, id: u128, action: AdminAction) {
-        self.apply(
-            AuditLog::ADMIN_PARTITION,
-            Command::AdminOp(CallRef(0), AdminOp::new(TransferId(id), action).into()),
-        );
-    }
-
-    /// Orders it, carries every message, and returns its refusal if any.
-    pub fn change(&mut self, id: u128, change: Change) -> Option<Refusal> {
-        self.order(id, AdminAction::Change(change));
-        self.carry();
-        self.refusal(id).unwrap_or_else(|| panic!("the order to {change} is unfinished"))
+        })
     }
 
     /// `None` while the change is unfinished.
     pub fn refusal(&self, id: u128) -> Option<Option<Refusal>> {
-        match self.register().outcome(TransferId(id)) {
+        match self.audit_log().outcome(TransferId(id)) {
             Some((AuditAction::Changed { refusal, .. }, _)) => Some(refusal),
             _ => None,
         }
     }
 
-    /// Each member's, once the cut-off is finished.
+    /// Each member's position, once the cut-off is finished.
     pub fn positions(&self, cutoff: u64) -> Option<Vec<i128>> {
-        let cutoff = self.register().cutoff(Some(CutoffNumber(cutoff)))?;
+        let cutoff = self.audit_log().cutoff(Some(CutoffNumber(cutoff)))?;
         assert_eq!(cutoff.total, 0);
         Some(cutoff.positions.values().map(|position| position.balance).collect())
     }
 
-    fn register(&self) -> &AuditLog {
-        self.partitions[AuditLog::ADMIN_PARTITION.index()].audit_log()
+    pub fn audit_log(&self) -> &AuditLog {
+        self.replica(ADMIN).partition().audit_log()
     }
 
-    pub fn inspect(&mut self, id: u64) {
-        self.apply(AuditLog::ADMIN_PARTITION, Command::Verify(VerifyId(id)));
-    }
-
-    pub fn take_samples(&mut self) -> Vec<VerifyImage> {
-        self.partitions.iter_mut().filter_map(|it| Some(*it.take_verify_image()?)).collect()
+    pub fn take_verify_images(&mut self) -> Vec<VerifyImage> {
+        let partitions = self.replicas.iter_mut().map(|it| it.executor.partition_mut());
+        partitions.filter_map(|partition| Some(*partition.take_verify_image()?)).collect()
     }
 
     pub fn archive(&self, partition: PartitionId) -> Vec<Record> {
-        self.archives[partition.index()].clone()
-    }
-
-    pub fn images(&self) -> Vec<CheckpointImage> {
-        self.partitions.iter().map(Partition::image).collect()
-    }
-
-    /// Replaces every partition with what its checkpoint holds.
-    pub fn restore(&mut self, images: Vec<CheckpointImage>) {
-        for (partition, image) in self.partitions.iter_mut().zip(images) {
-            let mut bytes = Vec::new();
-            image.write_to(&mut bytes).unwrap();
-            *partition = Partition::read_from(&mut &bytes[..]).unwrap();
-        }
-        self.elect_all();
-    }
-
-    fn apply(&mut self, id: PartitionId, command: Command) {
-        self.leaders[id.index()].log.push(command);
-        self.commit(id);
-    }
-
-    fn act_on(&mut self, id: PartitionId, events: Vec<Event>) {
-        for event in events {
-            match event {
-                Event::Decided { notice, .. } => self.rulings.push(notice.decision),
-                Event::Opened(_, results) => self.opened.extend(results),
-                Event::DebitEnded(ended) => {
-                    self.leaders[id.index()].reads.follow(&ended, |name, account| {
-                        self.balances_read.push((name, account.unwrap().balance.0));
-                    })
-                }
-                Event::Lone(_) | Event::Late(_) | Event::AdminOpFinished { .. } => {}
-            }
-        }
-    }
-
-    fn commit(&mut self, id: PartitionId) {
-        let (at, mut events) = (id.index(), Vec::new());
-        self.leaders[at]
-            .log
-            .drain(..)
-            .for_each(|command| self.partitions[at].apply(command, &mut events));
-        self.leaders[at].foresight.follow(&self.partitions[at], &mut events);
-        self.act_on(id, events);
-        let Some(batch) = self.partitions[at].take_records() else { return };
-        let mut offset = 0;
-        while offset < batch.bytes.len() {
-            let (record, len) = Record::decode(
-                &batch.bytes[offset..],
-                ArchiveOffset(batch.start.0 + offset as u64),
-            )
-            .unwrap();
-            self.archives[at].push(record);
-            offset += len;
-        }
+        self.replica(partition).archive.iter().map(|&(_, record)| record).collect()
     }
 }

@@ -1,57 +1,63 @@
 //! Reading one partition's archive back, and what that costs.
 
+use std::mem;
+
 use meridian_ledger::{
-    AdminAction, AdminOp, ArchiveLookup, ArchiveOffset, Balance, CallRef, Command, CutTag,
-    CutoffNumber, FeedCursor, FeedRequest, Movement, Opening, Partition, PartitionId, Period,
-    Placement, Rebuild, Record, Request, Rest, Scan, ScanResult, StatementRequest, TransferId,
+    AdminAction, AdminOp, ArchiveOffset, Balance, CallRef, Command, CutTag, CutoffNumber,
+    FeedCursor, FeedRequest, Movement, Opening, Partition, PartitionId, Period, Placement, Rebuild,
+    Record, Request, Rest, Scan, ScanResult, StatementRequest, TransferId,
 };
 
 use crate::bank::transfer;
+use crate::replica::execute_alone;
 
 /// A ledger of one partition, in which member n has account n.
-struct Shelf {
+struct Ledger {
     partition: Partition,
     archive: Vec<u8>,
 }
 
-impl Shelf {
+impl Ledger {
     fn new() -> Self {
         let placement = Placement { key: [1; 16], partitions: 1.try_into().unwrap() };
-        let mut partition = Partition::new(PartitionId(0), placement);
         let opening = |number: u64| {
             let (account, member) = (number.try_into().unwrap(), number.try_into().unwrap());
             Opening::new(account, member, Balance(1 << 40), Default::default()).unwrap()
         };
-        partition.apply(
-            Command::Open(CallRef(0), (1..=3).map(opening).collect(), Default::default()),
-            &mut vec![],
-        );
-        Self { partition, archive: Vec::new() }
+        let open = Command::Open(CallRef(0), (1..=3).map(opening).collect(), Default::default());
+        let mut ledger =
+            Self { partition: Partition::new(PartitionId(0), placement), archive: Vec::new() };
+        ledger.execute(vec![open]);
+        ledger
     }
 
+    fn execute(&mut self, commands: Vec<Command>) {
+        let empty = Partition::new(PartitionId(0), self.partition.placement());
+        self.partition = execute_alone(mem::replace(&mut self.partition, empty), commands);
+        self.archive.extend(self.partition.take_records().unwrap_or_default().bytes);
+    }
+
+    /// Pays in epochs of up to a thousand transfers.
     fn pay(&mut self, ids: impl IntoIterator<Item = u128>, debit: u64, credit: u64) {
-        for id in ids {
-            let request = Request { transfer: transfer(id, debit, credit, 1), origin: CallRef(0) };
-            let claim =
-                Command::Claim(request, ArchiveLookup::AbsentBelow(self.partition.archive_end()));
-            self.partition.apply(claim, &mut Vec::new());
-            self.partition.apply(Command::Reserve(request), &mut Vec::new());
+        for ids in Vec::from_iter(ids).chunks(1_000) {
+            let (origin, absent_below) = (CallRef(0), self.partition.archive_end());
+            let request =
+                |&id| Request { transfer: transfer(id, debit, credit, 1), origin, absent_below };
+            self.execute(ids.iter().map(request).map(Command::Transfer).collect());
         }
-        self.archive.extend(self.partition.take_records().unwrap().bytes);
     }
 
     fn cut_off(&mut self, id: u128) {
-        let order = AdminOp::new(TransferId(id), AdminAction::CutOff);
-        self.partition.apply(Command::AdminOp(CallRef(0), order.into()), &mut Vec::new());
+        let op = AdminOp::new(TransferId(id), AdminAction::CutOff);
+        self.execute(vec![Command::AdminOp(CallRef(0), op.into())]);
     }
 
     /// What a restore of a backup taken now would hold.
     fn restored(&mut self) -> Self {
-        self.partition.apply(Command::Cut(CutTag(1)), &mut Vec::new());
-        let mut revival = Rebuild::new((**self.partition.backup_cut().unwrap()).clone());
-        revival.read(&self.archive).unwrap();
-        let partition = revival.finish().unwrap();
-        Self { partition, archive: self.archive.clone() }
+        self.execute(vec![Command::Cut(CutTag(1))]);
+        let mut rebuild = Rebuild::new(*self.partition.take_backup_cut().unwrap());
+        rebuild.read(&self.archive).unwrap();
+        Self { partition: rebuild.finish().unwrap(), archive: self.archive.clone() }
     }
 
     /// Also says how many records it took.
@@ -64,7 +70,7 @@ impl Shelf {
         (excerpt.unwrap(), visits)
     }
 
-    /// As a leader answers.
+    /// As a replica answers.
     fn feed(&self, member: u64, after: FeedCursor, room: u16) -> (ScanResult, usize) {
         let request = FeedRequest { member: member.try_into().unwrap(), after, room, share: room };
         self.partition
@@ -87,11 +93,11 @@ fn ids(movements: &[Movement]) -> Vec<u128> {
 
 #[test]
 fn a_feed_has_every_posting_once_whatever_the_size_of_its_pages() {
-    let mut shelf = Shelf::new();
-    shelf.pay(0..4_400, 1, 2);
+    let mut ledger = Ledger::new();
+    ledger.pay(0..4_400, 1, 2);
     for room in [1, 15, 16, 17, 256, 1_000] {
         let mut place = FeedCursor::default();
-        let pages = std::iter::repeat_with(|| shelf.turn_page(2, &mut place, room).0);
+        let pages = std::iter::repeat_with(|| ledger.turn_page(2, &mut place, room).0);
         let read: Vec<_> = pages.take_while(|page| !page.is_empty()).flatten().collect();
         assert_eq!(ids(&read), Vec::from_iter(0..4_400), "in pages of {room}");
     }
@@ -99,30 +105,30 @@ fn a_feed_has_every_posting_once_whatever_the_size_of_its_pages() {
 
 #[test]
 fn a_follower_gets_each_posting_as_it_comes_and_costs_nothing_in_between() {
-    let (mut shelf, mut place) = (Shelf::new(), FeedCursor::default());
+    let (mut ledger, mut place) = (Ledger::new(), FeedCursor::default());
     for id in 0..300 {
-        shelf.pay([id], 1, 2);
-        assert_eq!(ids(&shelf.turn_page(2, &mut place, 10).0), [id]);
-        assert_eq!(shelf.turn_page(2, &mut place, 10), (Vec::new(), 0));
+        ledger.pay([id], 1, 2);
+        assert_eq!(ids(&ledger.turn_page(2, &mut place, 10).0), [id]);
+        assert_eq!(ledger.turn_page(2, &mut place, 10), (Vec::new(), 0));
     }
 }
 
 #[test]
 fn a_page_costs_what_its_own_postings_do_however_busy_others_are_and_however_old_it_is() {
-    let mut shelf = Shelf::new();
+    let mut ledger = Ledger::new();
     for id in 0..5 {
-        shelf.pay([id], 1, 3);
-        shelf.pay((1..=1_000).map(|other| other << 8 | id), 1, 2);
+        ledger.pay([id], 1, 3);
+        ledger.pay((1..=1_000).map(|other| other << 8 | id), 1, 2);
     }
-    let (quiet, visits) = shelf.turn_page(3, &mut FeedCursor::default(), 100);
+    let (quiet, visits) = ledger.turn_page(3, &mut FeedCursor::default(), 100);
     assert_eq!((ids(&quiet), visits), (vec![0, 1, 2, 3, 4], 5));
-    let (oldest, visits) = shelf.turn_page(2, &mut FeedCursor::default(), 10);
+    let (oldest, visits) = ledger.turn_page(2, &mut FeedCursor::default(), 10);
     assert_eq!((oldest.len(), visits), (10, 13));
 }
 
 #[test]
 fn a_place_in_a_history_that_was_given_up_is_told_so_and_never_skips() {
-    let (mut lost, mut kept, mut place) = (Shelf::new(), Shelf::new(), FeedCursor::default());
+    let (mut lost, mut kept, mut place) = (Ledger::new(), Ledger::new(), FeedCursor::default());
     lost.pay([1, 2, 3], 1, 2);
     lost.turn_page(2, &mut place, 10);
     for id in [1, 7, 8, 9] {
@@ -133,7 +139,7 @@ fn a_place_in_a_history_that_was_given_up_is_told_so_and_never_skips() {
 
 #[test]
 fn a_place_is_lost_though_its_last_posting_came_about_again_in_the_new_history() {
-    let (mut lost, mut kept, mut place) = (Shelf::new(), Shelf::new(), FeedCursor::default());
+    let (mut lost, mut kept, mut place) = (Ledger::new(), Ledger::new(), FeedCursor::default());
     lost.pay([1, 2, 3], 1, 2);
     lost.turn_page(2, &mut place, 10);
     kept.pay([1, 7, 3, 4], 1, 2);
@@ -142,7 +148,7 @@ fn a_place_is_lost_though_its_last_posting_came_about_again_in_the_new_history()
 
 #[test]
 fn after_a_restore_a_place_within_the_cut_goes_on_and_one_beyond_it_is_lost() {
-    let (mut old, mut within) = (Shelf::new(), FeedCursor::default());
+    let (mut old, mut within) = (Ledger::new(), FeedCursor::default());
     old.pay([1, 2], 1, 2);
     old.turn_page(2, &mut within, 10);
     let (mut new, mut beyond) = (old.restored(), within);
@@ -161,13 +167,13 @@ fn after_a_restore_a_place_within_the_cut_goes_on_and_one_beyond_it_is_lost() {
 
 #[test]
 fn any_place_at_all_gives_only_the_members_own_postings() {
-    let mut shelf = Shelf::new();
-    shelf.pay(0..40, 1, 2);
+    let mut ledger = Ledger::new();
+    ledger.pay(0..40, 1, 2);
     for count in [0, 1, 39, 40, 41, u64::MAX] {
         let place =
             postcard::from_bytes(&postcard::to_stdvec(&(count, [0_u8; 4])).unwrap()).unwrap();
         for (member, postings) in [(2, 40), (3, 0)] {
-            match shelf.feed(member, place, 1_000).0 {
+            match ledger.feed(member, place, 1_000).0 {
                 ScanResult::Feed(excerpt) => {
                     assert_eq!((count, excerpt.movements.len()), (0, postings))
                 }
@@ -179,22 +185,22 @@ fn any_place_at_all_gives_only_the_members_own_postings() {
 
 #[test]
 fn a_statement_of_an_old_cutoff_passes_over_a_busy_accounts_later_postings() {
-    let mut shelf = Shelf::new();
-    shelf.pay(0..20, 1, 2);
-    shelf.cut_off(1);
-    shelf.pay(20..23, 1, 2);
-    shelf.cut_off(2);
-    shelf.pay(1_000..100_000, 1, 2);
+    let mut ledger = Ledger::new();
+    ledger.pay(0..20, 1, 2);
+    ledger.cut_off(1);
+    ledger.pay(20..23, 1, 2);
+    ledger.cut_off(2);
+    ledger.pay(1_000..100_000, 1, 2);
     // Long enough for the account to be forgotten.
-    shelf.pay(100_000..150_000, 1, 3);
-    shelf.pay(150_000..200_000, 2, 1);
-    shelf.cut_off(3);
-    shelf.pay(200_000..250_000, 3, 2);
+    ledger.pay(100_000..150_000, 1, 3);
+    ledger.pay(150_000..200_000, 2, 1);
+    ledger.cut_off(3);
+    ledger.pay(200_000..250_000, 3, 2);
     let period = Period { after: CutoffNumber(1), through: Some(CutoffNumber(2)) };
     let request =
         StatementRequest { account: 2.try_into().unwrap(), period, from: None, limit: 10 };
-    let reading = Scan::Statement(shelf.partition.plan_statement(request).unwrap());
-    let (ScanResult::Statement(page), visits) = shelf.run(reading) else {
+    let reading = Scan::Statement(ledger.partition.plan_statement(request).unwrap());
+    let (ScanResult::Statement(page), visits) = ledger.run(reading) else {
         panic!("it is no statement")
     };
     assert_eq!(
@@ -206,8 +212,8 @@ fn a_statement_of_an_old_cutoff_passes_over_a_busy_accounts_later_postings() {
 
 #[test]
 fn a_statement_runs_back_from_the_newest_posting_to_the_opening_balance() {
-    let mut shelf = Shelf::new();
-    shelf.pay(0..5, 1, 2);
+    let mut ledger = Ledger::new();
+    ledger.pay(0..5, 1, 2);
     let (mut from, mut pages) = (None, Vec::new());
     let opening = loop {
         let request = StatementRequest {
@@ -216,8 +222,8 @@ fn a_statement_runs_back_from_the_newest_posting_to_the_opening_balance() {
             from,
             limit: 2,
         };
-        let reading = Scan::Statement(shelf.partition.plan_statement(request).unwrap());
-        let (ScanResult::Statement(page), _) = shelf.run(reading) else {
+        let reading = Scan::Statement(ledger.partition.plan_statement(request).unwrap());
+        let (ScanResult::Statement(page), _) = ledger.run(reading) else {
             panic!("it is no statement")
         };
         pages.push(ids(&page.movements));
@@ -225,7 +231,7 @@ fn a_statement_runs_back_from_the_newest_posting_to_the_opening_balance() {
             Rest::From(place) => from = Some(place),
             Rest::OpeningBalance(balance) => break balance,
         }
-        shelf.pay([100 + pages.len() as u128], 1, 2);
+        ledger.pay([100 + pages.len() as u128], 1, 2);
     };
     assert_eq!((pages, opening), (vec![vec![4, 3], vec![2, 1], vec![0]], Balance(1 << 40)));
 }

@@ -1,14 +1,14 @@
-//! An inspection finds sound books sound while transfers flow, and names what is wrong with others.
+//! A verification finds sound books sound while transfers flow, and names what is wrong with others.
 
 use meridian_ledger::{
-    ArchiveBatch, Change, DamagedRecord, Discrepancy, Evidence, Legs, Proof, Record, Suspects,
-    VerifyImage,
+    ArchiveBatch, Change, DamagedRecord, Discrepancy, Evidence, Legs, PartitionId, Proof, Record,
+    Suspects, VerifyImage,
 };
 
-use crate::bank::{Bank, account, transfer};
+use crate::bank::{Bank, Hop, Phase, account, transfer};
 
 fn prove(sample: VerifyImage, archive: &[u8]) -> Result<Evidence, DamagedRecord> {
-    let mut proof = Proof::of_verify_image(sample, || {});
+    let mut proof = Proof::begin(sample.image, || {});
     while let Some(range) = proof.wanted() {
         proof.read(&archive[range.start as usize..archive.len().min(range.end as usize)])?;
     }
@@ -24,7 +24,8 @@ fn encode(records: &[Record]) -> Vec<u8> {
 /// The discrepancies of all partitions and their legs added up, after `forge` has been at every
 /// record.
 fn judge(bank: &mut Bank, forge: impl Fn(&mut Record)) -> (Vec<Discrepancy>, Legs) {
-    let (samples, mut discrepancies, mut legs) = (bank.take_samples(), Vec::new(), Legs::default());
+    let (samples, mut discrepancies, mut legs) =
+        (bank.take_verify_images(), Vec::new(), Legs::default());
     assert_eq!(samples.len(), 4);
     for sample in samples {
         let mut records = bank.archive(sample.image.partition());
@@ -36,7 +37,7 @@ fn judge(bank: &mut Bank, forge: impl Fn(&mut Record)) -> (Vec<Discrepancy>, Leg
     (discrepancies, legs)
 }
 
-fn inspected_bank() -> Bank {
+fn verified_bank() -> Bank {
     let mut bank = Bank::with(&[(100, 0), (0, 0), (-5, 50)]);
     for (id, debit, credit, amount) in [(1, 1, 2, 30), (2, 2, 3, 10), (3, 1, 3, 7), (4, 2, 1, 999)]
     {
@@ -44,8 +45,8 @@ fn inspected_bank() -> Bank {
     }
     bank.change(9, Change::Fund(account(2), 4.try_into().unwrap()));
     bank.change(10, Change::Block(account(3)));
-    bank.inspect(1);
-    bank.carry();
+    bank.send_verify(1);
+    bank.run_epoch();
     bank
 }
 
@@ -55,27 +56,28 @@ fn only(number: u64) -> Suspects {
 
 #[test]
 fn p3_sound_books_are_proved() {
-    assert_eq!(judge(&mut inspected_bank(), |_| {}), (vec![], Legs::default()));
+    assert_eq!(judge(&mut verified_bank(), |_| {}), (vec![], Legs::default()));
 }
 
 #[test]
-fn p3_legs_match_however_transfers_straddle_the_inspection() {
+fn p3_legs_match_however_transfers_straddle_the_verification() {
     for (to, from) in [(1, 2), (2, 1), (1, 3), (3, 1), (2, 3), (3, 2)] {
         let mut bank = Bank::with(&[(900, 0), (900, 0), (900, 0)]);
         let mut ids = 1..;
         let mut pay_all_round = |bank: &mut Bank| {
             for (debit, credit) in [(1, 2), (2, 1), (1, 3), (3, 1), (2, 3), (3, 2)] {
                 let id = ids.next().unwrap();
-                bank.vote_on(transfer(id, debit, credit, id as u64));
+                bank.send(&[transfer(id, debit, credit, id as u64)]);
             }
+            bank.commit_epoch()
         };
         pay_all_round(&mut bank);
-        bank.carry_all_but(to, from);
+        bank.exchange();
+        bank.send_verify(1);
+        let last = Phase::Verdicts.of(pay_all_round(&mut bank));
         pay_all_round(&mut bank);
-        bank.inspect(1);
-        bank.carry_all_but(to, from);
-        pay_all_round(&mut bank);
-        bank.carry_all_but(to, from);
+        let held = Hop { from: PartitionId(from), to: PartitionId(to), step: last };
+        bank.exchange_only(|hop| hop != held);
         bank.finish();
         assert_eq!(
             judge(&mut bank, |_| {}),
@@ -86,22 +88,26 @@ fn p3_legs_match_however_transfers_straddle_the_inspection() {
 }
 
 #[test]
-fn an_inspection_outlives_a_restart_and_gives_way_to_a_later_one() {
+fn a_verification_outlives_a_restart_and_gives_way_to_a_later_one() {
     let mut bank = Bank::with(&[(100, 0), (0, 0)]);
-    bank.inspect(1);
-    bank.carry_all_but(1, 2);
-    bank.inspect(2);
-    bank.restore(bank.images());
-    let samples = bank.take_samples();
+    let checkpoints = bank.checkpoints();
+    bank.send_verify(1);
+    bank.commit_epoch();
+    bank.exchange_only(|hop| (hop.from, hop.to) != (PartitionId(2), PartitionId(1)));
+    bank.send_verify(2);
+    bank.commit_epoch();
+    bank.restart(checkpoints);
+    bank.exchange();
+    let samples = bank.take_verify_images();
     assert_eq!(samples.iter().map(|it| it.id.0).collect::<Vec<_>>(), [2; 4]);
-    bank.inspect(2);
-    bank.carry();
-    assert!(bank.take_samples().is_empty());
+    bank.send_verify(2);
+    bank.run_epoch();
+    assert!(bank.take_verify_images().is_empty());
 }
 
 #[test]
 fn a_forged_posting_in_the_middle_of_a_history_names_its_account() {
-    let (discrepancies, legs) = judge(&mut inspected_bank(), |record| match record {
+    let (discrepancies, legs) = judge(&mut verified_bank(), |record| match record {
         Record::Posted(posting) if posting.change == 30 => posting.change = 31,
         _ => {}
     });
@@ -113,7 +119,7 @@ fn a_forged_posting_in_the_middle_of_a_history_names_its_account() {
 
 #[test]
 fn a_forged_opening_does_not_fit_the_balance_the_position_or_the_issuer() {
-    let (discrepancies, _) = judge(&mut inspected_bank(), |record| match record {
+    let (discrepancies, _) = judge(&mut verified_bank(), |record| match record {
         Record::Opened(opening) if opening.balance.0 == 100 => opening.balance.0 = 101,
         _ => {}
     });
@@ -129,7 +135,7 @@ fn a_forged_opening_does_not_fit_the_balance_the_position_or_the_issuer() {
 
 #[test]
 fn money_that_moved_needs_a_decision_that_says_so() {
-    let (discrepancies, legs) = judge(&mut inspected_bank(), |record| match record {
+    let (discrepancies, legs) = judge(&mut verified_bank(), |record| match record {
         Record::Decided(it) if it.transfer.id.0 == 2 => it.transfer.amount = 11.try_into().unwrap(),
         _ => {}
     });
@@ -141,8 +147,8 @@ fn money_that_moved_needs_a_decision_that_says_so() {
 
 #[test]
 fn every_flipped_byte_and_every_cut_of_an_archive_is_found_at_its_record() {
-    let mut bank = inspected_bank();
-    for sample in bank.take_samples() {
+    let mut bank = verified_bank();
+    for sample in bank.take_verify_images() {
         let archive = encode(&bank.archive(sample.image.partition()));
         for at in 0..sample.image.archive_end().0 as usize {
             let mut flipped = archive.clone();

@@ -1,0 +1,100 @@
+//! An executor with its archive, as a node holds one.
+
+use meridian_ledger::{
+    Advance, ArchiveOffset, CheckpointImage, Command, Decision, Divergence, Entry, Event, Executor,
+    Partition, Record, TransferId,
+};
+
+pub struct Replica {
+    pub executor: Executor,
+    pub archive: Vec<(ArchiveOffset, Record)>,
+    archived: ArchiveOffset,
+    /// The answers that it has given, in order.
+    pub events: Vec<Event>,
+}
+
+impl Replica {
+    pub fn new(partition: Partition) -> Self {
+        let archived = partition.archive_end();
+        Self {
+            executor: Executor::new(partition),
+            archive: Vec::new(),
+            archived,
+            events: Vec::new(),
+        }
+    }
+
+    pub fn partition(&self) -> &Partition {
+        self.executor.partition()
+    }
+
+    /// Runs one pass if it can, and archives the records of an epoch that has finished.
+    pub fn advance(&mut self) -> Result<Advance, Divergence> {
+        let advance = self.executor.advance(&mut self.events)?;
+        if matches!(advance, Advance::Finished { .. })
+            && let Some(batch) = self.executor.partition_mut().take_records()
+        {
+            self.archived = batch.end();
+            let mut read = 0;
+            while read < batch.bytes.len() {
+                let offset = ArchiveOffset(batch.start.0 + read as u64);
+                let (record, len) = Record::decode(&batch.bytes[read..], offset).unwrap();
+                self.archive.push((offset, record));
+                read += len;
+            }
+        }
+        Ok(advance)
+    }
+
+    /// Runs until it needs an entry or a message. Returns whether it did anything.
+    pub fn run(&mut self) -> Result<bool, Divergence> {
+        let mut has_advanced = false;
+        while self.advance()? != Advance::Blocked {
+            has_advanced = true;
+        }
+        Ok(has_advanced)
+    }
+
+    /// Takes the next entry of its log, if there is one. Returns whether there was.
+    pub fn take_entry(&mut self, log: &[Entry]) -> Result<bool, Divergence> {
+        let next = log.get(log.partition_point(|entry| entry.epoch <= self.executor.logged()));
+        next.map_or(Ok(false), |entry| self.executor.commit(entry.clone()).map(|()| true))
+    }
+
+    /// Loses everything but this state, and the archive up to it.
+    pub fn restart(&mut self, partition: Partition) {
+        self.archived = partition.archive_end();
+        self.archive.retain(|&(offset, _)| offset < self.archived);
+        self.executor = Executor::new(partition);
+    }
+
+    /// Every decision in the archive, with its offset.
+    pub fn decisions(&self) -> impl Iterator<Item = (ArchiveOffset, Decision)> {
+        self.archive.iter().filter_map(|&(offset, record)| match record {
+            Record::Decided(decision) => Some((offset, decision)),
+            _ => None,
+        })
+    }
+
+    /// The result of the latest lookup that did not find the ID. A request that repeats a decided ID
+    /// therefore still reaches the executor, as a delayed duplicate does.
+    pub fn absent_below(&self, id: TransferId) -> ArchiveOffset {
+        let decided = self.decisions().find(|(_, decision)| decision.transfer.id == id);
+        decided.map_or(self.archived, |(offset, _)| offset)
+    }
+}
+
+/// What a start from this checkpoint holds.
+pub fn reload(image: CheckpointImage) -> Partition {
+    let mut bytes = Vec::new();
+    image.write_to(&mut bytes).unwrap();
+    Partition::read_from(&mut &bytes[..]).unwrap()
+}
+
+/// Executes one epoch of a ledger that has only this partition.
+pub fn execute_alone(partition: Partition, commands: Vec<Command>) -> Partition {
+    let (epoch, mut executor) = (partition.epoch().next(), Executor::new(partition));
+    executor.commit(Entry { epoch, commands, ..Entry::default() }).unwrap();
+    while executor.advance(&mut Vec::new()).unwrap() != Advance::Blocked {}
+    executor.into_partition()
+}
