@@ -43,21 +43,23 @@ pub struct Position {
 }
 
 impl Cutoff {
-    /// Adds up the shares of all the partitions.
+    /// Adds up the shares of all the partitions. Only a corrupt share can make a sum wrap around,
+    /// and the checksums of the messages catch that.
     pub(crate) fn sum<'a>(
         shares: impl Iterator<Item = &'a Positions>,
         asked_at_unix_ms: u64,
     ) -> Self {
         let mut cutoff = Self { asked_at_unix_ms, ..Self::default() };
+        let add = |sum: &mut i128, part| *sum = sum.wrapping_add(part);
         for share in shares {
             cutoff.number = share.closed;
-            cutoff.total += share.issuer;
-            *cutoff.issuer.get_or_insert(0) += share.issuer;
+            add(&mut cutoff.total, share.issuer);
+            add(cutoff.issuer.get_or_insert(0), share.issuer);
             for (&member, part) in &share.members {
-                cutoff.total += part.balance;
+                add(&mut cutoff.total, part.balance);
                 let position = cutoff.positions.entry(member).or_default();
-                position.balance += part.balance;
-                position.opening_balance += part.opening_balance;
+                add(&mut position.balance, part.balance);
+                add(&mut position.opening_balance, part.opening_balance);
             }
         }
         cutoff

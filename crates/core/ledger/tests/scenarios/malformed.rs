@@ -1,0 +1,115 @@
+//! A message, a receipt or an entry that has been corrupted may stop a replica with a `Divergence`.
+//! It must not cause a panic, and a wrong result must not become stable.
+
+use meridian_ledger::Change::{Close, Fund};
+use meridian_ledger::{AdminAction, Command, CutTag, PartitionId, PassMessage, Receipt};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::bank::{ADMIN, Bank, account, opening, transfer};
+use crate::receipts::replay;
+
+/// The bytes, with each one in turn changed, left out, or replaced by an extreme number.
+fn corruptions(bytes: &[u8]) -> Vec<Vec<u8>> {
+    let extremes = [i128::MAX, i128::MIN, i64::MAX.into(), i64::MIN.into(), 1 << 62, 1 << 14, 0];
+    let extremes = extremes.map(|number| postcard::to_stdvec(&number).unwrap());
+    let at = |(place, &byte): (usize, &u8)| {
+        let changes = [vec![], vec![byte ^ 1], vec![byte ^ 2], vec![byte.wrapping_add(1)]];
+        let spliced =
+            move |middle: Vec<u8>| [&bytes[..place], &middle, &bytes[place + 1..]].concat();
+        changes.into_iter().chain(extremes.clone()).map(spliced)
+    };
+    bytes.iter().enumerate().flat_map(at).collect()
+}
+
+/// The corruptions of a value that can still be decoded.
+fn corrupted<T: DeserializeOwned + PartialEq + Serialize>(value: &T) -> Vec<T> {
+    let corruptions = corruptions(&postcard::to_stdvec(value).unwrap());
+    let decoded = corruptions.iter().filter_map(|bytes| postcard::from_bytes(bytes).ok());
+    decoded.filter(|corrupted| corrupted != value).collect()
+}
+
+/// A bank whose last two epochs have not been executed. Their messages use every field.
+fn busy_bank() -> Bank {
+    let mut bank = Bank::with(&[(50, 0), (i64::MAX - 10, 0), (5, 5)]);
+    bank.send(&[transfer(1, 1, 2, 6), transfer(2, 3, 2, 6), transfer(3, 1, 9, 1)]);
+    bank.send_chain(&[transfer(4, 3, 1, 7), transfer(5, 3, 1, 7)]);
+    bank.queue(bank.partition_of(4), opening(4, 1, 0));
+    bank.send_op(1, AdminAction::Change(Close(account(1))));
+    bank.send_op(2, AdminAction::Change(Fund(account(3), 9.try_into().unwrap())));
+    bank.send_op(3, AdminAction::CutOff);
+    bank.send_verify(1);
+    bank.queue(ADMIN, Command::Cut(CutTag(1)));
+    bank.commit_epoch();
+    bank.commit_epoch();
+    bank
+}
+
+#[test]
+fn a_corrupt_message_causes_no_panic_and_stops_a_replica_before_its_epoch_is_stable() {
+    let mut messages = Vec::new();
+    let record = |hop, message: PassMessage| {
+        // The first byte is the phase. A message of another phase is simply ignored.
+        let phase = |message: &PassMessage| postcard::to_stdvec(message).unwrap()[0];
+        let same_phase = corrupted(&message).into_iter().filter(|it| phase(it) == phase(&message));
+        messages.extend(same_phase.map(|corrupted| (hop, corrupted)));
+        Some(message)
+    };
+    busy_bank().try_exchange(record).unwrap();
+    assert!(messages.len() > 2_000, "{}", messages.len());
+    for (target, corrupted) in messages {
+        let mut bank = busy_bank();
+        let carry = |hop, message| Some(if hop == target { corrupted.clone() } else { message });
+        let result = bank.try_exchange(carry).and_then(|()| {
+            bank.commit_epoch();
+            bank.try_exchange(|_, message| Some(message))
+        });
+        assert!(result.is_err(), "{target:?} {corrupted:?}");
+    }
+}
+
+#[test]
+fn a_corrupt_receipt_causes_no_panic_and_no_wrong_result() {
+    let mut bank = busy_bank();
+    bank.exchange();
+    bank.commit_epoch();
+    for partition in bank.placement.all() {
+        let mut log = bank.logs[partition.index()].clone();
+        let receipts = log.last().unwrap().receipts.clone();
+        assert_eq!(receipts.len(), 2);
+        for (place, receipt) in receipts.iter().enumerate() {
+            for corrupted in [corrupted(receipt), with_corrupt_messages(receipt)].concat() {
+                log.last_mut().unwrap().receipts.clone_from(&receipts);
+                log.last_mut().unwrap().receipts[place] = corrupted;
+                if let Ok(replica) = replay(&bank, partition, &log) {
+                    assert!(bank.replica(partition).archive.starts_with(&replica.archive));
+                }
+            }
+        }
+    }
+}
+
+/// A receipt holds its messages as a string of bytes, whose length must be made to fit again.
+fn with_corrupt_messages(receipt: &Receipt) -> Vec<Receipt> {
+    let (epoch, checksums, messages): (u64, [u8; 16], Vec<u8>) =
+        postcard::from_bytes(&postcard::to_stdvec(receipt).unwrap()).unwrap();
+    let encode = |messages| postcard::to_stdvec(&(epoch, checksums, messages)).unwrap();
+    let receipts = corruptions(&messages).into_iter().map(encode);
+    receipts.map(|bytes| postcard::from_bytes(&bytes).unwrap()).collect()
+}
+
+#[test]
+fn a_corrupt_entry_causes_no_panic() {
+    let mut bank = busy_bank();
+    bank.exchange();
+    bank.commit_epoch();
+    for partition in (0..4).map(PartitionId) {
+        let log = &bank.logs[partition.index()];
+        for (place, entry) in log.iter().enumerate() {
+            for corrupted in corrupted(entry) {
+                let log = [&log[..place], &[corrupted], &log[place + 1..]].concat();
+                drop(replay(&bank, partition, &log));
+            }
+        }
+    }
+}
