@@ -235,6 +235,11 @@ impl Executor {
         let checksums = EpochChecksums { digest: partition.end_epoch(Checksum(traffic)), traffic };
 
         if let Some(stable) = received.votes[AuditLog::ADMIN_PARTITION.index()].stable {
+            // This epoch has no receipt yet. A replica that believed a corrupt message would drop
+            // what it has sent, and would store every later epoch at once.
+            if stable >= epoch {
+                return Err(Divergence::Message);
+            }
             self.stable = self.stable.max(stable);
             self.outbox.forget_through(self.stable);
         }
