@@ -24,6 +24,8 @@ const TIMEOUT: Duration = Duration::from_secs(100);
 /// How long the logs of an idle cluster must stay as they are, and how long they may take to stop.
 const IDLE_FOR: Duration = ms(300);
 const IDLE_WITHIN: Duration = ms(3000);
+/// The entries after a log's last command call for no checkpoint until there is this much of them.
+const IDLE_BYTES_MAX: u64 = 64 << 10;
 const STORM_CALLS: usize = 30;
 
 impl World<'_> {
@@ -172,8 +174,10 @@ impl World<'_> {
                 bytes_of(self.invariants.reference(partition).ledger().image()).len() as u64;
             let bound =
                 2 * (tuning.checkpoint_after_bytes + image) + tuning.replication.retain_bytes_max;
-            let bytes = |node| self.machine(node).disk.contents.log_bytes(group(partition));
-            self.replicas_of(partition).iter().all(|node| bytes(node) <= bound)
+            self.replicas_of(partition).iter().all(|node| {
+                let (used, idle) = self.machine(node).disk.contents.log_bytes(group(partition));
+                used <= bound && idle <= IDLE_BYTES_MAX
+            })
         })
     }
 

@@ -126,9 +126,14 @@ impl Contents {
         last.map_or(self.checkpoint_index(group), |entry| entry.index)
     }
 
-    pub fn log_bytes(&self, group: GroupId) -> u64 {
+    /// The size of the log through its last command, and the size of the entries after that.
+    pub fn log_bytes(&self, group: GroupId) -> (u64, u64) {
         let entries = self.logs.get(&group).into_iter().flat_map(|log| &log.entries);
-        entries.map(|entry| entry.data.len() as u64).sum()
+        entries.fold((0, 0), |(used, idle), Entry { data, .. }| {
+            let idle = idle + data.len() as u64;
+            let has_commands = !data.is_empty() && !node::entry::decode(data).commands.is_empty();
+            if has_commands { (used + idle, 0) } else { (used, idle) }
+        })
     }
 
     pub fn checkpoint_index(&self, group: GroupId) -> u64 {

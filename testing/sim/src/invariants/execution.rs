@@ -18,6 +18,10 @@ use crate::nodes::name;
 use crate::trace::say;
 use crate::world::World;
 
+/// Many times more epochs than the load of any run needs. It ends a run whose logs grow without a
+/// cause, before that has used up the simulator's memory.
+const EPOCHS_MAX: Epoch = Epoch(50_000);
+
 impl Invariants {
     /// The last epoch for which every log has committed its receipt.
     pub fn stable(&self) -> Epoch {
@@ -46,6 +50,10 @@ impl World<'_> {
         let last = reference.last_committed_by(u64::MAX).expect("it has just committed one");
         commits.insert((partition, self.now), last);
         reference::execute(references);
+        if previous > EPOCHS_MAX {
+            self.describe();
+            fail!(Stuck, "the logs have grown past epoch {EPOCHS_MAX}");
+        }
         // Every replica keeps an epoch in memory until it is stable.
         invariant!(
             self,

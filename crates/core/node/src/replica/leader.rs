@@ -136,7 +136,10 @@ impl Replica {
         let leader = self.leader.as_ref()?;
         let has_commands =
             self.backlog.weight > 0 && leader.admits_commands(&self.executor, &self.bounds);
-        let has_receipts = leader.receipted < goals.stable.min(self.confirmations.confirmed());
+        // Each epoch needs a receipt in every log. If the leaders started epochs for receipts faster
+        // than they execute them, they could need receipts faster than they log them.
+        let has_receipts = leader.receipted < goals.stable.min(self.confirmations.confirmed())
+            && leader.logged <= self.ledger().epoch();
         let doublings = (unexecuted_epochs(&self.executor) / 2).min(DOUBLINGS_MAX);
         ((has_commands || has_receipts) && replicator.takes_proposals(group(self.id)))
             .then(|| leader.logged_at + interval * (1 << doublings))
