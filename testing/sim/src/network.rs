@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledger::PartitionId;
 use node::{Message, Time};
 use replication::simulation::{Assertion, PacketKind};
-use replication::{NodeId, Packet, Site};
+use replication::{LogId, NodeId, Packet, Site};
 use slab::Slab;
 use uuid::Uuid;
 
@@ -44,6 +44,10 @@ impl Envelope {
 
     pub fn assertion(&self) -> Option<Assertion> {
         Some(self.packet()?.assertion()?.1)
+    }
+
+    pub fn last_entry(&self) -> Option<LogId> {
+        self.packet()?.last_entry()
     }
 
     pub fn partition(&self) -> Option<PartitionId> {

@@ -85,6 +85,7 @@ fn scripts_that_need(rule: Rule) -> &'static [&'static str] {
             "voter_and_candidate_forget_an_election",
             "learner_wins_with_a_forgotten_vote",
             "learner_commits_with_a_forgotten_acknowledgement",
+            "learner_misses_the_restart_of_a_voter_that_forgot",
         ],
         Rule::IncarnationOrder => &["acknowledgement_of_an_old_incarnation_arrives_late"],
         Rule::Outbid => &["forgotten_grant_returns"],
@@ -106,10 +107,16 @@ fn scripts_that_need(rule: Rule) -> &'static [&'static str] {
             "site_gets_back_its_old_disks_while_the_other_site_holds_the_grant",
             "site_gets_back_its_old_disks_as_it_is_given_the_grant_again",
         ],
-        Rule::LearnOwnTerm
-        | Rule::LearnFromSameTerm
-        | Rule::LearnFromVoters
-        | Rule::LearnUnderCurrentVoters => &[],
+        Rule::LearnOwnTerm => &[
+            "replica_with_a_replaced_entry_hears_the_next_terms_acknowledgements",
+            "entry_of_an_earlier_term_reaches_three_voters_and_is_replaced",
+        ],
+        Rule::LearnFromSameTerm => &["new_leader_remembers_acknowledgements_of_the_last_term"],
+        Rule::LearnFromVoters => &["only_the_leader_and_the_learners_have_an_entry"],
+        Rule::LearnOutsideJoint => {
+            &["three_voters_of_one_site_acknowledge_during_a_change_of_voters"]
+        }
+        Rule::LearnBeforeControl => &["replica_with_a_stalled_disk_hears_from_a_former_voter"],
     }
 }
 

@@ -51,13 +51,14 @@ pub enum Rule {
     LearnFromSameTerm,
     /// It counts only the acknowledgements of voters.
     LearnFromVoters,
-    /// It learns nothing during a change of voters, or beyond a control entry that has yet to take
-    /// effect on it.
-    LearnUnderCurrentVoters,
+    /// It learns nothing in a joint configuration.
+    LearnOutsideJoint,
+    /// It learns nothing beyond a control entry that has yet to take effect on it.
+    LearnBeforeControl,
 }
 
 impl Rule {
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 23] = [
         Self::WitnessGate,
         Self::Grant,
         Self::WitnessFilter,
@@ -79,6 +80,7 @@ impl Rule {
         Self::LearnOwnTerm,
         Self::LearnFromSameTerm,
         Self::LearnFromVoters,
-        Self::LearnUnderCurrentVoters,
+        Self::LearnOutsideJoint,
+        Self::LearnBeforeControl,
     ];
 }

@@ -95,6 +95,13 @@ impl Packet {
         self.version
     }
 
+    /// The position of the last entry in an append, if it has any.
+    pub fn last_entry(&self) -> Option<LogId> {
+        let Body::Group { message: Message::Append(append), .. } = &self.body else { return None };
+        let index = append.previous.index + append.entries.len() as u64;
+        Some(LogId::of(&append.entries.last()?.clone().into_entry(index)))
+    }
+
     pub fn payload_bytes(&self) -> usize {
         let Body::Group { message: Message::Append(append), .. } = &self.body else { return 0 };
         append.entries.iter().map(|entry| entry.payload.len()).sum()

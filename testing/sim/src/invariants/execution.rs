@@ -6,7 +6,8 @@
 
 use ledger::{ArchiveBatch, CheckpointImage, Command, Epoch, PartitionId};
 use replication::disk::Entry;
-use replication::{Applied, NodeId};
+use replication::simulation::ReplicaProbe;
+use replication::{Applied, LogId, NodeId};
 
 use super::logs::group;
 use super::protocol::{ReplicaRecord, invariant};
@@ -63,12 +64,32 @@ impl World<'_> {
         );
     }
 
-    /// Takes as committed whatever a replica's executor has been given before any replica has
-    /// reported it as committed.
-    pub(super) fn check_learnt_commits(&mut self, node: NodeId, partition: PartitionId, term: u64) {
-        let Some(logged) = self.executor(node, partition).map(|it| it.logged()) else { return };
+    /// Takes as committed whatever a replica knows to be committed, or has given to its executor,
+    /// before any replica has reported it as committed. If the reference already has the last such
+    /// entry, the replica must have the same one.
+    pub(super) fn check_learnt_commits(
+        &mut self,
+        node: NodeId,
+        partition: PartitionId,
+        replica: &ReplicaProbe,
+    ) {
+        let (learnt, term) = (replica.learnt, replica.term);
+        let known = learnt.min(self.invariants.reference(partition).last_index());
+        if let Some(entry) = self.invariants.reference(partition).entry(known) {
+            let position = LogId { term: entry.term, index: known };
+            check!(
+                self.replicator(node).holds(group(partition), position),
+                "p{}: {} learns of a different entry {known} from the other replicas",
+                partition.0,
+                name(node)
+            );
+        }
+        if learnt > known.max(replica.known_committed) {
+            self.check_learnt_quorum(node, partition, replica);
+        }
+        let logged = self.executor(node, partition).map(|it| it.logged()).unwrap_or_default();
         while let reference = self.invariants.reference(partition)
-            && reference.logged() < logged
+            && (reference.logged() < logged || reference.last_index() < learnt)
         {
             let (group, index) = (group(partition), reference.last_index() + 1);
             let own_term = self.replicator(node).entry(group, index).map(|(term, _)| term);
@@ -79,7 +100,7 @@ impl World<'_> {
             let Some(entry) = stored.cloned() else {
                 fail!(
                     Unsafe,
-                    "P1: {} executes entry {index} of p{}, which is on no disk",
+                    "P1: {} learns of entry {index} of p{}, which is on no disk",
                     name(node),
                     partition.0
                 )
@@ -157,6 +178,20 @@ impl World<'_> {
             partition.0,
             name(node),
             applied.index
+        );
+        let has_receipt = |entry: &&Entry| {
+            let receipts = || node::entry::decode(&entry.data).receipts;
+            !entry.data.is_empty() && receipts().iter().any(|receipt| receipt.epoch == epoch)
+        };
+        let receipt = (applied.index..).map_while(|it| reference.entry(it)).find(has_receipt);
+        let disk = &self.machine(node).disk.contents;
+        let is_stored = receipt.is_none_or(|it| disk.holds(group(partition), it.index, it.term));
+        invariant!(
+            self,
+            is_stored,
+            "p{}: {} takes a checkpoint of epoch {epoch}, and its disk lacks the receipt for it",
+            partition.0,
+            name(node)
         );
         self.check_image(node, "takes a checkpoint of", image);
     }

@@ -85,7 +85,7 @@ impl World<'_> {
                 name(node)
             );
             self.check_commits(node, partition, &before, &after);
-            self.check_learnt_commits(node, partition, after.term);
+            self.check_learnt_commits(node, partition, &after);
             if after.leads && (before.leads, before.term) != (true, after.term) {
                 self.check_election(node, partition, &after);
             }

@@ -119,6 +119,23 @@ impl World<'_> {
         }
     }
 
+    /// Checks the acknowledgements behind a commit that this replica is the first to learn of.
+    pub(super) fn check_learnt_quorum(
+        &mut self,
+        node: NodeId,
+        partition: PartitionId,
+        replica: &ReplicaProbe,
+    ) {
+        let index = replica.learnt;
+        invariant!(
+            self,
+            self.invariants.protocol.quorums.supports(index, node, partition, replica),
+            "p{}: {} learns of entry {index} without a consistent majority",
+            partition.0,
+            name(node)
+        );
+    }
+
     /// Checks a message as it leaves its sender.
     pub fn check_sent(&mut self, envelope: &Envelope) {
         let (&Envelope { from, to, .. }, Message::Replication(packet)) =

@@ -65,17 +65,34 @@ impl Quorums {
         partition: PartitionId,
         leader: &ReplicaProbe,
     ) -> bool {
-        let (index, voters) = (leader.known_committed, voters(leader));
+        let index = leader.known_committed;
         let all = self.acknowledgements.entry((partition, leader.term)).or_default();
         all.retain(|acknowledgement| acknowledgement.index >= index);
+        self.supports(index, node, partition, leader)
+    }
+
+    /// Whether a majority of the replica's voters has acknowledged `index` in its term, without a
+    /// conflict. The replica's own disk counts in place of what it has sent.
+    pub fn supports(
+        &self,
+        index: u64,
+        node: NodeId,
+        partition: PartitionId,
+        replica: &ReplicaProbe,
+    ) -> bool {
+        let (voters, durable) = (voters(replica), replica.durable);
+        let all = self.acknowledgements.get(&(partition, replica.term)).into_iter().flatten();
         // Keep only each incarnation's first acknowledgement, which has the fewest conflicts.
         let mut firsts: Vec<Acknowledgement> = Vec::new();
-        for &next in all.iter().filter(|it| voters.has(it.machine.0)) {
+        for &next in
+            all.filter(|it| it.index >= index && it.machine.0 != node && voters.has(it.machine.0))
+        {
             firsts.extend(
                 firsts.iter().all(|first| first.incarnation != next.incarnation).then_some(next),
             );
         }
-        let own = Nodes::from_iter((leader.durable.index >= index).then_some(node)) & voters;
+        let has_own = durable.term == replica.term && durable.index >= index;
+        let own = Nodes::from_iter(has_own.then_some(node)) & voters;
         self.has_consistent(&firsts, voters.count() / 2 + 1 - own.count())
     }
 

@@ -17,6 +17,7 @@ mod gateways;
 mod grants;
 mod helpers;
 mod interruptions;
+mod learnt_commits;
 mod lost_state;
 mod machines;
 mod maintenance;
@@ -43,6 +44,7 @@ impl Script {
             disks::SCRIPTS,
             rollbacks::SCRIPTS,
             races::SCRIPTS,
+            learnt_commits::SCRIPTS,
             lost_state::SCRIPTS,
             epochs::SCRIPTS,
             corruptions::SCRIPTS,

@@ -87,7 +87,8 @@ impl LearnRule<'_> {
     fn learnt_index(&self, acks: impl Iterator<Item = Ack> + Clone) -> Option<u64> {
         let Self { tuning, group_config, term, last, first_of_term, voters, next_control } = *self;
         let unless_removed = |rule, holds: bool| holds || !tuning.keeps(rule);
-        if !unless_removed(Rule::LearnUnderCurrentVoters, is_normal(group_config, voters)) {
+        // During a change, three voters may all be in one site, or be no majority of either set.
+        if !unless_removed(Rule::LearnOutsideJoint, is_normal(group_config, voters)) {
             return None;
         }
         // An acknowledgement in another term is about another leader's log. Learners do not count,
@@ -101,7 +102,7 @@ impl LearnRule<'_> {
         let acknowledged = counted.clone().map(|ack| ack.index).filter(|&it| copies(it) >= COPIES);
         // Beyond a control entry the voters may be others, who can elect a leader without these.
         let before_control = next_control
-            .filter(|_| tuning.keeps(Rule::LearnUnderCurrentVoters))
+            .filter(|_| tuning.keeps(Rule::LearnBeforeControl))
             .map_or(last, |control| control - 1);
         let index = acknowledged.max()?.min(before_control);
         // An entry of an earlier term may not be the one that the voters have. Even if it is, a
@@ -150,7 +151,9 @@ impl Replica {
     /// gets its acknowledgement from raft-rs.
     pub(super) fn acknowledge_to_peers(&self, cluster: &mut ClusterView) {
         let voters = self.latest_config().voters;
-        let counts = voters.all().has(self.me) && is_normal(&self.group_config, voters);
+        // A former voter's silence saves messages, but it would hide the absence of this rule.
+        let counts = voters.all().has(self.me) && is_normal(&self.group_config, voters)
+            || !cluster.tuning().keeps(Rule::LearnBeforeControl);
         let Some(Ack { term, index, .. }) = self.own_ack().filter(|_| counts) else { return };
         let (leader, committed) = (NodeId(self.raft.leader_id as u8), self.raft.raft_log.committed);
         let peers = self.group_config.data() & cluster.peers.alive();
