@@ -82,6 +82,9 @@ enum Event {
     Fetch(GroupId, NodeId),
 }
 
+/// A test of a packet, given its sender and its receiver.
+type Filter = Box<dyn Fn(u8, u8, &Packet) -> bool>;
+
 pub struct World {
     pub now: Time,
     pub tuning: Tuning,
@@ -91,6 +94,7 @@ pub struct World {
     topology: Topology,
     machines: Vec<Machine>,
     cuts: BTreeSet<(u8, u8)>,
+    is_lost: Filter,
     serial: u64,
     /// For each group: every payload that anyone has applied, and when the first did.
     ledgers: BTreeMap<GroupId, Vec<(Bytes, Time)>>,
@@ -127,6 +131,7 @@ impl World {
                 .map(|_| Machine { sync_time: MS / 2, ..Machine::default() })
                 .collect(),
             cuts: BTreeSet::new(),
+            is_lost: Box::new(|_, _, _| false),
             serial: 0,
             ledgers: (0..GROUPS).map(|group| (GroupId(group), Vec::new())).collect(),
             fetches: Vec::new(),
@@ -176,6 +181,11 @@ impl World {
     pub fn cut(&mut self, one: &[u8], other: &[u8]) {
         self.cuts
             .extend(one.iter().flat_map(|&a| other.iter().flat_map(move |&b| [(a, b), (b, a)])));
+    }
+
+    /// From now on, the network loses the packets that match.
+    pub fn lose(&mut self, which: impl Fn(u8, u8, &Packet) -> bool + 'static) {
+        self.is_lost = Box::new(which);
     }
 
     pub fn heal(&mut self) {
@@ -261,6 +271,7 @@ impl World {
     fn carry_out(&mut self, me: NodeId, effect: Effect) {
         let (at, delay, event) = match effect {
             Effect::Send(to, _) if self.cuts.contains(&(me.0, to.0)) => return,
+            Effect::Send(to, packet) if (self.is_lost)(me.0, to.0, &packet) => return,
             Effect::Send(to, packet) => {
                 let delay = match (self.topology.location(me), self.topology.location(to)) {
                     (Location::Witness, _) | (_, Location::Witness) => self.to_witness,
