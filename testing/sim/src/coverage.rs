@@ -88,6 +88,7 @@ pub enum Seen {
     RecoveredAgain,
     RecoveryGaveUpCommits,
     RecoveryStatedATime,
+    RecoveryGaveUpACopy,
     DryRunStatedATime,
     RecoveryKilled,
     RecoveryResumed,

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use ledger::Entry;
+use replication::LogCut;
 
 const VERSION: u8 = 4;
 
@@ -9,14 +10,29 @@ pub fn encode(entry: &Entry) -> Bytes {
     postcard::to_extend(entry, vec![VERSION]).expect("a vector takes any entry").into()
 }
 
+/// Reads an entry of this term, without the parts that disaster recoveries have since cut off.
+///
+/// A recovery rewrites no entry, because Raft would not spread the change to a replica that has the
+/// entry already. An entry after the cut stays in the log without its commands, so the epochs before
+/// it stay closed. Otherwise a new leader could log a credit in one of them, and a transfer that
+/// was declined for lack of funds would settle when its epoch is executed again.
+///
 /// Panics if the entry cannot be read, because skipping it would make this replica differ from the
 /// others.
-pub fn decode(payload: &[u8]) -> Entry {
+pub fn decode(payload: &[u8], term: u64, cuts: &[LogCut]) -> Entry {
     let Some((&VERSION, entry)) = payload.split_first() else {
         panic!(
             "the log has an entry of version {:?}, and this program reads version {VERSION}",
             payload.first()
         );
     };
-    postcard::from_bytes(entry).expect("a committed entry is well formed")
+    let mut entry: Entry = postcard::from_bytes(entry).expect("a logged entry is well formed");
+    for cut in cuts.iter().filter(|cut| term < cut.term) {
+        if entry.epoch.0 > cut.last_epoch {
+            entry.commands.clear();
+        }
+        // A later receipt may hold a credit whose debit was in an entry that is lost.
+        entry.receipts.retain(|receipt| receipt.epoch.0 <= cut.stable_epoch);
+    }
+    entry
 }

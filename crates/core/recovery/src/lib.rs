@@ -2,10 +2,10 @@
 //! back.
 //!
 //! A cluster waits whenever absent nodes may hold something that the others lack. A recovery gives
-//! that up. It stops and seals the survivors, keeps each partition's longest log, and converts
-//! their data folders to a new ledger ID. Nodes talk only to peers with the same ID, and no message
-//! changes a node's ID. A lost machine or an old volume that returns later therefore cannot join
-//! the new ledger, or undo anything in it.
+//! that up. It stops and seals the survivors, keeps each partition's longest log, cuts all
+//! those logs at one epoch, and converts the survivors' data folders to a new ledger ID. Nodes talk
+//! only to peers with the same ID, and no message changes a node's ID. A lost machine or an old
+//! volume that returns later therefore cannot join the new ledger, or undo anything in it.
 //!
 //! This crate does no I/O. `meridian recover` and the simulator each supply [`Machines`], which
 //! carries out the steps.
@@ -13,11 +13,13 @@
 //! | Module | Subject |
 //! |---|---|
 //! | `survivor` | what one machine reports about its data folder, and which steps it accepts |
-//! | `plan` | which logs are kept, who votes, and whether the logs are consistent with each other |
+//! | `epochs` | the epoch at which the logs are cut, and the epochs that are executed again |
+//! | `plan` | which logs are kept, which copies are given up, and who votes |
 //! | `risk` | whether the lost machines may have acknowledged a transfer that no survivor has |
 //! | `procedure` | the order of the steps, which makes the command safe to kill and to run again |
 //! | `up_to_date` | when a running node notes the time up to which it has every transfer |
 
+mod epochs;
 mod plan;
 mod procedure;
 mod risk;
@@ -26,6 +28,7 @@ mod survivor;
 mod tests;
 mod up_to_date;
 
+pub use epochs::Epochs;
 pub use plan::{Plan, Refusal, Roster};
 pub use procedure::{Machines, Outcome, Stop, recover};
 pub use risk::{Reason, Risk};

@@ -1,19 +1,17 @@
-//! Works out the new ledger from the survivors' folders alone: the logs that are kept, the voters
-//! and the grant.
-//!
-//! The plan reads no payload. All that it knows about the ledger is `Causes`: the commits of other
-//! partitions on which a node's entries may depend.
+//! Works out the new ledger from the survivors' folders alone: the logs that are kept, the copies
+//! that are given up, the voters and the grant.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use ledger::Epoch;
 use replication::offline::{DiskSummary, Grant, GroupStart, LogSummary, NewStart, NodeSet};
-use replication::{GroupId, Location, LogId, Machine, NODES_MAX, NodeId, Site, Topology};
+use replication::{GroupId, Location, LogCut, LogId, Machine, NODES_MAX, NodeId, Site, Topology};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{Folder, Folders, Risk};
+use crate::{Epochs, Folder, Folders, Risk, epochs};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Plan {
@@ -79,57 +77,22 @@ pub enum Refusal {
         risk: Option<Risk>,
     },
     #[error(
-        "{name} was still catching up: it holds the effects of transfers that no surviving copy of partition \
-         {partition} has, so money would not add up. {}",
-        advice(.give_up)
+        "the survivors were still catching up: every checkpoint of partition {ahead} depends on entries that \
+         no log of partition {behind} has, so money would not add up. Bring back a lost machine, or restore a \
+         backup"
     )]
-    WouldNotAddUp {
-        name: String,
-        partition: u16,
-        /// The survivors without which the others can be recovered. It is empty if there are no
-        /// such.
-        give_up: Vec<String>,
-    },
+    WouldNotAddUp { ahead: u16, behind: u16 },
     #[error("the survivors disagree about what partition {0} has committed; restore a backup")]
     Diverged(u16),
-}
-
-fn advice(give_up: &[String]) -> String {
-    match give_up {
-        [] => "Bring back a lost machine, or restore a backup".to_owned(),
-        names => format!(
-            "Bring back a lost machine, or stop {} and add that to --lost",
-            names.join(", ")
-        ),
-    }
 }
 
 impl Plan {
     /// `ledger` is the new ID, which must be later than any in `roster` and `folders`.
     pub fn new(roster: &Roster, folders: &Folders, ledger: Uuid) -> Result<Self, Refusal> {
-        let mut result = Self::with_all(roster, folders, ledger);
-        if let Err(Refusal::WouldNotAddUp { name, give_up, .. }) = &mut result {
-            let mut others = folders.clone();
-            others.remove(name);
-            match Self::new(roster, &others, ledger) {
-                Ok(_) | Err(Refusal::NoWitness { .. }) => *give_up = vec![name.clone()],
-                Err(Refusal::WouldNotAddUp { give_up: more, .. }) if !more.is_empty() => {
-                    *give_up = [vec![name.clone()], more].concat();
-                }
-                Err(_) => {}
-            }
-        }
-        result
-    }
-
-    fn with_all(roster: &Roster, folders: &Folders, ledger: Uuid) -> Result<Self, Refusal> {
         let old_ledger = roster.ledger;
         check_ledgers(old_ledger, folders)?;
-        let survivors = Survivors::new(roster, folders)?;
-        let groups = || survivors.topology.groups();
-        let kept: Vec<_> =
-            groups().map(|group| survivors.longest_log(group)).collect::<Result<_, _>>()?;
-        survivors.check_causes(&kept)?;
+        let mut survivors = Survivors::new(roster, folders)?;
+        let kept = survivors.choose_logs()?;
         let holder = survivors.choose_holder()?;
 
         let logs = || survivors.folders().flat_map(|folder| folder.disk.logs.values());
@@ -139,13 +102,19 @@ impl Plan {
             site: holder.unwrap_or(Site::A),
             flaps: 0,
         };
-        let term = 1 + logs().map(|log| log.term).fold(LogId::ORIGIN.term, u64::max);
+        // The term tells this recovery's entries from earlier ones, so it must also exceed that of an
+        // earlier recovery whose entries no survivor has.
+        let earlier = survivors.topology.log_cuts().iter().map(|cut| cut.term);
+        let term = 1 + logs().map(|log| log.term).chain(earlier).fold(LogId::ORIGIN.term, u64::max);
+        let cut = LogCut { term, last_epoch: kept.cut.0, stable_epoch: kept.stable.0 };
         let version = logs().map(|log| log.topology).fold(survivors.topology.version(), u64::max);
         let start = |(group, log): (GroupId, &&LogSummary)| GroupStart {
             after: log.last,
             old_voters: log.voters,
             voters: survivors.choose_voters(group, holder),
+            emptied: survivors.emptied(group),
         };
+        let groups = survivors.topology.groups().zip(&kept.logs).map(start).collect();
         let topology =
             (&*survivors.topology, survivors.machines.clone(), 1 + version.max(roster.version));
         let risks = [Risk::assess(&survivors, &kept), untold_risk(folders, old_ledger)];
@@ -165,7 +134,7 @@ impl Plan {
                 .map(|(name, folder)| (name.clone(), folder.disk.clone()))
                 .collect(),
             incomplete: survivors.incomplete(),
-            start: NewStart::new(grant, term, groups().zip(&kept).map(start).collect(), topology),
+            start: NewStart::new(grant, cut, groups, topology),
         })
     }
 }
@@ -199,12 +168,33 @@ fn untold_risk(folders: &Folders, ledger: Uuid) -> Option<Risk> {
     plan.risk.clone().filter(|_| !plan.start.topology.groups().all(has_committed))
 }
 
+/// What the new ledger inherits.
+pub(crate) struct Kept<'a> {
+    /// By partition.
+    pub logs: Vec<&'a LogSummary>,
+    cut: Epoch,
+    stable: Epoch,
+    /// A partition that, as some survivor's copy shows, has committed more than its log holds.
+    pub behind: Option<GroupId>,
+}
+
+/// One survivor's copy of one partition.
+#[derive(Clone, Copy)]
+pub(crate) struct Replica<'a> {
+    node: NodeId,
+    pub folder: &'a Folder,
+    pub log: &'a LogSummary,
+    epochs: &'a Epochs,
+}
+
 pub(crate) struct Survivors<'a> {
     /// The newest that any of them has stored.
     pub topology: Arc<Topology>,
     /// Those of the new ledger.
     machines: BTreeMap<NodeId, Machine>,
     folders: BTreeMap<NodeId, &'a Folder>,
+    /// The replicas whose copies are given up.
+    emptied: BTreeMap<GroupId, NodeSet>,
 }
 
 impl<'a> Survivors<'a> {
@@ -218,7 +208,7 @@ impl<'a> Survivors<'a> {
         let folder_of =
             |(&node, machine): (&NodeId, &Machine)| Some((node, folders.get(&machine.name)?));
         let folders = machines.iter().filter_map(folder_of).collect();
-        Ok(Self { topology, machines, folders })
+        Ok(Self { topology, machines, folders, emptied: BTreeMap::new() })
     }
 
     pub fn folders(&self) -> impl Iterator<Item = &'a Folder> {
@@ -243,14 +233,22 @@ impl<'a> Survivors<'a> {
     /// empty log is a true copy only on a founding disk, and only until the group's members first
     /// change. After that it may be the log of a replica that had just begun to move in, and
     /// keeping it would empty the partition.
-    pub fn replicas(&self, group: GroupId) -> impl Iterator<Item = (&'a LogSummary, &'a Folder)> {
+    pub fn replicas(&self, group: GroupId) -> impl Iterator<Item = Replica<'a>> {
         let members = self.topology.group_config(group);
         let has_founders = members.changed_at <= LogId::ORIGIN;
-        members.data().iter().filter_map(move |node| {
+        (members.data() - self.emptied(group)).iter().filter_map(move |node| {
             let (log, &folder) = (self.log(node, group)?, self.folders.get(&node)?);
-            (log.last > LogId::ORIGIN || folder.disk.bootstrap && has_founders)
-                .then_some((log, folder))
+            (log.last > LogId::ORIGIN || folder.disk.bootstrap && has_founders).then_some(Replica {
+                node,
+                folder,
+                log,
+                epochs: folder.epochs.get(&group)?,
+            })
         })
+    }
+
+    fn emptied(&self, group: GroupId) -> NodeSet {
+        self.emptied.get(&group).copied().unwrap_or_default()
     }
 
     pub fn log(&self, node: NodeId, group: GroupId) -> Option<&'a LogSummary> {
@@ -264,28 +262,51 @@ impl<'a> Survivors<'a> {
     /// Raft's order of logs finds one with every committed entry only among a quorum. Among fewer,
     /// a deposed leader's tail can outrank a log with more commits, so a log must also hold what
     /// any survivor has committed.
-    fn longest_log(&self, group: GroupId) -> Result<&'a LogSummary, Refusal> {
-        let logs = || self.replicas(group).map(|(log, _)| log);
-        logs().next().ok_or(Refusal::NoCopy(group.0))?;
-        let complete = logs().filter(|log| logs().all(|other| log.holds(other.committed)));
-        complete.max_by_key(|log| (log.last, log.committed)).ok_or(Refusal::Diverged(group.0))
+    fn longest_log(&self, group: GroupId) -> Result<Replica<'a>, Refusal> {
+        let replicas = || self.replicas(group);
+        replicas().next().ok_or(Refusal::NoCopy(group.0))?;
+        let complete =
+            replicas().filter(|it| replicas().all(|other| it.log.holds(other.log.committed)));
+        complete.max_by_key(|it| (it.log.last, it.log.committed)).ok_or(Refusal::Diverged(group.0))
     }
 
-    /// A credit whose debit is lost would create money.
-    fn check_causes(&self, kept: &[&LogSummary]) -> Result<(), Refusal> {
-        for (node, folder) in &self.folders {
-            for (group, log) in self.topology.groups().zip(kept) {
-                if !log.holds(folder.disk.dependencies.of(group)) {
-                    let name = self.machines[node].name.clone();
-                    return Err(Refusal::WouldNotAddUp {
-                        name,
-                        partition: group.0,
-                        give_up: Vec::new(),
-                    });
-                }
+    /// Keeps each partition's longest log, and gives up the copies that cannot start from the stable
+    /// epoch. That may leave a shorter log as the longest, so it repeats until no such copy is left.
+    ///
+    /// A checkpoint of a later epoch may hold a credit whose debit is lost. Nor could its replica
+    /// compute the votes that the other partitions need to execute the epochs before it.
+    fn choose_logs(&mut self) -> Result<Kept<'a>, Refusal> {
+        let groups: Vec<_> = self.topology.groups().collect();
+        let mut first_behind = None;
+        loop {
+            let longest = groups.iter().map(|&group| self.longest_log(group));
+            let longest = longest.collect::<Result<Vec<_>, _>>()?;
+            let epochs: Vec<_> = longest.iter().map(|it| it.epochs).collect();
+            let (cut, stable) = (epochs::last_in_all(&epochs), epochs::last_stable(&epochs));
+            let copies = || groups.iter().flat_map(|&of| self.replicas(of).map(move |it| (of, it)));
+            let least = |key: fn(&Epochs) -> Option<Epoch>| {
+                let least = groups.iter().zip(&epochs).min_by_key(|(_, epochs)| key(epochs));
+                *least.expect("a topology has a group").0
+            };
+
+            let behind = least(|epochs| epochs.receipted);
+            let lowest = longest[usize::from(behind.0)];
+            let unusable = match lowest.epochs.receipted {
+                None => Some((behind, lowest)),
+                Some(_) => copies().find(|(_, it)| it.epochs.checkpoint > stable),
+            };
+            let Some((ahead, Replica { node, .. })) = unusable else {
+                let is_short = copies().any(|(_, it)| it.epochs.executed > cut);
+                let behind = first_behind.or(is_short.then(|| least(|epochs| Some(epochs.last))));
+                let logs = longest.iter().map(|it| it.log).collect();
+                return Ok(Kept { logs, cut, stable, behind });
+            };
+            let behind = *first_behind.get_or_insert(behind);
+            self.emptied.insert(ahead, self.emptied(ahead).with(node));
+            if self.replicas(ahead).next().is_none() {
+                return Err(Refusal::WouldNotAddUp { ahead: ahead.0, behind: behind.0 });
             }
         }
-        Ok(())
     }
 
     /// The site that is to serve alone, or `None` if both serve. Either way every commit is on as
@@ -316,7 +337,8 @@ impl<'a> Survivors<'a> {
     fn choose_voters(&self, group: GroupId, holder: Option<Site>) -> NodeSet {
         let members = self.topology.group_config(group);
         let among = members.all() & self.those(|_| true);
-        let has_data = |node| self.log(node, group).is_some_and(|log| log.last > LogId::ORIGIN);
+        let has_log = |node| self.log(node, group).is_some_and(|log| log.last > LogId::ORIGIN);
+        let has_data = |node| has_log(node) && !self.emptied(group).has(node);
         members.choose_voters(among, holder, among.those(has_data), |node| !has_data(node))
     }
 }

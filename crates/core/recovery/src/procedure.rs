@@ -102,9 +102,9 @@ pub fn recover<M: Machines>(
     start(machines, plan, survivors)
 }
 
-/// Running nodes are read at different moments, so one may refer to entries that another got just
-/// after it was read. Logs only grow. So the references are taken from a first reading, and the
-/// logs from a second.
+/// Running nodes are read at different moments, so one may show the effects of entries that another
+/// got just after it was read. Logs only grow. So the effects, such as a checkpoint's epoch, are taken
+/// from a first reading, and the logs from a second.
 fn inspect<M: Machines>(machines: &mut M, survivors: &[String]) -> Result<Folders, M::Error> {
     let first = machines.perform(survivors, &Step::Inspect)?;
     if !first.values().any(|folder| folder.in_use) {
@@ -120,7 +120,10 @@ fn inspect<M: Machines>(machines: &mut M, survivors: &[String]) -> Result<Folder
         if is_witness(name, later) {
             later.disk.logs = earlier.disk.logs;
         }
-        later.disk.dependencies = earlier.disk.dependencies;
+        for (group, epochs) in &mut later.epochs {
+            let earlier = earlier.epochs.get(group).cloned().unwrap_or_default();
+            (epochs.checkpoint, epochs.executed) = (earlier.checkpoint, earlier.executed);
+        }
     }
     Ok(second)
 }

@@ -14,7 +14,7 @@ use replication::offline::{Grant, LogSummary, NodeSet};
 use replication::{GroupId, Location, Site};
 use serde::{Deserialize, Serialize};
 
-use crate::plan::Survivors;
+use crate::plan::{Kept, Survivors};
 
 /// Why acknowledged transfers may be lost, and from when.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -45,17 +45,21 @@ impl Risk {
         risk.is_none_or(|risk| accepted.is_some_and(|accepted| accepted.since <= risk.since))
     }
 
-    /// `kept` is the log that each partition keeps.
-    pub(crate) fn assess(survivors: &Survivors, kept: &[&LogSummary]) -> Option<Self> {
+    pub(crate) fn assess(survivors: &Survivors, kept: &Kept) -> Option<Self> {
         let groups = || survivors.topology.groups();
-        let reason = groups().zip(kept).find_map(|(group, kept)| reason(survivors, group, kept))?;
+        let reason = groups()
+            .zip(&kept.logs)
+            .find_map(|(group, kept)| reason(survivors, group, kept))
+            .or(kept.behind.map(|group| Reason::EntriesMissing { partition: group.0 }))?;
         // A replica that is still copying a partition noted its time before the partition moved to
         // it.
         let up_to_date_at = |group| {
             let changed_at = survivors.topology.group_config(group).changed_at;
-            let settled = survivors.replicas(group).filter(|(log, _)| log.last >= changed_at);
-            settled.filter_map(|(_, folder)| folder.up_to_date_at(group)).max()
+            let settled = survivors.replicas(group).filter(|it| it.log.last >= changed_at);
+            settled.filter_map(|it| it.folder.up_to_date_at(group)).max()
         };
+        // The cut loses transfers in every partition, so the earliest time counts. A transfer that
+        // was acknowledged before it has an epoch that every kept log reaches.
         Some(Self { reason, since: groups().map(up_to_date_at).min().flatten() })
     }
 }

@@ -6,12 +6,14 @@
 
 use std::collections::BTreeMap;
 
+use ledger::Epoch;
+use replication::disk::StoredLog;
 use replication::offline::{DiskSummary, UpToDate};
-use replication::{GroupId, LogId};
+use replication::{Applied, GroupId, LogId, Topology};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::Plan;
+use crate::{Epochs, Plan};
 
 /// By the name of the machine.
 pub type Folders = BTreeMap<String, Folder>;
@@ -29,6 +31,8 @@ pub struct Folder {
     /// `None` if its node has not caught up since the folder was last empty.
     pub up_to_date: Option<UpToDate>,
     pub disk: DiskSummary,
+    /// For each of the disk's logs.
+    pub epochs: BTreeMap<GroupId, Epochs>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -44,8 +48,9 @@ pub enum Step {
     ///
     /// A machine whose file already has a later ID refuses, unless a survivor has stored the plan.
     Adopt { plan: Box<Plan>, is_stored: bool },
-    /// Stores the plan, writes [`DiskSummary::conversion`] unless it is written, and then, in one
-    /// atomic step, gives the folder the new ID and removes the seal.
+    /// Stores the plan, writes [`DiskSummary::conversion`] unless it is written, and deletes the
+    /// checkpoints that the plan gives up. Then, in one atomic step, it gives the folder the new ID
+    /// and removes the seal.
     Convert(Box<Plan>),
     /// Starts the node, unless it runs.
     Start,
@@ -78,6 +83,26 @@ impl Step {
 }
 
 impl Folder {
+    /// Fills in `disk` and `epochs`. The arguments are those of [`DiskSummary::of`], with the epoch
+    /// of each checkpoint.
+    pub fn of_logs(
+        stored: StoredLog,
+        checkpoints: &[(GroupId, Applied, Epoch)],
+        is_witness: bool,
+        initial_topology: Option<Topology>,
+    ) -> Self {
+        let applied: Vec<_> = checkpoints.iter().map(|(of, it, _)| (*of, it.clone())).collect();
+        let disk = DiskSummary::of(stored.clone(), &applied, is_witness, initial_topology);
+        let cuts = disk.topology.as_ref().map_or(&[][..], |topology| topology.log_cuts());
+        let epochs = disk.logs.iter().map(|(&group, log)| {
+            let checkpoint = checkpoints.iter().find(|it| it.0 == group).map(|it| it.2);
+            let entries = stored.groups.iter().find(|it| it.group == group);
+            let entries = entries.map_or(&[][..], |it| &it.entries);
+            (group, Epochs::of(checkpoint.unwrap_or_default(), log, entries, cuts))
+        });
+        Self { epochs: epochs.collect(), disk, ..Self::default() }
+    }
+
     /// Whether it holds nothing of any ledger. It may still have an ID, if a node has started on
     /// it.
     pub fn is_blank(&self) -> bool {
@@ -86,11 +111,10 @@ impl Folder {
             && self.disk.logs.values().all(|log| log.last <= LogId::ORIGIN)
     }
 
-    /// Whether it holds anything at all that its ledger has told it. A node stores the grant and its
-    /// commit dependencies before it has any entry, and those mean nothing in another ledger.
+    /// Whether it holds anything at all that its ledger has told it. A node stores the grant before
+    /// it has any entry, and that means nothing in another ledger.
     pub(crate) fn has_heard_from_its_ledger(&self) -> bool {
-        let DiskSummary { grant, dependencies, .. } = &self.disk;
-        !self.is_blank() || *grant != Default::default() || *dependencies != Default::default()
+        !self.is_blank() || self.disk.grant != Default::default()
     }
 
     /// Whether, as far as anyone can tell, the folder has all that its node ever acknowledged in

@@ -3,25 +3,32 @@
 
 use std::sync::Arc;
 
+use ledger::Epoch;
 use replication::offline::{DiskSummary, Grant, LogSummary, NodeSet, UpToDate, Voters};
-use replication::{GroupId, Location, LogId, Machine, NodeId, Site, Topology};
+use replication::{GroupId, Location, LogCut, LogId, Machine, NodeId, Site, Topology};
 use uuid::Uuid;
 
 use crate::{
-    Folder, Folders, Machines, Plan, Reason, Refusal, Roster, Step, StepRefused, Stop, recover,
+    Epochs, Folder, Folders, Machines, Plan, Reason, Refusal, Roster, Step, StepRefused, Stop,
+    recover,
 };
 
 const NAMES: [&str; 7] = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"];
 const OLD: Uuid = Uuid::from_u128(1);
 const NEW: Uuid = Uuid::from_u128(2);
 const GROUP: GroupId = GroupId(0);
+const OTHER_GROUP: GroupId = GroupId(1);
 
 fn topology() -> Topology {
+    topology_with(1)
+}
+
+fn topology_with(groups: u16) -> Topology {
     let sites = Site::BOTH
         .into_iter()
         .flat_map(|site| [Location::Site(site); 3])
         .chain([Location::Witness]);
-    Topology::new(NAMES.map(String::from).into_iter().zip(sites).collect(), 1).unwrap()
+    Topology::new(NAMES.map(String::from).into_iter().zip(sites).collect(), groups).unwrap()
 }
 
 fn roster() -> Roster {
@@ -55,6 +62,11 @@ fn log(voters: NodeSet) -> LogSummary {
     }
 }
 
+fn epochs(checkpoint: u64, receipted: u64, last: u64) -> Epochs {
+    let [checkpoint, receipted, last] = [checkpoint, receipted, last].map(Epoch);
+    Epochs { checkpoint, last, executed: receipted, receipted: Some(receipted), traffic: [].into() }
+}
+
 fn noted(at: u64) -> Option<UpToDate> {
     Some(UpToDate { at, stored: [(GROUP, 11)].into() })
 }
@@ -74,9 +86,36 @@ fn folders(survivors: NodeSet, holder: Option<Site>) -> Folders {
         logs,
         ..Default::default()
     };
-    let folder = Folder { ledger: Some(OLD), up_to_date: noted(100), disk, ..Folder::default() };
+    let (epochs, up_to_date) = ([(GROUP, epochs(0, 8, 10))].into(), noted(100));
+    let folder = Folder { ledger: Some(OLD), up_to_date, disk, epochs, ..Folder::default() };
     let folders = survivors.iter().map(|node| (topology.name(node).to_owned(), folder.clone()));
     [("witness".to_owned(), Folder::default())].into_iter().chain(folders).collect()
+}
+
+/// Site B and the witness, after both sites served two partitions. Every copy of a partition has the
+/// same epochs.
+fn two_partitions(of_each: [Epochs; 2]) -> Folders {
+    let mut folders = folders(nodes("b1 b2 b3 witness"), None);
+    for folder in folders.values_mut() {
+        folder.disk.topology = Some(topology_with(2).into());
+        folder.disk.logs.insert(OTHER_GROUP, folder.disk.logs[&GROUP].clone());
+        folder.up_to_date.as_mut().unwrap().stored.insert(OTHER_GROUP, 11);
+        folder.epochs = [GROUP, OTHER_GROUP].into_iter().zip(of_each.clone()).collect();
+    }
+    folders
+}
+
+/// Gives one survivor a longer log of a partition than the others have.
+fn lengthen(folders: &mut Folders, name: &str, group: GroupId, epochs: Epochs) {
+    let folder = folders.get_mut(name).unwrap();
+    folder.disk.logs.get_mut(&group).unwrap().last.index += 1;
+    folder.epochs.insert(group, epochs);
+}
+
+/// The last epoch that the plan keeps, and the stable one.
+fn cut_of(plan: &Plan) -> (u64, u64) {
+    let &LogCut { last_epoch, stable_epoch, .. } = plan.start.topology.log_cuts().last().unwrap();
+    (last_epoch, stable_epoch)
 }
 
 fn log_of<'a>(folders: &'a mut Folders, name: &str) -> &'a mut LogSummary {
@@ -273,7 +312,7 @@ fn folders_of_a_ledger_that_is_newer_than_the_cluster_file_are_not_recovered() {
     assert_eq!(plan(&folders), Err(Refusal::NewerLedger { name: "a1".into(), found: NEW }));
 }
 
-/// Its grant and its commit dependencies are the other ledger's, and would falsify the verdict.
+/// Its grant is the other ledger's, and would falsify the verdict.
 #[test]
 fn a_folder_without_entries_that_has_heard_from_a_newer_ledger_is_not_taken_for_an_empty_one() {
     let with_b3 = |change: fn(&mut DiskSummary)| {
@@ -286,7 +325,6 @@ fn a_folder_without_entries_that_has_heard_from_a_newer_ledger_is_not_taken_for_
     let refusal = Some(Refusal::NewerLedger { name: "b3".into(), found: NEW });
     assert_eq!(with_b3(|_| {}), None);
     assert_eq!(with_b3(|disk| disk.grant.epoch = 5), refusal);
-    assert_eq!(with_b3(|disk| disk.dependencies.note(GROUP, at(19, 807))), refusal);
 }
 
 #[test]
@@ -300,18 +338,78 @@ fn a_deposed_leaders_tail_does_not_displace_committed_entries() {
 }
 
 #[test]
-fn an_effect_whose_cause_no_surviving_log_holds_is_refused() {
-    // The second cause lies within the log that is kept, which has an entry of another term there.
-    for (cause, is_held) in [(at(2, 11), true), (at(2, 12), false), (at(1, 7), false)] {
-        let mut folders = folders(nodes("b1 b2 b3 witness"), Some(Site::A));
-        folders.get_mut("b2").unwrap().disk.dependencies.note(GROUP, cause);
-        let refusal = (!is_held).then(|| Refusal::WouldNotAddUp {
-            name: "b2".into(),
-            partition: 0,
-            give_up: vec!["b2".into()],
-        });
-        assert_eq!(plan(&folders).err(), refusal, "{cause:?}");
+fn the_logs_are_cut_at_the_last_epoch_that_the_longest_of_each_reaches() {
+    let mut folders = two_partitions([epochs(20, 37, 45), epochs(30, 35, 39)]);
+    lengthen(&mut folders, "b3", OTHER_GROUP, epochs(10, 38, 41));
+    let plan = plan(&folders).unwrap();
+    assert_eq!((cut_of(&plan), plan.risk), ((41, 37), None));
+}
+
+#[test]
+fn receipts_that_do_not_agree_are_not_stable() {
+    let with_traffic = |receipted, traffic: &[u64]| Epochs {
+        traffic: traffic.iter().copied().collect(),
+        ..epochs(0, receipted, 41)
+    };
+    // The first log has the receipts of epochs 34 to 39, and the second those of 35 to 38.
+    let stable = |second: [u64; 4]| {
+        let second = with_traffic(38, &second.map(u64::wrapping_neg));
+        cut_of(&plan(&two_partitions([with_traffic(39, &[1, 2, 3, 4, 5, 6]), second])).unwrap()).1
+    };
+    assert_eq!([[2, 3, 4, 5], [2, 3, 4, 9], [2, 9, 4, 9]].map(stable), [38, 37, 35]);
+}
+
+#[test]
+fn a_receipt_of_an_epoch_that_another_log_lacks_is_a_risk() {
+    let plan = plan(&two_partitions([epochs(0, 42, 45), epochs(0, 38, 41)])).unwrap();
+    assert_eq!(plan.risk.unwrap().reason, Reason::EntriesMissing { partition: 1 });
+}
+
+#[test]
+fn a_copy_whose_checkpoint_is_not_stable_is_given_up_and_does_not_shorten_the_risk() {
+    let mut folders = two_partitions([epochs(20, 30, 33), epochs(20, 38, 41)]);
+    lengthen(&mut folders, "b2", GROUP, epochs(39, 40, 41));
+    // Without b2's log, the stable epoch falls below this checkpoint too.
+    lengthen(&mut folders, "b1", OTHER_GROUP, epochs(31, 38, 41));
+    for name in ["b1", "b2"] {
+        folders.get_mut(name).unwrap().up_to_date.as_mut().unwrap().at = 900;
     }
+    folders.get_mut("b1").unwrap().up_to_date.as_mut().unwrap().stored.remove(&GROUP);
+    let plan = plan(&folders).unwrap();
+
+    let groups: Vec<_> = plan.start.groups.iter().map(|it| (it.after, it.emptied)).collect();
+    assert_eq!(groups, [(at(2, 11), nodes("b2")), (at(2, 11), nodes("b1"))]);
+    assert_eq!((cut_of(&plan), plan.risk.unwrap().since), ((33, 30), Some(100)));
+    let write = folders["b2"].disk.conversion(topology().find("b2").unwrap(), &plan.start);
+    assert!(write.groups[0].clear && write.groups[0].entries.is_empty());
+}
+
+#[test]
+fn a_log_that_lacks_the_receipt_of_its_own_checkpoint_is_not_kept() {
+    let mut folders = two_partitions([epochs(20, 38, 41), epochs(20, 30, 33)]);
+    lengthen(&mut folders, "b2", OTHER_GROUP, Epochs { receipted: None, ..epochs(35, 35, 35) });
+    let plan = plan(&folders).unwrap();
+    let emptied: Vec<_> = plan.start.groups.iter().map(|it| it.emptied).collect();
+    assert_eq!((cut_of(&plan), emptied), ((33, 30), vec![NodeSet::EMPTY, nodes("b2")]));
+}
+
+#[test]
+fn a_partition_that_has_no_stable_checkpoint_is_refused() {
+    let with_checkpoint = |at| plan(&two_partitions([epochs(at, 40, 45), epochs(20, 38, 41)]));
+    assert!(with_checkpoint(38).is_ok());
+    assert_eq!(with_checkpoint(39), Err(Refusal::WouldNotAddUp { ahead: 0, behind: 1 }));
+}
+
+/// No survivor has an entry or a term from the first recovery, but its cut applies to their logs.
+#[test]
+fn a_second_recovery_keeps_the_first_cut_and_has_a_later_term() {
+    let mut folders = two_partitions([epochs(0, 30, 33), epochs(0, 30, 33)]);
+    let mut with_b1 = folders.clone();
+    log_of(&mut with_b1, "b1").term = 7;
+    let first = plan(&with_b1).unwrap().start.topology;
+    folders.values_mut().for_each(|folder| folder.disk.topology = Some(first.clone()));
+    let second = plan(&folders).unwrap().start.topology;
+    assert_eq!(second.log_cuts().iter().map(|cut| cut.term).collect::<Vec<_>>(), [8, 9]);
 }
 
 #[test]
@@ -395,7 +493,7 @@ impl Machines for Sealing {
     }
 }
 
-/// The plan never checked its commit dependencies. If it belongs to a later ledger, a seal would
+/// The plan never saw its grant. If it belongs to a later ledger, a seal would
 /// also stop one of that ledger's nodes.
 #[test]
 fn a_resumed_recovery_does_not_take_a_directory_that_has_heard_from_a_ledger_for_an_empty_one() {
@@ -404,7 +502,7 @@ fn a_resumed_recovery_does_not_take_a_directory_that_has_heard_from_a_ledger_for
         folders.get_mut("b1").unwrap().plan = Some(plan(&folders).unwrap().into());
         folders.values_mut().for_each(|folder| folder.sealed = true);
         let mut b3 = Folder { ledger: Some(ledger), sealed, ..Folder::default() };
-        b3.disk.dependencies.note(GROUP, at(19, 807));
+        b3.disk.grant.epoch = 5;
         folders.insert("b3".into(), b3.clone());
 
         let names: Vec<_> = folders.keys().cloned().collect();

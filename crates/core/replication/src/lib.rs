@@ -54,7 +54,6 @@ mod writer;
 pub use effect::Effect;
 pub use liveness::clock::Time;
 pub use log::config::Applied;
-pub use log::dependencies::CommitDependency;
 pub use log_id::LogId;
 pub use membership::machines::{Change, ChangeRefused};
 pub use packet::Packet;
@@ -65,6 +64,6 @@ pub use topology::drain::{DrainState, Maintenance};
 pub use topology::group_config::Move;
 pub use topology::voters::NodeSet;
 pub use topology::{
-    Address, GroupId, Location, Machine, NODES_MAX, NodeId, Site, Topology, TopologyError,
+    Address, GroupId, Location, LogCut, Machine, NODES_MAX, NodeId, Site, Topology, TopologyError,
 };
 pub use tuning::Tuning;

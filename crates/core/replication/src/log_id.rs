@@ -16,7 +16,7 @@ impl LogId {
     pub const ORIGIN: Self = Self { term: 1, index: 1 };
     /// Where a log that was restored from a backup starts. Every log that holds anything reaches at
     /// least this far.
-    pub(crate) const RESTORED: Self = Self { term: 1, index: 2 };
+    pub const RESTORED: Self = Self { term: 1, index: 2 };
 
     pub(crate) fn of(entry: &Entry) -> Self {
         Self { term: entry.term, index: entry.index }

@@ -14,12 +14,11 @@ use crate::failover::witness::WitnessState;
 pub use crate::grant::Grant;
 use crate::log::Log;
 use crate::log::config::{Applied, Control};
-pub use crate::log::dependencies::CommitDependencies;
 use crate::log_id::LogId;
 use crate::replica::storage::{self, GroupState};
 pub use crate::topology::group_config::GroupConfig;
 pub use crate::topology::voters::{NodeSet, Voters};
-use crate::topology::{GroupId, Location, Machine, NodeId, Topology};
+use crate::topology::{GroupId, Location, LogCut, Machine, NodeId, Topology};
 
 /// All that one disk says about replication. It holds no payloads.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -28,7 +27,6 @@ pub struct DiskSummary {
     pub bootstrap: bool,
     pub grant: Grant,
     pub topology: Option<Arc<Topology>>,
-    pub dependencies: CommitDependencies,
     pub logs: BTreeMap<GroupId, LogSummary>,
 }
 
@@ -82,7 +80,7 @@ impl DiskSummary {
                     checkpoints.iter().find(|(of, _)| *of == group).map(|(_, it)| it.clone());
                 let applied =
                     checkpoint.unwrap_or_else(|| Applied::origin(topology.group_config(group)));
-                let (log, state, _) = storage::recover(&mut summary.dependencies, applied, stored);
+                let (log, state, _) = storage::recover(applied, stored);
                 LogSummary::of(&log, state)
             };
             summary.logs.insert(group, log);
@@ -93,10 +91,14 @@ impl DiskSummary {
     /// The one write that makes this disk part of the recovered cluster.
     ///
     /// Only the longest logs get the new entries. The others keep what they have, and Raft later
-    /// replaces or extends it, as it would any follower's.
+    /// replaces or extends it, as it would any follower's. After the write, the caller must delete
+    /// the checkpoint of each group in which this node is [`GroupStart::emptied`].
     pub fn conversion(&self, me: NodeId, start: &NewStart) -> LogWrite {
         let NewStart { grant, topology, term, .. } = start.clone();
         let write = |(group, restart): (GroupId, &GroupStart)| {
+            if restart.emptied.has(me) {
+                return Some(storage::clearing(group));
+            }
             let (entries, state) = if topology.location(me) == Location::Witness {
                 (Vec::new(), encode(&WitnessState { term, ..WitnessState::default() }))
             } else {
@@ -104,7 +106,7 @@ impl DiskSummary {
                 self.logs.get(&group).filter(|log| is_in_group && log.last == restart.after)?;
                 let state =
                     GroupState { term, vote: raft::INVALID_ID, committed: restart.end(term).index };
-                (restart.entries(term), encode(&(state, &self.dependencies)))
+                (restart.entries(term), encode(&state))
             };
             // A log that only has a checkpoint may still store older entries, which a start passes
             // over.
@@ -162,6 +164,8 @@ pub struct GroupStart {
     pub after: LogId,
     pub old_voters: Voters,
     pub voters: NodeSet,
+    /// The replicas that give up their log and their checkpoint, and copy the group's from a peer.
+    pub emptied: NodeSet,
 }
 
 impl NewStart {
@@ -169,22 +173,29 @@ impl NewStart {
     /// are cancelled.
     pub fn new(
         grant: Grant,
-        term: u64,
+        cut: LogCut,
         groups: Vec<GroupStart>,
         (old, machines, version): (&Topology, BTreeMap<NodeId, Machine>, u64),
     ) -> Self {
-        let mut topology = Topology { version, machines, groups: old.groups.clone() };
+        let (term, log_cuts) = (cut.term, [&old.log_cuts[..], &[cut]].concat());
+        let mut topology = Topology { version, machines, groups: old.groups.clone(), log_cuts };
         for (group_config, start) in topology.groups.iter_mut().zip(&groups) {
             (group_config.moving, group_config.changed_at) = (None, start.end(term));
         }
         Self { grant, topology: topology.into(), term, groups }
+    }
+
+    /// The groups of which this node must give up its copy.
+    pub fn emptied_at(&self, node: NodeId) -> impl Iterator<Item = GroupId> {
+        let groups = self.topology.groups().zip(&self.groups);
+        groups.filter(move |(_, start)| start.emptied.has(node)).map(|(group, _)| group)
     }
 }
 
 impl GroupStart {
     /// The entries of an ordinary joint consensus change, after the end of any that was under way.
     fn entries(&self, term: u64) -> Vec<Entry> {
-        let Self { after, old_voters, voters } = *self;
+        let Self { after, old_voters, voters, .. } = *self;
         let finish = old_voters.is_joint().then_some(old_voters.incoming);
         let change = (old_voters.incoming != voters).then_some([voters; 2]).into_iter().flatten();
         let controls =

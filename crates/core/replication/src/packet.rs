@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::grant::Grant;
 use crate::log::config::Control;
-use crate::log::dependencies::CommitDependencies;
 use crate::log_id::LogId;
 use crate::replica_status::ReplicaStatus;
 use crate::topology::drain::DrainState;
@@ -134,8 +133,6 @@ pub struct Append {
     /// checkpoint.
     pub oldest: bool,
     pub entries: Vec<WireEntry>,
-    /// The commits of other groups that these entries may depend on.
-    pub dependencies: CommitDependencies,
     pub committed: u64,
 }
 

@@ -5,8 +5,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use config::{Cluster, Loss, Predecessor, Site};
+use ledger::PartitionId;
 use recovery::{Folder, Plan, Roster, Step};
-use replication::offline::DiskSummary;
 use replication::{Address, Machine};
 use store::Identity;
 use store::offline::{Claim, Contents};
@@ -80,13 +80,13 @@ impl Survivor<'_> {
             }
             Step::Convert(plan) => {
                 claim.store_plan(&serde_json::to_vec(plan)?)?;
+                let me =
+                    plan.start.topology.find(self.name).context("the plan has no such machine")?;
                 if !folder.has_written(plan) {
-                    let me = plan
-                        .start
-                        .topology
-                        .find(self.name)
-                        .context("the plan has no such machine")?;
                     claim.write_log(folder.disk.conversion(me, &plan.start), self.is_witness()?)?;
+                }
+                for group in plan.start.emptied_at(me) {
+                    claim.remove_checkpoint(PartitionId(group.0))?;
                 }
                 Ok(claim.unseal_as(&self.identity(plan.ledger)?)?)
             }
@@ -115,8 +115,8 @@ impl Survivor<'_> {
         let is_founder = has_data && self.cluster.topology_version == 0;
         let initial_topology =
             is_founder.then(|| setup::initial_topology(self.cluster)).transpose()?;
-        let disk = DiskSummary::of(log, &checkpoints, self.is_witness()?, initial_topology);
-        Ok(Folder { ledger, sealed, in_use, plan, up_to_date, disk })
+        let logs = Folder::of_logs(log, &checkpoints, self.is_witness()?, initial_topology);
+        Ok(Folder { ledger, sealed, in_use, plan, up_to_date, ..logs })
     }
 
     fn identity(&self, ledger: Uuid) -> Result<Identity> {

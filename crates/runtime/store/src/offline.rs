@@ -1,7 +1,8 @@
 //! Reads, seals and converts a data directory for a disaster recovery.
 //!
-//! Nothing here reads an archive, so the time does not grow with the history. Nothing is deleted
-//! either: a conversion adds one write to the log, and then changes the directory's identity.
+//! Nothing here reads an archive, so the time does not grow with the history. A conversion adds one
+//! write to the log, deletes the checkpoints that the plan gives up, and then changes the
+//! directory's identity.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -9,13 +10,14 @@ use std::path::Path;
 
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
+use ledger::{Epoch, PartitionId};
 use raft_engine::LogBatch;
 use replication::disk::{LogWrite, StoredLog};
 use replication::offline::UpToDate;
 use replication::{Applied, GroupId};
 
 use crate::archive::Archive;
-use crate::checkpoint::Stack;
+use crate::checkpoint::{self, Stack};
 use crate::control::Control;
 use crate::data_dir::DataDir;
 use crate::error::is_damage;
@@ -39,7 +41,7 @@ pub struct Contents {
     pub plan: Option<Vec<u8>>,
     pub up_to_date: Option<UpToDate>,
     pub log: StoredLog,
-    pub checkpoints: Vec<(GroupId, Applied)>,
+    pub checkpoints: Vec<(GroupId, Applied, Epoch)>,
 }
 
 /// Changes nothing, and works while a node is using the directory.
@@ -87,10 +89,9 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
         let (mut indexes, mut checkpoints) = (BTreeMap::new(), Vec::new());
         for partition in data_dir.partitions()? {
             let stack = Stack::open(&data_dir.checkpoints(), partition, None)?;
-            let (group, applied) =
-                (GroupId(partition.0), stack.map(|it| it.header().applied.clone()));
-            indexes.insert(group, applied.as_ref().map(|applied| applied.index));
-            checkpoints.extend(applied.map(|applied| (group, applied)));
+            let (group, header) = (GroupId(partition.0), stack.as_ref().map(Stack::header));
+            indexes.insert(group, header.map(|header| header.applied.index));
+            checkpoints.extend(header.map(|header| (group, header.applied.clone(), header.epoch)));
         }
         let control = Control::new(data_dir.dir.clone(), drop, drop);
         let log =
@@ -148,6 +149,13 @@ impl Claim {
         };
         on_its_own_thread(write).map_err(|cause| self.error(cause))?;
         failure.try_recv().map_or(Ok(()), Err)
+    }
+
+    /// Deletes a partition's checkpoint, if it has one. Its log must have been cleared first, since a
+    /// log without its checkpoint counts as damage.
+    pub fn remove_checkpoint(&self, partition: PartitionId) -> Result<(), Error> {
+        checkpoint::remove_files(&self.0.checkpoints(), partition, 0)
+            .map_err(|cause| self.error(cause))
     }
 
     /// Gives the directory to another ledger and removes the seal, in one atomic step.

@@ -173,7 +173,8 @@ impl World<'_> {
         let (reference, epoch) = (self.invariants.reference(partition), image.epoch());
         let entry = reference.entry(applied.index).filter(|entry| !entry.data.is_empty());
         check!(
-            entry.map(|entry| node::entry::decode(&entry.data).epoch) == Some(epoch),
+            entry.map(|entry| node::entry::decode(&entry.data, entry.term, &[]).epoch)
+                == Some(epoch),
             "p{}: {}'s checkpoint of epoch {epoch} names entry {}, which has another epoch",
             partition.0,
             name(node),

@@ -12,8 +12,8 @@ use ledger::{
     AccountId, Advance, ArchiveOffset, BackupCut, CheckpointImage, Command, CutoffNumber, Decision,
     Divergence, Epoch, Event, ExecutionDigest, Executor, Partition, Record, TransferId,
 };
-use replication::LogId;
 use replication::disk::Entry;
+use replication::{LogCut, LogId};
 
 use crate::failure::{check, fail};
 
@@ -29,6 +29,8 @@ pub struct Reference {
     /// The entries through this index were committed in an earlier ledger, where P1 was checked for
     /// them.
     pub inherited_commits: u64,
+    /// Where the disaster recoveries that led to this ledger cut the logs.
+    pub log_cuts: Vec<LogCut>,
     pub backup_cuts: BTreeMap<Epoch, BackupCut>,
     /// Each entry, with the term of the replica that first took it as committed.
     entries: Vec<(Entry, u64)>,
@@ -72,6 +74,7 @@ impl Reference {
             logged_transfers: 0,
             undecided_transfers: 0,
             inherited_commits: 0,
+            log_cuts: Vec::new(),
             backup_cuts: BTreeMap::new(),
             entries: Vec::new(),
             indexes: BTreeMap::new(),
@@ -123,9 +126,10 @@ impl Reference {
     /// Takes the next committed entry, and returns its content unless it is one of replication's
     /// own. Call [`execute`] afterwards.
     pub fn commit(&mut self, entry: Entry, in_term: u64) -> Option<&ledger::Entry> {
-        let (index, payload) = (entry.index, entry.data.clone());
+        let (index, term, payload) = (entry.index, entry.term, entry.data.clone());
         self.entries.push((entry, in_term));
-        let entry = (!payload.is_empty()).then(|| node::entry::decode(&payload))?;
+        let entry =
+            (!payload.is_empty()).then(|| node::entry::decode(&payload, term, &self.log_cuts))?;
         let (p, epoch, logged) = (self.ledger().id().0, entry.epoch, self.logged());
         check!(epoch > logged, "p{p}: entry {index} has epoch {epoch}, after epoch {logged}");
         for receipt in &entry.receipts {

@@ -26,6 +26,7 @@ pub enum Stage {
     Seal,
     Adopt,
     StorePlan,
+    /// The write to the log, or the deletion of a checkpoint that follows it.
     WriteLog,
     Unseal,
     Record,
@@ -152,6 +153,8 @@ impl World<'_> {
         self.ledgers.new_witness = None;
         self.trace.coverage.note(Seen::Recovered);
         self.trace.coverage.note_if(plan.risk.is_none(), Seen::RecoveredWithoutRisk);
+        let empties = plan.start.groups.iter().any(|group| !group.emptied.is_empty());
+        self.trace.coverage.note_if(empties, Seen::RecoveryGaveUpACopy);
         self.trace.coverage.note_if(!plan.old_ledger.is_nil(), Seen::RecoveredAgain);
     }
 
@@ -168,8 +171,8 @@ impl World<'_> {
             Failed::Refused(Refusal::NoCopy(_)) => Seen::RecoveryRefusedForNoCopy,
             Failed::Refused(Refusal::TooFewMachines) => Seen::RecoveryRefusedForTooFew,
             Failed::Refused(Refusal::NoWitness { .. }) => Seen::RecoveryRefusedForNoWitness,
-            &Failed::Refused(Refusal::WouldNotAddUp { partition, .. }) => {
-                self.check_refusal(ledger::PartitionId(partition), folders);
+            &Failed::Refused(Refusal::WouldNotAddUp { behind, .. }) => {
+                self.check_refusal(ledger::PartitionId(behind), folders);
                 Seen::RecoveryRefusedForCatchingUp
             }
             Failed::Refused(why @ Refusal::Diverged(_)) => return check!(false, "{why}"),

@@ -3,8 +3,8 @@
 
 use std::rc::Rc;
 
+use ledger::PartitionId;
 use recovery::{Folder, Plan, Step};
-use replication::offline::DiskSummary;
 use replication::{GroupId, NodeId};
 use uuid::Uuid;
 
@@ -110,6 +110,12 @@ impl World<'_> {
                         .contents
                         .write(folder.disk.conversion(node, &plan.start));
                 }
+                for group in plan.start.emptied_at(node) {
+                    begin(self, Stage::WriteLog)?;
+                    let contents = &mut self.machine_mut(node).disk.contents;
+                    contents.files(PartitionId(group.0)).checkpoint = None;
+                    contents.reopen();
+                }
                 begin(self, Stage::Unseal)?;
                 let metadata = self.metadata(node);
                 (metadata.ledger, metadata.sealed, metadata.is_earlier_copy) =
@@ -125,7 +131,7 @@ impl World<'_> {
         let checkpoints: Vec<_> = stored
             .checkpoints
             .iter()
-            .map(|it| (GroupId(it.ledger.id().0), it.applied.clone()))
+            .map(|it| (GroupId(it.ledger.id().0), it.applied.clone(), it.ledger.epoch()))
             .collect();
         let has_data = stored.log.bootstrap || !checkpoints.is_empty();
         let initial_topology = (has_data && topology.version() == 0).then(|| topology.clone());
@@ -135,7 +141,7 @@ impl World<'_> {
             in_use: process.is_some(),
             plan: metadata.plan.as_deref().cloned().map(Box::new),
             up_to_date: metadata.up_to_date.clone(),
-            disk: DiskSummary::of(stored.log, &checkpoints, W.has(node), initial_topology),
+            ..Folder::of_logs(stored.log, &checkpoints, W.has(node), initial_topology)
         }
     }
 

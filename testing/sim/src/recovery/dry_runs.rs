@@ -4,8 +4,9 @@
 //! A dry run changes nothing, so one simulation can afford hundreds of them, each with a different
 //! list of lost machines, whereas it makes only a few real recoveries.
 
+use ledger::PartitionId;
 use node::Time;
-use recovery::{Folders, Plan};
+use recovery::{Folders, Plan, Refusal};
 use uuid::Uuid;
 
 use super::command::roster;
@@ -32,8 +33,12 @@ impl World<'_> {
             let mut folders: Folders =
                 chosen.map(|(node, it)| (name(*node).to_owned(), it.clone())).collect();
             folders.entry(name(W.id()).to_owned()).or_default();
-            if let Ok(plan) = Plan::new(&roster, &folders, Uuid::max()) {
-                self.check_dry_run(&plan, survivors);
+            match Plan::new(&roster, &folders, Uuid::max()) {
+                Ok(plan) => self.check_dry_run(&plan, survivors),
+                Err(Refusal::WouldNotAddUp { behind, .. }) => {
+                    self.check_refusal(PartitionId(behind), &folders)
+                }
+                Err(_) => {}
             }
         }
     }

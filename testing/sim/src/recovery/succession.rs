@@ -11,7 +11,7 @@ use checker::Fault;
 use ledger::PartitionId;
 use node::Time;
 use recovery::{Folders, Plan, Risk};
-use replication::offline::LogSummary;
+use replication::offline::{GroupStart, LogSummary};
 use replication::{NodeId, Topology};
 use service::{Call, Reply};
 use uuid::Uuid;
@@ -239,6 +239,13 @@ impl World<'_> {
             .iter()
             .filter_map(|reference| reference.last_committed_by(u64::MAX));
         let gives_up_commits = lasts.zip(&kept).any(|(last, kept)| !kept.holds(last));
+        for (old, new) in self.invariants.references().iter().zip(invariants.references()) {
+            check!(
+                gives_up_commits || new.archive.starts_with(&old.archive),
+                "p{}: every commit has survived, and yet the new ledger has another history",
+                old.ledger().id().0
+            );
+        }
         self.trace.coverage.note_if(gives_up_commits, Seen::RecoveryGaveUpCommits);
         self.trace
             .coverage
@@ -307,10 +314,12 @@ impl World<'_> {
         partition: PartitionId,
     ) -> (Reference, LogSummary) {
         let (group, old) = (group(partition), self.invariants.reference(partition));
-        let (after, topology) = (plan.start.groups[partition.index()].after, &plan.start.topology);
+        let GroupStart { after, emptied, .. } = plan.start.groups[partition.index()];
+        let topology = &plan.start.topology;
         let summary = |node: NodeId| plan.survivors.get(name(node));
         let keeps = |&node: &NodeId| {
-            summary(node).and_then(|it| it.logs.get(&group)).is_some_and(|it| it.last == after)
+            let log = summary(node).and_then(|it| it.logs.get(&group));
+            log.is_some_and(|it| it.last == after) && !emptied.has(node)
         };
         let source = topology
             .replicas(group)
@@ -322,6 +331,7 @@ impl World<'_> {
         disk.write(summary.conversion(source, &plan.start));
 
         let mut reference = Reference::new(self.setup.empty_ledger(partition));
+        reference.log_cuts = topology.log_cuts().to_vec();
         for index in reference.last_index() + 1..=topology.group_config(group).changed_at.index {
             let is_checkpointed = index <= disk.checkpoint_index(group);
             let entry = if is_checkpointed { old.entry(index) } else { disk.entry(group, index) };

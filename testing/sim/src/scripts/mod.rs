@@ -18,6 +18,7 @@ mod grants;
 mod helpers;
 mod interruptions;
 mod learnt_commits;
+mod log_cuts;
 mod lost_state;
 mod machines;
 mod maintenance;
@@ -55,6 +56,7 @@ impl Script {
             machines::SCRIPTS,
             moves::SCRIPTS,
             recoveries::SCRIPTS,
+            log_cuts::SCRIPTS,
             interruptions::SCRIPTS,
             maintenance::SCRIPTS,
         ]

@@ -16,7 +16,7 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
-use crate::{ArchiveOffset, DecisionNotice, TransferId};
+use crate::{ArchiveOffset, DecisionNotice, Epoch, TransferId};
 
 const PAGE_LEN: usize = 256;
 
@@ -25,6 +25,10 @@ pub(crate) struct DedupWindow {
     newer: Generation,
     older: Generation,
     generation_len: usize,
+    /// The epoch of the last decision that has left the window.
+    dropped: Epoch,
+    /// The latest epoch that the admin partition has announced as stable.
+    stable: Epoch,
 }
 
 impl DedupWindow {
@@ -34,12 +38,14 @@ impl DedupWindow {
             newer: Generation::default(),
             older: Generation::default(),
             generation_len: window_len,
+            dropped: Epoch::default(),
+            stable: Epoch::default(),
         }
     }
 
     pub fn emptied_at(&self, position: ArchiveOffset) -> Self {
-        let empty = Generation::from(Decisions { since: position, pages: Vec::new() });
-        Self { newer: empty.clone(), older: empty, ..*self }
+        let empty = Generation::from(Decisions { since: position, ..Decisions::default() });
+        Self { newer: empty.clone(), older: empty, dropped: Epoch::default(), ..*self }
     }
 
     /// The window holds every decision from this offset in the archive onwards.
@@ -47,17 +53,33 @@ impl DedupWindow {
         self.older.decisions.since
     }
 
+    pub fn note_stable(&mut self, stable: Epoch) {
+        self.stable = stable;
+    }
+
+    /// Whether this window and a lookup that searched the archive below `absent_below` have seen every
+    /// decision between them.
+    ///
+    /// A lookup counts only for stable epochs, which are all that an archive holds. That matters only
+    /// when a disaster recovery has epochs executed again. The lookup may then have searched records
+    /// that were given up, and others may have been written at the same offsets since.
+    pub fn continues(&self, absent_below: ArchiveOffset) -> bool {
+        absent_below >= self.since() && self.dropped <= self.stable
+    }
+
     pub fn get(&self, id: TransferId) -> Option<DecisionNotice> {
         self.newer.get(id).or_else(|| self.older.get(id))
     }
 
-    /// Adds a new decision, which lies at `position` in the archive.
-    pub fn push(&mut self, ruling: DecisionNotice, position: ArchiveOffset) {
+    /// Adds a new decision, which was made in `epoch` and lies at `position` in the archive.
+    pub fn push(&mut self, ruling: DecisionNotice, epoch: Epoch, position: ArchiveOffset) {
         if self.newer.index.len() >= self.generation_len {
+            self.dropped = self.older.decisions.last;
             mem::swap(&mut self.newer, &mut self.older);
-            self.newer.decisions = Decisions { since: position, pages: Vec::new() };
+            self.newer.decisions = Decisions { since: position, ..Decisions::default() };
             self.newer.index.clear();
         }
+        self.newer.decisions.last = epoch;
         self.newer.push(ruling, self.generation_len);
     }
 }
@@ -75,6 +97,8 @@ struct Generation {
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 struct Decisions {
     since: ArchiveOffset,
+    /// The epoch of the last decision.
+    last: Epoch,
     pages: Vec<Arc<Vec<DecisionNotice>>>,
 }
 
@@ -104,9 +128,9 @@ impl Generation {
 }
 
 impl From<Decisions> for Generation {
-    fn from(Decisions { since, pages }: Decisions) -> Self {
+    fn from(Decisions { since, last, pages }: Decisions) -> Self {
         let mut generation =
-            Self { decisions: Decisions { since, pages: Vec::new() }, ..Self::default() };
+            Self { decisions: Decisions { since, last, pages: Vec::new() }, ..Self::default() };
         let len = pages.iter().map(|page| page.len()).sum();
         pages.iter().flat_map(|page| page.iter()).for_each(|&ruling| generation.push(ruling, len));
         generation

@@ -240,6 +240,7 @@ impl Executor {
             if stable >= epoch {
                 return Err(Divergence::Message);
             }
+            partition.state.dedup_window.note_stable(stable);
             self.stable = self.stable.max(stable);
             self.outbox.forget_through(self.stable);
         }

@@ -77,7 +77,7 @@ impl Partition {
         let mut is_new = |&Request { transfer, absent_below, .. }: &Request| {
             // If the gateway's lookup ended before the window begins, the ID may have been decided
             // in between, and would move money a second time.
-            absent_below >= window.since()
+            window.continues(absent_below)
                 && window.get(transfer.id).is_none()
                 && taken.insert(transfer.id)
         };
@@ -222,6 +222,7 @@ impl Partition {
     fn store_decision(&mut self, &Request { transfer, origin, .. }: &Request, outcome: Outcome) {
         let decision = Decision { transfer, outcome };
         let offset = self.records.push(&Record::Decided(decision));
-        self.state.dedup_window.push(DecisionNotice { decision, origin: Some(origin) }, offset);
+        let notice = DecisionNotice { decision, origin: Some(origin) };
+        self.state.dedup_window.push(notice, self.state.epoch.next(), offset);
     }
 }

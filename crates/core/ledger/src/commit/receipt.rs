@@ -35,6 +35,11 @@ pub struct Receipt {
 pub(crate) type Consumed = Vec<(PartitionId, Body)>;
 
 impl Receipt {
+    /// The receipts of an epoch agree if the wrapping sum of this over all partitions is zero.
+    pub fn traffic(&self) -> u64 {
+        self.checksums.traffic
+    }
+
     pub fn len_in_bytes(&self) -> usize {
         size_of::<Self>() + self.messages.len()
     }

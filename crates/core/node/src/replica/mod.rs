@@ -141,7 +141,8 @@ impl Replica {
         while !self.has_enough_to_replay()
             && let Some((index, payload)) = replicator.next_committed(group(self.id))
         {
-            let entry = entry::decode(&payload);
+            let term = replicator.applied(group(self.id)).log_id().term;
+            let entry = entry::decode(&payload, term, replicator.topology().log_cuts());
             for command in &entry.commands {
                 if let &Command::Barrier(barrier) = command
                     && self.audience.has(gateway_of(barrier))

@@ -14,7 +14,6 @@ use crate::effect::Effect;
 use crate::grant::Grant;
 use crate::liveness::clock::{Clock, TICK, Time};
 use crate::liveness::peers::Peers;
-use crate::log::dependencies::CommitDependencies;
 use crate::log_id::LogId;
 use crate::packet::{Body, DiskHealth, Heartbeat, Message, Packet};
 use crate::replica_status::ReplicaStatus;
@@ -29,7 +28,6 @@ use crate::tuning::Tuning;
 pub struct ClusterView {
     pub clock: Clock,
     pub peers: Peers,
-    pub dependencies: CommitDependencies,
     me: NodeId,
     /// The topology version in which this machine joined the cluster.
     since: u64,
@@ -70,7 +68,6 @@ impl ClusterView {
         Self {
             clock: Clock::start(now),
             peers: Peers::new(me, incarnation),
-            dependencies: CommitDependencies::default(),
             me,
             since,
             tuning,

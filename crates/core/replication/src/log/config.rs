@@ -10,7 +10,6 @@ use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
 use crate::grant::Grant;
-use crate::log::dependencies::CommitDependencies;
 use crate::log_id::LogId;
 use crate::topology::group_config::GroupConfig;
 use crate::topology::voters::{NodeSet, Voters};
@@ -110,7 +109,6 @@ pub struct Applied {
     pub index: u64,
     pub(crate) term: u64,
     pub(crate) log_config: LogConfig,
-    pub(crate) dependencies: CommitDependencies,
 }
 
 impl Applied {
@@ -121,7 +119,6 @@ impl Applied {
             index,
             term,
             log_config: LogConfig { voters, possible_voters: voters.all(), ..LogConfig::default() },
-            dependencies: CommitDependencies::default(),
         }
     }
 
@@ -133,12 +130,7 @@ impl Applied {
 
     /// A value that has only an index, for tests of code that just stores it.
     pub fn placeholder(index: u64) -> Self {
-        Self {
-            index,
-            term: 0,
-            log_config: LogConfig::default(),
-            dependencies: CommitDependencies::default(),
-        }
+        Self { index, term: 0, log_config: LogConfig::default() }
     }
 
     pub fn log_id(&self) -> LogId {

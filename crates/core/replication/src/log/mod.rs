@@ -14,7 +14,6 @@
 //! Invariant: the window holds every entry that has not been applied.
 
 pub mod config;
-pub mod dependencies;
 
 use std::collections::VecDeque;
 

@@ -145,7 +145,6 @@ impl Replica {
     pub fn checkpoint_fetched(&mut self, cluster: &mut ClusterView, applied: Applied) -> bool {
         let position = applied.log_id();
         self.checkpointed(position.index);
-        cluster.dependencies.merge(&applied.dependencies);
         (self.catch_up.needs, self.catch_up.fetching, self.catch_up.tried) =
             (None, None, NodeSet::EMPTY);
         if position.index <= self.committed_here() || self.log().holds(position) {

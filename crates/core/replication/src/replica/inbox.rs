@@ -113,8 +113,7 @@ impl Replica {
         {
             return;
         }
-        let Append { previous, oldest, entries, dependencies, committed } = append;
-        cluster.dependencies.merge(&dependencies);
+        let Append { previous, oldest, entries, committed } = append;
         if blank.term >= self.raft.term {
             let out_of_reach = oldest
                 && previous.index >= self.raft.raft_log.committed

@@ -97,7 +97,7 @@ impl Replica {
         let group_config = *cluster.group_config(group);
         let applied = checkpoint.unwrap_or_else(|| Applied::origin(&group_config));
         let (log_config, catch_up) = (applied.log_config, CatchUp::new(applied.index));
-        let (log, state, storage) = storage::recover(&mut cluster.dependencies, applied, stored);
+        let (log, state, storage) = storage::recover(applied, stored);
         let mut replica = Self {
             group,
             me: cluster.me(),

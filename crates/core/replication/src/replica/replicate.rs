@@ -22,7 +22,6 @@ use crate::cluster_view::ClusterView;
 use crate::disk::LogRead;
 use crate::effect::Effect;
 use crate::liveness::clock::{TICK, Time};
-use crate::log::dependencies::CommitDependencies;
 use crate::log::{Log, weight};
 use crate::log_id::LogId;
 use crate::packet::{Append, Message, WireEntry};
@@ -166,16 +165,10 @@ impl FollowerStream {
         self.next += entries.len() as u64;
         (self.commit_sent, self.sent_at) =
             (self.commit_owed(source.committed), Some(cluster.now()));
-        let dependencies = if entries.is_empty() {
-            CommitDependencies::default()
-        } else {
-            cluster.dependencies.clone()
-        };
         let append = Append {
             previous,
             oldest: previous == source.log.base(),
             entries,
-            dependencies,
             committed: source.committed,
         };
         cluster.send(self.node, source.group, source.term, Message::Append(append));

@@ -16,7 +16,6 @@ use crate::codec::{decode, encode};
 use crate::disk::{GroupWrite, StoredGroup};
 use crate::log::Log;
 use crate::log::config::Applied;
-use crate::log::dependencies::CommitDependencies;
 use crate::log_id::LogId;
 use crate::topology::GroupId;
 
@@ -68,15 +67,8 @@ impl Storage {
 /// Rebuilds a replica's log from its checkpoint and its stored entries. It keeps the entries only
 /// if they continue the checkpoint. They may not, after a crash between fetching a checkpoint and
 /// clearing the log.
-pub fn recover(
-    dependencies: &mut CommitDependencies,
-    applied: Applied,
-    stored: Option<StoredGroup>,
-) -> (Log, GroupState, Storage) {
-    let (state, stored_dependencies): (GroupState, CommitDependencies) =
-        decode(stored.as_ref().map(|stored| &stored.state[..]));
-    dependencies.merge(&stored_dependencies);
-    dependencies.merge(&applied.dependencies);
+pub fn recover(applied: Applied, stored: Option<StoredGroup>) -> (Log, GroupState, Storage) {
+    let state: GroupState = decode(stored.as_ref().map(|stored| &stored.state[..]));
     let mut log = Log::after(applied);
     let mut entries = stored.into_iter().flat_map(|stored| stored.entries).peekable();
     entries.next_if(|entry| LogId::of(entry) == log.base());
@@ -100,7 +92,7 @@ pub fn recover(
 
 /// A write that leaves the group's log as if it had never been written.
 pub fn clearing(group: GroupId) -> GroupWrite {
-    let state = encode(&(GroupState::default(), CommitDependencies::default()));
+    let state = encode(&GroupState::default());
     GroupWrite { group, clear: true, entries: Vec::new(), compact_below: None, state }
 }
 
@@ -115,7 +107,7 @@ impl Replica {
 
     /// Returns what the next log write must store for this group, if anything. A new commit index
     /// alone is seldom worth an fsync, so it waits for the next entries.
-    pub fn prepare_write(&mut self, dependencies: &CommitDependencies) -> Option<GroupWrite> {
+    pub fn prepare_write(&mut self) -> Option<GroupWrite> {
         self.after_sync.seal();
         let (state, log, storage) = (self.group_state(), self.raft.store(), &mut self.storage);
         let voted = (state.term, state.vote) != storage.written_vote;
@@ -131,7 +123,7 @@ impl Replica {
             clear: take(&mut storage.clear),
             entries: log.entries_from(from).cloned().collect(),
             compact_below: storage.compact_below.take(),
-            state: encode(&(state, dependencies)),
+            state: encode(&state),
         })
     }
 

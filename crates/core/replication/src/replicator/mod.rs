@@ -18,8 +18,6 @@ use crate::disk::{Entry, LogRead, NodeState, StoredLog};
 use crate::failover::witness::{Witness, WitnessReplica};
 use crate::liveness::clock::Time;
 use crate::log::config::Applied;
-use crate::log::dependencies::CommitDependency;
-use crate::log_id::LogId;
 use crate::offline::UpToDate;
 use crate::replica::Replica;
 use crate::status::events::EventLogger;
@@ -189,24 +187,7 @@ impl Replicator {
     /// not be written before `committed_and_durable` has reached it.
     pub fn applied(&self, group: GroupId) -> Applied {
         let origin = || Applied::origin(self.cluster.group_config(group));
-        let applied = self.replicas.get(group).map_or_else(origin, Replica::handed_out);
-        Applied { dependencies: self.cluster.dependencies.clone(), ..applied }
-    }
-
-    /// The commit dependency to send with every message from this group's state machine to another
-    /// group.
-    pub fn commit_dependency(&self, group: GroupId) -> CommitDependency {
-        let applied = |replica: &Replica| replica.log().applied().log_id();
-        CommitDependency {
-            group,
-            position: self.replicas.get(group).map_or(LogId::ORIGIN, applied),
-        }
-    }
-
-    /// Records the commit dependency that came with a message from another group. Call this before
-    /// proposing that message.
-    pub fn add_dependency(&mut self, cause: CommitDependency) {
-        self.cluster.dependencies.note(cause.group, cause.position);
+        self.replicas.get(group).map_or_else(origin, Replica::handed_out)
     }
 
     /// Where to send the group's requests. This is only a lookup, so it is cheap to call often.

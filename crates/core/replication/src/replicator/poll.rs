@@ -138,10 +138,7 @@ impl Replicator {
     fn begin_write(&mut self) {
         let state = self.cluster.state();
         let cleared = self.clear_logs();
-        let groups = self
-            .replicas
-            .iter_mut()
-            .filter_map(|replica| replica.prepare_write(&self.cluster.dependencies));
+        let groups = self.replicas.iter_mut().filter_map(Replica::prepare_write);
         let write = LogWrite {
             node_state: (state != *self.writer.durable()).then(|| encode(&state)),
             groups: groups

@@ -96,12 +96,27 @@ pub struct Address {
     pub peer: String,
 }
 
+/// Where a disaster recovery cut the logs. This crate only stores and distributes it. The two epochs
+/// are the caller's, and have nothing to do with the grant's.
+///
+/// It is part of the topology because a node ignores every peer whose topology is newer than its
+/// own. A node therefore knows of the cut before it can receive an entry to which the cut applies.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct LogCut {
+    /// The entries of earlier terms were logged before the recovery, and no others were.
+    pub term: u64,
+    /// The last epoch whose commands are kept, and the last whose receipts are.
+    pub last_epoch: u64,
+    pub stable_epoch: u64,
+}
+
 /// At least three machines in each site, one witness, and no more than 63 nodes in all.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Topology {
     pub(crate) version: u64,
     pub(crate) machines: BTreeMap<NodeId, Machine>,
     pub(crate) groups: Vec<GroupConfig>,
+    pub(crate) log_cuts: Vec<LogCut>,
 }
 
 impl Topology {
@@ -117,7 +132,7 @@ impl Topology {
         let initial_node =
             |(name, location)| Machine { name, location, since: 0, address: None, leaving: false };
         let machines = (1..).map(NodeId).zip(nodes.into_iter().map(initial_node)).collect();
-        let mut topology = Self { version: 0, machines, groups: Vec::new() };
+        let mut topology = Self { version: 0, machines, groups: Vec::new(), log_cuts: Vec::new() };
         let witnesses: Vec<_> = topology.at(Location::Witness).iter().collect();
         let [witness] = witnesses[..] else {
             return Err(TopologyError::Witnesses(witnesses.len()));
@@ -139,6 +154,11 @@ impl Topology {
 
     pub fn version(&self) -> u64 {
         self.version
+    }
+
+    /// One for each disaster recovery that these logs have been through, oldest first.
+    pub fn log_cuts(&self) -> &[LogCut] {
+        &self.log_cuts
     }
 
     /// Whether it is well formed. The rest of this crate relies on that, so a topology from outside

@@ -300,6 +300,16 @@ impl Operator<'_> {
                 plan.incomplete.join(", ")
             );
         }
+        let topology = &plan.start.topology;
+        for (group, start) in topology.groups().zip(&plan.start.groups) {
+            if !start.emptied.is_empty() {
+                verdict += &format!(
+                    "\nPartition {} is deleted on {}, where it depends on lost entries, and is copied there again.",
+                    group.0,
+                    topology.names(start.emptied)
+                );
+            }
+        }
         let survivors = plan.survivors.keys().cloned().collect::<Vec<_>>().join(", ");
         let service = match plan.start.grant.holder() {
             Some(site) => format!("Site {site} will serve alone"),

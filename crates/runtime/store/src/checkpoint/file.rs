@@ -6,7 +6,7 @@ use std::path::Path;
 
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
-use ledger::{ArchiveOffset, CheckpointImage};
+use ledger::{ArchiveOffset, CheckpointImage, Epoch};
 use replication::Applied;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,7 @@ use crate::frame::{self, FrameReader, FrameWriter};
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Header {
     pub applied: Applied,
+    pub epoch: Epoch,
     pub archive_end: ArchiveOffset,
     pub accounts: u64,
     /// How far the archive of the file before must reach. It is zero if the file stands alone.

@@ -108,6 +108,14 @@ pub fn path(dir: &Path, partition: PartitionId, place: usize) -> PathBuf {
     if place == 0 { lowest } else { lowest.with_extension(place.to_string()) }
 }
 
+/// Deletes the files of a partition's stack from this place upwards.
+pub fn remove_files(dir: &Path, partition: PartitionId, first: usize) -> io::Result<()> {
+    let paths = (first..=LAYERS_MAX as usize).map(|place| path(dir, partition, place));
+    let dead: Vec<_> = paths.filter(|path| path.exists()).collect();
+    dead.iter().try_for_each(fs_err::remove_file)?;
+    if dead.is_empty() { Ok(()) } else { sync_dir(dir) }
+}
+
 pub struct Checkpoints {
     dir: PathBuf,
     partition: PartitionId,
@@ -157,7 +165,7 @@ impl Checkpoints {
             _ => (ArchiveOffset(0), 0),
         };
         let (archive_end, accounts) = (image.archive_end(), image.account_count() as u64);
-        let header = Header { applied, archive_end, accounts, since, layers };
+        let header = Header { applied, epoch: image.epoch(), archive_end, accounts, since, layers };
         assert!(header.archive_end <= archive.end(), "a checkpoint is ahead of its archive");
         let mut draft = self.draft(Author::ThisNode, header, pacer)?;
         image.write_changes(since, &mut draft.image)?;
@@ -201,10 +209,7 @@ impl Checkpoints {
     }
 
     pub fn remove_files_from(&self, first: usize) -> io::Result<()> {
-        let paths = (first..=LAYERS_MAX as usize).map(|place| self.path(place));
-        let dead: Vec<_> = paths.filter(|path| path.exists()).collect();
-        dead.iter().try_for_each(fs_err::remove_file)?;
-        if dead.is_empty() { Ok(()) } else { sync_dir(&self.dir) }
+        remove_files(&self.dir, self.partition, first)
     }
 
     fn path(&self, place: usize) -> PathBuf {

@@ -6,7 +6,8 @@ use std::num::NonZeroU16;
 
 use ledger::{
     AccountId, Advance, ArchiveBatch, ArchiveOffset, Balance, CallRef, Command, Decision, Entry,
-    Executor, Opening, Outcome, Partition, PartitionId, Placement, Request, Transfer, TransferId,
+    Executor, Opening, Outcome, Partition, PartitionId, Placement, Receipt, Request, Transfer,
+    TransferId,
 };
 use node::disk::Job;
 use replication::Applied;
@@ -23,6 +24,8 @@ pub struct Books {
     pub counting_ids: bool,
     /// The other partitions, which take part in each epoch and are given nothing to do.
     others: Vec<Partition>,
+    /// The last epoch's receipts, which the next epoch logs: this partition's, and then the others'.
+    receipts: Vec<Receipt>,
     accounts: Vec<AccountId>,
     ids_tried: u128,
 }
@@ -32,7 +35,8 @@ impl Books {
         let ledger = Partition::new(partition, PLACEMENT);
         let others = PLACEMENT.all().filter(|&other| other != partition);
         let others = others.map(|other| Partition::new(other, PLACEMENT)).collect();
-        Self { ledger, counting_ids: false, others, accounts: Vec::new(), ids_tried: 0 }
+        let (receipts, accounts) = Default::default();
+        Self { ledger, counting_ids: false, others, receipts, accounts, ids_tried: 0 }
     }
 
     pub fn open(&mut self, count: usize) -> ArchiveBatch {
@@ -82,17 +86,17 @@ impl Books {
         Transfer::new(id, debit, credit, 2_500.try_into().unwrap()).unwrap()
     }
 
-    /// Executes one epoch in which this partition logs these commands. The executors last only for
-    /// that epoch, because they would keep every message until its receipts were logged.
+    /// Executes one epoch in which this partition logs these commands.
     fn execute(&mut self, mut commands: Vec<Command>) {
         let (epoch, empty) =
             (self.ledger.epoch().next(), Partition::new(self.ledger.id(), PLACEMENT));
         let partitions = [mem::replace(&mut self.ledger, empty)].into_iter();
         let mut executors: Vec<_> =
             partitions.chain(self.others.drain(..)).map(Executor::new).collect();
+        let mut receipts = mem::take(&mut self.receipts).into_iter();
         for executor in &mut executors {
-            let commands = mem::take(&mut commands);
-            executor.commit(Entry { epoch, commands, ..Entry::default() }).unwrap();
+            let (commands, receipts) = (mem::take(&mut commands), Vec::from_iter(receipts.next()));
+            executor.commit(Entry { epoch, commands, receipts }).unwrap();
         }
         while executors.iter().any(|executor| executor.partition().epoch() < epoch) {
             for place in 0..executors.len() {
@@ -109,6 +113,7 @@ impl Books {
                 executors.insert(place, receiver);
             }
         }
+        self.receipts = executors.iter().map(|it| it.receipt(epoch).unwrap()).collect();
         self.others.extend(executors.into_iter().map(Executor::into_partition));
         self.ledger = self.others.remove(0);
     }

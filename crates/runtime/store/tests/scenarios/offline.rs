@@ -3,10 +3,13 @@
 
 use std::mem::MaybeUninit;
 
+use meridian_store::offline::Claim;
 use meridian_store::{Error, offline};
+use node::disk::LookupResult;
+use replication::disk::{GroupWrite, LogWrite};
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 
-use crate::machine::{Machine, files_in, flip, len_of};
+use crate::machine::{Machine, PARTITION, entries, files_in, flip, len_of};
 
 #[test]
 fn damage_to_the_body_of_any_file_of_a_checkpoint_is_found() {
@@ -36,6 +39,30 @@ fn a_missing_segment_of_the_archive_is_found() {
         .into_iter()
         .for_each(|file| std::fs::remove_file(file).unwrap());
     assert!(matches!(offline::verify_checkpoints(&machine.path("")), Err(Error::Damaged { .. })));
+}
+
+#[test]
+fn a_copy_that_a_recovery_gives_up_starts_empty_and_recalls_no_decision() {
+    let (mut machine, mut books, decisions) = Machine::with_history(10);
+    machine.settle(&mut books, 1);
+    machine.log([entries(0, 2..30, 1)]);
+    machine.checkpoint(&books, 20);
+    machine.log([GroupWrite { compact_below: Some(21), ..entries(0, 30..31, 1) }]);
+    machine.crash();
+
+    let claim = Claim::new(&machine.path("")).unwrap();
+    assert_eq!(claim.read().unwrap().checkpoints[0].2, books.ledger.epoch());
+    let groups = vec![GroupWrite { clear: true, ..entries(0, 0..0, 0) }];
+    claim.write_log(LogWrite { node_state: None, groups }, false).unwrap();
+    claim.remove_checkpoint(PARTITION).unwrap();
+    drop(claim);
+
+    assert!(files_in(&machine.path("checkpoints")).is_empty());
+    let stored = machine.start();
+    assert!(stored.log.bootstrap, "the start has found the directory damaged");
+    assert!(stored.checkpoints.is_empty() && stored.log.groups[0].entries.is_empty());
+    let found = machine.look_up([decisions[0].0.transfer.id]);
+    assert_eq!(found, [LookupResult::AbsentBelow(Default::default())]);
 }
 
 /// Whoever has a checkpoint open for writing truncates it once it is replaced, though the node may

@@ -300,6 +300,20 @@ impl Cluster {
         }
     }
 
+    /// How far a lookup must have searched, for its ID to be new in this epoch. No lookup will do
+    /// while a decision that is not stable has left the dedup window.
+    fn lookup_needed(&self, group: &Group, epoch: usize) -> ArchiveOffset {
+        let receipted = |group: &Group| {
+            let earlier = group.log.iter().filter(|entry| entry.epoch.0 < epoch as u64);
+            earlier.flat_map(|entry| &entry.receipts).last().map_or(0, |it| it.epoch.0 as usize)
+        };
+        let stable = self.groups.iter().map(receipted).min().unwrap();
+        let start = group.history[epoch - 1].dedup_window_start;
+        let mut offsets = group.nodes[0].replica.decisions().map(|(offset, _)| offset);
+        let is_gap = offsets.any(|it| (group.history[stable].archive_end..start).contains(&it));
+        if is_gap { ArchiveOffset(u64::MAX) } else { start }
+    }
+
     fn compare_with_naive_ledger(&mut self) {
         let mut naive = NaiveLedger::new(self.placement);
         for epoch in 1..=self.latest().0 as usize {
@@ -309,7 +323,7 @@ impl Cluster {
             };
             let commands: Vec<_> = self.groups.iter().map(commands).collect();
             let windows: Vec<_> =
-                self.groups.iter().map(|it| it.history[epoch - 1].dedup_window_start).collect();
+                self.groups.iter().map(|it| self.lookup_needed(it, epoch)).collect();
             let answers = naive.execute(Epoch(epoch as u64), &commands, &windows);
             for ((id, group), answers) in self.placement.all().zip(&self.groups).zip(answers) {
                 let end = &group.history[epoch];

@@ -1,0 +1,88 @@
+//! The epoch at which a recovery cuts all the logs. This is the only module that reads payloads.
+//!
+//! ```text
+//!                        stable              cut
+//!  partition 0   ==========|==================|.........    commands after the cut are dropped
+//!  partition 1   ==========|==================|
+//!                  replayed | executed again
+//!             from receipts | by all partitions together
+//! ```
+//!
+//! The partitions execute an epoch together, so none can keep an epoch that another has lost. A
+//! transfer is acknowledged only once every log has committed its epoch. If no commit is lost, every
+//! acknowledged transfer therefore lies at or before the cut, and is decided in the same way again.
+
+use std::collections::VecDeque;
+
+use ledger::Epoch;
+use replication::disk::Entry;
+use replication::offline::LogSummary;
+use replication::{LogCut, LogId};
+use serde::{Deserialize, Serialize};
+
+/// How many of a log's last receipts are compared with those of the other logs. The admin partition
+/// has compared the earlier ones, because leaders log no commands when half as many epochs are not
+/// stable.
+const COMPARED_RECEIPTS: usize = 4096;
+
+/// The epochs in one replica's copy of a partition, as earlier recoveries have left them.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Epochs {
+    pub checkpoint: Epoch,
+    /// The epoch of the last entry, committed or not.
+    pub last: Epoch,
+    /// The latest epoch that this copy shows to have been executed, which every log had committed.
+    pub executed: Epoch,
+    /// The epoch of the last receipt. It is `None` if the log lacks the receipt of its own
+    /// checkpoint, as it does just after a state transfer. Such a log cannot be continued, because
+    /// the admin partition would wait for that receipt for ever.
+    pub receipted: Option<Epoch>,
+    /// The checksums of the last receipts: see [`ledger::Receipt::traffic`].
+    pub traffic: VecDeque<u64>,
+}
+
+impl Epochs {
+    pub(crate) fn of(
+        checkpoint: Epoch,
+        log: &LogSummary,
+        stored: &[Entry],
+        earlier_cuts: &[LogCut],
+    ) -> Self {
+        // A new or restored ledger waits for no receipts.
+        let receipted = (log.base <= LogId::RESTORED).then_some(checkpoint);
+        let mut epochs = Self { checkpoint, last: checkpoint, receipted, ..Self::default() };
+        let is_in_log = |it: &&Entry| (log.base.index + 1..=log.last.index).contains(&it.index);
+        for entry in stored.iter().filter(is_in_log).filter(|it| !it.data.is_empty()) {
+            let entry = node::entry::decode(&entry.data, entry.term, earlier_cuts);
+            epochs.last = entry.epoch;
+            for receipt in entry.receipts.iter().filter(|receipt| receipt.epoch >= checkpoint) {
+                epochs.receipted = Some(receipt.epoch);
+                epochs.traffic.push_back(receipt.traffic());
+            }
+        }
+        epochs.traffic.drain(..epochs.traffic.len().saturating_sub(COMPARED_RECEIPTS));
+        Self { executed: epochs.receipted.unwrap_or(checkpoint), ..epochs }
+    }
+
+    fn traffic_in(&self, epoch: Epoch) -> Option<u64> {
+        let from_the_end = self.receipted?.0.checked_sub(epoch.0)?;
+        self.traffic.iter().rev().nth(usize::try_from(from_the_end).ok()?).copied()
+    }
+}
+
+/// The last epoch that all of these logs reach, whether or not they know it to be committed. An
+/// earlier cut could discard transfers that were acknowledged.
+pub(crate) fn last_in_all(logs: &[&Epochs]) -> Epoch {
+    logs.iter().map(|log| log.last).min().unwrap_or_default()
+}
+
+/// The last epoch that is stable in these logs: all of them have the receipts up to it, and those
+/// agree. Receipts that do not agree halt every replica, and only a recovery removes them.
+pub(crate) fn last_stable(logs: &[&Epochs]) -> Epoch {
+    let receipted = logs.iter().map(|log| log.receipted).min().flatten().unwrap_or_default();
+    let sum = |epoch| {
+        logs.iter().try_fold(0_u64, |sum, log| Some(sum.wrapping_add(log.traffic_in(epoch)?)))
+    };
+    let sums = (0..=receipted.0).rev().map(Epoch).map_while(|epoch| Some((epoch, sum(epoch)?)));
+    sums.filter(|&(_, sum)| sum != 0).last().map_or(receipted, |(epoch, _)| epoch.previous())
+}

@@ -1,0 +1,259 @@
+//! Scripts in which the logs that survive a disaster end in different epochs, so that the recovery
+//! must cut them and have some epochs executed again.
+
+use ledger::{DeclineReason, Epoch, Outcome, PartitionId, Transfer};
+use node::CallId;
+use recovery::Plan;
+use replication::{LogCut, Site};
+use service::{Call, Caller};
+
+use super::degraded::cut_off_site_b;
+use super::helpers::{P0, P1, P2, append};
+use super::recoveries::recover;
+use super::scripts;
+use crate::failure::check;
+use crate::faults::BadDisk;
+use crate::invariants::group;
+use crate::nodes::*;
+use crate::recovery::{Attempt, Stage};
+use crate::world::World;
+
+scripts![
+    recovery_does_not_reopen_an_epoch_that_a_log_skipped,
+    recovery_drops_a_lost_credit_from_every_replica,
+    second_recovery_from_a_shorter_log_keeps_the_first_cut,
+    recovery_drops_the_receipts_of_entries_that_another_log_has_lost,
+    recovery_does_not_trust_a_lookup_in_an_archive_that_it_gave_up,
+    recovery_gives_up_a_checkpoint_between_the_stable_epoch_and_the_cut,
+];
+
+/// The log of partition 0 skips the epoch of a declined transfer and the one before it, and the log
+/// of partition 1 ends with that transfer. If partition 0 could log a credit in the earlier epoch
+/// after the recovery, the transfer would settle when it is executed again.
+fn recovery_does_not_reopen_an_epoch_that_a_log_skipped(world: &mut World) {
+    world.quiesce();
+    let leaders: Nodes = [P0, P1].into_iter().filter_map(|it| world.leader(it)).collect();
+    let gateway = Nodes::from_iter((world.setup.nodes & B).iter().find(|&it| !leaders.has(it)));
+    let balance = probe_balance(world, P1);
+    let unfunded = world.clients.workload.spend_probe_account(P1, P2, balance as u64 + 1);
+
+    stall(world, &[P0]);
+    let other = world.clients.workload.probe_transfer_between(P1, P2);
+    commit(world, gateway, other, P1);
+    let call = commit(world, gateway, unfunded, P1);
+    let epoch = world.invariants.reference(P1).logged();
+    stall(world, &[P0, P1]);
+    let later = world.clients.workload.probe_transfer(P2);
+    commit(world, gateway, later, P2);
+    world.kill(leaders);
+    stall(world, &[P1]);
+    world.reach("the transfer is answered", |world| world.is_answered(call));
+    let index_closing = |epoch| world.invariants.reference(P0).index_closing(epoch);
+    let skips = index_closing(epoch.previous()) == index_closing(epoch.next());
+    world.require("the first log skips its epoch", skips);
+
+    let plan = recover(world, leaders);
+    world.require("the logs are cut at that epoch", cut_of(&plan).last_epoch == epoch.0);
+    check!(plan.risk.is_none(), "the plan sees {:?}", plan.risk);
+    let credit = world.clients.workload.probe_transfer_between(P0, P1);
+    world.clients.send_until_answered(world.now, Caller::Operator, Call::Transfer(credit));
+    world.wait_about_a_second();
+    world.resume();
+    let declined = Outcome::Declined(DeclineReason::InsufficientFunds);
+    let outcome = world.decision(unfunded.id).map(|(_, decision)| decision.outcome);
+    check!(outcome == Some(declined), "the declined transfer is now {outcome:?}");
+}
+
+/// All of site B has the committed entry that holds the receipt. b3's log is shorter than the
+/// others, so the conversion adds no entry to it, and Raft finds nothing in it to replace. b2 loses
+/// its disk afterwards, and is sent the entry as it was first logged.
+fn recovery_drops_a_lost_credit_from_every_replica(world: &mut World) {
+    let lost = leave_site_b_with_a_credit_and_without_its_debit(world);
+    recover(world, A);
+    check!(world.decision(lost.id).is_none(), "the transfer whose debit was lost is decided");
+    world.expect_service();
+    world.swap_disk(B2.id(), BadDisk::Empty);
+    world.start(B2);
+    world.expect_service_at(B2);
+}
+
+/// b1 and b2 are lost before they have passed on the first recovery's entries. The second ledger's
+/// own entries therefore get indexes that the first recovery had cut.
+fn second_recovery_from_a_shorter_log_keeps_the_first_cut(world: &mut World) {
+    let lost = leave_site_b_with_a_credit_and_without_its_debit(world);
+    recover(world, A);
+    world.kill(B1 | B2);
+    world.swap_disk(B1.id(), BadDisk::Empty);
+    let plan = recover(world, A | B2);
+    check!(plan.risk.is_some(), "the plan says that nothing can be lost");
+    check!(world.decision(lost.id).is_none(), "the transfer whose debit was lost is decided");
+    world.expect_service();
+}
+
+/// Site A settles a transfer alone, and is lost. Site B has the credit's receipt in partition 0, and
+/// none of the later entries of partition 1.
+fn leave_site_b_with_a_credit_and_without_its_debit(world: &mut World) -> Transfer {
+    stop_checkpoints(world);
+    world.evict(Site::B);
+    world.expect_voters(A);
+    world.wait_about_a_second();
+    world.hold(|packet| append(packet, A, B) && packet.partition() == Some(P1));
+    let transfer = world.clients.workload.probe_transfer_between(P1, P0);
+    let call = send(world, A1, transfer);
+    world.reach("the transfer is acknowledged", |world| world.is_answered(call));
+    let (epoch, _) = world.decision(transfer.id).expect("it has been answered");
+    world.reach("b3 has its receipt", |world| receipted(world, B3, P0) >= Some(epoch));
+    world.hold(|it| append(it, A, B) && it.partition() == Some(P1) || append(it, A, B3));
+    (0..5).for_each(|_| world.pay_until_settled(A1));
+    world.wait(20..=30);
+    world.require("b3's log is shorter", world.p0_replica(B3).last < world.p0_replica(B1).last);
+    world.kill(A);
+    world.hold(|_| false);
+    world.clear_maintenance();
+    transfer
+}
+
+/// The receipts lie before the cut, but they hold credits from site A's entries of partition 1, and
+/// the kept log has site B's entries in those epochs.
+fn recovery_drops_the_receipts_of_entries_that_another_log_has_lost(world: &mut World) {
+    stop_checkpoints(world);
+    fork_the_log_of_p1(world);
+    let transfer = world.clients.workload.probe_transfer_between(P1, P0);
+    settle(world, transfer);
+    let (epoch, _) = world.decision(transfer.id).expect("it has been answered");
+    reconnect_all_but_p1(world, B);
+    lose_site_a(world);
+    world.require("b2 has the credit's receipt", receipted(world, B2, P0) >= Some(epoch));
+    let cut = cut_of(&recover(world, A));
+    world.require("its epoch is before the cut", epoch.0 <= cut.last_epoch);
+    check!(world.decision(transfer.id).is_none(), "the transfer whose debit was lost is decided");
+    world.expect_service();
+}
+
+/// Site A logs a rival for the ID of site B's first transfer, with a lookup that searched far into its
+/// own archive. In the new ledger site B's transfer comes first, and has left the dedup window by the
+/// time that the rival is executed.
+fn recovery_does_not_trust_a_lookup_in_an_archive_that_it_gave_up(world: &mut World) {
+    stop_checkpoints(world);
+    let first = fork_the_log_of_p1(world);
+    for _ in 0..3 * world.setup.tuning.dedup_window {
+        let transfer = world.clients.workload.probe_transfer(P1);
+        settle(world, transfer);
+    }
+    world.wait(50..=60);
+    let mut rival = world.clients.workload.probe_transfer(P0);
+    rival.id = first.id;
+    settle(world, rival);
+    let (epoch, _) = world.decision(first.id).expect("it has been answered");
+    reconnect_all_but_p1(world, B);
+    lose_site_a(world);
+    let cut = cut_of(&recover(world, A));
+    world.require("the rival is before the cut", epoch.0 <= cut.last_epoch);
+    let decided = world.decision(first.id).map(|(_, decision)| decision.transfer);
+    check!(decided == Some(first), "the ID has been used for {decided:?}");
+    world.expect_service();
+}
+
+/// Only b2 catches up in partition 0, and its checkpoint holds credits whose debits are lost. The
+/// command may be killed while it deletes that checkpoint.
+fn recovery_gives_up_a_checkpoint_between_the_stable_epoch_and_the_cut(world: &mut World) {
+    world.quiesce();
+    fork_the_log_of_p1(world);
+    let forked = world.invariants.reference(P0).logged();
+    reconnect_all_but_p1(world, B2);
+    for _ in 0..100 {
+        let transfer = world.clients.workload.probe_transfer_between(P1, P0);
+        settle(world, transfer);
+    }
+    lose_site_a(world);
+    let epochs_of = |node: Nodes, it| world.inspect_directory(node.id()).epochs[&group(it)].clone();
+    let (checkpoint, last) = (epochs_of(B2, P0).checkpoint, epochs_of(B1, P1).last);
+    world
+        .require("b2 has a checkpoint of a forked epoch", forked < checkpoint && checkpoint < last);
+
+    let killed_at = Some((Stage::WriteLog, world.rng.within(1..=4)));
+    let first = world.attempt_recovery(Attempt { lost: A, killed_at, ..Attempt::default() });
+    world.require("the command is killed", first.is_err());
+    let plan = recover(world, A);
+    check!(plan.risk.is_some(), "the plan says that nothing can be lost");
+    world.expect_service_at(B2);
+}
+
+/// Cuts site B off while it leads partition 1. It logs hundreds of epochs that never commit, and
+/// site A goes on from where they began. Returns the first of site B's transfers.
+fn fork_the_log_of_p1(world: &mut World) -> Transfer {
+    let leader = world.leader(P1).filter(|&it| B.has(it)).unwrap_or(B3.id());
+    if world.leader(P1) != Some(leader) {
+        world.campaign(leader.into(), P1);
+    }
+    world.reach("site B leads", |world| world.replicator(leader).takes_proposals(group(P1)));
+    world.cut(B, A | W);
+    let transfers: Vec<_> = (0..400).map(|_| world.clients.workload.probe_transfer(P1)).collect();
+    for &transfer in &transfers {
+        send(world, leader.into(), transfer);
+        world.run(world.setup.tuning.epoch_interval);
+    }
+    cut_off_site_b(world);
+    world.reconnect(B, W);
+    world.run(world.setup.tuning.call_deadline);
+    transfers[0]
+}
+
+/// Site A does not hear of site B's epochs meanwhile, so it stays below them.
+fn reconnect_all_but_p1(world: &mut World, to: Nodes) {
+    world.hold(|packet| {
+        let is_of_p1 = packet.partition() == Some(P1) || packet.kind().is_none();
+        is_of_p1 && (packet.goes(A, B) || packet.goes(B, A))
+    });
+    world.reconnect(A, to);
+}
+
+fn lose_site_a(world: &mut World) {
+    world.wait(500..=600);
+    world.kill(A);
+    world.hold(|_| false);
+    world.reconnect(A, B);
+}
+
+fn stop_checkpoints(world: &mut World) {
+    world.setup.tuning.checkpoint_after_bytes = node::Tuning::default().checkpoint_after_bytes;
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.quiesce();
+}
+
+fn stall(world: &mut World, partitions: &'static [PartitionId]) {
+    let is_stalled = |partition| partitions.contains(&partition);
+    world.hold(move |it| append(it, ALL, ALL) && it.partition().is_some_and(is_stalled));
+}
+
+fn send(world: &mut World, gateway: Nodes, transfer: Transfer) -> CallId {
+    world.call(gateway.id(), Caller::Operator, Call::Transfer(transfer))
+}
+
+/// Sends a transfer, and waits until the log of its debit has committed it.
+fn commit(world: &mut World, gateway: Nodes, transfer: Transfer, log: PartitionId) -> CallId {
+    let logged = |world: &World| world.invariants.reference(log).logged_transfers;
+    let (before, call) = (logged(world), send(world, gateway, transfer));
+    world.reach("the transfer is committed", |world| logged(world) > before);
+    call
+}
+
+fn settle(world: &mut World, transfer: Transfer) {
+    let call = send(world, A1, transfer);
+    world.reach("the transfer is acknowledged", |world| world.is_answered(call));
+}
+
+fn probe_balance(world: &World, partition: PartitionId) -> i64 {
+    let account = world.clients.workload.probe_account(partition);
+    world.invariants.reference(partition).ledger().account(account).expect("it is open").balance.0
+}
+
+/// The epoch of the last receipt on a node's disk.
+fn receipted(world: &World, node: Nodes, partition: PartitionId) -> Option<Epoch> {
+    world.inspect_directory(node.id()).epochs[&group(partition)].receipted
+}
+
+fn cut_of(plan: &Plan) -> LogCut {
+    *plan.start.topology.log_cuts().last().expect("a recovery cuts the logs")
+}
