@@ -129,9 +129,12 @@ impl Contents {
     /// The size of the log through its last command, and the size of the entries after that.
     pub fn log_bytes(&self, group: GroupId) -> (u64, u64) {
         let entries = self.logs.get(&group).into_iter().flat_map(|log| &log.entries);
-        entries.fold((0, 0), |(used, idle), Entry { data, .. }| {
+        let stored = StoredLog { node_state: self.node_state.clone(), ..StoredLog::default() };
+        let cuts = stored.topology().map(|it| it.log_cuts().to_vec()).unwrap_or_default();
+        entries.fold((0, 0), |(used, idle), Entry { data, term, .. }| {
             let idle = idle + data.len() as u64;
-            let has_commands = !data.is_empty() && !node::entry::decode(data).commands.is_empty();
+            let commands = || node::entry::decode(data, *term, &cuts).commands;
+            let has_commands = !data.is_empty() && !commands().is_empty();
             if has_commands { (used + idle, 0) } else { (used, idle) }
         })
     }

@@ -181,7 +181,8 @@ impl World<'_> {
             applied.index
         );
         let has_receipt = |entry: &&Entry| {
-            let receipts = || node::entry::decode(&entry.data).receipts;
+            let receipts =
+                || node::entry::decode(&entry.data, entry.term, &reference.log_cuts).receipts;
             !entry.data.is_empty() && receipts().iter().any(|receipt| receipt.epoch == epoch)
         };
         let receipt = (applied.index..).map_while(|it| reference.entry(it)).find(has_receipt);
