@@ -231,9 +231,6 @@ impl Executor {
 
         partition.finish(&received.requests, &received.verdicts)?;
         partition.run_admin_work(entry, &received.votes, events);
-        let traffic = sent.wrapping_sub(received.checksum);
-        let checksums = EpochChecksums { digest: partition.end_epoch(Checksum(traffic)), traffic };
-
         if let Some(stable) = received.votes[AuditLog::ADMIN_PARTITION.index()].stable {
             // This epoch has no receipt yet. A replica that believed a corrupt message would drop
             // what it has sent, and would store every later epoch at once.
@@ -244,6 +241,9 @@ impl Executor {
             self.stable = self.stable.max(stable);
             self.outbox.forget_through(self.stable);
         }
+        let traffic = sent.wrapping_sub(received.checksum);
+        let checksums = EpochChecksums { digest: partition.end_epoch(Checksum(traffic)), traffic };
+
         match self.receipts.pop_front() {
             Some(receipt) if receipt.checksums == checksums => {}
             Some(_) => return Err(Divergence::Receipt(epoch)),
