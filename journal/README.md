@@ -36,10 +36,11 @@ These ten decisions explain the system, and are best read in this order.
 - [89 Heartbeats carry the peers' incarnations, so that no quorum counts a forgotten answer](decisions/89-heartbeats-carry-incarnations.md)
 - [90 In single-site mode, check the grant against the logs, replicate at once and allow removals](decisions/90-three-rules-for-single-site-mode.md)
 - [102 Put plain data below the logic, so that modules form layers](decisions/102-modules-in-layers.md)
+- [107 Every replica learns of a commit from the voters, without waiting for the leader](decisions/107-every-replica-learns-commits-from-the-voters.md)
 
 ### Transfers and reads
 
-- [04 Linearizable reads use ReadIndex, and no leases](decisions/04-readindex-and-no-leases.md)
+- [04 Linearizable reads use ReadIndex, and no leases](decisions/04-readindex-and-no-leases.md) (superseded: see 107)
 - [05 Claim the ID and reserve the funds in parallel, and commit at the credit partition](decisions/05-claim-and-reserve-in-parallel.md) (35 answers a round sooner)
 - [10 Authorize a transfer and look up its ID before anything is logged](decisions/10-authorize-and-deduplicate-before-logging.md)
 - [35 Acknowledge a transfer after one Raft round](decisions/35-acknowledge-after-one-raft-round.md)

@@ -1,6 +1,6 @@
 # 04 Linearizable reads use ReadIndex, and no leases
 
-**Status:** Current. [15](15-drive-raft-rs-below-rawnode.md) replaces raft-rs's read contexts with a counter, and [35](35-acknowledge-after-one-raft-round.md) makes a read count credits that were acknowledged early.
+**Status:** Superseded. Reads now wait for a barrier in the log, and [107](107-every-replica-learns-commits-from-the-voters.md) deleted ReadIndex. There are still no leases. Before that, [15](15-drive-raft-rs-below-rawnode.md) replaced raft-rs's read contexts with a counter, and [35](35-acknowledge-after-one-raft-round.md) made a read count credits that were acknowledged early.
 
 - A leader confirms with a quorum that it still leads before it answers a read (ReadIndex). A lease would save about 2 ms, but would depend on clocks.
 - A read takes the balance on its arrival, waits for the debits that were reserved at that moment, and subtracts those that settle.

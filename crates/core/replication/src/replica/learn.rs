@@ -151,7 +151,8 @@ impl Replica {
     /// gets its acknowledgement from raft-rs.
     pub(super) fn acknowledge_to_peers(&self, cluster: &mut ClusterView) {
         let voters = self.latest_config().voters;
-        // A former voter's silence saves messages, but it would hide the absence of this rule.
+        // A former voter stays silent only to save messages. A test that removes the rule has it
+        // speak, because its silence would hide the rule's absence.
         let counts = voters.all().has(self.me) && is_normal(&self.group_config, voters)
             || !cluster.tuning().keeps(Rule::LearnBeforeControl);
         let Some(Ack { term, index, .. }) = self.own_ack().filter(|_| counts) else { return };

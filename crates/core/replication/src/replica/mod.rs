@@ -175,9 +175,7 @@ impl Replica {
     pub fn handed_out(&self) -> Applied {
         let (log, index) = (self.log(), self.log().handed_out());
         let term = log.position(index).expect("only what is applied is compacted").term;
-        let mut applied = log.applied().clone();
-        (applied.term, applied.index, applied.log_config) = (term, index, log.config_at(index));
-        applied
+        Applied { index, term, log_config: log.config_at(index) }
     }
 
     pub fn committed_and_durable(&self) -> u64 {

@@ -177,8 +177,8 @@ impl Replicator {
         self.replicas.get(group).is_some_and(|replica| replica.has_applied_all(&self.cluster))
     }
 
-    /// How many of the entries that `next_committed` has returned are on this node's disk, and are
-    /// covered by the leader's commit index. It is the index of the last of them.
+    /// The index through which the entries that `next_committed` has returned are on this node's
+    /// disk, and are covered by the leader's commit index.
     pub fn committed_and_durable(&self, group: GroupId) -> u64 {
         self.replicas.get(group).map_or(0, Replica::committed_and_durable)
     }
