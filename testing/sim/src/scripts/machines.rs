@@ -200,7 +200,7 @@ pub fn ask_until_answered(world: &mut World, change: &Change) -> Result<(), Chan
             return Ok(());
         }
         world.ask(ALL, change)?;
-        world.run(ms(30));
+        world.run_until(ms(30), |world| change.is_made(&world.topology));
     }
     fail!(Stuck, "{change:?} is neither made nor refused");
 }
