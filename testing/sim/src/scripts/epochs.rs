@@ -2,7 +2,7 @@
 //! node that knows its epoch to be committed, or one log stalls while the others go on.
 
 use ledger::{PartitionId, Period, Transfer};
-use node::CallId;
+use node::{CallId, Message};
 use replication::simulation::PacketKind;
 use service::{Call, Caller, Cursor, Reply, StatementQuery};
 
@@ -27,6 +27,10 @@ scripts![
     transfers_drain_through_a_leader_whose_backlog_is_full,
     logs_stop_growing_while_one_is_stalled,
     leader_cannot_read_the_entries_that_its_next_commit_needs,
+    no_replica_can_read_the_entries_for_a_while,
+    checkpoints_do_not_keep_an_idle_cluster_busy,
+    receipts_catch_up_although_entries_have_little_room,
+    leaders_do_not_race_each_other_with_receipts,
 ];
 
 /// Has the leader of the credit's partition `to` answer a transfer, and kills it.
@@ -244,9 +248,21 @@ fn logs_stop_growing_while_one_is_stalled(world: &mut World) {
     world.resume();
 }
 
-/// a1 can commit only once b1 has caught up, and cannot read what b1 lacks. It cannot replace those
-/// entries with a checkpoint either, because no further epoch becomes stable.
 fn leader_cannot_read_the_entries_that_its_next_commit_needs(world: &mut World) {
+    damage_the_entries_that_b1_needs(world, A1);
+    world.expect_service_at(A2);
+}
+
+fn no_replica_can_read_the_entries_for_a_while(world: &mut World) {
+    damage_the_entries_that_b1_needs(world, A | B2);
+    world.run(ms(3000));
+    (A1 | A2 | A3).iter().for_each(|node| world.damage_disk(node, 0));
+    world.expect_service_at(A2);
+}
+
+/// Partition 0 can then commit only once b1 has caught up, and these nodes cannot read what b1
+/// lacks. They cannot replace those entries with a checkpoint, because no epoch becomes stable.
+fn damage_the_entries_that_b1_needs(world: &mut World, damaged: Nodes) {
     world.quiesce();
     let tuning = &mut world.setup.tuning;
     (tuning.checkpoint_after_bytes, tuning.replication.window_bytes) = (u64::MAX / 4, 0);
@@ -257,8 +273,52 @@ fn leader_cannot_read_the_entries_that_its_next_commit_needs(world: &mut World) 
     for _ in 0..5 {
         world.pay_until_settled(A1);
     }
-    world.damage_disk(A1.id(), 100);
+    (damaged & world.setup.nodes).iter().for_each(|node| world.damage_disk(node, 100));
     world.hold(lag(B2));
     world.start_load();
-    world.expect_service_at(A2);
+}
+
+/// The entries that make one checkpoint stable are enough to call for another. The check that ends
+/// every run requires the logs to stop growing.
+fn checkpoints_do_not_keep_an_idle_cluster_busy(world: &mut World) {
+    world.setup.tuning.checkpoint_after_bytes = 200;
+    world.restart(ALL);
+    world.expect_service();
+}
+
+/// The leaders stop at the bound on unstable epochs, and can take commands again only if they log
+/// receipts faster than their entries need them.
+fn receipts_catch_up_although_entries_have_little_room(world: &mut World) {
+    world.quiesce();
+    world.setup.tuning.bounds.unstable_epochs = 16;
+    let behind = fall_behind_with_receipts(world);
+    world.require("the bound is reached", behind >= 16);
+    world.resume();
+}
+
+/// Nothing but execution paces the epochs, which every leader may start for its receipts.
+fn leaders_do_not_race_each_other_with_receipts(world: &mut World) {
+    let behind = fall_behind_with_receipts(world);
+    world.require("many receipts are missing", behind >= 16);
+    world.stop_load();
+    let before = world.invariants.reference(P0).logged();
+    world.repair_links();
+    world.await_quiet();
+    let epochs = world.invariants.reference(P0).logged().since(before);
+    check!(epochs <= 3 * behind, "it took {epochs} epochs to log the receipts of {behind}");
+}
+
+/// No leader has its results confirmed for a second, and an entry has the least room for receipts.
+/// Returns the number of epochs that are not stable.
+fn fall_behind_with_receipts(world: &mut World) -> u64 {
+    let tuning = &mut world.setup.tuning;
+    (tuning.epoch_interval, tuning.epoch_interval_apart) = (ms(0), ms(0));
+    tuning.bounds.receipt_bytes = 1;
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.hold(|packet| matches!(packet.message, Message::Progress(_)));
+    world.setup.request_gap = ms(5);
+    world.start_load();
+    world.wait_about_a_second();
+    world.invariants.reference(P0).logged().since(world.invariants.stable())
 }
