@@ -3,20 +3,22 @@
 use std::time::Duration;
 
 use config::LedgerChanged;
-use ledger::{Account, DeclineReason, Outcome};
+use ledger::{Account, DeclineReason, Outcome, Timestamp};
 use service::Reply;
 
 /// The final answer to a transfer.
 ///
 /// `replayed` is true if the ID had already been decided and this is the stored outcome. That can
 /// also happen within one call, when the client retries after a lost reply.
+///
+/// `time` is the settlement time. A replay, a lookup and both postings show the same one.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 #[must_use = "an answered transfer has not necessarily settled"]
 pub enum TransferAnswer {
     /// The money has moved.
-    Settled { replayed: bool },
+    Settled { time: Timestamp, replayed: bool },
     /// The money has not moved, and never will under this ID.
-    Declined { reason: DeclineReason, replayed: bool },
+    Declined { reason: DeclineReason, time: Timestamp, replayed: bool },
     /// The ID has already been used for a different transfer. This call moved no money.
     Conflict,
     /// The debit account does not belong to the caller. This call did not use up the ID.
@@ -75,11 +77,11 @@ pub struct NoAnswer {
 impl TransferAnswer {
     pub(crate) fn of(reply: Reply) -> Option<Self> {
         match reply {
-            Reply::Decided { outcome: Outcome::Settled, replayed } => {
-                Some(Self::Settled { replayed })
+            Reply::Decided { outcome: Outcome::Settled, time, replayed } => {
+                Some(Self::Settled { time, replayed })
             }
-            Reply::Decided { outcome: Outcome::Declined(reason), replayed } => {
-                Some(Self::Declined { reason, replayed })
+            Reply::Decided { outcome: Outcome::Declined(reason), time, replayed } => {
+                Some(Self::Declined { reason, time, replayed })
             }
             Reply::Conflict => Some(Self::Conflict),
             Reply::Forbidden => Some(Self::Forbidden),

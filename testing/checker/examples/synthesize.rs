@@ -7,8 +7,8 @@ use std::error::Error;
 use std::io;
 
 use ledger::{
-    Account, AccountId, AccountStatus, Balance, DeclineReason, Opening, Outcome, Transfer,
-    TransferId,
+    Account, AccountId, AccountStatus, Balance, DeclineReason, Opening, Outcome, Timestamp,
+    Transfer, TransferId,
 };
 use meridian_checker::{Answer, Attempt, Event, Request, Site, Time, Writer};
 use rand::{Rng, SeedableRng};
@@ -50,7 +50,8 @@ fn main() -> Result<(), Box<dyn Error>> {
                 account(credit),
                 amount,
             )?;
-            (Request::Transfer(transfer), Answer::Decided { outcome, replayed: false })
+            let time = Timestamp(now / 1_000_000);
+            (Request::Transfer(transfer), Answer::Decided { outcome, time, replayed: false })
         };
         let sent = Time(now - random.random_range(0..DELAY_NS_MAX));
         let answer = Some((Time(now + random.random_range(0..DELAY_NS_MAX)), answer));

@@ -6,7 +6,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use ledger::{Account, AccountId, Opening, Outcome, Transfer};
+use ledger::{Account, AccountId, Opening, Outcome, Timestamp, Transfer};
 use serde::{Deserialize, Serialize};
 use service::{Call, Caller, Reply, RetryReason};
 use uuid::Uuid;
@@ -110,6 +110,7 @@ impl From<Request> for Call {
 pub enum Answer {
     Decided {
         outcome: Outcome,
+        time: Timestamp,
         replayed: bool,
     },
     Conflict,
@@ -125,7 +126,7 @@ pub enum Answer {
 impl From<&Reply> for Answer {
     fn from(reply: &Reply) -> Self {
         match *reply {
-            Reply::Decided { outcome, replayed } => Self::Decided { outcome, replayed },
+            Reply::Decided { outcome, time, replayed } => Self::Decided { outcome, time, replayed },
             Reply::Conflict => Self::Conflict,
             Reply::Account(account) => Self::Account(account),
             Reply::UnknownAccount => Self::UnknownAccount,

@@ -1,11 +1,12 @@
 //! A history as JSON lines, for people, `grep` and recorders written in other languages.
 //!
 //! The field names are those of the HTTP interface. As in that interface, account numbers and
-//! amounts are decimal strings. Times are in nanoseconds. A `caller` is a member's number, or null
-//! for the operator.
+//! amounts are decimal strings. The recorder's times are in nanoseconds. A settlement time is in
+//! `time_unix_ms`, which a recorder may leave out everywhere. A `caller` is a member's number, or
+//! null for the operator.
 //! ```text
 //! {"event":"opening","account":"12","member":7,"balance":"900","overdraft_limit":"0"}
-//! {"event":"transfer","caller":7,"site":"a","id":"…","debit":"12","credit":"34","amount":"500","sent":10,"answer":{"at":25,"outcome":"settled","replayed":false}}
+//! {"event":"transfer","caller":7,"site":"a","id":"…","debit":"12","credit":"34","amount":"500","sent":10,"answer":{"at":25,"outcome":"settled","time_unix_ms":1800000000000,"replayed":false}}
 //! {"event":"read","caller":null,"site":"b","account":"12","sent":30,"answer":null}
 //! {"event":"link_cut","at":40}
 //! ```
@@ -14,7 +15,7 @@ use std::io::{self, BufRead, Read, Write};
 
 use ledger::{
     Account, AccountId, AccountStatus, Balance, DeclineReason, Invalid, MemberId, Opening, Outcome,
-    Transfer, TransferId,
+    Timestamp, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -116,10 +117,14 @@ pub(crate) struct Timed<Answer> {
 #[serde(tag = "outcome", rename_all = "snake_case")]
 enum Told {
     Settled {
+        #[serde(default)]
+        time_unix_ms: Timestamp,
         replayed: bool,
     },
     Declined {
         reason: DeclineReason,
+        #[serde(default)]
+        time_unix_ms: Timestamp,
         replayed: bool,
     },
     Conflict,
@@ -237,9 +242,11 @@ impl TryFrom<Line> for Event {
 impl From<Answer> for Told {
     fn from(answer: Answer) -> Self {
         match answer {
-            Answer::Decided { outcome: Outcome::Settled, replayed } => Self::Settled { replayed },
-            Answer::Decided { outcome: Outcome::Declined(reason), replayed } => {
-                Self::Declined { reason, replayed }
+            Answer::Decided { outcome: Outcome::Settled, time, replayed } => {
+                Self::Settled { time_unix_ms: time, replayed }
+            }
+            Answer::Decided { outcome: Outcome::Declined(reason), time, replayed } => {
+                Self::Declined { reason, time_unix_ms: time, replayed }
             }
             Answer::Conflict => Self::Conflict,
             Answer::Account(Account { id, member, balance, limit, status }) => {
@@ -264,9 +271,11 @@ impl TryFrom<Told> for Answer {
 
     fn try_from(told: Told) -> Result<Self, Invalid> {
         Ok(match told {
-            Told::Settled { replayed } => Self::Decided { outcome: Outcome::Settled, replayed },
-            Told::Declined { reason, replayed } => {
-                Self::Decided { outcome: Outcome::Declined(reason), replayed }
+            Told::Settled { time_unix_ms: time, replayed } => {
+                Self::Decided { outcome: Outcome::Settled, time, replayed }
+            }
+            Told::Declined { reason, time_unix_ms: time, replayed } => {
+                Self::Decided { outcome: Outcome::Declined(reason), time, replayed }
             }
             Told::Conflict => Self::Conflict,
             Told::Account {

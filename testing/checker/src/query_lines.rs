@@ -6,8 +6,8 @@
 //! ```
 
 use ledger::{
-    Balance, CutoffNumber, Decision, DeclineReason, Invalid, MemberId, Movement, Outcome, Transfer,
-    TransferId,
+    Balance, CutoffNumber, Decision, DeclineReason, Invalid, MemberId, Movement, Outcome,
+    Timestamp, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -38,6 +38,8 @@ enum FoundLine {
         #[serde_as(as = "DisplayFromStr")]
         amount: u64,
         declined: Option<DeclineReason>,
+        #[serde(default)]
+        time_unix_ms: Timestamp,
     },
     Nothing,
     Forbidden,
@@ -56,7 +58,7 @@ pub(crate) struct PageLine {
     postings: Vec<PostingLine>,
 }
 
-/// A posting, with the same fields as in the HTTP interface.
+/// A posting, with the fields of the HTTP interface, except that its time is a number.
 #[serde_as]
 #[derive(Deserialize, Serialize)]
 struct PostingLine {
@@ -71,16 +73,19 @@ struct PostingLine {
     balance: i64,
     #[serde_as(as = "DisplayFromStr")]
     cutoff: u64,
+    #[serde(default)]
+    time_unix_ms: Timestamp,
 }
 
 impl From<Lookup> for LookupLine {
     fn from(Lookup { caller, id, sent, answered, found }: Lookup) -> Self {
         let found = match found {
-            Found::Decision(Decision { transfer, outcome }) => FoundLine::Decision {
+            Found::Decision(Decision { transfer, outcome, time }) => FoundLine::Decision {
                 debit: transfer.debit.get(),
                 credit: transfer.credit.get(),
                 amount: transfer.amount.get(),
                 declined: if let Outcome::Declined(reason) = outcome { Some(reason) } else { None },
+                time_unix_ms: time,
             },
             Found::Nothing => FoundLine::Nothing,
             Found::Forbidden => FoundLine::Forbidden,
@@ -96,15 +101,18 @@ impl TryFrom<LookupLine> for Lookup {
     fn try_from(LookupLine { caller, id, sent, at, found }: LookupLine) -> Result<Self, Invalid> {
         let id = TransferId(id.as_u128());
         let found = match found {
-            FoundLine::Decision { debit, credit, amount, declined } => Found::Decision(Decision {
-                transfer: Transfer::new(
-                    id,
-                    debit.try_into()?,
-                    credit.try_into()?,
-                    amount.try_into()?,
-                )?,
-                outcome: declined.map_or(Outcome::Settled, Outcome::Declined),
-            }),
+            FoundLine::Decision { debit, credit, amount, declined, time_unix_ms } => {
+                Found::Decision(Decision {
+                    transfer: Transfer::new(
+                        id,
+                        debit.try_into()?,
+                        credit.try_into()?,
+                        amount.try_into()?,
+                    )?,
+                    outcome: declined.map_or(Outcome::Settled, Outcome::Declined),
+                    time: time_unix_ms,
+                })
+            }
             FoundLine::Nothing => Found::Nothing,
             FoundLine::Forbidden => Found::Forbidden,
         };
@@ -127,6 +135,7 @@ impl From<&Page> for PageLine {
             amount: posting.change,
             balance: posting.balance.0,
             cutoff: posting.cutoff.0,
+            time_unix_ms: posting.time,
         };
         let Page { member, number, answered: at, complete_through, is_last: last, .. } = *page;
         let postings = page.postings.iter().map(line).collect();
@@ -146,6 +155,7 @@ impl TryFrom<PageLine> for Page {
                 change: line.amount,
                 balance: Balance(line.balance),
                 cutoff: CutoffNumber(line.cutoff),
+                time: line.time_unix_ms,
             })
         };
         let PageLine { member, number, at: answered, complete_through, last: is_last, postings } =

@@ -26,10 +26,12 @@ pub enum Promise {
     Cutoffs,
     Lookups,
     Feeds,
+    /// A transfer has one settlement time, which is not before that of any acknowledged earlier.
+    Times,
 }
 
 impl Promise {
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 12] = [
         Self::P2,
         Self::P3,
         Self::P4,
@@ -40,6 +42,7 @@ impl Promise {
         Self::Cutoffs,
         Self::Lookups,
         Self::Feeds,
+        Self::Times,
         Self::Recording,
     ];
 
@@ -55,6 +58,7 @@ impl Promise {
             Self::Cutoffs => "a cut-off is one instant, and adds up to zero",
             Self::Lookups => "lookups are true, and only the parties see them",
             Self::Feeds => "a feed has its member's postings, each once",
+            Self::Times => "each ID has one time, and time never goes back",
             Self::Recording => "the history is self-consistent",
         }
     }
@@ -100,6 +104,10 @@ pub struct Coverage {
     pub postings: u64,
     /// Feeds that were read to their end, and could therefore be checked for missing postings.
     pub feeds_ended: u64,
+    /// Settlement times that were shown again, each of which was compared with the first.
+    pub times_compared: u64,
+    /// The different settlement times whose order was checked.
+    pub times_ordered: u64,
     pub cuts: u64,
     /// Final answers to transfers that were first sent, and answered, within one cut.
     pub answers_in_cuts: u64,
@@ -124,6 +132,9 @@ impl Coverage {
                 "{} settled, {} declined, {} unresolved; {} repeats, {} conflicts",
                 self.settled, self.declined, self.unresolved, self.repeats, self.conflicts
             ),
+            Promise::Times => {
+                format!("{} compared, {} in order", self.times_compared, self.times_ordered)
+            }
             Promise::P3 => {
                 format!(
                     "{} accounts moved, {} read at the end",
@@ -179,6 +190,8 @@ impl Coverage {
             Promise::Cutoffs => self.cutoffs,
             Promise::Lookups => self.lookups,
             Promise::Feeds => self.postings,
+            // A history without settlement times has the same one everywhere.
+            Promise::Times => self.times_ordered.saturating_sub(1),
             Promise::Recording => self.attempts,
         }
     }

@@ -184,7 +184,11 @@ mod tests {
                 sent: Time(time),
                 answer: Some((
                     Time(time),
-                    Answer::Decided { outcome: Outcome::Settled, replayed: false },
+                    Answer::Decided {
+                        outcome: Outcome::Settled,
+                        time: Default::default(),
+                        replayed: false,
+                    },
                 )),
             });
         }

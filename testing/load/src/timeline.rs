@@ -112,7 +112,7 @@ impl Timeline {
         };
         latencies.push(at.saturating_sub(job.due));
 
-        let (Request::Transfer(transfer), Some(Answer::Decided { outcome, replayed })) =
+        let (Request::Transfer(transfer), Some(Answer::Decided { outcome, replayed, .. })) =
             (job.request, answer)
         else {
             return;
@@ -274,7 +274,11 @@ mod tests {
             timeline.note_end(
                 &job,
                 at,
-                Some(Answer::Decided { outcome: Outcome::Settled, replayed: job.is_repeat }),
+                Some(Answer::Decided {
+                    outcome: Outcome::Settled,
+                    time: Default::default(),
+                    replayed: job.is_repeat,
+                }),
             );
         }
         timeline

@@ -251,8 +251,8 @@ impl World<'_> {
         let Sent { caller, call, at, .. } = &self.clients.calls[id.0 as usize];
         let (caller, call, sent) = (*caller, call.clone(), *at);
         match (&call, &reply) {
-            (&Call::Transfer(transfer), &Reply::Decided { outcome, .. }) => {
-                self.check_outcome(transfer, outcome)
+            (&Call::Transfer(transfer), &Reply::Decided { outcome, time, .. }) => {
+                self.check_outcome(transfer, outcome, time)
             }
             (Call::OpenAccounts(openings, _), Reply::Opened(results)) => {
                 let opened =

@@ -1,8 +1,9 @@
-//! A machine's monotonic clock. It may jump ahead or run at the wrong rate. A node may rely only on
-//! its never running backwards.
+//! A machine's two clocks. The monotonic one may jump ahead or run at the wrong rate, and a node may
+//! rely only on its never running backwards. The wall clock may show anything.
 
 use std::time::Duration;
 
+use ledger::Timestamp;
 use node::Time;
 
 pub const fn ms(millis: u64) -> Duration {
@@ -40,6 +41,43 @@ impl Clock {
 
     pub fn set_rate(&mut self, now: Time, rate_percent: u32) {
         *self = Self { set: (now, self.read(now)), rate_percent };
+    }
+}
+
+/// The true wall time at the start of a simulation.
+const START_UNIX_MS: i64 = 1_800_000_000_000;
+
+/// Unlike the monotonic clock, a wall clock keeps its error when its machine restarts.
+pub struct WallClock {
+    /// The simulation's time when the clock was last set, and how far ahead it was then.
+    set: (Time, i64),
+    /// At a negative rate the clock runs backwards.
+    rate_percent: i64,
+    /// The furthest ahead that it has been when it was read, or 0.
+    pub lead_max_ms: i64,
+}
+
+impl WallClock {
+    /// A clock that is within 20 ms of the true time. The machines' clocks differ.
+    pub fn synchronized(machine: u8) -> Self {
+        let lead_ms = i64::from(machine) * 17 % 41 - 20;
+        Self { set: (Time::ZERO, lead_ms), rate_percent: 100, lead_max_ms: 0 }
+    }
+
+    pub fn set(&mut self, now: Time, lead_ms: i64, rate_percent: i64) {
+        (self.set, self.rate_percent) = ((now, lead_ms), rate_percent);
+    }
+
+    pub fn read(&mut self, now: Time) -> Timestamp {
+        let drift = (now - self.set.0).as_millis() as i64 * (self.rate_percent - 100) / 100;
+        let lead_ms = self.set.1 + drift;
+        self.lead_max_ms = self.lead_max_ms.max(lead_ms);
+        Timestamp((START_UNIX_MS + now.as_millis() as i64 + lead_ms).max(0) as u64)
+    }
+
+    /// How far `time` is ahead of the true time at the simulation's time `now`.
+    pub fn lead_ms(time: Timestamp, now: Time) -> i64 {
+        time.0 as i64 - START_UNIX_MS - now.as_millis() as i64
     }
 }
 

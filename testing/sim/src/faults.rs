@@ -140,6 +140,13 @@ impl World<'_> {
         self.change_clock(node, |clock, now| clock.set_rate(now, percent));
     }
 
+    /// Sets the node's wall clock this far ahead of the true time, and has it run at this rate.
+    pub fn set_wall_clock(&mut self, node: NodeId, lead_ms: i64, percent: i64) {
+        say!(self, Events, "WALL CLOCK of {} is {lead_ms} ms ahead, at {percent}%", name(node));
+        let now = self.now;
+        self.machine_mut(node).wall_clock.set(now, lead_ms, percent);
+    }
+
     fn change_clock(&mut self, node: NodeId, change: impl Fn(&mut Clock, Time)) {
         let now = self.now;
         let machine = self.machine_mut(node);

@@ -1,4 +1,4 @@
-//! One simulated machine: its disk, its clock, and the node's process while that is running.
+//! One simulated machine: its disk, its clocks, and the node's process while that is running.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +8,7 @@ use recovery::UpToDateTimer;
 use replication::{Maintenance, NodeId, Topology};
 use uuid::Uuid;
 
-use crate::clock::Clock;
+use crate::clock::{Clock, WallClock};
 use crate::corruption::Memory;
 use crate::disk::{Contents, Disk, Task};
 use crate::recovery::{FIRST_LEDGER, Metadata};
@@ -22,6 +22,7 @@ pub struct Machine {
     pub ledger: Uuid,
     pub process: Option<Process>,
     pub clock: Clock,
+    pub wall_clock: WallClock,
     pub disk: Disk,
     pub backup: Contents,
     /// Every disk that was swapped out and every snapshot of a disk, oldest first. The first is the
@@ -62,6 +63,7 @@ impl Machine {
             ledger: FIRST_LEDGER,
             process: None,
             clock,
+            wall_clock: WallClock::synchronized(id.0),
             volumes: vec![disk.contents.clone()],
             disk,
             backup: Contents::default(),

@@ -235,10 +235,16 @@ fn inject(
         FaultKind::HungDisk => world.hang_disk(node, 4 * span),
         FaultKind::DamagedDisk => world.damage_disk(node, span.subsec_millis() / 3),
         FaultKind::Pause => world.pause(some, 2 * span),
-        FaultKind::ClockJump => world.jump_clock(node, 20 * span),
+        FaultKind::ClockJump => {
+            world.jump_clock(node, 20 * span);
+            // From a few milliseconds to a few years, in either direction.
+            let lead_ms = (span.as_millis() as i64 - 100).pow(1 + 2 * (span.subsec_micros() % 3));
+            world.set_wall_clock(other, lead_ms, 100);
+        }
         FaultKind::ClockRate => {
             let percent = world.rng.pick(&[5, 50, 90, 150, 400]);
             world.set_clock_rate(node, percent);
+            world.set_wall_clock(other, 0, 20 * (span.as_millis() as i64 - 100));
         }
         FaultKind::CutSites => world.cut(A, B),
         FaultKind::CutSitesOneWay => world.cut_one_way(site, DATA - site),

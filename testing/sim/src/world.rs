@@ -184,7 +184,7 @@ impl<'run> World<'run> {
     /// Gives a node its queued inputs, checks its new state, and carries out its effects.
     pub fn run_iteration(&mut self, node: NodeId) {
         let mut effects = mem::take(&mut self.effects);
-        let Machine { process, clock, .. } = &mut self.machines[nodes::index(node)];
+        let Machine { process, clock, wall_clock, .. } = &mut self.machines[nodes::index(node)];
         let process = process.as_mut().expect("only a running process has iterations");
         let (reading, had_input) = (clock.read(self.now), !process.inbox.is_empty());
         for input in process.inbox.drain(..) {
@@ -202,7 +202,7 @@ impl<'run> World<'run> {
             executors.map(|it| it.sent().0 + it.partition().epoch().0).sum()
         };
         let executed_before = steps_executed(&process.node);
-        process.node.poll(reading, &mut effects);
+        process.node.poll(reading, wall_clock.read(self.now), &mut effects);
         process.next_iteration_at = clock.when(process.node.wake_at()).max(self.now + us(1));
         let has_executed = steps_executed(&process.node) != executed_before;
         let spins =

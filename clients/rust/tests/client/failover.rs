@@ -6,7 +6,7 @@ use meridian_client::{BalanceAnswer, Client, Endpoint, Options, TransferAnswer, 
 use service::{Call, Caller, Mode, Reply, RetryReason};
 
 use crate::client;
-use crate::fake::{Behaviour, FakeNode, World, account, member, opening, transfer, until};
+use crate::fake::{Behaviour, FakeNode, TIME, World, account, member, opening, transfer, until};
 
 fn received(nodes: &[FakeNode]) -> usize {
     nodes.iter().map(FakeNode::received).sum()
@@ -50,7 +50,10 @@ async fn a_transfer_whose_reply_is_lost_moves_money_once() {
     let answer = tokio::spawn(async move { bank.transfer(transfer(1, 1, 2, 300)).await });
     until(async || world.balance(2) > 0).await;
     behave(&world.nodes[3..], Behaviour::Serve);
-    assert_eq!(answer.await.unwrap().unwrap(), TransferAnswer::Settled { replayed: true });
+    assert_eq!(
+        answer.await.unwrap().unwrap(),
+        TransferAnswer::Settled { time: TIME, replayed: true }
+    );
     assert_eq!(world.balance(2), 300);
 }
 

@@ -10,9 +10,9 @@ use meridian_client::{
 use service::{Call, Cursor, FeedQuery, RetryReason};
 
 use crate::client;
-use crate::fake::{Behaviour, FakeNode, LOSS, World, account, member, transfer, until};
+use crate::fake::{Behaviour, FakeNode, LOSS, TIME, World, account, member, transfer, until};
 
-const SETTLED: TransferAnswer = TransferAnswer::Settled { replayed: false };
+const SETTLED: TransferAnswer = TransferAnswer::Settled { time: TIME, replayed: false };
 
 fn received(nodes: &[FakeNode]) -> usize {
     nodes.iter().map(FakeNode::received).sum()

@@ -21,7 +21,7 @@ use crate::model::account_table::{AccountTable, Page, Row, Rows};
 use crate::partition::State;
 use crate::{ArchiveOffset, Epoch, Partition, PartitionId};
 
-pub(crate) const VERSION: u8 = 10;
+pub(crate) const VERSION: u8 = 11;
 
 #[derive(Clone, Debug)]
 pub struct CheckpointImage {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AdminOp, AdminOpId, ArchiveOffset, Attribution, CutTag, Decision, Epoch, Opening,
-    OpeningResult, Receipt, Transfer, TransferId, VerifyId,
+    OpeningResult, Receipt, Timestamp, Transfer, TransferId, VerifyId,
 };
 
 /// One entry of a partition's log.
@@ -13,6 +13,8 @@ use crate::{
 pub struct Entry {
     /// Epochs rise strictly within a log. The epochs that a log skips are empty for its partition.
     pub epoch: Epoch,
+    /// The leader's time when it logged the entry. It may be earlier than the previous entry's.
+    pub time: Timestamp,
     pub commands: Vec<Command>,
     /// The receipts of earlier epochs. They continue from the last receipt in the log, with no gap.
     pub receipts: Vec<Receipt>,

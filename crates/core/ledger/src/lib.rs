@@ -10,7 +10,7 @@
 //! | Module | Subject |
 //! |---|---|
 //! | `partition`, `command` | A partition's state, with its inputs and outputs |
-//! | `model` | Money, accounts, transfers and the records of the archive |
+//! | `model` | Money, accounts, transfers, the settlement time and the records of the archive |
 //! | `commit` | The atomic commit across partitions, and the deduplication of IDs. Start here |
 //! | `admin` | Operators' changes, cut-offs and the audit log |
 //! | `query` | Feeds and statements |
@@ -49,6 +49,7 @@ pub use model::placement::{PartitionId, Placement};
 pub use model::record::{
     ArchiveBatch, ArchiveDigest, ArchiveOffset, DamagedRecord, Posting, Record,
 };
+pub use model::timestamp::Timestamp;
 pub use model::transfer::{Decision, DeclineReason, Invalid, Outcome, Transfer, TransferId};
 pub use partition::Partition;
 pub use query::feed::{FeedChecksum, FeedCursor, FeedRequest, FeedScan, FeedScanResult};

@@ -19,7 +19,7 @@ use crate::query::skip_links::SkipLinks;
 use crate::verify::Round;
 use crate::{
     Account, AccountId, ArchiveBatch, ArchiveDigest, ArchiveOffset, BackupCut, DecisionNotice,
-    Epoch, ExecutionDigest, MemberId, PartitionId, Placement, TransferId, VerifyImage,
+    Epoch, ExecutionDigest, MemberId, PartitionId, Placement, Timestamp, TransferId, VerifyImage,
 };
 
 /// One replica's copy of a partition.
@@ -44,6 +44,8 @@ pub(crate) struct State {
     pub epoch: Epoch,
     pub digest: ExecutionDigest,
     pub archive_digest: ArchiveDigest,
+    /// The time of the latest epoch whose first pass has run.
+    pub time: Timestamp,
     pub dedup_window: DedupWindow,
     pub feeds: Feeds,
     pub skip_links: SkipLinks,
@@ -74,6 +76,7 @@ impl Partition {
             epoch: Epoch::default(),
             digest: ExecutionDigest::default(),
             archive_digest: ArchiveDigest::default(),
+            time: Timestamp::default(),
             dedup_window: DedupWindow::new(window_len),
             feeds: Feeds::default(),
             skip_links: SkipLinks::default(),
@@ -114,6 +117,11 @@ impl Partition {
     /// The digest as of the end of that epoch.
     pub fn digest(&self) -> ExecutionDigest {
         self.state.digest
+    }
+
+    /// The settlement time of that epoch, or of the next one once its first pass has run.
+    pub fn time(&self) -> Timestamp {
+        self.state.time
     }
 
     /// The account as this replica has it. That may lack acknowledged transfers, unless the replica

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use ledger::Entry;
 use replication::LogCut;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 pub fn encode(entry: &Entry) -> Bytes {
     postcard::to_extend(entry, vec![VERSION]).expect("a vector takes any entry").into()

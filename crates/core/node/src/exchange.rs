@@ -179,7 +179,7 @@ impl Exchange {
             let told = &mut self.peers.entry(node).or_default().told;
             if !is_idle || progress != told.0 || outbox.now >= told.1 + tuning.idle_progress_every {
                 *told = (progress.clone(), outbox.now);
-                outbox.send(node, Message::Progress(Box::new(progress)));
+                outbox.send(node, Message::Progress(Box::new(progress), outbox.wall_clock));
             }
         }
     }

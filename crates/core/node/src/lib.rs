@@ -13,9 +13,10 @@
 //! - Each `replica` executes the epoch once it has committed, and one of them answers the gateway.
 //! - `exchange` carries the partitions' votes, if their replicas are on different machines.
 //!
-//! `barriers` makes reads linearizable.
+//! `barriers` makes reads linearizable, and `clocks` chooses the time that a leader logs.
 
 mod barriers;
+mod clocks;
 mod config;
 pub mod disk;
 mod effect;

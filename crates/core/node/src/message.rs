@@ -6,7 +6,7 @@
 use ledger::{
     Account, AccountId, ArchiveOffset, AuditAction, AuditEntry, CallRef, Command, Cutoff,
     CutoffNumber, DecisionNotice, Epoch, ExecutionDigest, FeedRequest, MemberId, OpeningResult,
-    PartitionId, PassMessage, ScanResult, StatementRequest, Step, TransferId,
+    PartitionId, PassMessage, ScanResult, StatementRequest, Step, Timestamp, TransferId,
 };
 use replication::{NodeId, Packet};
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,8 @@ pub enum Message {
     EpochStarted(Epoch),
     /// Messages between partitions, for the receiver's replicas that have subscribed to them.
     Deliveries(Vec<Delivery>),
-    Progress(Box<Progress>),
+    /// The sender's progress, and its wall clock: see `clocks`.
+    Progress(Box<Progress>, Timestamp),
     /// The progress of the sender's state transfers. Only `status` uses it.
     Copying(CatchUp),
 }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use ledger::{CallRef, Command, Epoch, PartitionId, Scan};
+use ledger::{CallRef, Command, Epoch, PartitionId, Scan, Timestamp};
 use replication::{NodeId, Route};
 
 use crate::barriers::Barriers;
@@ -18,6 +18,8 @@ use crate::{Effect, Time};
 pub(crate) struct Outbox {
     pub me: NodeId,
     pub now: Time,
+    /// This node's wall clock, as of the latest poll.
+    pub wall_clock: Timestamp,
     /// For each partition, its leader or the reason why there is none.
     pub routes: Vec<Route>,
     /// For each partition, the replica that answers this node's gateway: see `exchange`.
@@ -39,6 +41,7 @@ impl Outbox {
         Self {
             me,
             now,
+            wall_clock: Timestamp::default(),
             routes: vec![Route::Pending; partitions],
             nearest: vec![None; partitions],
             local: VecDeque::new(),

@@ -8,6 +8,7 @@ use ledger::PartitionId;
 use replication::{Location, Machine, NodeId, Overview, Topology};
 use service::{CatchUp, DrainState, MachineStatus, Mode, NodeStatus, PartitionStatus, Status};
 
+use crate::clocks::Clocks;
 use crate::outbox::Outbox;
 use crate::{Message, Time};
 
@@ -95,6 +96,7 @@ impl StateTransfers {
 pub(crate) fn status(
     overview: Overview,
     state_transfers: &StateTransfers,
+    clocks: &Clocks,
     topology: &Topology,
     me: NodeId,
     now: Time,
@@ -121,6 +123,7 @@ pub(crate) fn status(
         catch_up: state_transfers.of(node.node, now).filter(|_| !node.ready),
         round_trip_us: node.round_trip.map(|time| time.as_micros() as u64),
         disk_sync_us: node.disk_sync.map(|time| time.as_micros() as u64),
+        clock_offset_ms: clocks.offset_ms(node.node, now),
     });
     let partitions = overview.groups.iter().map(|group| PartitionStatus {
         id: group.group.0,

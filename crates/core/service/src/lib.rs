@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use ledger::{
     Account, AccountId, AdminOp, Attribution, AuditEntry, Cutoff, CutoffNumber, Decision, MemberId,
-    Opening, OpeningResult, Outcome, Refusal, Transfer, TransferId,
+    Opening, OpeningResult, Outcome, Refusal, Timestamp, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -97,9 +97,11 @@ impl Call {
 /// Every call gets exactly one reply, within a bounded time.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Reply {
-    /// The transfer's final outcome. `replayed` is true if an earlier call had caused it.
+    /// The transfer's final outcome and its settlement time. `replayed` is true if an earlier call
+    /// had caused it.
     Decided {
         outcome: Outcome,
+        time: Timestamp,
         replayed: bool,
     },
     /// The ID of the transfer or admin operation was already used with different content. This call

@@ -75,6 +75,24 @@ pub struct NodeStatus {
     pub round_trip_us: Option<u64>,
     /// How long the node's recent log syncs took, while it is up.
     pub disk_sync_us: Option<u64>,
+    /// How far the node's wall clock is ahead of the median of the data nodes' clocks, while the
+    /// reporting node hears it. The witness neither has such a figure nor reports any.
+    pub clock_offset_ms: Option<i64>,
+}
+
+impl NodeStatus {
+    /// A clock that is this far from the median is reported to the operator.
+    pub const CLOCK_OFFSET_MAX_MS: u64 = 1_000;
+
+    /// A sentence for an operator, if the node's clock is far from the others.
+    pub fn clock_warning(&self) -> Option<String> {
+        let offset = self.clock_offset_ms?;
+        let (seconds, side) =
+            (offset.unsigned_abs() as f64 / 1e3, if offset > 0 { "ahead of" } else { "behind" });
+        (offset.unsigned_abs() >= Self::CLOCK_OFFSET_MAX_MS).then(|| {
+            format!("the clock of {} is {seconds:.1} s {side} the median of the nodes' clocks; check their time synchronization", self.name)
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]

@@ -88,13 +88,13 @@ fn describe(FeedPage { postings, next, more, complete_through }: &FeedPage) -> S
 }
 
 pub(super) fn table(postings: &[Movement]) -> String {
-    let line = |[transfer, account, amount, other, balance, cutoff]: [&str; 6]| {
+    let line = |[transfer, account, amount, other, balance, cutoff, time]: [&str; 7]| {
         format!(
-            "{transfer:36}  {account:>12}  {amount:>12}  {other:>12}  {balance:>14}  {cutoff:>7}\n"
+            "{transfer:36}  {account:>12}  {amount:>12}  {other:>12}  {balance:>14}  {cutoff:>7}  {time}\n"
         )
     };
     let row =
-        |&Movement { transfer, account, counterparty, change, balance, cutoff }: &Movement| {
+        |&Movement { transfer, account, counterparty, change, balance, cutoff, time }: &Movement| {
             let (change, balance) = (format!("{change:+}"), balance.0.to_string());
             let other = counterparty.map_or("the issuer".into(), |account| account.to_string());
             line([
@@ -104,8 +104,9 @@ pub(super) fn table(postings: &[Movement]) -> String {
                 &other,
                 &balance,
                 &cutoff.to_string(),
+&api::admin_json::time(time.0),
             ])
         };
-    line(["transfer", "account", "amount", "counterparty", "balance", "cut-off"])
+    line(["transfer", "account", "amount", "counterparty", "balance", "cut-off", "time"])
         + &postings.iter().map(row).collect::<String>()
 }

@@ -42,8 +42,10 @@ pub(super) fn report_read_error(error: ReadError) -> Report {
     }
 }
 
-fn describe(DecisionJson { debit, credit, amount, outcome, reason, .. }: &DecisionJson) -> String {
+fn describe(
+    DecisionJson { debit, credit, amount, outcome, reason, time, .. }: &DecisionJson,
+) -> String {
     let reason =
         reason.map(|reason| format!(" ({})", reason.replace('_', " "))).unwrap_or_default();
-    format!("{outcome}{reason}: {amount} from account {debit} to account {credit}")
+    format!("{outcome}{reason}: {amount} from account {debit} to account {credit} at {time}")
 }

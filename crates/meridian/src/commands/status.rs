@@ -29,6 +29,8 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
     let answered = !status.seen_by.is_empty();
     let mut lines = vec![headline(&status)];
     lines.extend(status.waiting_for.iter().map(|what| format!("  waiting for {what}")));
+    let warnings = status.nodes.iter().filter_map(NodeStatus::clock_warning);
+    lines.extend(warnings.map(|warning| format!("  warning: {warning}")));
     if answered {
         lines.push(String::new());
         lines.extend(table(&status));

@@ -71,5 +71,6 @@ fn describe(
         (None, None) => format!("{} from account {debit} to account {credit}", amount.get()),
     };
     let earlier = if result.replayed { " (decided by an earlier attempt)" } else { "" };
-    format!("{}: {detail}{earlier}\nID: {}", result.outcome, text::of_id(id))
+    let time = result.time.as_ref().map(|time| format!("\nTime: {time}")).unwrap_or_default();
+    format!("{}: {detail}{earlier}{time}\nID: {}", result.outcome, text::of_id(id))
 }

@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::time::SystemTime;
 
-use client::{Client, Options};
+use client::{Client, Options, TransferAnswer};
 use config::{Cluster, Site};
+use ledger::{Timestamp, Transfer};
 use serde_json::{Value, json};
 use service::{Caller, Cursor, FeedQuery};
 
@@ -176,6 +178,42 @@ fn a_live_feed_misses_nothing_when_its_site_is_lost() {
 }
 
 #[test]
+fn a_transfer_has_one_settlement_time_wherever_it_is_shown_even_after_a_power_loss() {
+    let banks = Banks::open();
+    let bank = || Client::new(&banks.cluster, member(7), Options::default()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let submit = |amount: u64| {
+        let [debit, credit] = [1, 4].map(|account: u64| account.try_into().unwrap());
+        let id = wire::text::id(&id(amount)).unwrap();
+        let transfer = Transfer::new(id, debit, credit, amount.try_into().unwrap()).unwrap();
+        match runtime.block_on(async { bank().transfer(transfer).await }).unwrap() {
+            TransferAnswer::Settled { time, .. } | TransferAnswer::Declined { time, .. } => time,
+            other => panic!("{other:?}"),
+        }
+    };
+    let now = || Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+    let (before, settled, declined, after) = (now(), submit(10), submit(5_000), now());
+    // All nodes read this machine's clock. The minute allows for its being adjusted.
+    assert!(before.0 - 60_000 < settled.0 && settled <= declined && declined.0 < after.0 + 60_000);
+    banks.run("accounts fund 4 --amount 100");
+
+    banks.dir.succeed("lab kill all --dir .");
+    banks.dir.succeed("lab up --dir .");
+    assert_eq!((submit(10), submit(5_000)), (settled, declined));
+    let text = api::admin_json::time(settled.0);
+    let replay = banks.run(&format!("transfer --debit 1 --credit 4 --amount 10 --id {}", id(10)));
+    assert_eq!((&replay["time"], &replay["replayed"]), (&json!(text), &json!(true)));
+    assert_eq!(banks.get(9, "b2", &format!("transfers/{}", id(10))).1["time"], text);
+    assert_eq!(column(&banks.run("statement 1"), "time"), [&*text]);
+    assert_eq!(column(&banks.get(7, "a2", "members/7/feed").1, "time"), [&*text]);
+
+    let later = api::admin_json::time(submit(20).0);
+    let times = column(&banks.run("statement 4"), "time");
+    let [newest, funding, oldest] = &times[..] else { panic!("{times:?}") };
+    assert!(*oldest == text && oldest <= funding && funding < newest && *newest == later);
+}
+
+#[test]
 fn a_statement_is_current_and_adds_up_between_any_two_cutoffs() {
     let banks = Banks::open();
     banks.pay(1, 2, 10);
@@ -202,8 +240,9 @@ fn a_statement_is_current_and_adds_up_between_any_two_cutoffs() {
     );
     let request = "GET /v1/accounts/2/statement?through_cutoff=1&format=csv";
     let csv = format!(
-        "transfer,account,amount,balance,cutoff,funding,counterparty\n{},2,10,60,1,false,1\n",
-        id(10)
+        "transfer,account,amount,balance,cutoff,funding,counterparty,time\n{},2,10,60,1,false,1,{}\n",
+        id(10),
+        column(&last, "time")[1]
     );
     assert_eq!(https_once(&banks.cluster, member(8), "b1", request, "").unwrap(), (200, csv));
 

@@ -8,10 +8,11 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use api::Responder;
+use ledger::Timestamp;
 use node::disk::{Done, Job, Lookup, LookupResult};
 use node::{CallId, Effect, Input, Node, Time};
 use replication::{NodeId, Topology};
@@ -192,9 +193,11 @@ impl EventLoop {
     /// Polls the node and carries out its effects. Most ID lookups are answered from memory, so
     /// their results are fed back at once instead of in the next iteration.
     fn iterate(&mut self, now: Time, effects: &mut Vec<Effect>) -> Result<()> {
+        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let wall_clock = Timestamp(since_1970.as_millis() as u64);
         let mut replies = Vec::new();
         loop {
-            self.node.poll(now, effects);
+            self.node.poll(now, wall_clock, effects);
             let findings = self.carry_out(effects, &mut replies)?;
             if findings.is_empty() {
                 break;

@@ -88,6 +88,11 @@ impl Gauges {
             "A moving average of the time that the peer takes to fsync its log.",
             |node| Some(node.disk_sync_us? as f64 / 1e6),
         );
+        each(
+            "peer_clock_offset_seconds",
+            "How far the peer's wall clock is ahead of the median of the data nodes' clocks.",
+            |node| Some(node.clock_offset_ms? as f64 / 1e3),
+        );
     }
 
     fn of_partitions(&self, status: &Status) {

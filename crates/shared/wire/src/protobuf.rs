@@ -7,7 +7,7 @@ mod pages;
 use bytes::Bytes;
 use ledger::{
     Account, AccountStatus, AdminAction, AdminOp, Balance, CutoffNumber, DeclineReason, Invalid,
-    Opening, OpeningResult, Outcome, Refusal, Transfer, TransferId,
+    Opening, OpeningResult, Outcome, Refusal, Timestamp, Transfer, TransferId,
 };
 use service::{Call, OPENINGS_MAX, RETRY_AFTER, Reply, RetryReason};
 
@@ -129,11 +129,15 @@ fn decode_opening(opening: proto::Opening) -> Result<Opening, Invalid> {
 
 pub fn encode_reply(reply: Reply) -> reply::Kind {
     match reply {
-        Reply::Decided { outcome: Outcome::Settled, replayed } => {
-            reply::Kind::Settled(proto::Settled { replayed })
+        Reply::Decided { outcome: Outcome::Settled, time, replayed } => {
+            reply::Kind::Settled(proto::Settled { replayed, time_unix_ms: time.0 })
         }
-        Reply::Decided { outcome: Outcome::Declined(reason), replayed } => {
-            reply::Kind::Declined(proto::Declined { replayed, reason: reason.number() })
+        Reply::Decided { outcome: Outcome::Declined(reason), time, replayed } => {
+            reply::Kind::Declined(proto::Declined {
+                replayed,
+                reason: reason.number(),
+                time_unix_ms: time.0,
+            })
         }
         Reply::Conflict => reply::Kind::Conflict(Problem::conflict().into()),
         Reply::Account(account) => reply::Kind::Account(proto::Account {
@@ -186,11 +190,12 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
 /// get it.
 pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
     Some(match reply? {
-        reply::Kind::Settled(proto::Settled { replayed }) => {
-            Reply::Decided { outcome: Outcome::Settled, replayed }
+        reply::Kind::Settled(proto::Settled { replayed, time_unix_ms }) => {
+            Reply::Decided { outcome: Outcome::Settled, time: Timestamp(time_unix_ms), replayed }
         }
-        reply::Kind::Declined(proto::Declined { replayed, reason }) => {
-            Reply::Decided { outcome: Outcome::Declined(Numbered::of(reason)?), replayed }
+        reply::Kind::Declined(proto::Declined { replayed, reason, time_unix_ms }) => {
+            let outcome = Outcome::Declined(Numbered::of(reason)?);
+            Reply::Decided { outcome, time: Timestamp(time_unix_ms), replayed }
         }
         reply::Kind::Conflict(_) => Reply::Conflict,
         reply::Kind::Account(account) => Reply::Account(Account {

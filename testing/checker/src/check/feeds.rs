@@ -97,6 +97,12 @@ fn judge_cutoffs(pages: &[Summary], verdict: &mut Verdict) {
 
 fn judge_account(seen_postings: &[SeenPosting], opening: Option<&Opening>, verdict: &mut Verdict) {
     let mut before = opening.map_or(0, |opening| opening.balance.0);
+    for [one, next] in seen_postings.array_windows() {
+        if next.posting.time < one.posting.time {
+            let explanation = format_args!("{next}, with an earlier settlement time than {one}");
+            verdict.report(Promise::Times, explanation);
+        }
+    }
     verdict.checked.postings += seen_postings.len() as u64;
     for seen_posting @ SeenPosting { posting, member, .. } in seen_postings {
         if opening.is_none_or(|opening| opening.member != *member) {

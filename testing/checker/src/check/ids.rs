@@ -7,7 +7,7 @@
 
 use std::fmt;
 
-use ledger::{AccountId, AccountStatus, DeclineReason, MemberId, Outcome, Transfer};
+use ledger::{AccountId, AccountStatus, DeclineReason, MemberId, Outcome, Timestamp, Transfer};
 use service::Caller;
 
 use super::accounts::Accounts;
@@ -31,7 +31,7 @@ pub(super) struct Submission {
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(super) enum Told {
     Nothing,
-    Decided { outcome: Outcome, replayed: bool },
+    Decided { outcome: Outcome, time: Timestamp, replayed: bool },
     Conflict,
     Forbidden,
 }
@@ -45,8 +45,8 @@ impl Submission {
         answer: Option<(Time, Answer)>,
     ) -> Self {
         let (answered, told) = match answer {
-            Some((at, Answer::Decided { outcome, replayed })) => {
-                (at, Told::Decided { outcome, replayed })
+            Some((at, Answer::Decided { outcome, time, replayed })) => {
+                (at, Told::Decided { outcome, time, replayed })
             }
             Some((at, Answer::Conflict)) => (at, Told::Conflict),
             Some((at, Answer::Forbidden)) => (at, Told::Forbidden),
@@ -85,8 +85,10 @@ impl fmt::Display for Submission {
         )?;
         match told {
             Told::Nothing => write!(formatter, "nothing"),
-            Told::Decided { outcome, replayed: true } => write!(formatter, "{outcome:?}, replayed"),
-            Told::Decided { outcome, replayed: false } => write!(formatter, "{outcome:?}"),
+            Told::Decided { outcome, replayed: true, .. } => {
+                write!(formatter, "{outcome:?}, replayed")
+            }
+            Told::Decided { outcome, replayed: false, .. } => write!(formatter, "{outcome:?}"),
             Told::Conflict | Told::Forbidden => write!(formatter, "{told:?}"),
         }
     }
@@ -139,7 +141,7 @@ fn judge_entitlement(submission: &Submission, verdict: &mut Verdict) {
 fn judge_repeats(same_id: &[Submission], first: &Submission, verdict: &mut Verdict) {
     let mut original = None;
     for submission in same_id {
-        let Told::Decided { outcome, replayed } = submission.told else { continue };
+        let Told::Decided { outcome, replayed, .. } = submission.told else { continue };
         verdict.checked.repeats += u64::from(!std::ptr::eq(submission, first));
         if submission.transfer != first.transfer || Some(outcome) != first.outcome() {
             verdict.report(Promise::P2, format_args!("two outcomes: {first}; {submission}"));

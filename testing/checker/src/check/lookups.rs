@@ -38,7 +38,11 @@ fn discrepancy(
         Found::Forbidden => holders.all(|holder| is_party(caller, holder)).then(|| {
             "though the caller is a party to every transfer that can have held the ID".into()
         }),
-        Found::Decision(told) if Some(told) != decision => {
+        Found::Decision(told)
+            if decision.is_none_or(|known| {
+                (known.transfer, known.outcome) != (told.transfer, told.outcome)
+            }) =>
+        {
             Some(format!("though another was told {decision:?}"))
         }
         Found::Decision(_) => match holders.next() {

@@ -1,7 +1,7 @@
 //! Judges a history in two passes, each of which is a sort and a scan.
 //!
-//! The first pass goes through the transfer IDs (`ids`, `cuts`, `queries`). It reduces each ID's
-//! attempts to an effect on two accounts, and the times between which that effect happened. The
+//! The first pass goes through the transfer IDs (`ids`, `cuts`, `queries`, `times`). It reduces each
+//! ID's attempts to an effect on two accounts, and the times between which that effect happened. The
 //! second pass goes through the accounts (`accounts`, `reads`). Admin operations are few, and are
 //! judged before both passes (`admin`), because they determine what status and limit each account
 //! can have had (`settings`). The checker does not search for one total order of all events. No
@@ -24,6 +24,7 @@ mod reads;
 mod settings;
 mod shards;
 mod timeline;
+mod times;
 
 use self::accounts::Accounts;
 use self::cutoffs::{Cutoffs, FeedSums};
@@ -32,6 +33,7 @@ use self::ids::Submission;
 use self::queries::Queries;
 use self::reads::Read;
 use self::shards::Shards;
+use self::times::Times;
 use crate::{AdminAttempt, Answer, Attempt, Event, Promise, Request, Time, Verdict};
 
 type Submissions = Shards<Vec<Submission>>;
@@ -83,17 +85,19 @@ impl Checker {
         admin_attempts.iter().for_each(|attempt| cutoffs.judge_fetch(attempt, &mut verdict));
         let mut gains = cutoffs.into_gains(is_whole_ledger, &mut verdict);
         let mut cuts = Cuts::new(link_changes);
+        let mut times = Times::default();
         let judges = queries.judges(&accounts, &mut verdict);
         for (mut shard, judge_queries) in
             look_up_accounts(by_debit, &accounts).into_iter().zip(judges)
         {
             shard.sort_unstable_by_key(|submission| (submission.transfer.id, submission.sent));
-            judge_queries(&shard, &mut verdict);
+            judge_queries(&shard, &mut times, &mut verdict);
             for same_id in shard.chunk_by(|one, next| one.transfer.id == next.transfer.id) {
                 ids::judge(same_id, &mut accounts, &mut verdict);
                 cuts.observe(same_id);
             }
         }
+        times.judge_order(&mut verdict);
         cuts.judge(&mut verdict);
         accounts.judge(&mut gains, &mut verdict);
         gains.judge(&feed_sums, &mut verdict);

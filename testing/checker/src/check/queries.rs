@@ -4,9 +4,10 @@ use ledger::{Decision, MemberId, Outcome};
 
 use super::accounts::Accounts;
 use super::feeds::{self, Feeds, SeenPosting};
-use super::ids::Submission;
+use super::ids::{Submission, Told};
 use super::lookups;
 use super::shards::Shards;
+use super::times::Times;
 use crate::{Found, Lookup, Time, Verdict};
 
 #[derive(Debug, Default)]
@@ -30,12 +31,13 @@ impl Queries {
         self,
         accounts: &Accounts,
         verdict: &mut Verdict,
-    ) -> impl Iterator<Item = impl FnOnce(&[Submission], &mut Verdict) + use<>> + use<> {
+    ) -> impl Iterator<Item = impl FnOnce(&[Submission], &mut Times, &mut Verdict) + use<>> + use<>
+    {
         let (seen_postings, ended) = self.feeds.judge(accounts, verdict);
         self.lookups.into_iter().zip(seen_postings).map(move |(lookups, seen_postings)| {
             let ended = ended.clone();
-            move |submissions: &[Submission], verdict: &mut Verdict| {
-                judge_shard(submissions, lookups, seen_postings, &ended, verdict);
+            move |submissions: &[Submission], times: &mut Times, verdict: &mut Verdict| {
+                judge_shard(submissions, lookups, seen_postings, &ended, times, verdict);
             }
         })
     }
@@ -47,6 +49,7 @@ fn judge_shard(
     mut lookups: Vec<Lookup>,
     mut seen_postings: Vec<SeenPosting>,
     ended: &[MemberId],
+    times: &mut Times,
     verdict: &mut Verdict,
 ) {
     lookups.sort_unstable_by_key(|lookup| (lookup.id, lookup.answered));
@@ -66,6 +69,7 @@ fn judge_shard(
         };
         history.lookups.iter().for_each(|lookup| lookups::judge(lookup, &history, verdict));
         feeds::judge_legs(&history, ended, verdict);
+        times.judge_id(id, &history, verdict);
     }
 }
 
@@ -73,8 +77,12 @@ impl IdHistory<'_> {
     /// Returns the decision that some caller was given. Callers that were given different decisions
     /// are reported by other checks.
     pub fn decision(&self) -> Option<Decision> {
-        let told =
-            |it: &Submission| Some(Decision { transfer: it.transfer, outcome: it.outcome()? });
+        let told = |it: &Submission| match it.told {
+            Told::Decided { outcome, time, .. } => {
+                Some(Decision { transfer: it.transfer, outcome, time })
+            }
+            _ => None,
+        };
         let found = |it: &Lookup| {
             if let Found::Decision(decision) = it.found { Some(decision) } else { None }
         };

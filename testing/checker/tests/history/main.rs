@@ -10,4 +10,6 @@ mod planted;
 mod reference;
 mod scenario;
 #[rustfmt::skip]
+mod times;
+#[rustfmt::skip]
 mod unusual;

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use ledger::{
-    Account, AccountId, AccountStatus, Balance, DeclineReason, Opening, Outcome, Transfer,
-    TransferId,
+    Account, AccountId, AccountStatus, Balance, DeclineReason, Opening, Outcome, Timestamp,
+    Transfer, TransferId,
 };
 use meridian_checker::{Answer, Attempt, Event, Promise, Request, Site, Time};
 use rand::seq::IndexedRandom;
@@ -24,6 +24,8 @@ pub enum Bug {
     ReadsTheLastBalanceButOne,
     DeclinesIntoTheOverdraft,
     SkipsTheOwnerCheck,
+    RestampsAReplay,
+    TakesTheTimeBack,
 }
 
 #[test]
@@ -49,6 +51,8 @@ fn a_ledger_with_a_bug_is_caught_under_the_right_promise() {
         (Bug::ReadsTheLastBalanceButOne, Promise::P4),
         (Bug::DeclinesIntoTheOverdraft, Promise::P6),
         (Bug::SkipsTheOwnerCheck, Promise::Answers),
+        (Bug::RestampsAReplay, Promise::Times),
+        (Bug::TakesTheTimeBack, Promise::Times),
     ] {
         let caught = (0..500)
             .filter(|&seed| judge(&history(seed, Some(bug))).broken.contains_key(&promise))
@@ -149,7 +153,9 @@ fn close(attempts: &mut Vec<Attempt>, openings: &[Opening], ledger: &mut Ledger)
 struct Ledger {
     accounts: BTreeMap<AccountId, Account>,
     before_last_transfer: BTreeMap<AccountId, Account>,
-    decisions: BTreeMap<TransferId, (Transfer, Outcome)>,
+    decisions: BTreeMap<TransferId, (Transfer, Outcome, Timestamp)>,
+    /// How many transfers have arrived. Every four share a settlement time.
+    arrivals: u64,
     bug: Option<Bug>,
 }
 
@@ -159,7 +165,13 @@ impl Ledger {
             (account, Account { id: account, member, balance, limit, status: AccountStatus::Open })
         };
         let accounts: BTreeMap<_, _> = openings.iter().map(open).collect();
-        Self { before_last_transfer: accounts.clone(), accounts, decisions: BTreeMap::new(), bug }
+        Self {
+            before_last_transfer: accounts.clone(),
+            accounts,
+            decisions: BTreeMap::new(),
+            arrivals: 0,
+            bug,
+        }
     }
 
     fn has(&self, bug: Bug) -> bool {
@@ -184,16 +196,22 @@ impl Ledger {
                 .get(&account)
                 .map_or(Answer::UnknownAccount, |&account| Answer::Account(account));
         };
+        self.arrivals += 1;
+        let is_behind = self.has(Bug::TakesTheTimeBack) && transfer.id.0 < 5;
+        let time = Timestamp(if is_behind { 0 } else { self.arrivals / 4 });
         match self.decisions.get(&transfer.id) {
-            Some(&(decided, _)) if decided != transfer => Answer::Conflict,
-            Some(&(_, outcome)) => Answer::Decided { outcome, replayed: true },
+            Some(&(decided, ..)) if decided != transfer => Answer::Conflict,
+            Some(&(_, outcome, stored)) => {
+                let time = if self.has(Bug::RestampsAReplay) { time } else { stored };
+                Answer::Decided { outcome, time, replayed: true }
+            }
             None => {
                 let outcome =
                     self.settle(transfer).map_or_else(Outcome::Declined, |()| Outcome::Settled);
                 if !(self.has(Bug::ForgetsAnId) && transfer.id.0 < 5) {
-                    self.decisions.insert(transfer.id, (transfer, outcome));
+                    self.decisions.insert(transfer.id, (transfer, outcome, time));
                 }
-                Answer::Decided { outcome, replayed: false }
+                Answer::Decided { outcome, time, replayed: false }
             }
         }
     }

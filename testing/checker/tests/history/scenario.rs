@@ -9,10 +9,11 @@
 //! 40-45 8 finds t1 1>2 60 settled    member 8 looks t1 up
 //! 50 feed 8 t1 2<1 60 = 60 in 3      its feed shows 60 for account 2 from account 1, in cut-off 3
 //! ```
+//! An outcome or a posting may end with its settlement time, such as `time 500`. It is otherwise 0.
 
 use ledger::{
     Account, AccountStatus, Balance, CutoffNumber, Decision, DeclineReason, Movement, Opening,
-    Outcome, Transfer, TransferId,
+    Outcome, Timestamp, Transfer, TransferId,
 };
 use meridian_checker::{
     Answer, Attempt, Checker, Event, Fault, Found, Lookup, Page, Promise, Request, Site, Time,
@@ -58,7 +59,11 @@ pub fn events(scenario: &str) -> Vec<Event> {
     let mut events = Vec::new();
     for line in ACCOUNTS.lines().chain(scenario.lines()).map(str::trim) {
         let words: Vec<_> = line.split_whitespace().collect();
-        let event = match words[..] {
+        let (words, time) = match &words[..] {
+            [rest @ .., "time", time] => (rest, Timestamp(number(time))),
+            all => (all, Timestamp(0)),
+        };
+        let event = match *words {
             [] | ["#", ..] => continue,
             ["account", account, "of", member, "has", balance, "limit", limit] => Event::Opening(
                 Opening::new(
@@ -69,10 +74,10 @@ pub fn events(scenario: &str) -> Vec<Event> {
                 )
                 .unwrap(),
             ),
-            [times, who, "finds", id, ref found @ ..] => lookup(times, who, id, found),
-            [at, "feed", member, ref shown @ ..] => page(at, member, shown),
+            [times, who, "finds", id, ref found @ ..] => lookup(times, who, id, found, time),
+            [at, "feed", member, ref shown @ ..] => page(at, member, shown, time),
             ["whole", "ledger"] => Event::WholeLedger,
-            [_, who, _, _, _, ..] if !who.contains('@') => crate::admin::event(&words),
+            [_, who, _, _, _, ..] if !who.contains('@') => crate::admin::event(words),
             [at, "cut"] => Event::Fault(Time(number(at)), Fault::LinkCut),
             [at, "heal"] => Event::Fault(Time(number(at)), Fault::LinkHealed),
             [times, who, "read", account, "=>", ref told @ ..] => attempt(
@@ -81,9 +86,12 @@ pub fn events(scenario: &str) -> Vec<Event> {
                 Request::Balance(number(account)),
                 read_answer(account, told, &events),
             ),
-            [times, who, id, accounts, amount, "=>", ref told @ ..] => {
-                attempt(times, who, Request::Transfer(transfer(id, accounts, amount)), answer(told))
-            }
+            [times, who, id, accounts, amount, "=>", ref told @ ..] => attempt(
+                times,
+                who,
+                Request::Transfer(transfer(id, accounts, amount)),
+                answer(told, time),
+            ),
             _ => panic!("not an event: {line}"),
         };
         events.push(event);
@@ -101,15 +109,15 @@ fn caller(who: &str) -> Caller {
     if who == "op" { Caller::Operator } else { Caller::Member(number(who)) }
 }
 
-fn lookup(times: &str, who: &str, id: &str, found: &[&str]) -> Event {
+fn lookup(times: &str, who: &str, id: &str, found: &[&str], time: Timestamp) -> Event {
     let found = match *found {
         ["nothing"] => Found::Nothing,
         ["forbidden"] => Found::Forbidden,
         [accounts, amount, told] => {
-            let Some(Answer::Decided { outcome, .. }) = answer(&[told]) else {
+            let Some(Answer::Decided { outcome, .. }) = answer(&[told], time) else {
                 panic!("not an outcome: {told}")
             };
-            Found::Decision(Decision { transfer: transfer(id, accounts, amount), outcome })
+            Found::Decision(Decision { transfer: transfer(id, accounts, amount), outcome, time })
         }
         _ => panic!("not a finding: {found:?}"),
     };
@@ -125,7 +133,7 @@ fn lookup(times: &str, who: &str, id: &str, found: &[&str]) -> Event {
 }
 
 /// A page's time is also its sequence number.
-fn page(at: &str, member: &str, shown: &[&str]) -> Event {
+fn page(at: &str, member: &str, shown: &[&str], time: Timestamp) -> Event {
     let (mut postings, mut complete_through) = (Vec::new(), CutoffNumber(0));
     match *shown {
         ["ends"] => {}
@@ -139,6 +147,7 @@ fn page(at: &str, member: &str, shown: &[&str]) -> Event {
                 change: change.parse().unwrap(),
                 balance: Balance(balance.parse().unwrap()),
                 cutoff: CutoffNumber(cutoff.last().map_or(1, |cutoff| number(cutoff))),
+                time,
             });
         }
         _ => panic!("not a page: {shown:?}"),
@@ -159,8 +168,8 @@ fn attempt(times: &str, who: &str, request: Request, answer: Option<Answer>) -> 
     })
 }
 
-fn answer(told: &[&str]) -> Option<Answer> {
-    let decided = |outcome| Answer::Decided { outcome, replayed: told.contains(&"again") };
+fn answer(told: &[&str], time: Timestamp) -> Option<Answer> {
+    let decided = |outcome| Answer::Decided { outcome, time, replayed: told.contains(&"again") };
     Some(match told[0] {
         "silence" => return None,
         "retry" => Answer::Retry(RetryReason::Overloaded),
@@ -180,7 +189,7 @@ fn answer(told: &[&str]) -> Option<Answer> {
 /// Parses the answer to a read. A balance is given the account's own member and limit, unless it is
 /// followed by `as` and another account, by `limit` and a limit, or by `blocked`.
 fn read_answer(account: &str, told: &[&str], events: &[Event]) -> Option<Answer> {
-    let Ok(balance) = told[0].parse().map(Balance) else { return answer(told) };
+    let Ok(balance) = told[0].parse().map(Balance) else { return answer(told, Timestamp(0)) };
     let after = |word| told.iter().position(|&it| it == word).map(|place| told[place + 1]);
     let id = number(after("as").unwrap_or(account));
     let terms = events.iter().find_map(|event| match event {

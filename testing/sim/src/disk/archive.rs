@@ -155,6 +155,7 @@ mod tests {
         Decision {
             transfer: Transfer::new(ID, debit, credit, 5.try_into().unwrap()).unwrap(),
             outcome,
+            time: Default::default(),
         }
     }
 

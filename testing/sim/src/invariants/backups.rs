@@ -81,8 +81,8 @@ impl World<'_> {
                 continue;
             };
             let is_kept = match (&sent.call, reply) {
-                (&Call::Transfer(transfer), &Reply::Decided { outcome, .. }) => {
-                    decisions.get(&transfer.id) == Some(&Decision { transfer, outcome })
+                (&Call::Transfer(transfer), &Reply::Decided { outcome, time, .. }) => {
+                    decisions.get(&transfer.id) == Some(&Decision { transfer, outcome, time })
                 }
                 (Call::AdminOp(operation), Reply::Changed { .. } | Reply::Cutoff(_)) => {
                     audit_log.outcome(operation.id)

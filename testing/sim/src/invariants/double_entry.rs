@@ -6,15 +6,16 @@
 use std::collections::BTreeMap;
 
 use ledger::{
-    AccountId, ArchiveOffset, Balance, Change, Decision, Opening, Outcome, Record, TransferId,
+    AccountId, ArchiveOffset, Balance, Change, Decision, Opening, Outcome, Record, Timestamp,
+    TransferId,
 };
 
 use super::{Reference, admin};
 use crate::failure::check;
 
-/// One posting: the transfer's ID, the account, the change to its balance, and whether the posting
-/// is a funding.
-type Leg = (TransferId, AccountId, i64, bool);
+/// One posting: the transfer's ID, the account, the change to its balance, and the settlement time
+/// unless the posting is a funding.
+type Leg = (TransferId, AccountId, i64, Option<Timestamp>);
 
 pub fn check_double_entry(references: &[Reference]) {
     let (mut posted, mut owed) = (Vec::<Leg>::new(), Vec::<Leg>::new());
@@ -24,13 +25,13 @@ pub fn check_double_entry(references: &[Reference]) {
                 posting.transfer,
                 posting.account,
                 posting.change,
-                posting.counterparty.is_none(),
+                posting.counterparty.map(|_| posting.time),
             )),
-            Record::Decided(Decision { transfer, outcome: Outcome::Settled }) => {
+            Record::Decided(Decision { transfer, outcome: Outcome::Settled, time }) => {
                 let amount = transfer.amount.get() as i64;
                 owed.extend([
-                    (transfer.id, transfer.debit, -amount, false),
-                    (transfer.id, transfer.credit, amount, false),
+                    (transfer.id, transfer.debit, -amount, Some(time)),
+                    (transfer.id, transfer.credit, amount, Some(time)),
                 ]);
             }
             _ => {}
@@ -38,7 +39,7 @@ pub fn check_double_entry(references: &[Reference]) {
     }
     for (id, change) in admin::changes(references) {
         if let Change::Fund(account, amount) = change {
-            owed.push((id, account, amount.get() as i64, true));
+            owed.push((id, account, amount.get() as i64, None));
         }
     }
     posted.sort();

@@ -1,7 +1,7 @@
 //! Checks P1 by looking at the simulated disks, at every commit and again whenever a client is
 //! given a final answer.
 
-use ledger::{AccountId, Decision, Epoch, Outcome, PartitionId, Transfer, TransferId};
+use ledger::{AccountId, Decision, Epoch, Outcome, PartitionId, Timestamp, Transfer, TransferId};
 use replication::Site;
 
 use super::logs::group;
@@ -18,11 +18,16 @@ impl World<'_> {
     }
 
     /// Checks that an outcome is true and durable as it is given to a client.
-    pub fn check_outcome(&mut self, transfer: Transfer, outcome: Outcome) {
+    pub fn check_outcome(&mut self, transfer: Transfer, outcome: Outcome, time: Timestamp) {
         let decided = self.decision(transfer.id);
-        let Some((epoch, _)) = decided.filter(|it| it.1 == Decision { transfer, outcome }) else {
-            fail!(Unsafe, "P1: {transfer:?} is answered {outcome:?}, and the logs say {decided:?}")
+        let Some((epoch, _)) = decided.filter(|it| it.1 == Decision { transfer, outcome, time })
+        else {
+            fail!(
+                Unsafe,
+                "P1: {transfer:?} is answered {outcome:?} at {time:?}, and the logs say {decided:?}"
+            )
         };
+        self.check_time(time);
         let in_both_sites = self.check_epoch_is_durable(epoch);
         self.trace.coverage.note_if(!in_both_sites, Seen::AcknowledgedByOneSite);
         if epoch > self.invariants.stable() {

@@ -11,6 +11,7 @@
 //! | `protocol` | The rules behind the promises, such as that a vote is stored before it is sent |
 //! | `quorums` | That a commit does not rest on an acknowledgement that a restart has outdated |
 //! | `double_entry` | That the archives balance, at the end of a run |
+//! | `times` | That settlement times never go back, and that one wrong clock cannot push them far |
 //! | `admin` | The cut-offs and the audit log |
 //! | `backups` | What a backup would hold |
 //! | `verify` | What `meridian verify` would report |
@@ -24,6 +25,7 @@ mod logs;
 mod protocol;
 mod quorums;
 mod reference;
+mod times;
 mod verify;
 
 use std::collections::BTreeMap;
@@ -143,6 +145,7 @@ impl Invariants {
 
     pub fn check_double_entry(&self) {
         double_entry::check_double_entry(&self.references);
+        self.references.iter().for_each(times::check_archive_is_in_order_of_time);
     }
 }
 

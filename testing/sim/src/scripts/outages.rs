@@ -5,7 +5,7 @@ use service::Reply;
 
 use super::helpers::P0;
 use super::scripts;
-use crate::clock::ms;
+use crate::clock::{WallClock, ms};
 use crate::coverage::Seen;
 use crate::failure::check;
 use crate::faults::FOR_EVER;
@@ -32,6 +32,8 @@ scripts![
     site_and_another_machine_die_at_once,
     link_is_cut_as_a_machine_dies,
     clocks_jump_and_drift,
+    one_wall_clock_is_wild,
+    all_wall_clocks_run_backwards,
     retry_storm_meets_a_dying_site,
     power_fails,
     power_fails_and_one_machine_stays_down,
@@ -172,6 +174,40 @@ fn clocks_jump_and_drift(world: &mut World) {
         world.jump_clock(node, ms(60_000));
         world.wait(0..=100);
     }
+    world.expect_service();
+}
+
+/// The leader's clock is a year ahead, a year behind, racing and running backwards. Its node then
+/// restarts and the other site dies, which leaves it fewer clocks to compare with.
+fn one_wall_clock_is_wild(world: &mut World) {
+    const YEAR_MS: i64 = 365 * 24 * 3_600_000;
+    world.expect_service();
+    let wild = world.leader(P0).expect("a partition that serves has a leader");
+    for (lead_ms, percent) in [(YEAR_MS, 100), (-YEAR_MS, 100), (0, -500), (0, 100_000)] {
+        world.set_wall_clock(wild, lead_ms, percent);
+        world.expect_service();
+    }
+    world.restart(wild.into());
+    world.expect_service();
+    let site = if A.has(wild) { A } else { B };
+    world.kill(DATA - site);
+    world.expect_service_at(site);
+    for sent in &world.clients.calls {
+        if let Some((answered, Reply::Decided { time, replayed: false, .. })) = sent.reply {
+            let (early, late) =
+                (-WallClock::lead_ms(time, sent.at), WallClock::lead_ms(time, answered));
+            // The right clocks are within 20 ms, and are heard late.
+            check!(early <= 100 && late <= 220, "a time is {early} ms early, or {late} ms late");
+        }
+    }
+}
+
+/// Service continues, and the invariants check that the ledger's time does not follow the clocks.
+fn all_wall_clocks_run_backwards(world: &mut World) {
+    world.expect_service();
+    world.setup.nodes.iter().for_each(|node| world.set_wall_clock(node, -60_000, -100));
+    world.expect_service();
+    world.restart(ALL);
     world.expect_service();
 }
 

@@ -9,12 +9,12 @@ use std::collections::VecDeque;
 
 use crate::commit::epoch::{Phase, Step};
 use crate::commit::mailboxes::{Inbox, Outbox};
-use crate::commit::message::{Body, Checksum};
+use crate::commit::message::{Body, Checksum, time_checksum};
 use crate::commit::passes::{self, Route};
 use crate::commit::receipt::{Consumed, EpochChecksums};
 use crate::{
     AuditLog, Command, Divergence, Entry, Epoch, Event, ExecutionDigest, Partition, PartitionId,
-    PassMessage, Receipt,
+    PassMessage, Receipt, Timestamp,
 };
 
 #[derive(Debug)]
@@ -144,7 +144,7 @@ impl Executor {
     /// Takes a message from any replica of another partition. It ignores any but the awaited one.
     pub fn receive(&mut self, sender: PartitionId, step: Step, message: PassMessage) {
         if sender != self.partition.id() {
-            self.inbox.receive(sender, step, message.0);
+            self.inbox.receive(sender, step, message);
         }
     }
 
@@ -182,6 +182,7 @@ impl Executor {
             let Some(received) = self.inbox.complete(Phase::Requests) else {
                 return Ok(Advance::Blocked);
             };
+            self.partition.advance_time(received.time);
             let votes = self.partition.vote(entry, &received.requests)?;
             self.send(votes.into_iter().map(Body::Votes));
         } else {
@@ -204,12 +205,14 @@ impl Executor {
 
     fn send(&mut self, bodies: impl Iterator<Item = Body>) {
         let (me, step) = (self.partition.id(), self.sent());
-        let messages: Vec<_> = bodies.map(PassMessage).collect();
-        let sent = &mut self.running.back_mut().expect("only a running epoch sends").sent;
-        for (receiver, PassMessage(body)) in (0..).map(PartitionId).zip(&messages) {
+        let RunningEpoch { entry, sent, .. } =
+            self.running.back_mut().expect("only a running epoch sends");
+        let time = if step.phase() == Phase::Requests { entry.time } else { Timestamp::default() };
+        let messages: Vec<_> = bodies.map(|body| PassMessage { body, time }).collect();
+        for (receiver, PassMessage { body, .. }) in (0..).map(PartitionId).zip(&messages) {
             *sent = sent.wrapping_add(body.checksum(me, receiver, step));
         }
-        self.inbox.receive(me, step, messages[me.index()].0.clone());
+        self.inbox.receive(me, step, messages[me.index()].clone());
         self.outbox.push(messages);
     }
 
@@ -241,7 +244,8 @@ impl Executor {
             self.stable = self.stable.max(stable);
             self.outbox.forget_through(self.stable);
         }
-        let traffic = sent.wrapping_sub(received.checksum);
+        let time = time_checksum(partition.time(), partition.id(), received.requests.len());
+        let traffic = sent.wrapping_sub(received.checksum).wrapping_add(time);
         let checksums = EpochChecksums { digest: partition.end_epoch(Checksum(traffic)), traffic };
 
         match self.receipts.pop_front() {

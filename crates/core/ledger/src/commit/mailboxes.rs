@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use crate::commit::epoch::{Phase, Step};
 use crate::commit::message::{Body, Requests, Verdicts, Votes};
 use crate::commit::receipt::Consumed;
-use crate::{Epoch, PartitionId, PassMessage};
+use crate::{Epoch, PartitionId, PassMessage, Timestamp};
 
 /// How many epochs' messages a replica accepts before it has executed them.
 const EPOCHS_AHEAD_MAX: u64 = 256;
@@ -21,6 +21,8 @@ pub(crate) struct Received {
     pub requests: Vec<Requests>,
     pub votes: Vec<Votes>,
     pub verdicts: Vec<Verdicts>,
+    /// The greatest time in the epoch's entries.
+    pub time: Timestamp,
     /// The sum of their checksums.
     pub checksum: u64,
 }
@@ -31,6 +33,7 @@ impl Received {
             requests: vec![Requests::default(); partitions],
             votes: vec![Votes::default(); partitions],
             verdicts: vec![Verdicts::default(); partitions],
+            time: Timestamp::default(),
             checksum: 0,
         }
     }
@@ -42,7 +45,8 @@ impl Received {
         let votes = senders().zip(self.votes.into_iter().map(Body::Votes));
         let verdicts = senders().zip(self.verdicts.into_iter().map(Body::Verdicts));
         let all = requests.chain(votes).chain(verdicts);
-        all.filter(|(sender, body)| *sender != me && !body.is_empty()).collect()
+        let messages = all.filter(|(sender, body)| *sender != me && !body.is_empty()).collect();
+        Consumed { time: self.time, messages }
     }
 }
 
@@ -68,19 +72,20 @@ impl Inbox {
         (step.epoch().since(self.first) < EPOCHS_AHEAD_MAX).then_some(step)
     }
 
-    pub fn receive(&mut self, sender: PartitionId, step: Step, body: Body) {
-        if self.awaited(sender) == Some(step) && body.phase() == step.phase() {
+    pub fn receive(&mut self, sender: PartitionId, step: Step, message: PassMessage) {
+        if self.awaited(sender) == Some(step) && message.body.phase() == step.phase() {
             self.awaited[sender.index()] = step.next();
-            self.store(sender, step, body);
+            self.store(sender, step, message);
         }
     }
 
     /// Completes the first epoch's messages from its receipt.
     pub fn receive_consumed(&mut self, consumed: Consumed) {
-        for (sender, body) in consumed {
+        self.epochs[0].time = self.epochs[0].time.max(consumed.time);
+        for (sender, body) in consumed.messages {
             let step = Step::of(self.first, body.phase());
             if self.awaited(sender).is_some_and(|awaited| awaited <= step) {
-                self.store(sender, step, body);
+                self.store(sender, step, PassMessage { body, time: Timestamp::default() });
             }
         }
         let end = Step::of(self.first.next(), Phase::Requests);
@@ -90,10 +95,11 @@ impl Inbox {
         }
     }
 
-    fn store(&mut self, sender: PartitionId, step: Step, body: Body) {
+    fn store(&mut self, sender: PartitionId, step: Step, PassMessage { body, time }: PassMessage) {
         let (place, partitions) = (step.epoch().since(self.first) as usize, self.awaited.len());
         self.epochs.resize_with(self.epochs.len().max(place + 1), || Received::empty(partitions));
         let received = &mut self.epochs[place];
+        received.time = received.time.max(time);
         received.checksum = received.checksum.wrapping_add(body.checksum(sender, self.me, step));
         match body {
             Body::Requests(it) => received.requests[sender.index()] = it,

@@ -8,10 +8,16 @@ use serde::{Deserialize, Serialize};
 use crate::admin::{Directive, Report};
 use crate::commit::epoch::{Phase, Step};
 use crate::commit::receipt::ReceiptChecksums;
-use crate::{DeclineReason, Epoch, Outcome, PartitionId, Request, Transfer};
+use crate::{DeclineReason, Epoch, Outcome, PartitionId, Request, Timestamp, Transfer};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct PassMessage(pub(crate) Body);
+pub struct PassMessage {
+    pub(crate) body: Body,
+    /// With requests, the time of the sender's entry, and otherwise zero. Every partition must get
+    /// it, or the two legs of a transfer could have different times. It is kept out of the body, so
+    /// that an empty body still costs nothing in a receipt.
+    pub(crate) time: Timestamp,
+}
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) enum Body {
@@ -87,6 +93,13 @@ impl Body {
         let place = Checksum(step.0).with(u64::from(from.0) << 16 | u64::from(to.0));
         postcard::serialize_with_flavor(self, place).expect("a checksum takes any message")
     }
+}
+
+/// One partition's term of a sum that is zero if all partitions gave an epoch the same time. Each adds
+/// a checksum of its time, and subtracts the one that it expects the next partition to add.
+pub(crate) fn time_checksum(time: Timestamp, me: PartitionId, partitions: usize) -> u64 {
+    let added_by = |partition: usize| Checksum(time.0).with(0).with(partition as u64).0;
+    added_by(me.index()).wrapping_sub(added_by((me.index() + 1) % partitions))
 }
 
 /// A fast checksum that detects accidents. It is no defence against a forger.

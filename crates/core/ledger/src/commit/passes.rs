@@ -20,7 +20,7 @@ use crate::commit::receipt::ReceiptChecksums;
 use crate::model::booking::{PostingSource, book};
 use crate::{
     AuditLog, Command, Decision, DecisionNotice, DeclineReason, Divergence, Entry, Event, Outcome,
-    Partition, PartitionId, Placement, Record, Request, Transfer,
+    Partition, PartitionId, Placement, Record, Request, Timestamp, Transfer,
 };
 
 /// The partitions other than the debit's that a transfer involves. They need not differ.
@@ -46,6 +46,12 @@ pub(crate) fn split(entry: &Entry, placement: &Placement) -> (Vec<Requests>, Vec
 }
 
 impl Partition {
+    /// Sets the time of the epoch that begins, given the greatest time in its entries. A leader whose
+    /// clock is behind cannot take the time back.
+    pub(crate) fn advance_time(&mut self, greatest: Timestamp) {
+        self.state.time = self.state.time.max(greatest);
+    }
+
     /// The first pass votes on each ID and each credit, from the state in which the epoch began.
     pub(crate) fn vote(
         &mut self,
@@ -143,6 +149,7 @@ impl Partition {
         let transfers = entry.commands.iter().filter_map(|command| {
             Some((command.request()?, matches!(command, Command::Chained(_))))
         });
+        let time = self.time();
         let mut previous_is_decided = true;
         for ((&Request { transfer, origin, .. }, is_chained), route) in transfers.zip(routes) {
             let (id, credit) = (route.id.index(), route.credit.index());
@@ -156,7 +163,7 @@ impl Partition {
             verdicts[id].ids.push(outcome);
             verdicts[credit].credits.push(outcome == Some(Outcome::Settled));
             events.push(match outcome {
-                Some(outcome) => Event::Decided(origin, Decision { transfer, outcome }),
+                Some(outcome) => Event::Decided(origin, Decision { transfer, outcome, time }),
                 None => Event::Undecided(origin, transfer.id, entry.epoch),
             });
         }
@@ -220,7 +227,7 @@ impl Partition {
     }
 
     fn store_decision(&mut self, &Request { transfer, origin, .. }: &Request, outcome: Outcome) {
-        let decision = Decision { transfer, outcome };
+        let decision = Decision { transfer, outcome, time: self.time() };
         let offset = self.records.push(&Record::Decided(decision));
         let notice = DecisionNotice { decision, origin: Some(origin) };
         self.state.dedup_window.push(notice, self.state.epoch.next(), offset);

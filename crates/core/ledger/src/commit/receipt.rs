@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use crate::commit::message::{Body, Requests};
-use crate::{Epoch, PartitionId, Placement};
+use crate::{Epoch, PartitionId, Placement, Timestamp};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Receipt {
@@ -31,8 +31,14 @@ pub struct Receipt {
     pub(crate) messages: Vec<u8>,
 }
 
-/// The messages of an epoch that came from other partitions and were not empty.
-pub(crate) type Consumed = Vec<(PartitionId, Body)>;
+/// What a partition took from the others in an epoch.
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct Consumed {
+    /// The greatest time in the epoch's entries.
+    pub time: Timestamp,
+    /// The messages that came from other partitions and were not empty.
+    pub messages: Vec<(PartitionId, Body)>,
+}
 
 impl Receipt {
     /// The receipts of an epoch agree if the wrapping sum of this over all partitions is zero.
@@ -53,7 +59,8 @@ pub struct ExecutionDigest(#[serde(with = "postcard::fixint::le")] pub(crate) u6
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct EpochChecksums {
     pub digest: ExecutionDigest,
-    /// The checksums of the messages that were sent, less those of the messages that were received.
+    /// The checksums of the messages that were sent, less those of the messages that were received,
+    /// plus the `time_checksum`.
     #[serde(with = "postcard::fixint::le")]
     pub traffic: u64,
 }

@@ -44,7 +44,7 @@ pub(crate) fn book(
     account: &mut Row,
     source: PostingSource,
     balance: Balance,
-    State { positions, feeds, skip_links, .. }: &mut State,
+    State { positions, feeds, skip_links, time, .. }: &mut State,
     records: &mut ArchiveBatch,
 ) {
     let Row { id, member, last_record: previous, .. } = *account;
@@ -66,6 +66,7 @@ pub(crate) fn book(
         change,
         balance,
         cutoff,
+        time: *time,
         counterparty,
         previous,
         skip_link: skip_links.for_posting(id, cutoff, previous, records.end()),

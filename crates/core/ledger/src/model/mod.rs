@@ -6,4 +6,5 @@ pub(crate) mod booking;
 pub(crate) mod money;
 pub(crate) mod placement;
 pub(crate) mod record;
+pub(crate) mod timestamp;
 pub(crate) mod transfer;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::query::feed::FAN_OUT;
 use crate::{
     AccountId, AccountStatus, Balance, CutoffNumber, Decision, FeedChecksum, MemberId, Opening,
-    OverdraftLimit, TransferId,
+    OverdraftLimit, Timestamp, TransferId,
 };
 
 /// An offset in bytes from the start of a partition's archive.
@@ -48,6 +48,8 @@ pub struct Posting {
     pub balance: Balance,
     /// The first cut-off that includes it. Both legs of a transfer have the same.
     pub cutoff: CutoffNumber,
+    /// The settlement time. Both legs of a transfer have the same as its decision.
+    pub time: Timestamp,
     /// The transfer's other account. A funding has none, and its `transfer` is the ID of the admin
     /// operation.
     pub counterparty: Option<AccountId>,

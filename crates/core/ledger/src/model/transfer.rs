@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount};
+use crate::{AccountId, Amount, Timestamp};
 
 /// The idempotency key of a transfer: any 128 bits, chosen by the client and remembered for ever.
 /// Resending a transfer under the same ID is idempotent.
@@ -69,6 +69,8 @@ pub enum DeclineReason {
 pub struct Decision {
     pub transfer: Transfer,
     pub outcome: Outcome,
+    /// The settlement time. A declined transfer has one too.
+    pub time: Timestamp,
 }
 
 /// Why a value cannot be part of a ledger.

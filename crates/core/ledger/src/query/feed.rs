@@ -59,8 +59,9 @@ impl FeedCursor {
 pub struct FeedChecksum([u8; 4]);
 
 impl FeedChecksum {
-    fn after(self, Movement { transfer, balance, cutoff, .. }: &Movement) -> Self {
-        let words = [transfer.0 as u64, (transfer.0 >> 64) as u64, balance.0 as u64, cutoff.0];
+    fn after(self, Movement { transfer, balance, cutoff, time, .. }: &Movement) -> Self {
+        let words =
+            [transfer.0 as u64, (transfer.0 >> 64) as u64, balance.0 as u64, cutoff.0, time.0];
         let mut hasher = crc32fast::Hasher::new_with_initial(u32::from_le_bytes(self.0));
         hasher.update(words.map(u64::to_le_bytes).as_flattened());
         Self(hasher.finalize().to_le_bytes())

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::query::feed::{FeedScan, FeedScanResult};
 use crate::query::statement::{StatementScan, StatementScanResult};
 use crate::{
-    AccountId, ArchiveOffset, Balance, CutoffNumber, MemberId, Posting, Record, TransferId,
+    AccountId, ArchiveOffset, Balance, CutoffNumber, MemberId, Posting, Record, Timestamp,
+    TransferId,
 };
 
 /// A posting as its member sees it.
@@ -25,13 +26,15 @@ pub struct Movement {
     pub balance: Balance,
     /// The first cut-off that holds it.
     pub cutoff: CutoffNumber,
+    /// The settlement time.
+    pub time: Timestamp,
 }
 
 impl From<Posting> for Movement {
     fn from(
-        Posting { transfer, account, change, balance, cutoff: epoch, counterparty, .. }: Posting,
+        Posting { transfer, account, change, balance, cutoff, time, counterparty, .. }: Posting,
     ) -> Self {
-        Self { transfer, account, change, balance, cutoff: epoch, counterparty }
+        Self { transfer, account, change, balance, cutoff, time, counterparty }
     }
 }
 

@@ -19,7 +19,7 @@ use crate::verify::evidence::{Discrepancy, Evidence};
 use crate::verify::sketch::Fact;
 use crate::{
     AccountId, ArchiveOffset, Balance, CheckpointImage, DamagedRecord, MemberId, Outcome,
-    PartitionId, Placement, Position, Posting, Record, Sketch, TransferId,
+    PartitionId, Placement, Position, Posting, Record, Sketch, Timestamp, TransferId,
 };
 
 const STEP_LEN: u64 = 64 << 10;
@@ -144,6 +144,7 @@ impl Proof {
                         transfer.id,
                         [transfer.debit, transfer.credit],
                         transfer.amount.get(),
+                        decision.time,
                     );
                     self.evidence.legs.undecided.remove(fact);
                 }
@@ -153,7 +154,7 @@ impl Proof {
     }
 
     fn take_posting(&mut self, posting: Posting, at: ArchiveOffset) {
-        let Posting { transfer, account, member, change, balance, previous, .. } = posting;
+        let Posting { transfer, account, member, change, balance, previous, time, .. } = posting;
         // If this overflows, no link can hold the earlier balance, so there is none to remove.
         if let Some(before) = balance.0.checked_sub(change) {
             self.links.remove(self.link(account, member, Balance(before), previous));
@@ -163,12 +164,12 @@ impl Proof {
         match posting.counterparty {
             None => self.issuer += i128::from(change),
             Some(debit) if change > 0 => {
-                let fact = self.leg(transfer, [debit, account], change.unsigned_abs());
+                let fact = self.leg(transfer, [debit, account], change.unsigned_abs(), time);
                 self.evidence.legs.unmatched.add(fact);
                 self.evidence.legs.undecided.add(fact);
             }
             Some(credit) => {
-                let fact = self.leg(transfer, [account, credit], change.unsigned_abs());
+                let fact = self.leg(transfer, [account, credit], change.unsigned_abs(), time);
                 self.evidence.legs.unmatched.remove(fact);
             }
         }
@@ -189,7 +190,8 @@ impl Proof {
         TransferId(id): TransferId,
         [debit, credit]: [AccountId; 2],
         amount: u64,
+        time: Timestamp,
     ) -> Fact {
-        Fact::new(&self.key, debit, [id as u64, (id >> 64) as u64, credit.get(), amount])
+        Fact::new(&self.key, debit, [id as u64, (id >> 64) as u64, credit.get(), amount, time.0])
     }
 }

@@ -12,7 +12,7 @@
 //! about the ID is held back until the caller is permitted. Otherwise a member could learn the
 //! outcome of another member's transfer.
 
-use ledger::{CallRef, Command, Epoch, MemberId, PartitionId, Placement, Transfer};
+use ledger::{CallRef, Command, Decision, Epoch, MemberId, PartitionId, Placement, Transfer};
 use service::{Caller, Reply};
 
 use crate::message::{Query, Request, Response};
@@ -101,7 +101,8 @@ impl TransferTask {
         match response {
             Response::Decided(notice) if notice.decision.transfer == transfer => {
                 let replayed = notice.origin != Some(origin);
-                return Some(Reply::Decided { outcome: notice.decision.outcome, replayed });
+                let Decision { outcome, time, .. } = notice.decision;
+                return Some(Reply::Decided { outcome, time, replayed });
             }
             Response::Decided(_) => return Some(Reply::Conflict),
             Response::Unused(_, absent_below) => {

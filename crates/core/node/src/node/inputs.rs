@@ -56,7 +56,10 @@ impl Node {
                     }
                 }
             }
-            Message::Progress(progress) => self.receive_progress(from, *progress),
+            Message::Progress(progress, wall_clock) => {
+                self.clocks.note(from, wall_clock, outbox.now);
+                self.receive_progress(from, *progress)
+            }
             Message::Response(barrier, Response::Barrier(epoch)) => {
                 outbox.barrier_committed(barrier, epoch)
             }

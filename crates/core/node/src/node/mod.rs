@@ -17,6 +17,7 @@ use replication::{Maintenance, NodeId, Replicator, Topology};
 use service::{Call, Caller, Status};
 
 use self::shutdown::Shutdown;
+use crate::clocks::Clocks;
 use crate::disk::{Checkpoint, Done, Stored};
 use crate::exchange::Exchange;
 use crate::gateway::Gateway;
@@ -48,6 +49,7 @@ pub struct Node {
     replicator: Replicator,
     replicas: Replicas,
     exchange: Exchange,
+    clocks: Clocks,
     /// The latest epoch that the other leaders have been told of, by this node or by one of them.
     announced: Epoch,
     /// The partitions that have moved off this node, and whose replicas have yet to be dropped.
@@ -98,6 +100,7 @@ impl Node {
             replicator,
             replicas,
             exchange: Exchange::default(),
+            clocks: Clocks::default(),
             announced: Epoch::default(),
             leaving: Vec::new(),
             gateway: Gateway::new(config.me, incarnation),
@@ -130,6 +133,7 @@ impl Node {
         status::status(
             self.replicator.overview(),
             &self.state_transfers,
+            &self.clocks,
             self.replicator.topology(),
             self.config.me,
             self.outbox.now,

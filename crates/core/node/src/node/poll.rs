@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use ledger::{Divergence, PartitionId, Step};
+use ledger::{Divergence, PartitionId, Step, Timestamp};
 use replication::{Location, NodeSet};
 
 use super::Node;
@@ -12,8 +12,12 @@ use crate::{Effect, Message, Time, group};
 
 impl Node {
     /// Runs one iteration, and appends the effects of that iteration and of the steps before it.
-    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
-        self.outbox.now = now;
+    ///
+    /// `now` is a monotonic clock, which drives every timer. `wall_clock` is used only for the
+    /// settlement time, and may jump in either direction.
+    pub fn poll(&mut self, now: Time, wall_clock: Timestamp, effects: &mut Vec<Effect>) {
+        (self.outbox.now, self.outbox.wall_clock) = (now, wall_clock);
+        self.clocks.note(self.config.me, wall_clock, now);
         self.unfinished = false;
         self.replicate();
         self.follow_topology();
@@ -111,7 +115,7 @@ impl Node {
         let holds_all = self.replicas.len() == self.outbox.routes.len();
         let interval = if holds_all { tuning.epoch_interval } else { tuning.epoch_interval_apart };
         let due = |it: &Replica| it.epoch_due(self.exchange.goals, interval, &self.replicator);
-        self.replicas.values().filter_map(due).min()
+        self.replicas.values().filter_map(due).min().filter(|_| self.clocks.are_enough())
     }
 
     /// Has the leaders on this node log the latest epoch, or start the next one if that is due.
@@ -130,8 +134,9 @@ impl Node {
     /// Returns whether any leader on this node had yet to log the latest epoch.
     fn propose_latest_epoch(&mut self) -> bool {
         let (epoch, mut has_proposed) = (self.exchange.goals.logged, false);
+        let time = || self.clocks.entry_time(self.config.me, self.outbox.now);
         for replica in self.replicas.values_mut() {
-            has_proposed |= replica.propose(epoch, &mut self.replicator, self.outbox.now);
+            has_proposed |= replica.propose(epoch, time, &mut self.replicator, self.outbox.now);
         }
         if has_proposed && epoch > self.announced {
             self.announced = epoch;
@@ -157,6 +162,8 @@ impl Node {
 
     fn tick(&mut self) {
         self.next_tick = self.outbox.now + self.config.tuning.tick;
+        self.clocks.expire(self.outbox.now);
+        self.clocks.warn_of_skew(self.config.me, self.outbox.now);
         self.advance_shutdown();
         let Self { replicas, replicator, config, outbox, .. } = self;
         replicas.values_mut().for_each(|replica| replica.tick(replicator, &config.tuning, outbox));

@@ -10,7 +10,7 @@
 
 use std::collections::VecDeque;
 
-use ledger::{Command, Entry, Epoch, Executor, Receipt};
+use ledger::{Command, Entry, Epoch, Executor, Receipt, Timestamp};
 use replication::Replicator;
 
 use super::Replica;
@@ -152,7 +152,15 @@ impl Replica {
 
     /// Logs an entry with this epoch, if this replica leads and its log has not reached the epoch.
     /// Returns whether it did.
-    pub fn propose(&mut self, epoch: Epoch, replicator: &mut Replicator, now: Time) -> bool {
+    ///
+    /// Without a `time` it logs no commands, because they could get the time of an epoch long past.
+    pub fn propose(
+        &mut self,
+        epoch: Epoch,
+        time: impl FnOnce() -> Option<Timestamp>,
+        replicator: &mut Replicator,
+        now: Time,
+    ) -> bool {
         let Self { executor, bounds, backlog, confirmations, .. } = self;
         let Some(leader) = self.leader.as_mut().filter(|leader| leader.logged < epoch) else {
             return false;
@@ -160,12 +168,14 @@ impl Replica {
         if !replicator.takes_proposals(group(self.id)) {
             return false;
         }
-        let admits = leader.admits_commands(executor, bounds);
+        let time = time();
+        let admits = time.is_some() && leader.admits_commands(executor, bounds);
         let commands = if admits { backlog.take(bounds) } else { Vec::new() };
         let receipts =
             leader.take_receipts(executor, confirmations.confirmed(), bounds.receipt_bytes);
         (leader.logged, leader.logged_at) = (epoch, now);
-        replicator.propose(group(self.id), entry::encode(&Entry { epoch, commands, receipts }));
+        let entry = Entry { epoch, time: time.unwrap_or_default(), commands, receipts };
+        replicator.propose(group(self.id), entry::encode(&entry));
         true
     }
 }

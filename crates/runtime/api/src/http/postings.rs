@@ -5,7 +5,7 @@ use serde::Serialize;
 use service::{FeedPage, Reply, StatementPage};
 use wire::text;
 
-use crate::TransferResult;
+use crate::{TransferResult, admin_json};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct DecisionJson {
@@ -15,17 +15,19 @@ pub struct DecisionJson {
     pub amount: String,
     pub outcome: &'static str,
     pub reason: Option<&'static str>,
+    pub time: String,
 }
 
 impl From<Decision> for DecisionJson {
     fn from(
-        Decision { transfer: Transfer { id, debit, credit, amount, .. }, outcome }: Decision,
+        Decision { transfer: Transfer { id, debit, credit, amount, .. }, outcome, time }: Decision,
     ) -> Self {
         let TransferResult { outcome, reason, .. } =
-            TransferResult::new(None, Reply::Decided { outcome, replayed: true });
+            TransferResult::new(None, Reply::Decided { outcome, time, replayed: true });
         let (debit, credit, amount) =
             (debit.to_string(), credit.to_string(), amount.get().to_string());
-        Self { id: text::of_id(id), debit, credit, amount, outcome, reason }
+        let time = admin_json::time(time.0);
+        Self { id: text::of_id(id), debit, credit, amount, outcome, reason, time }
     }
 }
 
@@ -38,6 +40,7 @@ struct PostingJson {
     cutoff: String,
     funding: bool,
     counterparty: Option<String>,
+    time: String,
 }
 
 impl From<&Movement> for PostingJson {
@@ -50,19 +53,20 @@ impl From<&Movement> for PostingJson {
             cutoff: posting.cutoff.to_string(),
             funding: posting.counterparty.is_none(),
             counterparty: posting.counterparty.map(|account| account.to_string()),
+            time: admin_json::time(posting.time.0),
         }
     }
 }
 
-pub const CSV_HEADER: &str = "transfer,account,amount,balance,cutoff,funding,counterparty\n";
+pub const CSV_HEADER: &str = "transfer,account,amount,balance,cutoff,funding,counterparty,time\n";
 
 /// Formats a posting as a CSV row. No field can contain a comma or a quote, so nothing needs
 /// escaping.
 pub fn csv_row(posting: &Movement) -> String {
-    let PostingJson { transfer, account, amount, balance, cutoff, funding, counterparty } =
+    let PostingJson { transfer, account, amount, balance, cutoff, funding, counterparty, time } =
         posting.into();
     let counterparty = counterparty.unwrap_or_default();
-    format!("{transfer},{account},{amount},{balance},{cutoff},{funding},{counterparty}\n")
+    format!("{transfer},{account},{amount},{balance},{cutoff},{funding},{counterparty},{time}\n")
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use service::{Reply, RetryReason};
 use wire::{Class, Problem};
 
+use crate::admin_json;
 use crate::served_ledger::{LEDGER_CHANGED, Mismatch, with_loss};
 
 /// A transfer's outcome, or the reason why it has none.
@@ -22,19 +23,23 @@ pub struct TransferResult {
     pub reason: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub message: Option<String>,
+    /// The settlement time of a stored outcome.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time: Option<String>,
     pub replayed: bool,
 }
 
 impl TransferResult {
     pub fn new(id: Option<String>, reply: Reply) -> Self {
-        let Reply::Decided { outcome, replayed } = reply else {
+        let Reply::Decided { outcome, time, replayed } = reply else {
             return Self::refused(id, refusal(reply));
         };
         let (outcome, reason) = match outcome {
             Outcome::Settled => ("settled", None),
             Outcome::Declined(reason) => ("declined", Some(decline_reason(reason))),
         };
-        Self { status: StatusCode::OK, id, outcome, reason, message: None, replayed }
+        let time = Some(admin_json::time(time.0));
+        Self { status: StatusCode::OK, id, outcome, reason, message: None, time, replayed }
     }
 
     pub(super) fn refused(id: Option<String>, Problem { class, reason, message }: Problem) -> Self {
@@ -53,6 +58,7 @@ impl TransferResult {
             outcome,
             reason: Some(reason),
             message: Some(message),
+            time: None,
             replayed: false,
         }
     }

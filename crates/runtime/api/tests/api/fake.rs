@@ -10,7 +10,7 @@ use std::time::Duration;
 use config::{Cluster, Loss, NodePlan, PolicyFile, Predecessor, Site, new_ledger_id};
 use ledger::{
     Account, AccountId, AccountStatus, Balance, Decision, DeclineReason, Opening, OpeningResult,
-    Outcome, Transfer, TransferId,
+    Outcome, Timestamp, Transfer, TransferId,
 };
 use service::{
     Call, Caller, Cursor, FeedPage, Mode, NodeStatus, OtherVerification, Reply, RetryReason,
@@ -23,6 +23,8 @@ use tokio::sync::oneshot;
 use super::api::{self, Backend, Responder};
 
 pub const CALLS_MAX: usize = 16_384;
+/// The settlement time of every transfer.
+pub const TIME: Timestamp = Timestamp(1_767_225_600_042);
 pub const LOSS: Loss = Loss::Since(1_767_225_600);
 
 /// Account 1 is member 7's and holds 1,000. Accounts 2 to 9 are member 8's, and empty.
@@ -291,7 +293,7 @@ impl Book {
         match self.decisions.get(&transfer.id) {
             _ if !caller.acts_for(payer.member) => return Reply::Forbidden,
             Some(old) if old.transfer == transfer => {
-                return Reply::Decided { outcome: old.outcome, replayed: true };
+                return Reply::Decided { outcome: old.outcome, time: old.time, replayed: true };
             }
             Some(_) => return Reply::Conflict,
             None => {}
@@ -302,8 +304,8 @@ impl Book {
             self.accounts.get_mut(&transfer.credit).unwrap().balance.0 +=
                 transfer.amount.get() as i64;
         }
-        self.decisions.insert(transfer.id, Decision { transfer, outcome });
-        Reply::Decided { outcome, replayed: false }
+        self.decisions.insert(transfer.id, Decision { transfer, outcome, time: TIME });
+        Reply::Decided { outcome, time: TIME, replayed: false }
     }
 }
 

@@ -8,7 +8,7 @@ use tonic::{Code, Streaming};
 use wire::proto::ledger_client::LedgerClient;
 use wire::proto::{self, call, reply};
 
-use crate::fake::{World, account, member, transfer, until};
+use crate::fake::{TIME, World, account, member, transfer, until};
 use crate::{Connection, order};
 
 /// The generated client, as a bank would use it.
@@ -51,7 +51,7 @@ async fn an_id_is_the_same_id_in_grpc_and_in_json() {
         ledger!(bank).submit_transfer(proto::Transfer { id, debit: 1, credit: 2, amount: 5 }).await;
     assert_eq!(
         again.unwrap().into_inner().kind,
-        Some(reply::Kind::Settled(proto::Settled { replayed: true }))
+        Some(reply::Kind::Settled(proto::Settled { replayed: true, time_unix_ms: TIME.0 }))
     );
 }
 

@@ -15,8 +15,12 @@ async fn each_outcome_has_its_status_and_its_shape() {
     let world = World::start();
     let bank = Connection::open(&world, member(7)).await;
     let id = "00000000-0000-0000-0000-000000000001";
+    let time = "2026-01-01T00:00:00.042Z";
     let settled = |replayed| {
-        (200, json!({ "id": id, "outcome": "settled", "reason": null, "replayed": replayed }))
+        (
+            200,
+            json!({ "id": id, "outcome": "settled", "reason": null, "time": time, "replayed": replayed }),
+        )
     };
     assert_eq!(bank.post("/v1/transfers", order(1, 1, 2, 600)).await, settled(false));
     assert_eq!(bank.post("/v1/transfers", order(1, 1, 2, 600)).await, settled(true));

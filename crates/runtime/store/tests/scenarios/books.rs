@@ -6,12 +6,13 @@ use std::num::NonZeroU16;
 
 use ledger::{
     AccountId, Advance, ArchiveBatch, ArchiveOffset, Balance, CallRef, Command, Decision, Entry,
-    Executor, Opening, Outcome, Partition, PartitionId, Placement, Receipt, Request, Transfer,
-    TransferId,
+    Executor, Opening, Outcome, Partition, PartitionId, Placement, Receipt, Request, Timestamp,
+    Transfer, TransferId,
 };
 use node::disk::Job;
 use replication::Applied;
 
+const TIME: Timestamp = Timestamp(1_800_000_000_000);
 pub const PLACEMENT: Placement =
     Placement { key: [7; 16], partitions: NonZeroU16::new(6).unwrap() };
 
@@ -72,8 +73,11 @@ impl Books {
         let command = |&transfer| Command::Transfer(Request { transfer, origin, absent_below });
         self.execute(transfers.iter().map(command).collect());
         let batch = self.ledger.take_records().unwrap();
-        let decisions =
-            transfers.into_iter().map(|transfer| Decision { transfer, outcome: Outcome::Settled });
+        let decisions = transfers.into_iter().map(|transfer| Decision {
+            transfer,
+            outcome: Outcome::Settled,
+            time: TIME,
+        });
         let settled = decisions.zip(batch.decisions.iter().map(|&(_, at)| at)).collect();
         (batch, settled)
     }
@@ -96,7 +100,7 @@ impl Books {
         let mut receipts = mem::take(&mut self.receipts).into_iter();
         for executor in &mut executors {
             let (commands, receipts) = (mem::take(&mut commands), Vec::from_iter(receipts.next()));
-            executor.commit(Entry { epoch, commands, receipts }).unwrap();
+            executor.commit(Entry { epoch, time: TIME, commands, receipts }).unwrap();
         }
         while executors.iter().any(|executor| executor.partition().epoch() < epoch) {
             for place in 0..executors.len() {

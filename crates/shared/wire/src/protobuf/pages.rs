@@ -3,6 +3,7 @@
 use bytes::{BufMut, Bytes, BytesMut};
 use ledger::{
     AccountId, Balance, CutoffNumber, Decision, MemberId, Movement, Outcome, Period, Rest,
+    Timestamp,
 };
 use service::{
     BadCursor, Call, Cursor, FeedPage, FeedQuery, PAGE_MAX, Reply, StatementPage, StatementQuery,
@@ -77,25 +78,31 @@ pub(super) fn decode_statement_query(query: proto::StatementQuery) -> Result<Cal
     Ok(Call::Statement(Box::new(query)))
 }
 
-pub(super) fn encode_decision(Decision { transfer, outcome }: Decision) -> proto::Decision {
+pub(super) fn encode_decision(Decision { transfer, outcome, time }: Decision) -> proto::Decision {
     let outcome = match outcome {
-        Outcome::Settled => decision::Outcome::Settled(proto::Settled::default()),
+        Outcome::Settled => {
+            decision::Outcome::Settled(proto::Settled { replayed: false, time_unix_ms: time.0 })
+        }
         Outcome::Declined(reason) => decision::Outcome::Declined(proto::Declined {
             reason: reason.number(),
             replayed: false,
+            time_unix_ms: time.0,
         }),
     };
     proto::Decision { transfer: Some(encode_transfer(&transfer)), outcome: Some(outcome) }
 }
 
 pub(super) fn decode_decision(decision: proto::Decision) -> Option<Reply> {
-    let outcome = match decision.outcome? {
-        decision::Outcome::Settled(_) => Outcome::Settled,
-        decision::Outcome::Declined(declined) => Outcome::Declined(Numbered::of(declined.reason)?),
+    let (outcome, time) = match decision.outcome? {
+        decision::Outcome::Settled(settled) => (Outcome::Settled, settled.time_unix_ms),
+        decision::Outcome::Declined(declined) => {
+            (Outcome::Declined(Numbered::of(declined.reason)?), declined.time_unix_ms)
+        }
     };
     Some(Reply::Decision(Box::new(Decision {
         transfer: decode_transfer(decision.transfer?).ok()?,
         outcome,
+        time: Timestamp(time),
     })))
 }
 
@@ -152,6 +159,7 @@ fn encode_postings(postings: &[Movement]) -> Vec<proto::Posting> {
         amount: posting.change,
         balance: posting.balance.0,
         cutoff: posting.cutoff.0,
+        time_unix_ms: posting.time.0,
         funding: posting.counterparty.is_none(),
         counterparty: posting.counterparty.map_or(0, AccountId::get),
     };
@@ -166,6 +174,7 @@ fn decode_postings(postings: Vec<proto::Posting>) -> Option<Vec<Movement>> {
             change: posting.amount,
             balance: Balance(posting.balance),
             cutoff: CutoffNumber(posting.cutoff),
+            time: Timestamp(posting.time_unix_ms),
             counterparty: posting.counterparty.try_into().ok(),
         })
     };

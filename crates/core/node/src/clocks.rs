@@ -1,0 +1,166 @@
+//! Chooses the time that a leader writes into its log entries, from the wall clocks of the data
+//! nodes.
+//!
+//! The ledger's time never goes back, so one entry with a time far in the future would spoil every
+//! settlement time until then. A leader therefore compares its clock with the others, which arrive
+//! in their `Progress` messages.
+//!
+//! Invariant: one wrong clock, even the leader's own, puts an entry's time at most [`LEAD_MAX_MS`]
+//! ahead of a right one. That needs a second clock, so a leader that has heard none has no time.
+
+use std::collections::BTreeMap;
+
+use ledger::Timestamp;
+use replication::NodeId;
+use service::NodeStatus;
+
+use crate::Time;
+
+/// How far a leader's time may be ahead of the median. The other clocks are read late by the time
+/// that their messages take, so a leader whose own clock is right is a little ahead of them.
+const LEAD_MAX_MS: u64 = 200;
+/// A reading is forgotten after this long, so that the clocks of nodes that are down do not count.
+const READING_EXPIRES_AFTER: Time = Time::from_secs(1);
+/// A node that has been paused takes old readings for new ones, so it waits this long before it warns.
+const WARN_AFTER: Time = Time::from_secs(5);
+
+/// The latest reading of each data node's wall clock, this node's included.
+#[derive(Default)]
+pub(crate) struct Clocks {
+    readings: BTreeMap<NodeId, Reading>,
+    /// Since when this node's clock has been far from the median, and whether the log says so.
+    far_since: Option<Time>,
+    has_warned: bool,
+}
+
+struct Reading {
+    wall_clock: Timestamp,
+    heard_at: Time,
+}
+
+impl Reading {
+    fn advanced_to(&self, now: Time) -> Timestamp {
+        let elapsed = now.saturating_sub(self.heard_at);
+        Timestamp(self.wall_clock.0.saturating_add(elapsed.as_millis() as u64))
+    }
+}
+
+impl Clocks {
+    pub fn note(&mut self, node: NodeId, wall_clock: Timestamp, now: Time) {
+        self.readings.insert(node, Reading { wall_clock, heard_at: now });
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.readings.retain(|_, reading| now < reading.heard_at + READING_EXPIRES_AFTER);
+    }
+
+    /// Whether there are enough clocks to choose a time.
+    pub fn are_enough(&self) -> bool {
+        self.readings.len() >= 2
+    }
+
+    /// The time for an entry that `leader` logs now.
+    pub fn entry_time(&self, leader: NodeId, now: Time) -> Option<Timestamp> {
+        let (own, median) = (self.readings.get(&leader)?.advanced_to(now), self.median(now)?);
+        Some(own.clamp(median, Timestamp(median.0.saturating_add(LEAD_MAX_MS))))
+    }
+
+    /// How many milliseconds the node's clock is ahead of the median.
+    pub fn offset_ms(&self, node: NodeId, now: Time) -> Option<i64> {
+        let (clock, median) = (self.readings.get(&node)?.advanced_to(now), self.median(now)?);
+        Some(clock.0.wrapping_sub(median.0) as i64)
+    }
+
+    /// Logs when this node's clock has moved far from the others, and when it is back.
+    pub fn warn_of_skew(&mut self, me: NodeId, now: Time) {
+        let Some(offset_ms) = self.offset_ms(me, now) else { return };
+        let is_far = offset_ms.unsigned_abs() >= NodeStatus::CLOCK_OFFSET_MAX_MS;
+        self.far_since = is_far.then(|| self.far_since.unwrap_or(now));
+        let warns = self.far_since.is_some_and(|since| now >= since + WARN_AFTER);
+        match (std::mem::replace(&mut self.has_warned, warns), warns) {
+            (false, true) => tracing::warn!(
+                offset_ms,
+                "this node's clock is far from the other nodes' clocks; check their time synchronization"
+            ),
+            (true, false) => tracing::info!("this node's clock agrees with the others again"),
+            _ => {}
+        }
+    }
+
+    /// Of two middle clocks this takes the earlier, because a time that is too early corrects itself
+    /// with the next entry, and one that is too late does not.
+    fn median(&self, now: Time) -> Option<Timestamp> {
+        let mut clocks: Vec<_> = self.readings.values().map(|it| it.advanced_to(now)).collect();
+        clocks.sort_unstable();
+        self.are_enough().then(|| clocks[(clocks.len() - 1) / 2])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RIGHT: u64 = 1_800_000_000_000;
+    const LEADER: NodeId = NodeId(0);
+
+    /// The first reading is the leader's.
+    fn clocks(readings: &[u64]) -> Clocks {
+        let mut clocks = Clocks::default();
+        for (node, &reading) in (0..).map(NodeId).zip(readings) {
+            clocks.note(node, Timestamp(reading), Time::ZERO);
+        }
+        clocks
+    }
+
+    fn entry_time(readings: &[u64]) -> Option<u64> {
+        clocks(readings).entry_time(LEADER, Time::ZERO).map(|time| time.0)
+    }
+
+    #[test]
+    fn one_wrong_clock_moves_the_time_by_a_bounded_amount() {
+        for (count, wrong) in (2..=6).flat_map(|count| (0..count).map(move |it| (count, it))) {
+            let with = |reading| {
+                let mut readings = vec![RIGHT; count];
+                readings[wrong] = reading;
+                entry_time(&readings).unwrap()
+            };
+            assert_eq!(with(u64::MAX), if wrong == 0 { RIGHT + LEAD_MAX_MS } else { RIGHT });
+            // Of two clocks, nothing shows which is wrong, and the earlier is the safer.
+            assert!(if count == 2 { with(0) <= LEAD_MAX_MS } else { with(0) == RIGHT });
+        }
+    }
+
+    #[test]
+    fn a_whole_site_with_fast_clocks_does_not_move_the_time_far() {
+        let fast = RIGHT + 3_600_000;
+        assert_eq!(entry_time(&[fast, fast, fast, RIGHT, RIGHT, RIGHT]), Some(RIGHT + LEAD_MAX_MS));
+    }
+
+    #[test]
+    fn a_node_warns_while_its_clock_stays_far_from_the_others() {
+        let mut clocks = clocks(&[RIGHT, RIGHT, RIGHT]);
+        let mut warns = |second: u64, lead_ms| {
+            let now = Time::from_secs(second);
+            clocks.note(LEADER, Timestamp(RIGHT + 1_000 * second + lead_ms), now);
+            clocks.warn_of_skew(LEADER, now);
+            clocks.has_warned
+        };
+        let leads = [(0, 2_000), (1, 0), (5, 2_000), (9, 2_000), (10, 2_000), (11, 900)];
+        let warned = leads.map(|(second, lead_ms)| warns(second, lead_ms));
+        assert_eq!(warned, [false, false, false, false, true, false]);
+    }
+
+    #[test]
+    fn a_leader_has_no_time_without_a_recent_reading_of_another_clock() {
+        assert_eq!(entry_time(&[RIGHT]), None);
+        let mut clocks = clocks(&[RIGHT, RIGHT]);
+        let mut after = |ms| {
+            let now = Time::from_millis(ms);
+            clocks.note(LEADER, Timestamp(RIGHT + ms), now);
+            clocks.expire(now);
+            clocks.entry_time(LEADER, now)
+        };
+        assert_eq!(after(900), Some(Timestamp(RIGHT + 900)));
+        assert_eq!(after(1_000), None);
+    }
+}

@@ -1,0 +1,38 @@
+//! Checks that settlement times never go back, and that no single wall clock can push them far
+//! ahead.
+
+use ledger::{Decision, Posting, Record, Timestamp};
+
+use super::Reference;
+use crate::clock::WallClock;
+use crate::failure::check;
+use crate::world::World;
+
+/// A leader may be 200 ms ahead of the median. It also advances each reading of another clock by its
+/// own monotonic clock, which may be wrong too, for up to a second and a tick.
+const LEAD_MAX_MS: i64 = 200 + 1_010;
+
+impl World<'_> {
+    /// Checks a time that is given to a client against the second fastest wall clock so far.
+    pub fn check_time(&self, time: Timestamp) {
+        let mut leads: Vec<_> = self.machines.iter().map(|it| it.wall_clock.lead_max_ms).collect();
+        leads.sort_unstable();
+        let (lead, allowed) = (WallClock::lead_ms(time, self.now), leads[leads.len() - 2]);
+        check!(
+            lead <= allowed + LEAD_MAX_MS,
+            "a settlement time is {lead} ms ahead, and no two clocks were over {allowed} ms ahead"
+        );
+    }
+}
+
+pub fn check_archive_is_in_order_of_time(reference: &Reference) {
+    let mut latest = Timestamp::default();
+    for (_, record) in reference.records() {
+        if let Record::Posted(Posting { time, .. }) | Record::Decided(Decision { time, .. }) =
+            record
+        {
+            check!(time >= latest, "{record:?} follows a record with the time {latest:?}");
+            latest = time;
+        }
+    }
+}
