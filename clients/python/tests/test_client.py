@@ -21,6 +21,8 @@ PAYMENT = Transfer(
 )
 OLD, NEW = UUID(int=1 << 124), UUID(int=9 << 124)
 SETTLED = wire.Reply(settled=wire.Settled())
+NO_TIME = datetime(1970, 1, 1, tzinfo=UTC)
+TIME, TIME_MS = datetime(2026, 1, 1, microsecond=42_000, tzinfo=UTC), 1_767_225_600_042
 
 
 class Node(services.LedgerServicer):
@@ -125,7 +127,7 @@ async def test_a_long_run_of_transfers_is_taken_a_window_at_a_time_and_reported_
     transfers = (Transfer(id=UUID(int=number), debit=1, credit=2, amount=number) for number in rest)
     reported = 0
     async for transfer, outcome in client.transfer_all(transfers, window=8):
-        assert (transfer.amount, outcome) == (reported, Settled(reported % 2 == 1))
+        assert (transfer.amount, outcome) == (reported, Settled(reported % 2 == 1, NO_TIME))
         assert 100 - rest.__length_hint__() == min(reported + 8, 100)
         reported += 1
     assert reported == 100
@@ -134,9 +136,9 @@ async def test_a_long_run_of_transfers_is_taken_a_window_at_a_time_and_reported_
 @pytest.mark.parametrize(
     ("reply", "outcome"),
     [
-        ({"settled": {"replayed": True}}, Settled(replayed=True)),
-        ({"declined": {"reason": 3}}, meridian.Declined(meridian.DeclineReason.ACCOUNT_BLOCKED, False)),
-        ({"declined": {"reason": 99}}, meridian.Declined(meridian.DeclineReason.OTHER, False)),
+        ({"settled": {"replayed": True, "time_unix_ms": TIME_MS}}, Settled(replayed=True, time=TIME)),
+        ({"declined": {"reason": 3, "time_unix_ms": TIME_MS}}, meridian.Declined(meridian.DeclineReason.ACCOUNT_BLOCKED, False, TIME)),
+        ({"declined": {"reason": 99}}, meridian.Declined(meridian.DeclineReason.OTHER, False, NO_TIME)),
         ({"conflict": {}}, meridian.Conflict()),
         ({"invalid": {"reason": "same_account"}}, meridian.Rejected("same_account", "")),
         ({"forbidden": {"reason": "forbidden"}}, meridian.Rejected("forbidden", "")),
@@ -150,7 +152,7 @@ async def test_each_answer_has_its_type(client, home, reply, outcome):
 
 async def test_a_transfer_whose_reply_is_lost_goes_to_the_other_site_unchanged(client, home, other):
     home.script = lambda call: 1 / 0
-    assert await client.transfer(PAYMENT) == Settled(False)
+    assert await client.transfer(PAYMENT) == Settled(False, NO_TIME)
     sent = wire.Transfer(id=PAYMENT.id.bytes, debit=2**64 - 1, credit=2, amount=2**63 - 1)
     assert [[call.transfer for call in node.calls] for node in (home, other)] == [[sent], [sent]]
 
@@ -182,7 +184,7 @@ async def test_a_node_that_is_slow_to_answer_is_pinged(client, home):
 async def test_it_leaves_a_paused_node(client, home, monkeypatch):
     monkeypatch.setattr("meridian._link.SILENT_TICKS", 9)
     home.awake.clear()
-    assert await client.transfer(PAYMENT) == Settled(False)
+    assert await client.transfer(PAYMENT) == Settled(False, NO_TIME)
 
 
 async def test_after_a_false_alarm_the_late_reply_counts(client, home, other, monkeypatch):
@@ -190,19 +192,19 @@ async def test_after_a_false_alarm_the_late_reply_counts(client, home, other, mo
     home.awake.clear()
     home.script = lambda call: None if home.calls[1:] else SETTLED
     other.script = lambda call: home.awake.set()
-    assert await client.transfer(PAYMENT) == Settled(False)
+    assert await client.transfer(PAYMENT) == Settled(False, NO_TIME)
 
 
 async def test_it_leaves_a_node_that_answers_pings_and_nothing_else(client, home, monkeypatch):
     monkeypatch.setattr("meridian._router.ATTEMPT_TIMEOUT_SECONDS", 0.3)
     home.script = lambda call: None
-    assert await client.transfer(PAYMENT) == Settled(False)
+    assert await client.transfer(PAYMENT) == Settled(False, NO_TIME)
 
 
 async def test_over_its_rate_limit_it_waits_as_told_and_stays(client, home, other):
     home.says(retry("RATE_LIMITED", retry_after_ms=400), SETTLED)
     start = time.monotonic()
-    assert await client.transfer(PAYMENT) == Settled(False)
+    assert await client.transfer(PAYMENT) == Settled(False, NO_TIME)
     assert time.monotonic() - start >= 0.4
     assert (home.streams, other.calls) == (1, [])
 
@@ -278,7 +280,7 @@ def test_money_is_a_whole_number(amount):
 async def meet_the_new_ledger(client, home, other):
     """Leaves a stream open to `home`, which serves the old ledger and is ready to go on."""
     other.ledger = NEW
-    assert await client.transfer(PAYMENT) == Settled(False)
+    assert await client.transfer(PAYMENT) == Settled(False, NO_TIME)
     assert client.ledger == OLD
     home.script = lambda call: retry("NO_QUORUM")
     with pytest.raises(LedgerChanged) as raised:
@@ -304,7 +306,7 @@ async def test_a_newer_ledger_fails_every_call_until_it_is_accepted(client, home
             await call
     assert (client.ledger, other.calls) == (OLD, [])
     client.accept_ledger(NEW)
-    assert await client.transfer(PAYMENT) == Settled(False)
+    assert await client.transfer(PAYMENT) == Settled(False, NO_TIME)
     assert (client.ledger, len(other.calls)) == (NEW, 1)
 
 
@@ -320,7 +322,7 @@ async def test_it_never_goes_back_to_an_older_ledger_even_on_an_open_stream(clie
 @pytest.mark.parametrize("stored_ledger", [NEW])
 async def test_a_stored_ledger_id_keeps_a_restarted_program_from_old_machines(client, home, other):
     other.ledger = NEW
-    assert await client.transfer(PAYMENT) == Settled(False)
+    assert await client.transfer(PAYMENT) == Settled(False, NO_TIME)
     assert (len(home.calls), len(other.calls)) == (0, 1)
 
 

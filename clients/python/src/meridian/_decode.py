@@ -1,16 +1,18 @@
 """Converts the generated protobuf messages to the library's own types."""
 
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from uuid import UUID
 
 from meridian import _model as model
 from meridian.v1 import ledger_pb2 as wire
 
+_UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+
 
 def outcome(reply: wire.Reply) -> model.Outcome:
     match reply.WhichOneof("kind"):
         case "settled":
-            return model.Settled(reply.settled.replayed)
+            return _settled(reply.settled)
         case "declined":
             return _declined(reply.declined)
         case "conflict":
@@ -34,7 +36,7 @@ def decision(message: wire.Decision) -> model.Decision:
         id=UUID(bytes=sent.id), debit=sent.debit, credit=sent.credit, amount=sent.amount
     )
     settled = message.HasField("settled")
-    return model.Decision(transfer, model.Settled(False) if settled else _declined(message.declined))
+    return model.Decision(transfer, _settled(message.settled) if settled else _declined(message.declined))
 
 
 def account(message: wire.Account) -> model.Account:
@@ -56,17 +58,24 @@ def cutoff(message: wire.Cutoff) -> model.Cutoff:
         each.member: model.Position(int(each.balance), int(each.opening_balance))
         for each in message.positions
     }
-    return model.Cutoff(
-        message.cutoff, datetime.fromtimestamp(message.asked_at_unix_ms / 1000, UTC), positions
-    )
+    return model.Cutoff(message.cutoff, _time(message.asked_at_unix_ms), positions)
+
+
+def _time(unix_ms: int) -> datetime:
+    return _UNIX_EPOCH + timedelta(milliseconds=unix_ms)
+
+
+def _settled(message: wire.Settled) -> model.Settled:
+    return model.Settled(message.replayed, _time(message.time_unix_ms))
 
 
 def _declined(message: wire.Declined) -> model.Declined:
-    return model.Declined(model.DeclineReason(message.reason), message.replayed)
+    return model.Declined(model.DeclineReason(message.reason), message.replayed, _time(message.time_unix_ms))
 
 
 def _posting(leg: wire.Posting) -> model.Posting:
     counterparty = None if leg.funding else leg.counterparty
+    time = _time(leg.time_unix_ms)
     return model.Posting(
-        UUID(bytes=leg.transfer), leg.account, counterparty, leg.amount, leg.balance, leg.cutoff
+        UUID(bytes=leg.transfer), leg.account, counterparty, leg.amount, leg.balance, leg.cutoff, time
     )

@@ -52,6 +52,7 @@ class Settled:
     """
 
     replayed: bool
+    time: datetime  # The settlement time, in UTC. A replay, a lookup and both postings show the same one.
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,6 +61,7 @@ class Declined:
 
     reason: DeclineReason
     replayed: bool
+    time: datetime  # When it was declined, in UTC.
 
 
 @dataclass(frozen=True, slots=True)
@@ -123,6 +125,7 @@ class Posting:
     amount: int  # Negative for a debit.
     balance: int  # The account's balance after this posting.
     cutoff: int  # The first cut-off that includes this posting, which may not have been taken yet.
+    time: datetime  # The settlement time, in UTC. It is never before that of the account's previous posting.
 
 
 @dataclass(frozen=True, slots=True)

@@ -31,7 +31,7 @@ final class Codec {
 
   static Outcome outcome(Wire.Reply reply) {
     return switch (reply.getKindCase()) {
-      case SETTLED -> new Outcome.Settled(reply.getSettled().getReplayed());
+      case SETTLED -> settled(reply.getSettled());
       case DECLINED -> declined(reply.getDeclined());
       case CONFLICT -> new Outcome.Conflict();
       case INVALID -> rejected(reply.getInvalid());
@@ -54,7 +54,7 @@ final class Codec {
     Wire.Transfer sent = decision.getTransfer();
     return new Decision(
         new Transfer(id(sent.getId()), sent.getDebit(), sent.getCredit(), sent.getAmount()),
-        decision.hasSettled() ? new Outcome.Settled(false) : declined(decision.getDeclined()));
+        decision.hasSettled() ? settled(decision.getSettled()) : declined(decision.getDeclined()));
   }
 
   static Account account(Wire.Account account) {
@@ -93,7 +93,8 @@ final class Codec {
         counterparty,
         leg.getAmount(),
         leg.getBalance(),
-        leg.getCutoff());
+        leg.getCutoff(),
+        Instant.ofEpochMilli(leg.getTimeUnixMs()));
   }
 
   private static Cutoff.Position position(Wire.Position position) {
@@ -106,9 +107,15 @@ final class Codec {
     return new UUID(bytes.getLong(), bytes.getLong());
   }
 
+  private static Outcome settled(Wire.Settled settled) {
+    var time = Instant.ofEpochMilli(settled.getTimeUnixMs());
+    return new Outcome.Settled(settled.getReplayed(), time);
+  }
+
   private static Outcome declined(Wire.Declined declined) {
     var reason = sameName(declined.getReason(), "REASON_", Outcome.DeclineReason.OTHER);
-    return new Outcome.Declined(reason, declined.getReplayed());
+    var time = Instant.ofEpochMilli(declined.getTimeUnixMs());
+    return new Outcome.Declined(reason, declined.getReplayed(), time);
   }
 
   private static Outcome rejected(Wire.Problem problem) {

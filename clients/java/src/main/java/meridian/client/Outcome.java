@@ -1,15 +1,18 @@
 package meridian.client;
 
+import java.time.Instant;
+
 /** The outcome of a transfer. Every outcome except {@link Unknown} is final. */
 public sealed interface Outcome {
   /**
    * The money has moved. {@code replayed} is true if the ID had already been decided and this is
    * the stored outcome, which can also happen when the client retries after a lost reply.
+   * {@code time} is the settlement time. A replay, a lookup and both postings show the same one.
    */
-  record Settled(boolean replayed) implements Outcome {}
+  record Settled(boolean replayed, Instant time) implements Outcome {}
 
-  /** The money has not moved, and never will under this ID. */
-  record Declined(DeclineReason reason, boolean replayed) implements Outcome {}
+  /** The money has not moved, and never will under this ID. It was declined at {@code time}. */
+  record Declined(DeclineReason reason, boolean replayed, Instant time) implements Outcome {}
 
   /** The ID has already been used for a different transfer. This call moved no money. */
   record Conflict() implements Outcome {}

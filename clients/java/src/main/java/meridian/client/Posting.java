@@ -1,5 +1,6 @@
 package meridian.client;
 
+import java.time.Instant;
 import java.util.OptionalLong;
 import java.util.UUID;
 
@@ -10,6 +11,7 @@ import java.util.UUID;
  * @param amount the change to the balance, which is negative for a debit
  * @param balance the account's balance after this posting
  * @param cutoff the first cut-off that includes this posting, which may not have been taken yet
+ * @param time the settlement time, which is never before that of the account's previous posting
  */
 public record Posting(
     UUID transfer,
@@ -17,4 +19,5 @@ public record Posting(
     OptionalLong counterparty,
     long amount,
     long balance,
-    long cutoff) {}
+    long cutoff,
+    Instant time) {}

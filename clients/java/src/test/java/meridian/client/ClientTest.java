@@ -15,6 +15,7 @@ import io.grpc.inprocess.InProcessServerBuilder;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -42,7 +43,7 @@ import org.junit.jupiter.api.Timeout;
 class ClientTest {
   static final Transfer PAYMENT =
       new Transfer(UUID.fromString("975835de-1c97-46ce-8000-0a0000000001"), -1, 2, Long.MAX_VALUE);
-  static final Outcome FRESHLY_SETTLED = new Outcome.Settled(false);
+  static final Outcome FRESHLY_SETTLED = new Outcome.Settled(false, Instant.EPOCH);
 
   final ScriptedNode home = new ScriptedNode();
   final ScriptedNode other = new ScriptedNode();
@@ -134,12 +135,16 @@ class ClientTest {
 
   @Test
   void eachAnswerHasItsType() {
-    assertEquals(new Outcome.Settled(true), outcomeOf("settled {replayed: true}"));
+    var time = Instant.parse("2026-01-01T00:00:00.042Z");
     assertEquals(
-        new Outcome.Declined(DeclineReason.ACCOUNT_BLOCKED, false),
-        outcomeOf("declined {reason: 3}"));
+        new Outcome.Settled(true, time),
+        outcomeOf("settled {replayed: true time_unix_ms: 1767225600042}"));
     assertEquals(
-        new Outcome.Declined(DeclineReason.OTHER, false), outcomeOf("declined {reason: 99}"));
+        new Outcome.Declined(DeclineReason.ACCOUNT_BLOCKED, false, time),
+        outcomeOf("declined {reason: 3 time_unix_ms: 1767225600042}"));
+    assertEquals(
+        new Outcome.Declined(DeclineReason.OTHER, false, Instant.EPOCH),
+        outcomeOf("declined {reason: 99}"));
     assertEquals(new Outcome.Conflict(), outcomeOf("conflict {}"));
     assertEquals(
         new Outcome.Rejected("same_account", ""), outcomeOf("invalid {reason: 'same_account'}"));
