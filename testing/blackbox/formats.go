@@ -26,13 +26,13 @@ func decode(header http.Header, text []byte, got *Got) error {
 		return json.Unmarshal(text, got)
 	}
 	rows, err := csv.NewReader(bytes.NewReader(text)).ReadAll()
-	if err != nil || len(rows) == 0 || strings.Join(rows[0], " ") != "transfer account amount balance cutoff funding counterparty" {
+	if err != nil || len(rows) == 0 || strings.Join(rows[0], " ") != "transfer account amount balance cutoff funding counterparty time" {
 		return cmp.Or(err, errors.New("the CSV has other columns"))
 	}
 	for _, row := range rows[1:] {
 		var p Posting
 		row[6] = cmp.Or(row[6], "0")
-		_, err := fmt.Sscan(strings.Join(row, " "), &p.Transfer, &p.Account, &p.Amount, &p.Balance, &p.Cutoff, &p.Funding, &p.Counterparty)
+		_, err := fmt.Sscan(strings.Join(row, " "), &p.Transfer, &p.Account, &p.Amount, &p.Balance, &p.Cutoff, &p.Funding, &p.Counterparty, &p.Time)
 		if got.Postings = append(got.Postings, p); err != nil {
 			return err
 		}

@@ -80,6 +80,7 @@ func judgeQuickly(calls []*Call, cuts []Cut) *Verdict {
 	v.judgeReads()
 	v.judgeLookups()
 	v.judgeStatements()
+	v.judgeTimes()
 	v.judgeCutoffs()
 	v.judgeChanges()
 	v.judgeAuditLog()

@@ -253,7 +253,7 @@ func (c *Call) content() Ask {
 
 func haveOneResult(a, b *Call) bool {
 	return a.content() == b.content() && a.Got.Outcome == b.Got.Outcome && a.Got.Reason == b.Got.Reason &&
-		a.Got.Cutoff == b.Got.Cutoff && slices.Equal(a.Got.Positions, b.Got.Positions)
+		a.Got.Time == b.Got.Time && a.Got.Cutoff == b.Got.Cutoff && slices.Equal(a.Got.Positions, b.Got.Positions)
 }
 
 // readSurvey returns whether each order that the members asked about was missing from the new ledger, and the lookups
@@ -327,6 +327,7 @@ func (v *Verdict) judgeEndedLedger(calls []*Call, cuts []Cut) {
 	ended.judgeTransfers()
 	ended.judgeReads()
 	ended.judgeLookups()
+	ended.judgeTimes()
 	ended.judgeChanges()
 	ended.judgeLinearizability()
 	for rule := range ended.judged {

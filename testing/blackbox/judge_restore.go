@@ -138,7 +138,8 @@ func (r Restored) judgeOutcomes() {
 		}
 		r.require(f.sent < r.backup.Answered, holdsNoMore, r.backup, c, f)
 		told := Ask{ID: c.Got.ID, Debit: c.Got.Debit, Credit: c.Got.Credit, Amount: c.Got.Amount}
-		r.require(told == f.Ask && c.Got.Outcome == f.Got.Outcome && c.Got.Reason == f.Got.Reason, keepsOutcome, r.backup, c, f)
+		same := c.Got.Outcome == f.Got.Outcome && c.Got.Reason == f.Got.Reason && c.Got.Time == f.Got.Time
+		r.require(told == f.Ask && same, keepsOutcome, r.backup, c, f)
 		if f.acked > r.backup.Sent {
 			r.counts["restored IDs that were answered after their backup began"]++
 		}

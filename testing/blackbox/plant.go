@@ -47,6 +47,17 @@ func (p *EditedRecord) rule(kind string, fits func(*Call) bool, outcome, reason 
 	}
 }
 
+const longAgo = "2001-01-01T00:00:00.000Z"
+
+// backdate gives a declined transfer an early time wherever it is shown, so that only the order of times is wrong.
+func (p *EditedRecord) backdate(id string) {
+	for i, c := range p.calls {
+		if c.Ask.ID == id && c.Got.Time != "" {
+			p.own(i).Got.Time = longAgo
+		}
+	}
+}
+
 // plant plants each error in turn, and reports whether all were caught. It uses recoveryPlantings if a recovery in the
 // record lost something, and plantings otherwise.
 func plant(calls []*Call, cuts []Cut) bool {

@@ -42,6 +42,12 @@ var plantings = []Planting{
 	{"P7: every node serves at the end", func(p *EditedRecord) {
 		p.edit("read", func(c *Call) bool { return c.Label == "last" && c.HTTP == 200 }).HTTP = 503
 	}},
+	{hasATime, func(p *EditedRecord) { p.edit("transfer", says("declined")).Got.Time = "" }},
+	{hasOneTime, func(p *EditedRecord) { p.edit("transfer", p.isRepeat).Got.Time = longAgo }},
+	{hasOneTime, func(p *EditedRecord) { p.edit("lookup", status(200)).Got.Time = longAgo }},
+	{hasOneTime, func(p *EditedRecord) { p.ringPosting().Time = longAgo }},
+	{postingsAreInTime, func(p *EditedRecord) { p.ringPosting().Time = longAgo }},
+	{timeNeverGoesBack, func(p *EditedRecord) { p.backdate(p.edit("transfer", says("declined")).Ask.ID) }},
 	{"access: anyone but the owner is forbidden", func(p *EditedRecord) { p.edit("transfer", status(403)).HTTP = 200 }},
 	{"access: anyone but the owner is forbidden", func(p *EditedRecord) { p.edit("lookup", status(403)).HTTP = 200 }},
 	{"access: an owner is served", func(p *EditedRecord) { p.edit("transfer", p.isRepeat).HTTP = 403 }},

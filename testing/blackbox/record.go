@@ -65,6 +65,7 @@ type Got struct {
 	Outcome         string            `json:"outcome,omitempty"`
 	Reason          string            `json:"reason,omitempty"`
 	Message         string            `json:"message,omitempty"`
+	Time            string            `json:"time,omitempty"`
 	Replayed        bool              `json:"replayed,omitempty"`
 	Debit           uint64            `json:"debit,string,omitempty"`
 	Credit          uint64            `json:"credit,string,omitempty"`
@@ -98,6 +99,7 @@ type Posting struct {
 	Cutoff       int    `json:"cutoff,string"`
 	Funding      bool   `json:"funding,omitempty"`
 	Counterparty uint64 `json:"counterparty,string"`
+	Time         string `json:"time"`
 }
 
 type Position struct {
