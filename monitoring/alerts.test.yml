@@ -164,6 +164,22 @@ tests:
               summary: A sync on a1 takes 8ms.
               runbook: docs/runbook.md#meridianslowdisk
 
+  - name: a wrong clock is named
+    interval: 1m
+    input_series:
+      - series: 'meridian_peer_clock_offset_seconds{peer="a1", peer_site="a"}'
+        values: -3x5
+      - series: 'meridian_peer_clock_offset_seconds{peer="a2", peer_site="a"}'
+        values: 0.01x5
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: MeridianClockSkew
+        exp_alerts:
+          - exp_labels: {severity: ticket, peer: a1}
+            exp_annotations:
+              summary: The clock of a1 is 3s from the others.
+              runbook: docs/runbook.md#meridianclockskew
+
   - name: three failovers are flapping
     interval: 1m
     input_series:

@@ -79,6 +79,14 @@ groups:
           summary: A sync on {{ $labels.peer }} takes {{ $value | humanizeDuration }}.
           runbook: docs/runbook.md#meridianslowdisk
 
+      - alert: MeridianClockSkew
+        expr: max by (peer) (abs(meridian_peer_clock_offset_seconds)) >= 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: The clock of {{ $labels.peer }} is {{ $value | humanizeDuration }} from the others.
+          runbook: docs/runbook.md#meridianclockskew
+
       - alert: MeridianFlapping
         expr: max(changes(meridian_grant_epoch[30m])) >= 3
         labels: {severity: ticket}

@@ -137,7 +137,10 @@ async def test_a_long_run_of_transfers_is_taken_a_window_at_a_time_and_reported_
     ("reply", "outcome"),
     [
         ({"settled": {"replayed": True, "time_unix_ms": TIME_MS}}, Settled(replayed=True, time=TIME)),
-        ({"declined": {"reason": 3, "time_unix_ms": TIME_MS}}, meridian.Declined(meridian.DeclineReason.ACCOUNT_BLOCKED, False, TIME)),
+        (
+            {"declined": {"reason": 3, "time_unix_ms": TIME_MS}},
+            meridian.Declined(meridian.DeclineReason.ACCOUNT_BLOCKED, False, TIME),
+        ),
         ({"declined": {"reason": 99}}, meridian.Declined(meridian.DeclineReason.OTHER, False, NO_TIME)),
         ({"conflict": {}}, meridian.Conflict()),
         ({"invalid": {"reason": "same_account"}}, meridian.Rejected("same_account", "")),
