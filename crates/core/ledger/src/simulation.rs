@@ -14,7 +14,7 @@ impl Executor {
 impl PassMessage {
     /// Reverses the first verdict on a credit. Returns false if the message has none.
     pub fn corrupt_verdict(&mut self) -> bool {
-        let Body::Verdicts(verdicts) = &mut self.0 else { return false };
+        let Body::Verdicts(verdicts) = &mut self.body else { return false };
         verdicts.credits.first_mut().map(|is_posted| *is_posted ^= true).is_some()
     }
 }
