@@ -45,7 +45,7 @@ fn corrupt_leader_that_hears_no_other_result_logs_no_receipt(world: &mut World) 
     world.quiesce();
     let before = world.invariants.reference(P0).logged();
     world.hold(|packet| {
-        packet.goes(ALL, A1) && matches!(packet.message, node::Message::Progress(_))
+        packet.goes(ALL, A1) && matches!(packet.message, node::Message::Progress(..))
     });
     world.corrupt_balance(A1.id(), world.clients.workload.probe_account(P0));
     for _ in 0..10 {
