@@ -8,7 +8,7 @@ use serde_json::Value;
 
 const HONEST: &str = r#"{"event":"opening","account":"1","member":7,"balance":"900","overdraft_limit":"0"}
 {"event":"opening","account":"2","member":8,"balance":"0","overdraft_limit":"0"}
-{"event":"transfer","caller":7,"site":"a","id":"975835de-1c97-46ce-8000-0a0000000001","debit":"1","credit":"2","amount":"500","sent":10,"answer":{"at":25,"outcome":"settled","replayed":false}}
+{"event":"transfer","caller":7,"site":"a","id":"975835de-1c97-46ce-8000-0a0000000001","debit":"1","credit":"2","amount":"500","sent":10,"answer":{"at":25,"outcome":"settled","time_unix_ms":1800000000000,"replayed":false}}
 {"event":"read","caller":null,"site":"b","account":"1","sent":30,"answer":{"at":35,"outcome":"account","account":"1","member":7,"balance":"400","overdraft_limit":"0","status":"open"}}
 "#;
 

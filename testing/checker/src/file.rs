@@ -11,7 +11,7 @@ use std::io::{self, Read, Write};
 use crate::Event;
 
 const MAGIC: &[u8; 16] = b"meridian history";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const BLOCK_LEN_TARGET: usize = 1 << 16;
 const BLOCK_LEN_MAX: usize = 1 << 20;
 

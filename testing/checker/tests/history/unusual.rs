@@ -157,6 +157,8 @@ fn the_verdict_says_what_was_really_checked() {
         reads_exact: 1,
         accounts_moved: 3,
         accounts_reconciled: 1,
+        times_compared: 1,
+        times_ordered: 1,
         cuts: 1,
         answers_in_cuts: 4,
         ..Coverage::default()
