@@ -42,10 +42,10 @@ fn both_forms_keep_every_event() {
 #[test]
 fn the_format_does_not_drift() {
     let file = write(&scenario::events(SCENARIO));
-    let version_2 = "6d6572696469616e20686973746f7279024c000000d0e6aba8000107c80114000208000000\
+    let version_3 = "6d6572696469616e20686973746f7279034d00000059ac0fe4000107c80114000208000000\
                      030780897a00020500010007000010010000000000000000000000000000000102f4030a01\
-                     0f0001000101010101011401190201070514000100070101011e00000000006f84813f";
-    assert_eq!(file.iter().map(|byte| format!("{byte:02x}")).collect::<String>(), version_2);
+                     0f000100000101010101011401190201070514000100070101011e00000000009e01dc67";
+    assert_eq!(file.iter().map(|byte| format!("{byte:02x}")).collect::<String>(), version_3);
 }
 
 #[test]
