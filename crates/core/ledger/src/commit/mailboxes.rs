@@ -99,10 +99,12 @@ impl Inbox {
         let (place, partitions) = (step.epoch().since(self.first) as usize, self.awaited.len());
         self.epochs.resize_with(self.epochs.len().max(place + 1), || Received::empty(partitions));
         let received = &mut self.epochs[place];
-        received.time = received.time.max(time);
         received.checksum = received.checksum.wrapping_add(body.checksum(sender, self.me, step));
         match body {
-            Body::Requests(it) => received.requests[sender.index()] = it,
+            Body::Requests(it) => {
+                received.requests[sender.index()] = it;
+                received.time = received.time.max(time);
+            }
             Body::Votes(it) => received.votes[sender.index()] = it,
             Body::Verdicts(it) => received.verdicts[sender.index()] = it,
         }

@@ -7,7 +7,7 @@ use meridian_ledger::{
     AccountId, AdminAction, AdminOp, ArchiveOffset, AuditAction, AuditLog, Balance, CallRef,
     Change, CheckpointImage, Command, CutoffNumber, Divergence, Entry, Epoch, Event, Opening,
     OpeningResult, Outcome, Partition, PartitionId, PassMessage, Placement, Posting, Record,
-    Refusal, Request, Step, Transfer, TransferId, VerifyId, VerifyImage,
+    Refusal, Request, Step, Timestamp, Transfer, TransferId, VerifyId, VerifyImage,
 };
 
 use crate::replica::{Replica, reload};
@@ -24,6 +24,8 @@ pub struct Bank {
     queued: Vec<Vec<Command>>,
     /// The partition whose leader logs no receipts.
     pub withholds_receipts: Option<PartitionId>,
+    /// For each partition, the time that its leader logs.
+    pub clocks: [Timestamp; 4],
 }
 
 /// Where a message is going, and its place in the stream.
@@ -81,6 +83,7 @@ impl Bank {
             logs: vec![Vec::new(); 4],
             queued: vec![Vec::new(); 4],
             withholds_receipts: None,
+            clocks: Default::default(),
         };
         for (number, &(balance, limit)) in (1..).zip(accounts) {
             assert_eq!(bank.open(number, balance, limit), OpeningResult::Opened);
@@ -183,7 +186,8 @@ impl Bank {
             .map_while(|epoch| executor.receipt(Epoch(epoch)))
             .filter(|_| self.withholds_receipts != Some(partition));
         let commands = mem::take(&mut self.queued[partition.index()]);
-        let entry = Entry { epoch, commands, receipts: receipts.collect() };
+        let time = self.clocks[partition.index()];
+        let entry = Entry { epoch, time, commands, receipts: receipts.collect() };
         self.logs[partition.index()].push(entry.clone());
         executor.commit(entry).unwrap();
     }

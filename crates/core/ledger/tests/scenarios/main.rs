@@ -11,11 +11,12 @@ mod proofs;
 mod random;
 mod receipts;
 mod replica;
+mod times;
 mod transfers;
 
 use meridian_ledger::{
     ArchiveBatch, ArchiveOffset, Balance, CutoffNumber, OpeningResult, Placement, Posting, Record,
-    TransferId,
+    Timestamp, TransferId,
 };
 
 use crate::bank::{Bank, transfer};
@@ -50,6 +51,7 @@ fn the_longest_record_is_read_back_and_any_damage_to_it_is_found() {
         change: -i64::MAX,
         balance: Balance(-i64::MAX),
         cutoff: CutoffNumber(u64::MAX),
+        time: Timestamp(u64::MAX),
         counterparty: u64::MAX.try_into().ok(),
         previous: ArchiveOffset(u64::MAX),
         skip_link: u64::MAX,

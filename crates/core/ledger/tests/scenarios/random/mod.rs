@@ -12,7 +12,7 @@ use std::mem;
 
 use meridian_ledger::{
     Account, Advance, ArchiveOffset, CheckpointImage, Command, Entry, Epoch, Event,
-    ExecutionDigest, Partition, PartitionId, PassMessage, Placement, Record, Step,
+    ExecutionDigest, Partition, PartitionId, PassMessage, Placement, Record, Step, Timestamp,
 };
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -163,7 +163,9 @@ impl Cluster {
         let commands =
             if rng.random_ratio(1, 6) { Vec::new() } else { mem::take(&mut group.commands) };
         group.commands.extend(commands.iter().filter(|_| rng.random_ratio(1, 10)).cloned());
-        group.log.push(Entry { epoch, commands, receipts });
+        // The leaders' clocks disagree by several epochs, so the entries' times often go back.
+        let time = Timestamp(epoch.0 + (7 * epoch.0 + 5 * (partition + leader) as u64) % 11);
+        group.log.push(Entry { epoch, time, commands, receipts });
     }
 
     /// Gives a replica some of its inputs, or all of them, and lets it execute. Returns whether it
@@ -324,7 +326,10 @@ impl Cluster {
             let commands: Vec<_> = self.groups.iter().map(commands).collect();
             let windows: Vec<_> =
                 self.groups.iter().map(|it| self.lookup_needed(it, epoch)).collect();
-            let answers = naive.execute(Epoch(epoch as u64), &commands, &windows);
+            let entries = self.groups.iter().flat_map(|group| &group.log);
+            let times = entries.filter(|entry| entry.epoch.0 <= epoch as u64).map(|it| it.time);
+            let time = times.max().unwrap_or_default();
+            let answers = naive.execute(Epoch(epoch as u64), time, &commands, &windows);
             for ((id, group), answers) in self.placement.all().zip(&self.groups).zip(answers) {
                 let end = &group.history[epoch];
                 let events =

@@ -10,7 +10,8 @@ use meridian_ledger::DeclineReason::{
 use meridian_ledger::{
     Account, AccountId, AdminAction, AdminOp, AdminOpId, ArchiveOffset, AuditAction, AuditLog,
     Balance, Change, Command, Decision, DeclineReason, Epoch, Event, MemberId, Opening,
-    OpeningResult, Outcome, PartitionId, Placement, Refusal, Request, Transfer, TransferId,
+    OpeningResult, Outcome, PartitionId, Placement, Refusal, Request, Timestamp, Transfer,
+    TransferId,
 };
 
 const BALANCE_MAX: i128 = i64::MAX as i128;
@@ -63,6 +64,7 @@ impl NaiveLedger {
     pub fn execute(
         &mut self,
         epoch: Epoch,
+        time: Timestamp,
         logs: &[Vec<Command>],
         window_starts: &[ArchiveOffset],
     ) -> Vec<Vec<Event>> {
@@ -105,8 +107,8 @@ impl NaiveLedger {
                     self.post(transfer.debit, -amount(&transfer));
                     settled.push(transfer);
                 }
-                self.decisions.insert(id, Decision { transfer, outcome });
-                answers.push(Event::Decided(origin, Decision { transfer, outcome }));
+                self.decisions.insert(id, Decision { transfer, outcome, time });
+                answers.push(Event::Decided(origin, Decision { transfer, outcome, time }));
             }
         }
         settled.iter().for_each(|transfer| self.post(transfer.credit, amount(transfer)));
