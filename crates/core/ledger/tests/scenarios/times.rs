@@ -10,7 +10,7 @@ use crate::receipts::replay;
 
 /// The times of the decision and the postings under this ID, in all partitions.
 fn times(bank: &Bank, id: u128) -> Vec<u64> {
-    let records = bank.placement.all().flat_map(|it| bank.replica(it).records());
+    let records = bank.placement.all().flat_map(|it| bank.replica(it).archive.clone());
     let time = |(_, record)| match record {
         Record::Posted(Posting { transfer, time, .. }) => (transfer.0 == id).then_some(time.0),
         Record::Decided(Decision { transfer, time, .. }) => (transfer.id.0 == id).then_some(time.0),
