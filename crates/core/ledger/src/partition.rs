@@ -174,7 +174,8 @@ impl Partition {
         let state = &mut self.state;
         state.epoch = state.epoch.next();
         state.archive_digest = state.archive_digest.after(written);
-        state.digest.0 = messages.with(state.digest.0).with(state.archive_digest.0).0;
+        state.digest.0 =
+            messages.with(state.digest.0).with(state.archive_digest.0).with(state.time.0).0;
         self.epoch_end = self.records.end();
         self.take_requested_images();
         self.state.digest

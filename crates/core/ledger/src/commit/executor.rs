@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use crate::commit::epoch::{Phase, Step};
 use crate::commit::mailboxes::{Inbox, Outbox};
-use crate::commit::message::{Body, Checksum, time_checksum};
+use crate::commit::message::{Body, Checksum};
 use crate::commit::passes::{self, Route};
 use crate::commit::receipt::{Consumed, EpochChecksums};
 use crate::{
@@ -182,7 +182,7 @@ impl Executor {
             let Some(received) = self.inbox.complete(Phase::Requests) else {
                 return Ok(Advance::Blocked);
             };
-            self.partition.advance_time(received.time);
+            self.partition.advance_time(received.times.greatest);
             let votes = self.partition.vote(entry, &received.requests)?;
             self.send(votes.into_iter().map(Body::Votes));
         } else {
@@ -210,7 +210,7 @@ impl Executor {
         let time = if step.phase() == Phase::Requests { entry.time } else { Timestamp::default() };
         let messages: Vec<_> = bodies.map(|body| PassMessage { body, time }).collect();
         for (receiver, PassMessage { body, .. }) in (0..).map(PartitionId).zip(&messages) {
-            *sent = sent.wrapping_add(body.checksum(me, receiver, step));
+            *sent = sent.wrapping_add(body.checksum(me, receiver, step)).wrapping_add(time.0);
         }
         self.inbox.receive(me, step, messages[me.index()].clone());
         self.outbox.push(messages);
@@ -244,8 +244,7 @@ impl Executor {
             self.stable = self.stable.max(stable);
             self.outbox.forget_through(self.stable);
         }
-        let time = time_checksum(partition.time(), partition.id(), received.requests.len());
-        let traffic = sent.wrapping_sub(received.checksum).wrapping_add(time);
+        let traffic = sent.wrapping_sub(received.checksum).wrapping_sub(received.times.sum);
         let checksums = EpochChecksums { digest: partition.end_epoch(Checksum(traffic)), traffic };
 
         match self.receipts.pop_front() {

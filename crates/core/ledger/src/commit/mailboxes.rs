@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use crate::commit::epoch::{Phase, Step};
-use crate::commit::message::{Body, Requests, Verdicts, Votes};
+use crate::commit::message::{Body, Requests, Times, Verdicts, Votes};
 use crate::commit::receipt::Consumed;
 use crate::{Epoch, PartitionId, PassMessage, Timestamp};
 
@@ -21,9 +21,8 @@ pub(crate) struct Received {
     pub requests: Vec<Requests>,
     pub votes: Vec<Votes>,
     pub verdicts: Vec<Verdicts>,
-    /// The greatest time in the epoch's entries.
-    pub time: Timestamp,
-    /// The sum of their checksums.
+    pub times: Times,
+    /// The sum of their bodies' checksums.
     pub checksum: u64,
 }
 
@@ -33,7 +32,7 @@ impl Received {
             requests: vec![Requests::default(); partitions],
             votes: vec![Votes::default(); partitions],
             verdicts: vec![Verdicts::default(); partitions],
-            time: Timestamp::default(),
+            times: Times::default(),
             checksum: 0,
         }
     }
@@ -46,7 +45,7 @@ impl Received {
         let verdicts = senders().zip(self.verdicts.into_iter().map(Body::Verdicts));
         let all = requests.chain(votes).chain(verdicts);
         let messages = all.filter(|(sender, body)| *sender != me && !body.is_empty()).collect();
-        Consumed { time: self.time, messages }
+        Consumed { times: self.times, messages }
     }
 }
 
@@ -79,9 +78,10 @@ impl Inbox {
         }
     }
 
-    /// Completes the first epoch's messages from its receipt.
+    /// Completes the first epoch's messages from its receipt. This partition's own requests must have
+    /// been received, because the receipt's times include theirs.
     pub fn receive_consumed(&mut self, consumed: Consumed) {
-        self.epochs[0].time = self.epochs[0].time.max(consumed.time);
+        self.epochs[0].times = consumed.times;
         for (sender, body) in consumed.messages {
             let step = Step::of(self.first, body.phase());
             if self.awaited(sender).is_some_and(|awaited| awaited <= step) {
@@ -99,12 +99,10 @@ impl Inbox {
         let (place, partitions) = (step.epoch().since(self.first) as usize, self.awaited.len());
         self.epochs.resize_with(self.epochs.len().max(place + 1), || Received::empty(partitions));
         let received = &mut self.epochs[place];
+        received.times.add(time);
         received.checksum = received.checksum.wrapping_add(body.checksum(sender, self.me, step));
         match body {
-            Body::Requests(it) => {
-                received.requests[sender.index()] = it;
-                received.time = received.time.max(time);
-            }
+            Body::Requests(it) => received.requests[sender.index()] = it,
             Body::Votes(it) => received.votes[sender.index()] = it,
             Body::Verdicts(it) => received.verdicts[sender.index()] = it,
         }

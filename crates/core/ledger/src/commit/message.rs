@@ -95,11 +95,18 @@ impl Body {
     }
 }
 
-/// One partition's term of a sum that is zero if all partitions gave an epoch the same time. Each adds
-/// a checksum of its time, and subtracts the one that it expects the next partition to add.
-pub(crate) fn time_checksum(time: Timestamp, me: PartitionId, partitions: usize) -> u64 {
-    let added_by = |partition: usize| Checksum(time.0).with(0).with(partition as u64).0;
-    added_by(me.index()).wrapping_sub(added_by((me.index() + 1) % partitions))
+/// All that a partition keeps of the times in one epoch's messages.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct Times {
+    pub greatest: Timestamp,
+    /// Their wrapping sum, which serves as their checksum.
+    pub sum: u64,
+}
+
+impl Times {
+    pub fn add(&mut self, time: Timestamp) {
+        *self = Self { greatest: self.greatest.max(time), sum: self.sum.wrapping_add(time.0) };
+    }
 }
 
 /// A fast checksum that detects accidents. It is no defence against a forger.

@@ -19,8 +19,8 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use crate::commit::message::{Body, Requests};
-use crate::{Epoch, PartitionId, Placement, Timestamp};
+use crate::commit::message::{Body, Requests, Times};
+use crate::{Epoch, PartitionId, Placement};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Receipt {
@@ -34,8 +34,7 @@ pub struct Receipt {
 /// What a partition took from the others in an epoch.
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) struct Consumed {
-    /// The greatest time in the epoch's entries.
-    pub time: Timestamp,
+    pub times: Times,
     /// The messages that came from other partitions and were not empty.
     pub messages: Vec<(PartitionId, Body)>,
 }
@@ -59,8 +58,7 @@ pub struct ExecutionDigest(#[serde(with = "postcard::fixint::le")] pub(crate) u6
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct EpochChecksums {
     pub digest: ExecutionDigest,
-    /// The checksums of the messages that were sent, less those of the messages that were received,
-    /// plus the `time_checksum`.
+    /// The checksums of the messages that were sent, less those of the messages that were received.
     #[serde(with = "postcard::fixint::le")]
     pub traffic: u64,
 }
