@@ -316,7 +316,7 @@ fn fall_behind_with_receipts(world: &mut World) -> u64 {
     tuning.bounds.receipt_bytes = 1;
     world.restart(ALL);
     world.reach("the cluster is back to normal", World::is_normal);
-    world.hold(|packet| matches!(packet.message, Message::Progress(_)));
+    world.hold(|packet| matches!(packet.message, Message::Progress(..)));
     world.setup.request_gap = ms(5);
     world.start_load();
     world.wait_about_a_second();
