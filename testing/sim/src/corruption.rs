@@ -4,7 +4,9 @@
 //! reference. Every other check still applies to it, including those of its archives and its
 //! checkpoints. No other node may halt.
 
-use ledger::{AccountId, Divergence, PartitionId};
+use std::fmt::Display;
+
+use ledger::{AccountId, PartitionId};
 use node::Message;
 use replication::NodeId;
 
@@ -54,7 +56,7 @@ impl World<'_> {
     }
 
     /// Ends the process of a node that has found its result to be wrong.
-    pub fn halt(&mut self, node: NodeId, partition: PartitionId, why: Divergence) {
+    pub fn halt(&mut self, node: NodeId, partition: PartitionId, why: impl Display) {
         let message = format!("p{}: {} halts, because {why}", partition.0, name(node));
         check!(self.is_corrupt(node), "{message}");
         say!(self, Events, "{message}");

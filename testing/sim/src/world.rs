@@ -224,6 +224,12 @@ impl<'run> World<'run> {
                     self.send(Envelope { from: node, to, message, ledger: self.ledgers.active })
                 }
                 Effect::Disk(_) | Effect::VerifyImage(_) if self.machine(node).disk.has_failed => {}
+                // The store stops the node instead of installing such a checkpoint.
+                Effect::Disk(Job::Checkpoint { partition, image, .. })
+                    if image.check_accounts().is_err() =>
+                {
+                    return self.halt(node, partition, "its checkpoint is corrupt");
+                }
                 Effect::Disk(job) => self.begin_disk_job(node, job),
                 Effect::VerifyImage(image) => self.check_verify_image(node, *image),
                 Effect::Discard(_) => {}

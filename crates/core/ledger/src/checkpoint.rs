@@ -9,6 +9,11 @@
 //!
 //! Invariant: a row that changes either gets a later `last_record` or is marked as `amended`.
 //! Otherwise an incremental checkpoint would leave the change out, and a restart would lose it.
+//!
+//! Invariant: an image is neither stored nor loaded unless its rows match the sums that the partition
+//! keeps of them. The digest covers only the accounts that an epoch touches, so a row that was
+//! corrupted in memory could otherwise reach a second replica in a checkpoint. The two would then
+//! confirm each other's wrong results, and the healthy replicas would stop.
 
 use std::cmp::Ordering;
 use std::io::{self, Read, Write};
@@ -17,11 +22,11 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::model::account_table::{AccountTable, Page, Row, Rows};
+use crate::model::account_table::{AccountTable, Page, Row, RowChecksum, Rows};
 use crate::partition::State;
 use crate::{ArchiveOffset, Epoch, Partition, PartitionId};
 
-pub(crate) const VERSION: u8 = 11;
+pub(crate) const VERSION: u8 = 12;
 
 #[derive(Clone, Debug)]
 pub struct CheckpointImage {
@@ -61,6 +66,13 @@ impl CheckpointImage {
         self.rows.count()
     }
 
+    /// Fails if the rows do not match the partition's sums of them. It visits every account.
+    pub fn check_accounts(&self) -> io::Result<()> {
+        let mut unmatched = Unmatched::of(self.state());
+        self.rows.clone().into_pages().for_each(|page| unmatched.remove(&page));
+        unmatched.check()
+    }
+
     pub fn write_to(self, writer: &mut impl Write) -> io::Result<()> {
         self.write_changes(ArchiveOffset(0), writer)
     }
@@ -68,13 +80,21 @@ impl CheckpointImage {
     /// Writes what is needed to rebuild this image from any earlier one whose archive reaches
     /// `since`. Each page is released once it is written, so that the partition can change it in
     /// place again.
+    ///
+    /// It fails at the end if [`Self::check_accounts`] would, and its output must then be discarded.
     pub fn write_changes(self, since: ArchiveOffset, writer: &mut impl Write) -> io::Result<()> {
+        let mut unmatched = Unmatched::of(self.state());
         writer.write_all(&[VERSION])?;
         write_piece(writer, &(since, self.header))?;
-        self.rows.into_pages().try_for_each(|page| write_piece(writer, &changes(&page, since)))
+        for page in self.rows.into_pages() {
+            write_piece(writer, &changes(&page, since))?;
+            unmatched.remove(&page);
+        }
+        unmatched.check()
     }
 
     /// Reads what [`CheckpointImage::write_changes`] wrote, over an earlier image if it needs one.
+    /// Call [`Self::check_accounts`] on the last image before a replica starts from it.
     pub fn read_over(earlier: Option<Self>, reader: &mut impl Read) -> io::Result<Self> {
         let mut version = [0];
         reader.read_exact(&mut version)?;
@@ -95,6 +115,33 @@ impl CheckpointImage {
             rows: (0..header.pages).map(read_page).collect::<io::Result<Vec<_>>>()?.into(),
             header,
         })
+    }
+}
+
+/// The part of a partition's sums that the rows so far do not explain. It must end at zero.
+#[derive(Default, PartialEq)]
+struct Unmatched {
+    balance: i128,
+    checksum: RowChecksum,
+}
+
+impl Unmatched {
+    fn of(state: &State) -> Self {
+        let balances = state.positions.members.values().map(|position| position.balance);
+        Self { balance: balances.fold(0, i128::wrapping_add), checksum: state.row_checksum }
+    }
+
+    fn remove(&mut self, rows: &[Row]) {
+        for row in rows {
+            self.balance = self.balance.wrapping_sub(row.balance.0.into());
+            self.checksum.remove(row);
+        }
+    }
+
+    fn check(self) -> io::Result<()> {
+        let problem = "a checkpoint's accounts do not match their checksum or their members' \
+                       positions, so the memory of the node that took it may be faulty";
+        if self == Self::default() { Ok(()) } else { Err(invalid(problem)) }
     }
 }
 
@@ -146,7 +193,8 @@ impl Partition {
 
     /// Reads exactly what [`CheckpointImage::write_to`] wrote.
     pub fn read_from(reader: &mut impl Read) -> io::Result<Self> {
-        CheckpointImage::read_over(None, reader).map(Self::from)
+        let image = CheckpointImage::read_over(None, reader)?;
+        image.check_accounts().map(|()| image.into())
     }
 }
 

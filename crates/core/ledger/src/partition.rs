@@ -13,7 +13,7 @@ use crate::backup::cut::LatestCut;
 use crate::commit::dedup_window::DedupWindow;
 use crate::commit::message::Checksum;
 use crate::commit::receipt::Stability;
-use crate::model::account_table::AccountTable;
+use crate::model::account_table::{AccountTable, RowChecksum};
 use crate::query::feed::Feeds;
 use crate::query::skip_links::SkipLinks;
 use crate::verify::Round;
@@ -50,6 +50,7 @@ pub(crate) struct State {
     pub feeds: Feeds,
     pub skip_links: SkipLinks,
     pub positions: Positions,
+    pub row_checksum: RowChecksum,
     pub suspended: BTreeSet<MemberId>,
     pub admin: AdminState,
     /// Only the admin partition uses this.
@@ -81,6 +82,7 @@ impl Partition {
             feeds: Feeds::default(),
             skip_links: SkipLinks::default(),
             positions: Positions::default(),
+            row_checksum: RowChecksum::default(),
             suspended: BTreeSet::new(),
             admin: AdminState::default(),
             stability: Stability::at(Epoch::default(), &placement),

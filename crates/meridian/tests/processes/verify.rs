@@ -125,12 +125,15 @@ fn marked_bytes() -> Vec<u8> {
         .collect()
 }
 
-/// Changes the marked balance in a checkpoint file, and recomputes the checksums so that they are
-/// valid.
-fn forge_balance(path: &Path) {
+/// Swaps the marked balance with the one that is a unit higher, and recomputes the file's checksums.
+/// The sum is unchanged, because a node would not load the checkpoint otherwise.
+fn forge_balances(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
-    let at = bytes.windows(7).position(|it| it == marked_bytes()).unwrap();
-    bytes[at] ^= 2;
+    let mut higher = marked_bytes();
+    higher[0] ^= 2;
+    let places = [marked_bytes(), higher]
+        .map(|balance| bytes.windows(7).position(|it| it == balance).unwrap());
+    bytes.swap(places[0], places[1]);
     let (mut at, mut checksum) = (4, 0);
     while at < bytes.len() {
         let len = u32::from_le_bytes(bytes[at..at + 4].try_into().unwrap()) as usize;
@@ -152,7 +155,8 @@ fn a_flipped_byte_in_a_checkpoint_and_a_replica_that_has_diverged_are_named() {
     let dir = TestDir::new();
     let mut accounts =
         format!("account,member,opening_balance,overdraft_limit\n1,1,{MARKED_BALANCE},0\n");
-    (2..=2_000_000).for_each(|account| writeln!(accounts, "{account},1,5,0").unwrap());
+    writeln!(accounts, "2,1,{},0", MARKED_BALANCE + 1).unwrap();
+    (3..=2_000_000).for_each(|account| writeln!(accounts, "{account},1,5,0").unwrap());
     fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
     dir.succeed("lab up --dir . --accounts accounts.csv --partitions 1");
     let checkpoint = |node: &str| data(&dir, node).join("checkpoints/0");
@@ -175,15 +179,15 @@ fn a_flipped_byte_in_a_checkpoint_and_a_replica_that_has_diverged_are_named() {
     flip(&data(&dir, "a3").join(SEGMENT), 5000);
     assert_eq!(findings(&dir, &offline, 1), [json!(["damaged_archive", ["a3"], 0, SEGMENT, []])]);
     flip(&data(&dir, "a3").join(SEGMENT), 5000);
-    forge_balance(&checkpoint("a3"));
-    let unproved = json!(["unproved", ["a3"], 0, null, ["1"]]);
+    forge_balances(&checkpoint("a3"));
+    let unproved = json!(["unproved", ["a3"], 0, null, ["1", "2"]]);
     assert_eq!(findings(&dir, &offline, 1)[0], unproved);
 
     dir.succeed("lab up --dir .");
     let found = findings(&dir, VERIFY, 1);
     assert!(
         found.contains(&unproved)
-            && found.contains(&json!(["accounts_differ", ["a3"], 0, null, ["1"]]))
+            && found.contains(&json!(["accounts_differ", ["a3"], 0, null, ["1", "2"]]))
     );
     assert!(found.iter().all(|it| it[1] == json!(["a3"])), "{found:?}");
 

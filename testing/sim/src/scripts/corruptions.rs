@@ -15,6 +15,7 @@ use crate::world::World;
 scripts![
     follower_with_a_corrupt_balance_halts,
     leader_with_a_corrupt_balance_halts,
+    replica_with_a_corrupt_dormant_balance_halts_at_its_next_checkpoint,
     follower_that_takes_a_corrupt_verdict_halts,
     leader_that_takes_a_corrupt_verdict_halts,
     corrupt_leader_that_hears_no_other_result_logs_no_receipt,
@@ -28,6 +29,18 @@ fn follower_with_a_corrupt_balance_halts(world: &mut World) {
 fn leader_with_a_corrupt_balance_halts(world: &mut World) {
     corrupt_a_balance(world, A1);
     expect_halt(world, A1);
+}
+
+/// No transfer touches the account, so no digest shows the corruption.
+fn replica_with_a_corrupt_dormant_balance_halts_at_its_next_checkpoint(world: &mut World) {
+    world.quiesce();
+    world.corrupt_balance(A2.id(), world.clients.workload.probe_account(P1));
+    for _ in 0..300 {
+        if world.running().has(A2.id()) {
+            world.pay_until_settled(B2);
+        }
+    }
+    expect_halt(world, A2);
 }
 
 fn follower_that_takes_a_corrupt_verdict_halts(world: &mut World) {

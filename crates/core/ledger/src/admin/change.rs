@@ -86,6 +86,9 @@ impl Partition {
         if change.account().is_some_and(|it| self.placement().of_account(it) != self.id()) {
             return Ok(());
         }
+        let row =
+            |partition: &Self| change.account().and_then(|id| partition.accounts.get(id)).copied();
+        let before = row(self);
         match change {
             Change::Block(account) => self.set_status(account, AccountStatus::Blocked)?,
             Change::Unblock(account) => self.set_status(account, AccountStatus::Open)?,
@@ -95,9 +98,11 @@ impl Partition {
             Change::Suspend(member) => _ = self.state.suspended.insert(member),
             Change::Reinstate(member) => _ = self.state.suspended.remove(&member),
         }
-        if let Some(row) = change.account().and_then(|id| self.accounts.get(id))
+        if let Some((before, row)) = before.zip(row(self))
             && !matches!(change, Change::Fund(..))
         {
+            self.state.row_checksum.remove(&before);
+            self.state.row_checksum.add(&row);
             self.records.push(&Record::Amended {
                 account: row.id,
                 status: row.status,

@@ -17,6 +17,7 @@ use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
+use crate::commit::message::Checksum;
 use crate::{
     Account, AccountId, AccountStatus, ArchiveOffset, Balance, Map, MemberId, Opening,
     OverdraftLimit, Placement,
@@ -70,6 +71,32 @@ impl Row {
             status = AccountStatus::Suspended;
         }
         Account { id, member, balance, limit, status }
+    }
+}
+
+/// The sum of a checksum of each row. It is updated with every change of a row, and compared with
+/// the rows when a checkpoint is written or loaded.
+///
+/// It leaves out the balances, which the members' positions already add up, and `amended`, which a
+/// restore does not reproduce.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) struct RowChecksum(#[serde(with = "postcard::fixint::le")] u64);
+
+impl RowChecksum {
+    pub fn add(&mut self, row: &Row) {
+        self.0 = self.0.wrapping_add(Self::of(row));
+    }
+
+    pub fn remove(&mut self, row: &Row) {
+        self.0 = self.0.wrapping_sub(Self::of(row));
+    }
+
+    fn of(row: &Row) -> u64 {
+        let Row { id, member, balance: _, limit, status, last_record, amended: _, terms } = *row;
+        let rest = u64::from(u32::from_le_bytes(terms)) << 32
+            | u64::from(member.get()) << 8
+            | status as u64;
+        Checksum::default().with(id.get()).with(limit.get()).with(rest).with(last_record.0).0
     }
 }
 

@@ -24,6 +24,7 @@ impl Partition {
             None => {
                 self.records.push(&Record::Opened(opening));
                 self.accounts.push(row);
+                self.state.row_checksum.add(&row);
                 self.state.positions.open(row.member, row.balance.0);
                 OpeningResult::Opened
             }
@@ -44,7 +45,7 @@ pub(crate) fn book(
     account: &mut Row,
     source: PostingSource,
     balance: Balance,
-    State { positions, feeds, skip_links, time, .. }: &mut State,
+    State { positions, row_checksum, feeds, skip_links, time, .. }: &mut State,
     records: &mut ArchiveBatch,
 ) {
     let Row { id, member, last_record: previous, .. } = *account;
@@ -72,6 +73,8 @@ pub(crate) fn book(
         skip_link: skip_links.for_posting(id, cutoff, previous, records.end()),
         mark: FeedChecksum::default(),
     };
+    row_checksum.remove(account);
     account.last_record = feeds.write(posting, records);
     account.balance = balance;
+    row_checksum.add(account);
 }

@@ -76,7 +76,9 @@ impl Stack {
     pub fn load(&self, partition: PartitionId) -> io::Result<Checkpoint> {
         let image =
             self.0.iter().try_fold(None, |earlier, file| file.read_over(earlier).map(Some))?;
-        let (header, ledger) = (self.header(), Partition::from(image.expect("a stack has a file")));
+        let image = image.expect("a stack has a file");
+        image.check_accounts()?;
+        let (header, ledger) = (self.header(), Partition::from(image));
         if (ledger.id(), ledger.archive_end()) != (partition, header.archive_end) {
             return Err(damage(format!(
                 "the checkpoint of partition {} holds another partition, or contradicts its header",

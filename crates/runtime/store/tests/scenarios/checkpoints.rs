@@ -2,13 +2,14 @@
 
 use std::fs;
 
-use ledger::Partition;
+use ledger::{CheckpointImage, Partition};
 use node::disk::{Job, Stored};
+use replication::Applied;
 use replication::disk::GroupWrite;
 
 use crate::books::Books;
 use crate::fetching::newcomer_at;
-use crate::machine::{Machine, PARTITION, cut, entries, files_in, flip, len_of};
+use crate::machine::{Machine, PARTITION, cut, entries, files_in, flip, len_of, open_books};
 
 fn checkpoint_index(stored: &Stored) -> Option<u64> {
     stored.checkpoints.first().map(|checkpoint| checkpoint.applied.index)
@@ -165,4 +166,56 @@ fn changes_that_are_damaged_or_lost_are_not_passed_over() {
         assert_eq!(checkpoint_index(&machine.start()), None);
         assert!(machine.path("damaged/1/checkpoints/0.2").exists());
     }
+}
+
+/// Changes the last balance in these bytes that is still the opening balance of 2^40.
+fn corrupt_a_balance(bytes: &mut [u8]) {
+    let balance = postcard::to_stdvec(&(1_i64 << 40)).unwrap();
+    bytes[bytes.windows(balance.len()).rposition(|it| it == balance).unwrap()] ^= 2;
+}
+
+/// A founder whose checkpoint 10 holds accounts that have never been used.
+fn with_dormant_accounts() -> (Machine, Books) {
+    let (machine, (books, opened)) = (Machine::founder(&[PARTITION]), open_books());
+    machine.submit(Job::Archive(PARTITION, opened));
+    machine.checkpoint(&books, 10);
+    (machine, books)
+}
+
+#[test]
+fn a_node_with_a_corrupt_balance_in_memory_stops_and_keeps_the_checkpoint_before() {
+    let ((mut machine, books), mut bytes) = (with_dormant_accounts(), Vec::new());
+    books.ledger.image().write_to(&mut bytes).unwrap();
+    corrupt_a_balance(&mut bytes);
+    let image = CheckpointImage::read_over(None, &mut &bytes[..]).unwrap();
+    machine.submit(Job::Checkpoint {
+        partition: PARTITION,
+        applied: Applied::placeholder(20),
+        image,
+    });
+    assert!(machine.next().unwrap_err().to_string().contains("memory"));
+    assert_eq!(checkpoint_index(&machine.restart()), Some(10));
+}
+
+#[test]
+fn a_corrupt_balance_in_a_file_whose_checksums_are_valid_is_neither_fetched_nor_started_from() {
+    let (mut machine, _) = with_dormant_accounts();
+    let (path, peer) = (machine.path("checkpoints/0"), newcomer_at(&machine));
+    let mut bytes = fs::read(&path).unwrap();
+    corrupt_a_balance(&mut bytes);
+    let (mut at, mut checksum) = (4, 0);
+    while at < bytes.len() {
+        let len = u32::from_le_bytes(bytes[at..at + 4].try_into().unwrap()) as usize;
+        let mut hasher = crc32fast::Hasher::new_with_initial(checksum);
+        hasher.update(&bytes[at..at + 4]);
+        hasher.update(&bytes[at + 8..at + 8 + len]);
+        checksum = hasher.finalize();
+        bytes[at + 4..at + 8].copy_from_slice(&checksum.to_le_bytes());
+        // An empty frame ends a stream, and the next begins with a tag.
+        (at, checksum) = if len == 0 { (at + 12, 0) } else { (at + 8 + len, checksum) };
+    }
+    fs::write(&path, bytes).unwrap();
+
+    assert!(peer.fetch().is_none() && !peer.path("checkpoints/0").exists());
+    assert_eq!(checkpoint_index(&machine.restart()), None);
 }
