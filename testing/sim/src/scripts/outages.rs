@@ -187,6 +187,12 @@ fn one_wall_clock_is_wild(world: &mut World) {
         world.set_wall_clock(wild, lead_ms, percent);
         world.expect_service();
     }
+    for node in world.machines.iter().filter(|it| !W.has(it.id)).filter_map(|it| it.node()) {
+        let nodes = node.status().nodes;
+        let warned: Vec<_> = nodes.iter().filter(|it| it.clock_warning().is_some()).collect();
+        let is_right = matches!(warned[..], [it] if it.name == name(wild));
+        check!(is_right, "a status warns of the clocks of {warned:?}");
+    }
     world.restart(wild.into());
     world.expect_service();
     let site = if A.has(wild) { A } else { B };
