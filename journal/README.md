@@ -44,6 +44,7 @@ These ten decisions explain the system, and are best read in this order.
 - [05 Claim the ID and reserve the funds in parallel, and commit at the credit partition](decisions/05-claim-and-reserve-in-parallel.md) (35 answers a round sooner)
 - [10 Authorize a transfer and look up its ID before anything is logged](decisions/10-authorize-and-deduplicate-before-logging.md)
 - [35 Acknowledge a transfer after one Raft round](decisions/35-acknowledge-after-one-raft-round.md)
+- [110 Each epoch has one settlement time, which is the greatest that any leader has logged](decisions/110-one-settlement-time-for-each-epoch.md)
 
 ### Feeds, lookups, cut-offs and account changes
 
