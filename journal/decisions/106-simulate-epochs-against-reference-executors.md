@@ -73,10 +73,9 @@ The seeds are those of the build that first showed each bug. Each of the scripts
 The scripts in `scripts/corruptions.rs` flip a bit in a balance, or reverse a verdict as it arrives, at a follower and at a leader. The node must
 halt, no other node may, and a restart must cure it. A leader that hears no other replica's digest must log no receipt.
 
-They do not cover three cases, in which the product gives no protection that we know of:
+They do not cover two cases, in which the product gives no protection that we know of:
 
 - A corrupt node may answer its own clients wrongly until it halts.
-- The digest covers only what an epoch touches. A balance that is corrupted and then lies unused goes into that node's next full checkpoint.
 - Two replicas of a partition that take a message from the same corrupt sender confirm each other. The sum of the traffic then stops the admin
   partition, and the logged receipt cannot be taken back.
 
@@ -96,6 +95,7 @@ They do not cover three cases, in which the product gives no protection that we 
 | `checkpoint_arrives_after_the_log_has_passed_it` | It holds back only partition 0's appends. Holding all of them stalled partition 2, which now stops every transfer |
 | `read_after_a_lossy_recovery_shows_every_credit_that_it_has_acknowledged` | Its setup asked for a logged reservation, and now asks for the debit's entry |
 | `replica_whose_backlog_fills_for_moments_gets_its_role_back` | The script is unchanged. A full backlog is now also seen in heartbeats, because it no longer outlasts a node's iteration |
+| `returning_site_catches_up_within_its_rate_limit` | Receipts and times have made the missed entries larger, and at the script's rate they can take more than its 8 s. The limit is now the time that those bytes take at that rate, plus 0.5 s |
 | Those that use `expect_no_pause` | Stricter: a probe that loses its ID is no longer excused |
 | Those that use `ask_until_answered` | It returns as soon as the change is made. Moves can now finish within the 30 ms that it slept, so five scripts missed them |
 

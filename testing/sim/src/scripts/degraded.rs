@@ -6,7 +6,7 @@ use replication::Site;
 use super::helpers::P0;
 use super::scripts;
 use crate::clock::ms;
-use crate::failure::check;
+use crate::failure::{check, fail};
 use crate::invariants::group;
 use crate::nodes::*;
 use crate::world::World;
@@ -224,10 +224,16 @@ fn returning_site_catches_up_within_its_rate_limit(world: &mut World) {
     world.run(ms(500));
     let sent = world.p0_replica(B1).last.index - before;
     check!(sent <= 60, "b1 was sent {sent} entries in 50 ticks");
+    // New entries do not count against the limit, so the load must not lengthen this time.
+    let reference = world.invariants.reference(P0);
+    let missed = (before + sent + 1..).map_while(|index| reference.entry(index));
+    let bytes: u64 = missed.map(|entry| entry.data.len() as u64 + 64).sum();
+    let limit = ms(1000 * bytes / 6400 + 500);
     world.start_load();
-    world.expect("b1 catches up under load", |world| {
-        world.p0_replica(B1).last == world.p0_replica(A1).last
-    });
+    if !world.run_until(limit, |world| world.p0_replica(B1).last == world.p0_replica(A1).last) {
+        world.describe();
+        fail!(Stuck, "b1 has not caught up on {bytes} bytes in {limit:?} under load");
+    }
 }
 
 fn holders_leader_dies_as_the_link_returns(world: &mut World) {
