@@ -87,12 +87,13 @@ These ten decisions explain the system, and are best read in this order.
 ### The API, the clients and security
 
 - [08 Clients use a gRPC stream, and a user-space relay simulates the link](decisions/08-grpc-stream-and-delay-relay.md)
-- [23 Order a batch only where its transfers conflict, and let HTTP/2 slow a slow reader](decisions/23-batch-ordering-and-stream-backpressure.md)
+- [23 Order a batch only where its transfers conflict, and let HTTP/2 slow a slow reader](decisions/23-batch-ordering-and-stream-backpressure.md) (its default order is superseded by 111)
 - [24 The client pings a quiet stream, and fails over to the other site first](decisions/24-client-pings-and-fails-over.md) (one section superseded by 87)
 - [55 Certificate revocations are a grow-only set that spreads by gossip](decisions/55-revocations-spread-by-gossip.md)
 - [57 The Java and Python clients return an unknown outcome as a value](decisions/57-clients-return-unknown-as-a-value.md)
 - [88 Every answer carries an ordered ledger ID, and a client stops when it changes](decisions/88-ordered-ledger-id-in-every-answer.md)
 - [98 The client shares a `wire` crate with the API, and links no server code](decisions/98-the-client-links-no-server-code.md)
+- [111 Batches are independent by default, and an ordered payroll is logged as one chain](decisions/111-batches-are-independent-and-chains-keep-order.md)
 
 ### Operating a cluster
 

@@ -1,6 +1,6 @@
 # 23 Order a batch only where its transfers conflict, and let HTTP/2 slow a slow reader
 
-**Status:** Current. [54](54-fair-queueing-without-quotas.md) adds `any_order` and a share of the node for each member, and [50](50-transfer-lookups-go-to-the-leader.md) builds the lookup that answered 501.
+**Status:** Current, except that [111](111-batches-are-independent-and-chains-keep-order.md) makes order optional and a payroll fast. [54](54-fair-queueing-without-quotas.md) adds `any_order` and a share of the node for each member, and [50](50-transfer-lookups-go-to-the-leader.md) builds the lookup that answered 501.
 
 - The transfers of a JSON batch run one after another only where they share an ID or an account.
 - A client that stops reading its stream is slowed by HTTP/2 flow control, so the server needs no queue of replies for it.

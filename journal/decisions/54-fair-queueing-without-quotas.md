@@ -1,6 +1,6 @@
 # 54 Share a node by fair queueing, with no default quota
 
-**Status:** Current. [64](64-shed-calls-queued-for-500-ms.md) adds a bound on the time that a call may wait.
+**Status:** Current. [64](64-shed-calls-queued-for-500-ms.md) adds a bound on the time that a call may wait, and [111](111-batches-are-independent-and-chains-keep-order.md) removes `any_order`.
 
 - One member could fill a gateway's queue, and no default rate limit suits members whose sizes differ by a factor of 140.
 - Members now take turns, and a member is refused only when it holds several times the capacity that is still free.

@@ -58,7 +58,7 @@ func (a *Attacker) body(debit, credit, amount int) string {
 }
 
 func batchOf(bodies []string) string {
-	return `POST /v1/transfers/batch {"transfers":[` + strings.Join(bodies, ",") + "]}"
+	return `POST /v1/transfers/batch {"ordered":true,"transfers":[` + strings.Join(bodies, ",") + "]}"
 }
 
 func (a *Attacker) batch(bodies ...string) (outcomes []string) {

@@ -183,14 +183,14 @@ func (c *Client) note(call *Call) {
 }
 
 // sendBatch makes one attempt to send a member's transfers as a batch, and records each transfer as a separate call.
-func (c *Client) sendBatch(transfers []Call, anyOrder bool, node string) (allFinal bool) {
+func (c *Client) sendBatch(transfers []Call, ordered bool, node string) (allFinal bool) {
 	batch := Call{Kind: "batch", Who: transfers[0].Who}
 	var bodies []string
 	for _, transfer := range transfers {
 		_, body := transfer.request()
 		bodies = append(bodies, body)
 	}
-	batch.Ask.Body = fmt.Sprintf(`{"transfers":[%s],"any_order":%v}`, strings.Join(bodies, ","), anyOrder)
+	batch.Ask.Body = fmt.Sprintf(`{"transfers":[%s],"ordered":%v}`, strings.Join(bodies, ","), ordered)
 	answer, allFinal := c.exchange(batch, node), true
 	for i, transfer := range transfers {
 		transfer.Label, transfer.Node, transfer.Sent, transfer.Answered = "batch", node, answer.Sent, answer.Answered

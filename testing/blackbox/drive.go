@@ -127,6 +127,7 @@ func (d *Driver) startTraffic() {
 	for range 2 {
 		d.repeat(5*time.Millisecond, func() { d.fill(rich, sink) })
 		d.repeat(40*time.Millisecond, d.payAroundRingInBatch())
+		d.repeat(100*time.Millisecond, d.payOrderedPayroll())
 		d.repeat(400*time.Millisecond, d.nearOverflow())
 		d.repeat(300*time.Millisecond, func() { d.closeDuringCredits(rich) })
 		d.repeat(time.Second, func() { d.takeCutoff(rich, sink) })

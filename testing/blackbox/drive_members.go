@@ -13,6 +13,10 @@ import (
 // recognize those transfers.
 const ringAmount, batchedRingAmount = 12345, 54321
 
+// The amounts of the salaries that an ordered payroll must pay, and of those that it must decline. They too are used for
+// nothing else.
+const fundedSalary, unfundedSalary = 76543, 76541
+
 func (d *Driver) payment(from, to Account, amount int64) Call {
 	ask := Ask{ID: d.newID(), Debit: from.number, Credit: to.number, Amount: amount}
 	return Call{Kind: "transfer", Who: from.member, Ask: ask}
@@ -135,7 +139,7 @@ func (d *Driver) payAroundRing() func() {
 	}
 }
 
-// payAroundRingInBatch is like payAroundRing, but sends a whole lap of the ring as one batch. Each payment in the batch spends the
+// payAroundRingInBatch is like payAroundRing, but sends a whole lap of the ring as one ordered batch. Each payment in the batch spends the
 // credit of the one before it.
 func (d *Driver) payAroundRingInBatch() func() {
 	member := pick(banks)
@@ -145,10 +149,39 @@ func (d *Driver) payAroundRingInBatch() func() {
 		for i, from := range ring {
 			lap = append(lap, d.payment(from, ring[(i+1)%len(ring)], batchedRingAmount))
 		}
-		for !d.sendBatch(lap, false, d.anyNode()) && time.Now().Before(d.giveUp) {
+		for !d.sendBatch(lap, true, d.anyNode()) && time.Now().Before(d.giveUp) {
 			time.Sleep(20 * time.Millisecond)
 		}
 		d.order(pick(lap), d.anyNode())
+	}
+}
+
+// payOrderedPayroll returns a function that sends an ordered batch of debits of one account, which has funds for exactly the
+// first few. The others are slightly smaller, so any of them would settle if it overtook one of those. The batch is sent to
+// both sites at about the same time, and the money is then paid back.
+func (d *Driver) payOrderedPayroll() func() {
+	const funded = 8
+	member := pick(banks)
+	employer, staff := d.open(member, funded*fundedSalary, 0), d.open(member, 0, 0)
+	return func() {
+		var payroll []Call
+		for range funded {
+			payroll = append(payroll, d.payment(employer, staff, fundedSalary))
+		}
+		for range 1 + rand.IntN(4) {
+			payroll = append(payroll, d.payment(employer, staff, unfundedSalary))
+		}
+		send := func(node string) func() {
+			return func() {
+				time.Sleep(rand.N(5 * time.Millisecond))
+				for ; !d.sendBatch(payroll, true, node) && time.Now().Before(d.giveUp); node = d.across(node) {
+					time.Sleep(20 * time.Millisecond)
+				}
+			}
+		}
+		node := d.anyNode()
+		together(send(node), send(d.across(node)))
+		d.pay(staff, employer, funded*fundedSalary)
 	}
 }
 

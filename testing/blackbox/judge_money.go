@@ -104,6 +104,10 @@ func (v *Verdict) judgeTransfers() {
 		if f.Ask.Amount == batchedRingAmount {
 			v.require(f.Got.Outcome == "settled", "batch: each transfer sees those before it", f)
 		}
+		if f.Ask.Amount == fundedSalary || f.Ask.Amount == unfundedSalary {
+			isPaid := f.Got.Outcome == "settled"
+			v.require(isPaid == (f.Ask.Amount == fundedSalary), "batch: ordered debits of one account keep their order", f)
+		}
 		debit, credit := v.books[f.Ask.Debit], v.books[f.Ask.Credit]
 		either := func(status string) bool { return v.mayBe(status, debit, f) || v.mayBe(status, credit, f) }
 		reasonIsTrue := false

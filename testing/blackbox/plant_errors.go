@@ -112,6 +112,9 @@ var plantings = []Planting{
 	{"batch: each transfer sees those before it", func(p *EditedRecord) {
 		p.rule("transfer", func(c *Call) bool { return c.Ask.Amount == batchedRingAmount }, "declined", "insufficient_funds")
 	}},
+	{"batch: ordered debits of one account keep their order", func(p *EditedRecord) {
+		p.rule("transfer", func(c *Call) bool { return c.Ask.Amount == fundedSalary && c.HTTP == 200 }, "declined", "insufficient_funds")
+	}},
 	{linearizable, func(p *EditedRecord) { p.edit("read", p.overlapsRingPayment).Got.Balance = ringAmount / 2 }},
 	{"upkeep: a drained or evicted node serves no calls", func(p *EditedRecord) { p.cuts = []Cut{{To: never, Out: "b"}} }},
 	{"machines: a replaced or removed machine serves nobody", func(p *EditedRecord) { p.edit("read", status(200)).Node += gone }},

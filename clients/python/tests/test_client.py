@@ -121,6 +121,35 @@ async def test_each_of_many_calls_on_one_stream_gets_its_own_answer(client, home
     assert (home.streams, home.batch_max) == (1, 1000)
 
 
+async def test_an_ordered_batch_is_resent_in_order_without_what_is_final(client, home):
+    def script(call):
+        amounts = [transfer.amount for transfer in call.batch.transfers]
+        held_back = {3, 999} if len(home.calls) == 1 else set()
+        replies = [
+            retry("NOT_STARTED")
+            if amount in held_back
+            else wire.Reply(settled=wire.Settled(replayed=amount % 2))
+            for amount in amounts
+        ]
+        return wire.Reply(batch=wire.Replies(replies=replies))
+
+    home.script = script
+    transfers = [Transfer(id=UUID(int=number), debit=1, credit=2, amount=number) for number in range(1002)]
+    outcomes = await client.transfer_batch(transfers, ordered=True)
+    assert [outcome.replayed for outcome in outcomes] == [number % 2 == 1 for number in range(1002)]
+    sent = [[transfer.amount for transfer in call.batch.transfers] for call in home.calls]
+    assert sent == [list(range(1000)), [3, 999, 1000, 1001]]
+    assert all(call.batch.ordered for call in home.calls)
+
+
+async def test_a_batch_that_times_out_keeps_the_outcomes_that_are_final(client, home):
+    partial = wire.Reply(batch=wire.Replies(replies=[SETTLED, retry("OUTCOME_UNKNOWN")]))
+    home.script = lambda call: partial if len(call.batch.transfers) == 2 else None
+    first, second = await client.with_timeout(3).transfer_batch([PAYMENT, PAYMENT])
+    assert isinstance(first, Settled)
+    assert isinstance(second, Unknown)
+
+
 async def test_a_long_run_of_transfers_is_taken_a_window_at_a_time_and_reported_in_order(client, home):
     home.script = lambda call: wire.Reply(settled=wire.Settled(replayed=call.transfer.amount % 2))
     rest = iter(range(100))

@@ -90,6 +90,21 @@ impl TransferAnswer {
     }
 }
 
+impl From<TransferAnswer> for Reply {
+    fn from(answer: TransferAnswer) -> Self {
+        match answer {
+            TransferAnswer::Settled { time, replayed } => {
+                Self::Decided { outcome: Outcome::Settled, time, replayed }
+            }
+            TransferAnswer::Declined { reason, time, replayed } => {
+                Self::Decided { outcome: Outcome::Declined(reason), time, replayed }
+            }
+            TransferAnswer::Conflict => Self::Conflict,
+            TransferAnswer::Forbidden => Self::Forbidden,
+        }
+    }
+}
+
 impl BalanceAnswer {
     pub(crate) fn of(reply: Reply) -> Option<Self> {
         match reply {

@@ -26,6 +26,7 @@ use tonic::Streaming;
 use tonic::body::Body;
 use tonic::client::GrpcService;
 use uuid::Uuid;
+use wire::proto::call::Kind;
 use wire::proto::ledger_client::LedgerClient;
 use wire::{BATCH_MAX, proto};
 
@@ -70,7 +71,9 @@ pub enum NotSent {
     Full,
     #[error("the stream is broken")]
     Broken,
-    #[error("one call opens at most {OPENINGS_MAX} accounts")]
+    #[error(
+        "one call makes at most {BATCH_MAX} transfers, or opens at most {OPENINGS_MAX} accounts"
+    )]
     TooLarge,
 }
 
@@ -244,14 +247,14 @@ struct Messages {
 
 impl Messages {
     /// Packs the queued calls into messages. Small calls share one message, which is sent first.
-    /// Each batch of account openings gets its own message, and a ping is an empty message.
+    /// Each batch of transfers or of account openings gets its own message, and a ping is an empty message.
     fn pack(&mut self) {
         let mut small = Vec::with_capacity(self.due.len());
         for outgoing in self.due.drain(..) {
             match outgoing {
                 Outgoing::Ping => self.packed.push_back(Vec::new()),
                 Outgoing::Call(call)
-                    if matches!(call.kind, Some(proto::call::Kind::Openings(_))) =>
+                    if matches!(call.kind, Some(Kind::Openings(_) | Kind::Batch(_))) =>
                 {
                     self.packed.push_back(vec![call]);
                 }
@@ -281,7 +284,9 @@ impl Calls {
     /// Queues a call, whose reply will carry `tag`. This never blocks, and may be called from any
     /// thread.
     pub fn send(&self, tag: u64, call: Call) -> Result<(), NotSent> {
-        if matches!(&call, Call::OpenAccounts(openings, _) if openings.len() > OPENINGS_MAX) {
+        if matches!(&call, Call::OpenAccounts(openings, _) if openings.len() > OPENINGS_MAX)
+            || call.transfers().len() > BATCH_MAX
+        {
             return Err(NotSent::TooLarge);
         }
         let call = proto::Call { tag, kind: Some(wire::encode_call(&call)) };

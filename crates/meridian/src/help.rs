@@ -8,7 +8,10 @@ use crate::commands::Command;
 /// Each heading, with the names of its commands in the order in which they are shown.
 const GROUPS: &[(&str, &str)] = &[
     ("Try it out", "demo lab"),
-    ("Transfers and accounts", "transfer balance lookup statement feed accounts members cutoff"),
+    (
+        "Transfers and accounts",
+        "transfer batch balance lookup statement feed accounts members cutoff",
+    ),
     ("Set up a cluster", "init pack install node witness"),
     ("Watch and inspect", "status console verify audit"),
     ("Maintenance", "drain evict machines certs limits"),

@@ -77,6 +77,8 @@ pub struct Figures {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub flood: Option<load::FloodFigures>,
     #[serde(flatten)]
+    pub payrolls: Option<crate::PayrollFigures>,
+    #[serde(flatten)]
     pub surge: Option<SurgeFigures>,
     #[serde(flatten)]
     pub restore: Option<RestoreFigures>,
@@ -204,6 +206,7 @@ impl Figures {
             fault: FaultFigures::new(&timeline, span, marks),
             cutoffs: seen.cutoffs,
             flood: None,
+            payrolls: None,
             restore: None,
             recover: None,
             surge: seen.surge,

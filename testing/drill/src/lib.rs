@@ -12,6 +12,7 @@ mod faults;
 mod figures;
 mod machines;
 mod overload;
+mod payrolls;
 mod plot;
 mod recover;
 mod restore;
@@ -23,11 +24,12 @@ mod testbed;
 use std::time::Duration;
 
 use anyhow::Result;
-use load::Flood;
+use load::{Flood, Payrolls};
 
 pub use cutoffs::CutoffFigures;
 pub use drills::{Drill, DrillOptions};
 pub use figures::Figures;
+pub use payrolls::PayrollFigures;
 pub use recover::Disaster;
 pub use testbed::{Progress, Settings, Testbed, open_accounts};
 
@@ -35,18 +37,30 @@ pub use testbed::{Progress, Settings, Testbed, open_accounts};
 const LATENCY_LIMIT: Duration = Duration::from_millis(20);
 
 /// Sends the contract workload, and injects no fault. With `flood`, one member also sends that many
-/// lookups a second.
-pub fn bench(testbed: Testbed, flood: Option<u64>) -> Result<Figures> {
+/// lookups a second. With `ordered_payrolls`, one member also sends payrolls, ordered or not.
+pub fn bench(
+    testbed: Testbed,
+    flood: Option<u64>,
+    ordered_payrolls: Option<bool>,
+) -> Result<Figures> {
     let (workload, span) = (testbed.workload(), testbed.settings.span);
     let flood = flood
         .map(|rate| Flood::start(&testbed.cluster, &testbed.population, workload.clone(), rate));
     let flood = flood.transpose()?;
+    let payrolls = ordered_payrolls
+        .map(|ordered| Payrolls::start(&testbed.cluster, &testbed.load, ordered, span))
+        .transpose()?;
     let mut run = run::Run::start(testbed, workload)?;
     run.stream.end_at(span);
     run.wait_until(span);
     let flood = flood.map(Flood::stop);
+    let waits = payrolls.map(Payrolls::finish).transpose()?;
     run.require_pace(Duration::ZERO..span);
     let mut figures = Figures { flood, ..run.finish()? };
     figures.missed.extend(figures.cutoffs.as_ref().and_then(CutoffFigures::missed));
+    if let (Some(waits), Some(ordered), Some(p50)) = (waits, ordered_payrolls, figures.p50_ms) {
+        figures.payrolls = PayrollFigures::new(waits, ordered, p50);
+    }
+    figures.missed.extend(figures.payrolls.as_ref().and_then(PayrollFigures::missed));
     Ok(figures)
 }

@@ -99,6 +99,7 @@ impl Figures {
             let fates = format!("{answered_per_s}/s answered, {rate_limited_per_s}/s told to wait");
             rows.push(("Flood", format!("{sent_per_s} lookups/s from one member: {fates}")));
         }
+        rows.extend(self.payrolls.as_ref().map(|payrolls| ("Payrolls", payrolls.to_string())));
         rows.extend(self.cutoffs.as_ref().map(|cutoffs| ("Cut-offs", cutoffs.to_string())));
         rows.extend(self.restore.as_ref().map(|restore| ("Backups", restore.to_string())));
         let recoveries = self.recover.iter().flat_map(|recover| &recover.recoveries);

@@ -8,12 +8,13 @@ use checker::{AdminAttempt, Answer, Attempt, Checker, Event, Request, Verdict};
 use ledger::{DeclineReason, OpeningResult, Outcome, Refusal, Transfer};
 use node::{CallId, Input, Time};
 use replication::NodeId;
-use service::{Call, Caller, Reply, RetryReason};
+use service::{Call, Caller, Chain, Reply, RetryReason};
 use uuid::Uuid;
 
 use crate::clock::ms;
 use crate::coverage::Seen;
 use crate::failure::check;
+use crate::invariants::Predecessors;
 use crate::nodes::{self, A, DATA, name};
 use crate::recovery::FIRST_LEDGER;
 use crate::rng::SimRng;
@@ -30,8 +31,10 @@ pub struct Clients {
     pub workload: Workload,
     /// The newest ledger from which the clients have had an answer.
     pub ledger: Uuid,
-    /// Every call to the active ledger. A call's ID is its index here.
+    /// Every call to the active ledger. A call's ID is its index here. A chain is recorded as one
+    /// call for each of its transfers, and the node knows it by the first one's ID.
     pub calls: Vec<Sent>,
+    pub predecessors: Predecessors,
     /// When the link between the sites was cut and healed.
     pub cuts: Vec<(Time, checker::Fault)>,
     /// When the next new request is made, or `Time::MAX` while the load is stopped.
@@ -46,6 +49,8 @@ pub struct Sent {
     pub node: NodeId,
     pub caller: Caller,
     pub call: Call,
+    /// The chain that was sent, if this is its first transfer.
+    pub chain: Option<Chain>,
     pub at: Time,
     pub reply: Option<(Time, Reply)>,
 }
@@ -65,6 +70,7 @@ impl Clients {
             workload: Workload::new(setup.placement, rng),
             ledger: FIRST_LEDGER,
             calls: Vec::new(),
+            predecessors: Predecessors::default(),
             cuts: Vec::new(),
             next_request: Time::MAX,
             pending: Vec::new(),
@@ -164,13 +170,15 @@ impl World<'_> {
         }
         let id = CallId(self.clients.calls.len() as u64);
         say!(self, Calls, "call {} to {}: {caller:?} {call:?}", id.0, name(node));
-        self.clients.calls.push(Sent {
-            node,
-            caller,
-            call: call.clone(),
-            at: self.now,
-            reply: None,
-        });
+        self.note_order(call.transfers());
+        let (calls, at) = (&mut self.clients.calls, self.now);
+        let sent = |call| Sent { node, caller, call, chain: None, at, reply: None };
+        if let Call::Chain(chain) = &call {
+            calls.extend(chain.transfers().iter().copied().map(Call::Transfer).map(sent));
+            calls[id.0 as usize].chain = Some(chain.clone());
+        } else {
+            calls.push(sent(call.clone()));
+        }
         self.give(node, Input::Call(id, caller, call));
         id
     }
@@ -248,6 +256,40 @@ impl World<'_> {
             name(node),
             id.0
         );
+        match self.clients.calls[id.0 as usize].chain.clone() {
+            Some(chain) => self.replied_to_chain(node, id, chain, reply),
+            None => self.take_reply(node, id, reply),
+        }
+    }
+
+    /// Takes the reply to each transfer. The client then resends those that got `retry`, in order.
+    fn replied_to_chain(&mut self, node: NodeId, first: CallId, chain: Chain, reply: Reply) {
+        let len = chain.transfers().len();
+        let replies = if let Reply::Batch(replies) = reply { replies } else { vec![reply; len] };
+        check!(replies.len() == len, "a chain of {len} is answered with {replies:?}");
+        let mut rest = Vec::new();
+        for ((id, reply), &transfer) in (first.0..).zip(replies).zip(chain.transfers()) {
+            let is_retry = matches!(reply, Reply::Retry(_));
+            self.take_reply(node, CallId(id), reply);
+            if is_retry || !self.clients_accept_ledger() {
+                rest.push(transfer);
+            }
+        }
+        self.trace.coverage.note_if(rest.is_empty(), Seen::ChainAnswered);
+        self.trace.coverage.note_if((1..len).contains(&rest.len()), Seen::ChainAnsweredInPart);
+        let (call, rest) = (Call::Chain(chain), Chain::new(rest));
+        let soon = self.now + self.rng.millis(10..=150);
+        self.clients.pending.retain_mut(|request| match &rest {
+            Some(rest) if request.call == call => {
+                (request.call, request.next_try) = (Call::Chain(rest.clone()), soon);
+                true
+            }
+            _ => request.call != call,
+        });
+        self.clients.find_due();
+    }
+
+    fn take_reply(&mut self, node: NodeId, id: CallId, reply: Reply) {
         let Sent { caller, call, at, .. } = &self.clients.calls[id.0 as usize];
         let (caller, call, sent) = (*caller, call.clone(), *at);
         match (&call, &reply) {

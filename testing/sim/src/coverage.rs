@@ -27,6 +27,8 @@ pub enum Seen {
     Replayed,
     Conflict,
     Forbidden,
+    ChainAnswered,
+    ChainAnsweredInPart,
     Read,
     Lookup,
     LookupOfNothing,

@@ -71,6 +71,7 @@ impl World<'_> {
         let references = self.invariants.references();
         let any_undecided = references.iter().any(|it| it.undecided_transfers > 0);
         self.trace.coverage.note_if(any_undecided, Seen::TransferLeftUndecided);
+        self.check_order();
         let verdict = self.clients.verdict(&self.readers.history);
         check!(verdict.violations() == 0, "the history breaks a promise\n{verdict}");
         self.check_earlier_histories();

@@ -1,11 +1,11 @@
 //! The requests that clients make. A few accounts are near their limits, so most transfers contend
-//! for funds. Mixed in are repeats, reused IDs, callers who do not own the account, unknown
+//! for funds. Mixed in are chains, repeats, reused IDs, callers who do not own the account, unknown
 //! accounts, and amounts that overflow.
 
 use ledger::{
     AccountId, Amount, Balance, MemberId, Opening, PartitionId, Placement, Transfer, TransferId,
 };
-use service::{Call, Caller};
+use service::{Call, Caller, Chain};
 
 use crate::admin_workload::AdminWorkload;
 use crate::rng::SimRng;
@@ -14,6 +14,7 @@ const MEMBERS: u64 = 3;
 const AMOUNT_MAX: u64 = 120;
 /// Accounts opened during the run are numbered from here, and no transfer names them.
 const LATE_ACCOUNTS: u64 = 1 << 40;
+const SCRIPTED_ACCOUNTS: u64 = 1 << 30;
 const UNKNOWN_ACCOUNT: u64 = u64::MAX;
 
 pub struct Workload {
@@ -28,6 +29,8 @@ pub struct Workload {
     /// For each partition, two accounts with ample funds. Transfers between them probe whether the
     /// partition is serving.
     probes: Vec<[Opening; 2]>,
+    /// The accounts that a script has opened for itself.
+    scripted: Vec<Opening>,
     transfers: Vec<Transfer>,
     ids: u128,
     late_accounts: u64,
@@ -36,6 +39,7 @@ pub struct Workload {
 #[derive(Clone, Copy)]
 enum RequestKind {
     Transfer,
+    Chain,
     Repeat,
     OtherContent,
     Read,
@@ -68,6 +72,7 @@ impl Workload {
             hot_percent,
             unknown_credit_percent,
             probes,
+            scripted: Vec::new(),
             transfers: Vec::new(),
             ids: 0,
             late_accounts: LATE_ACCOUNTS,
@@ -81,9 +86,9 @@ impl Workload {
         self.contended.push(opening(13, 0, 0));
     }
 
-    /// The accounts that exist before the first transfer.
+    /// The accounts that exist before any transfer names them.
     pub fn openings(&self) -> Vec<Opening> {
-        [self.contended.as_slice(), self.probes.as_flattened()].concat()
+        [self.contended.as_slice(), self.probes.as_flattened(), &self.scripted].concat()
     }
 
     pub fn transfers(&self) -> impl Iterator<Item = Transfer> {
@@ -103,13 +108,20 @@ impl Workload {
         if self.admin.percent > 0 && rng.percent(self.admin.percent) {
             return self.admin.next(rng.pick(&self.contended), account(UNKNOWN_ACCOUNT), rng);
         }
-        let kind =
-            rng.weighted(&[(50, Transfer), (12, Repeat), (6, OtherContent), (30, Read), (2, Open)]);
+        let kind = rng.weighted(&[
+            (50, Transfer),
+            (5, Chain),
+            (12, Repeat),
+            (6, OtherContent),
+            (30, Read),
+            (2, Open),
+        ]);
         let transfer = match (kind, self.earlier_transfer(rng)) {
             (Read, _) => {
                 let account = self.any_account(rng);
                 return (self.caller(account, rng), Call::Balance(account));
             }
+            (Chain, _) => return self.chain(rng),
             (Open, _) => return (Caller::Operator, self.late_openings(rng)),
             (Repeat, Some(earlier)) => earlier,
             (OtherContent, Some(earlier)) => self.transfer(earlier.id, rng),
@@ -119,6 +131,39 @@ impl Workload {
             }
         };
         (self.caller(transfer.debit, rng), Call::Transfer(transfer))
+    }
+
+    /// Returns an account that only the script will use. The script must open it.
+    pub fn script_opening(&mut self, balance: i64) -> Opening {
+        let opening = opening(SCRIPTED_ACCOUNTS + self.scripted.len() as u64, balance, 0);
+        self.scripted.push(opening);
+        opening
+    }
+
+    pub fn script_transfer(&mut self, debit: AccountId, credit: AccountId, units: u64) -> Transfer {
+        let transfer = Transfer::new(self.new_id(), debit, credit, amount(units));
+        self.transfers.push(transfer.expect("the accounts differ"));
+        self.transfers[self.transfers.len() - 1]
+    }
+
+    /// Returns debits of one account. Some reuse an earlier transfer's ID, with or without its content.
+    fn chain(&mut self, rng: &mut SimRng) -> (Caller, Call) {
+        let (debit, len) = (self.any_account(rng), rng.within(2..=6));
+        let mut transfers: Vec<Transfer> = Vec::new();
+        while transfers.len() < len {
+            let earlier = self.earlier_transfer(rng).filter(|_| rng.percent(20));
+            let earlier = earlier.filter(|earlier| transfers.iter().all(|it| it.id != earlier.id));
+            let id = earlier.map_or_else(|| self.new_id(), |earlier| earlier.id);
+            let (credit, units) = (self.any_account(rng), rng.within(1..=AMOUNT_MAX));
+            if let Some(earlier) = earlier.filter(|earlier| earlier.debit == debit) {
+                transfers.push(earlier);
+            } else if let Ok(transfer) = Transfer::new(id, debit, credit, amount(units)) {
+                self.transfers.push(transfer);
+                transfers.push(transfer);
+            }
+        }
+        let chain = Chain::new(transfers).expect("the transfers form a chain");
+        (self.caller(debit, rng), Call::Chain(chain))
     }
 
     /// Returns a transfer that has enough funds, and involves no other partition.

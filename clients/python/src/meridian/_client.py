@@ -2,6 +2,7 @@
 
 import asyncio
 import copy
+import itertools
 from collections import deque
 from collections.abc import AsyncGenerator, Iterable, Sequence
 from os import PathLike
@@ -14,11 +15,18 @@ import grpc
 from meridian import _decode as decode
 from meridian import _model as model
 from meridian._ledger import Ledger
+from meridian._link import BATCH_MAX
 from meridian._router import Router
 from meridian.v1 import ledger_pb2 as wire
 
 File = str | PathLike[str]
 FOLLOW_PAUSE_SECONDS = 0.02
+
+
+def _encode(transfer: model.Transfer) -> wire.Transfer:
+    return wire.Transfer(
+        id=transfer.id.bytes, debit=transfer.debit, credit=transfer.credit, amount=transfer.amount
+    )
 
 
 class Client:
@@ -84,13 +92,35 @@ class Client:
 
         Cancelling this coroutine does not cancel the transfer.
         """
-        message = wire.Transfer(
-            id=transfer.id.bytes, debit=transfer.debit, credit=transfer.credit, amount=transfer.amount
-        )
         try:
-            return decode.outcome(await self._call(wire.Call(transfer=message)))
+            return decode.outcome(await self._call(wire.Call(transfer=_encode(transfer))))
         except model.NoAnswer as error:
             return model.Unknown(str(error))
+
+    async def transfer_batch(
+        self, transfers: Iterable[model.Transfer], *, ordered: bool = False
+    ) -> list[model.Outcome]:
+        """Submits a batch of any length, 1,000 transfers at a time, and returns their outcomes in order.
+
+        If `ordered`, they take effect as if they had been sent one after another, even across retries.
+        Otherwise they are independent. The timeout runs from the last time that any of them got a final
+        answer. Send those whose outcome is `Unknown` again, in the same order.
+        """
+        pinned, unanswered = self._pinned(), dict(enumerate(map(_encode, transfers)))
+        outcomes: dict[int, model.Outcome] = {}
+        while sent := dict(itertools.islice(unanswered.items(), BATCH_MAX)):
+            call = wire.Call(batch=wire.Batch(transfers=sent.values(), ordered=ordered))
+            try:
+                replies = decode.batch(await pinned._call(call), len(sent))
+            except model.NoAnswer as error:
+                outcomes.update(dict.fromkeys(unanswered, model.Unknown(str(error))))
+                break
+            for place, reply in zip(sent, replies, strict=True):
+                if not reply.HasField("retry"):
+                    outcomes[place] = decode.outcome(reply)
+                    del unanswered[place]
+            await asyncio.sleep(max(reply.retry.retry_after_ms for reply in replies) / 1000)
+        return [outcomes[place] for place in range(len(outcomes))]
 
     async def transfer_all(
         self, transfers: Iterable[model.Transfer], *, window: int = 256

@@ -22,6 +22,14 @@ def outcome(reply: wire.Reply) -> model.Outcome:
     return model.Unknown(str(failure(reply)))
 
 
+def batch(reply: wire.Reply, count: int) -> list[wire.Reply]:
+    """Returns the replies to a batch of `count` transfers, of which at least one is final."""
+    replies = list(reply.batch.replies)
+    if len(replies) != count or all(each.HasField("retry") for each in replies):
+        raise model.NoAnswer(str(failure(reply)))
+    return replies
+
+
 def failure(reply: wire.Reply) -> model.MeridianError:
     """Returns the exception for a reply that is not of the expected kind."""
     problem = getattr(reply, reply.WhichOneof("kind") or "tag")

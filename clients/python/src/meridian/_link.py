@@ -142,6 +142,9 @@ class Link:
                 ledger.check()
                 batch = wire.Calls()
                 for tag in list(itertools.islice(self._unsent, BATCH_MAX)):
+                    # A batch of transfers fills a message, so that the message stays within the size limit.
+                    if batch.calls and batch.calls[-1].HasField("batch"):
+                        break
                     attempt = self._unsent.pop(tag)
                     if attempt.ledger is not ledger:
                         attempt.fail("the ledger has changed")

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use ledger::DeclineReason;
-use meridian_client::{BalanceAnswer, Client, Endpoint, Options, TransferAnswer, status};
+use meridian_client::{BalanceAnswer, Batch, Client, Endpoint, Options, TransferAnswer, status};
 use service::{Call, Caller, Mode, Reply, RetryReason};
 
 use crate::client;
@@ -40,6 +40,30 @@ async fn each_of_many_calls_at_once_gets_its_own_answer() {
         (bank.balance(account(1)).await.unwrap(), emptied.balance.0),
         (BalanceAnswer::Account(emptied), 0)
     );
+}
+
+#[tokio::test]
+async fn a_long_ordered_batch_keeps_its_order_through_lost_replies_and_a_refusing_site() {
+    let world = World::start();
+    behave(&world.nodes, Behaviour::LoseReplies);
+    let bank = client(&world, member(7));
+    // Only the last transfer fits in what the first 999 leave, and only if they come first.
+    let amount = |id| if (999..2_499).contains(&id) { 2 } else { 1 };
+    let transfers = (0..2_500).map(|id| transfer(id, 1, 2, amount(id))).collect();
+    let batch = Batch { transfers, ordered: true };
+    let (answers, ()) = tokio::join!(bank.transfer_batch(&batch), async {
+        until(async || received(&world.nodes) > 1).await;
+        behave(&world.nodes[..3], Behaviour::Refuse(RetryReason::NoQuorum));
+        behave(&world.nodes[3..], Behaviour::Serve);
+    });
+    for (id, answer) in (0..).zip(answers.unwrap()) {
+        assert_eq!(
+            matches!(answer.unwrap(), TransferAnswer::Settled { .. }),
+            amount(id) == 1,
+            "{id}"
+        );
+    }
+    assert_eq!(world.balance(2), 1_000);
 }
 
 #[tokio::test]

@@ -28,11 +28,12 @@ pub struct Tuning {
     /// How long a node that is shutting down allows for its peers to hear that it is stopping, and
     /// again for them to hear that it has stopped.
     pub shutdown_notice: Duration,
-    /// The most calls that a gateway holds, whether they are running or queued. A call that opens
-    /// many accounts counts as several.
+    /// The most calls that a gateway holds, whether they are running or queued. A chain of
+    /// transfers counts as that many calls, and a call that opens many accounts counts as several.
     pub calls_max: usize,
     /// The lower bound of the gateway's concurrency limit. This many calls may run at a time,
-    /// however slow the cluster is.
+    /// however slow the cluster is. It leaves room for a full batch beside the usual calls, so that
+    /// neither waits for the other.
     pub concurrency_min: usize,
     /// A checkpoint is due after about this many bytes of log. A partition with many accounts waits
     /// for more.
@@ -92,7 +93,7 @@ impl Default for Tuning {
             hand_over_within: Duration::from_secs(3),
             shutdown_notice: Duration::from_millis(150),
             calls_max: 16_384,
-            concurrency_min: 1024,
+            concurrency_min: 1280,
             checkpoint_after_bytes: 64 << 20,
             dedup_window: ledger::Partition::DEDUP_WINDOW,
             bounds: Bounds::default(),

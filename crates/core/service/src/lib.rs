@@ -4,6 +4,7 @@
 //! formats are in the `wire` and `api` crates, so that the types and the formats can change
 //! independently.
 
+mod batch;
 mod machines;
 mod pages;
 mod status;
@@ -18,6 +19,7 @@ use ledger::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use batch::{Batch, Chain};
 pub use machines::MachineChange;
 pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
 pub use status::{CatchUp, DrainState, MachineStatus, Mode, NodeStatus, PartitionStatus, Status};
@@ -54,6 +56,11 @@ impl Caller {
 pub enum Call {
     /// Moves money between two accounts. It is idempotent: a transfer ID takes effect at most once.
     Transfer(Transfer),
+    /// A client's batch. The API splits it into transfers and chains, so a node never gets one.
+    Batch(Batch),
+    /// Makes the transfers of a chain, in their order. The reply is a [`Reply::Batch`], unless one
+    /// reply holds for all of them.
+    Chain(Chain),
     /// A linearizable read of an account.
     Balance(AccountId),
     /// Asks for the decision on a transfer ID, and never executes the transfer. Operators may ask,
@@ -83,6 +90,16 @@ impl Call {
         Self::OpenAccounts(openings, Attribution::default())
     }
 
+    /// Returns the transfers that the call makes.
+    pub fn transfers(&self) -> &[Transfer] {
+        match self {
+            Self::Transfer(transfer) => std::slice::from_ref(transfer),
+            Self::Batch(batch) => &batch.transfers,
+            Self::Chain(chain) => chain.transfers(),
+            _ => &[],
+        }
+    }
+
     /// Returns the field in which the API records who made the call and when, if the call goes in
     /// the audit log. The API takes the name from the certificate, so a client cannot choose it.
     pub fn attribution_mut(&mut self) -> Option<&mut Attribution> {
@@ -107,6 +124,8 @@ pub enum Reply {
     /// The ID of the transfer or admin operation was already used with different content. This call
     /// had no effect.
     Conflict,
+    /// The reply to each transfer of a batch or a chain, in order. Some may be [`Self::Retry`].
+    Batch(Vec<Reply>),
     /// The account as it was at some instant during the call.
     Account(Account),
     /// The account that was read does not exist.
@@ -162,6 +181,9 @@ pub enum RetryReason {
     RateLimited,
     /// The node is starting, stopping or drained, or its site is evicted. The call was not started.
     Draining,
+    /// The transfer waited for an earlier one in its batch, which has no final answer, or the batch
+    /// ran out of time.
+    NotStarted,
 }
 
 impl RetryReason {
@@ -183,6 +205,9 @@ impl RetryReason {
             }
             Self::Draining => {
                 "this node is starting, stopping or out of service; send the same request to another node"
+            }
+            Self::NotStarted => {
+                "this transfer was not started, because an earlier one in the batch has no final answer or the batch ran out of time; resend those marked retry, in the same order"
             }
             Self::Witness => {
                 "the witness holds no accounts; send the request to a node of either site"

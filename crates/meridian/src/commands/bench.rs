@@ -27,6 +27,7 @@ Example:
   meridian bench --rate 5000 --seconds 20 --accounts 100000 --plot latency.svg
   meridian bench --rate 5000 --seconds 20 --accounts 140 --near-limits
   meridian bench --flood 200000
+  meridian bench --payrolls ordered
   meridian bench --seconds 300 --cutoff-every 30
   meridian bench --cluster cluster.json --rate 200000 --generators 2 --listen 0.0.0.0:7500
   meridian bench --cluster cluster.json --join first.example.com:7500      on a second machine";
@@ -42,6 +43,10 @@ pub struct Args {
     /// Make one member also send this many lookups a second, without backing off when it is refused
     #[arg(long, value_name = "N", conflicts_with = "join", value_parser = value_parser!(u64).range(1..=10_000_000))]
     flood: Option<u64>,
+    /// Make one member also send two batches a second, each with 1,000 debits of one account, and
+    /// compare their wait with one transfer's. The target is at most five times
+    #[arg(long, value_name = "KIND", conflicts_with = "join", value_parser = ["ordered", "independent"])]
+    payrolls: Option<String>,
     /// Divide the rate among this many load generators: this one, and others started with --join
     #[arg(long, value_name = "N", requires_all = ["cluster", "listen"], help_heading = SEVERAL)]
     #[arg(value_parser = value_parser!(u16).range(1..=256))]
@@ -127,7 +132,7 @@ struct Traffic {
     structured: bool,
 }
 
-pub fn run(Args { run, flood, generators, listen, join }: Args) -> Result<Report> {
+pub fn run(Args { run, flood, payrolls, generators, listen, join }: Args) -> Result<Report> {
     if let (Some(first), Some(file)) = (join, &run.cluster) {
         let progress = Progress::start();
         let attempts = load::join(&Cluster::load(file)?, &first, &|line| progress.show(line))?;
@@ -145,7 +150,7 @@ pub fn run(Args { run, flood, generators, listen, join }: Args) -> Result<Report
         others
             .map(|(port, generators)| testbed.gather_generators(&port, generators))
             .transpose()?;
-        drill::bench(testbed, flood)
+        drill::bench(testbed, flood, payrolls.map(|kind| kind == "ordered"))
     })
 }
 

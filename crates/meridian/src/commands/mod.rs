@@ -4,6 +4,7 @@ mod accounts;
 mod audit;
 mod backup;
 mod balance;
+mod batch;
 mod bench;
 mod certs;
 mod check;
@@ -44,6 +45,7 @@ pub enum Command {
     Install(install::Args),
     Accounts(accounts::Args),
     Transfer(transfer::Args),
+    Batch(batch::Args),
     Balance(balance::Args),
     Lookup(lookup::Args),
     Feed(feed::Args),
@@ -82,6 +84,7 @@ impl Command {
             Self::Install(args) => install::run(args),
             Self::Accounts(args) => accounts::run(args),
             Self::Transfer(args) => transfer::run(args),
+            Self::Batch(args) => batch::run(args),
             Self::Balance(args) => balance::run(args),
             Self::Lookup(args) => lookup::run(args),
             Self::Feed(args) => feed::run(args),

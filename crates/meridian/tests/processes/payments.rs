@@ -1,4 +1,4 @@
-//! Tests transfers and balance reads by a bank that uses only HTTP and JSON.
+//! Tests transfers and balance reads by a bank that uses HTTP and JSON, or the command line.
 
 use std::fs;
 
@@ -48,4 +48,64 @@ fn a_transfer_settles_once_at_one_site_is_read_at_the_other_and_outlives_the_lab
     assert_eq!(pay(payer, "a3", 1, "500"), (200, "settled".into(), true));
     assert_eq!(pay(payer, "a3", 2, "751"), (200, "declined".into(), true));
     assert_eq!(balances("a2"), ["-250", "500"]);
+}
+
+#[test]
+fn ordered_batches_keep_their_order_near_overflow_and_when_sent_to_both_sites_at_once() {
+    let dir = TestDir::new();
+    let header = "account,member,opening_balance,overdraft_limit";
+    let accounts = format!("{header}\n1,7,1000,0\n2,8,{},0\n3,8,0,0\n4,7,2001,0\n", i64::MAX - 100);
+    fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
+    dir.succeed("lab up --dir . --accounts accounts.csv");
+    let (cluster, bank) = (dir.cluster(), Caller::Member(7.try_into().unwrap()));
+    let id = |number: usize| format!("975835de-1c97-46ce-8000-{number:012}");
+    let gist = |report: &Value| -> Vec<String> {
+        let gist = |it: &Value| it["reason"].as_str().or(it["outcome"].as_str()).unwrap().into();
+        report["results"].as_array().unwrap().iter().map(gist).collect()
+    };
+
+    let (transfers, expected): (Vec<_>, Vec<_>) = [
+        (1, "1", "2", "60", "settled"),
+        (2, "1", "2", "50", "overflow"),
+        (3, "3", "4", "1", "forbidden"),
+        (4, "1", "2", "0", "invalid_amount"),
+        (5, "1", "2", "30", "settled"),
+        (5, "1", "3", "30", "id_already_used"),
+        (6, "1", "3", "900", "settled"),
+        (7, "1", "3", "11", "insufficient_funds"),
+        (8, "1", "2", "10", "settled"),
+    ]
+    .map(|(number, debit, credit, amount, expected)| {
+        (json!({ "id": id(number), "debit": debit, "credit": credit, "amount": amount }), expected)
+    })
+    .into_iter()
+    .unzip();
+    let body = json!({ "transfers": transfers, "ordered": true });
+    let send = |node| loop {
+        let (_, answer) = https(&cluster, bank, node, "POST /v1/transfers/batch", &body).unwrap();
+        if answer["results"].as_array().unwrap().iter().all(|it| it["outcome"] != "retry") {
+            break assert_eq!(gist(&answer), expected);
+        }
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| send("a1"));
+        send("b2");
+    });
+
+    // The funds cover the first 1,000 rows, and then only the last, which is smaller.
+    let row = |number: usize| {
+        format!("{},4,3,{}\n", id(100 + number), if number < 1_499 { 2 } else { 1 })
+    };
+    let rows: String = (0..1_500).map(row).collect();
+    fs::write(dir.path().join("payroll.csv"), format!("id,debit,credit,amount\n{rows}")).unwrap();
+    let expected = [&["settled"; 1_000][..], &["insufficient_funds"; 499], &["settled"]].concat();
+    let copies = [(); 2].map(|()| dir.spawn("batch payroll.csv --ordered --cluster lab.json"));
+    for (status, report) in copies.map(|copy| copy.finish()) {
+        assert_eq!(status, Some(1));
+        assert_eq!(gist(&report), expected);
+    }
+
+    fs::write(dir.path().join("bad.csv"), format!("id,debit,credit,amount\n{},4,3,x", id(9)))
+        .unwrap();
+    dir.refuse("batch bad.csv --cluster lab.json", "line 2");
 }

@@ -27,3 +27,13 @@ fn accounts_near_their_limits_get_right_answers_while_an_operator_changes_them_a
         "{report:#}"
     );
 }
+
+#[test]
+fn payrolls_beside_the_load_get_right_answers() {
+    for kind in ["ordered", "independent"] {
+        let words =
+            format!("bench --keep . --seconds 3 --rate 1000 --accounts 1000 --payrolls {kind}");
+        let report = TestDir::new().spawn(&words).keeps_the_promises();
+        assert_eq!(report["payrolls"], 5, "{report:#}");
+    }
+}

@@ -148,12 +148,29 @@ impl Allowance {
     }
 
     pub fn admit(self: &Arc<Self>, kind: Kind, weight: usize) -> Result<Permit, RetryReason> {
+        self.enter(kind, weight)?;
+        Ok(Permit { allowance: self.clone(), weight, in_node: Some(kind) })
+    }
+
+    /// Admits as many of a chain's transfers as would be admitted one by one, and returns how many.
+    /// If a chain were admitted whole or not at all, one that is longer than the token bucket could
+    /// never run.
+    pub fn admit_chain(self: &Arc<Self>, len: usize) -> Result<(Permit, usize), RetryReason> {
+        let mut permit = self.admit(Kind::Transfer, 1)?;
+        while permit.weight < len && self.enter(Kind::Transfer, 1).is_ok() {
+            permit.weight += 1;
+        }
+        let admitted = permit.weight;
+        Ok((permit, admitted))
+    }
+
+    fn enter(&self, kind: Kind, weight: usize) -> Result<(), RetryReason> {
         if self.uncollected.load(Relaxed) >= IN_FLIGHT_MAX {
             return Err(RetryReason::RateLimited);
         }
         self.share.enter(kind, weight)?;
         self.uncollected.fetch_add(weight, Relaxed);
-        Ok(Permit { allowance: self.clone(), weight, in_node: Some(kind) })
+        Ok(())
     }
 }
 

@@ -49,6 +49,8 @@ pub trait Backend: Send + Sync + 'static {
 pub struct Responder {
     tag: u64,
     timer: Timer,
+    /// The number of transfers that were admitted, if the call is a chain.
+    chain_len: Option<usize>,
     reply_to: Option<(UnboundedSender<Answer>, Permit)>,
 }
 
@@ -61,6 +63,11 @@ impl Responder {
         if let Some((answers, mut permit)) = self.reply_to.take() {
             permit.answered();
             self.timer.stop(&reply);
+            // The caller must be able to tell how much of its chain was admitted.
+            let reply = match (reply, self.chain_len) {
+                (reply @ Reply::Batch(_), _) | (reply, None) => reply,
+                (reply, Some(len)) => Reply::Batch(vec![reply; len]),
+            };
             // The send fails if the client has disconnected, in which case the client will retry.
             let _ = answers.send(Answer { tag: self.tag, reply, _permit: Some(permit) });
         }
@@ -128,11 +135,13 @@ impl Session {
             if let Some(attribution) = call.attribution_mut() {
                 *attribution = self.attribution();
             }
+            let permit = self.admit(&mut call);
             let timer = Timer::start(&call, now);
-            match self.admit(&call) {
+            match permit {
                 Ok(permit) => {
                     let reply_to = Some((answers.clone(), permit));
-                    admitted.push((call, Responder { tag, timer, reply_to }));
+                    let chain_len = matches!(call, Call::Chain(_)).then(|| call.transfers().len());
+                    admitted.push((call, Responder { tag, timer, chain_len, reply_to }));
                 }
                 Err(reply) => {
                     timer.stop(&reply);
@@ -160,10 +169,18 @@ impl Session {
         }
     }
 
-    fn admit(&self, call: &Call) -> Result<Permit, Reply> {
+    /// Admits the call, or returns its refusal. A chain is cut to the part that is admitted.
+    fn admit(&self, call: &mut Call) -> Result<Permit, Reply> {
         // A large call, or one with a large reply, counts as many small ones.
         let weight = match call {
             Call::Transfer(_) | Call::Balance(_) | Call::Lookup(_) => 1,
+            Call::Chain(chain) => {
+                let admitted = self.allowance.admit_chain(chain.transfers().len());
+                let (permit, len) = admitted.map_err(Reply::Retry)?;
+                chain.truncate(len);
+                return Ok(permit);
+            }
+            Call::Batch(_) => unreachable!("the module `batch` runs batches"),
             Call::Feed(_) | Call::Statement(_) | Call::Status | Call::Cutoff(_) => 16,
             Call::OpenAccounts(..)
             | Call::ChangeMachines(_)

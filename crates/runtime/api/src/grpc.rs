@@ -7,8 +7,12 @@
 
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt, stream};
+use service::{Reply, RetryReason};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tonic::{Request, Response, Status, Streaming};
 use wire::proto::ledger_server::{Ledger, LedgerServer};
@@ -16,11 +20,19 @@ use wire::proto::{self, call, reply};
 use wire::{BATCH_MAX, Problem};
 
 use crate::backend::{Answer, Session};
+use crate::batch;
 use crate::follow::follow;
 
 /// The size limit for a message. It fits `OPENINGS_MAX` openings of the greatest length, plus a
 /// full batch of transfers.
 const MESSAGE_BYTES_MAX: usize = 512 * 1024;
+
+/// How long a batch on a stream may go on starting transfers. Our clients try another node after a
+/// second without a reply, so a long batch reports its progress sooner, and they send the rest.
+const STREAMED_BATCH_START_WITHIN: Duration = Duration::from_millis(500);
+/// The most unanswered batches on one stream. Admission control counts only the transfers that have
+/// started, so it does not bound the memory of those that wait.
+const STREAMED_BATCHES_MAX: usize = 256;
 
 pub(crate) fn service(session: Session) -> LedgerServer<Session> {
     LedgerServer::new(session).max_decoding_message_size(MESSAGE_BYTES_MAX)
@@ -44,6 +56,7 @@ impl Ledger for Session {
             session: self.clone(),
             intake,
             answers,
+            batches: FuturesUnordered::new(),
             collected: Vec::new(),
             taken: 0,
         }))
@@ -51,6 +64,11 @@ impl Ledger for Session {
 
     async fn submit_transfer(&self, request: Request<proto::Transfer>) -> Unary {
         unary(self, call::Kind::Transfer(request.into_inner())).await
+    }
+
+    async fn submit_batch(&self, request: Request<proto::Batch>) -> Unary {
+        let kind = run_batch(self, request.into_inner(), batch::START_WITHIN).await;
+        Ok(Response::new(proto::Reply { tag: 0, kind: Some(kind) }))
     }
 
     async fn get_account(&self, request: Request<proto::AccountQuery>) -> Unary {
@@ -118,6 +136,29 @@ async fn unary(session: &Session, call: call::Kind) -> Unary {
     }))
 }
 
+async fn run_batch(
+    session: &Session,
+    proto::Batch { transfers, ordered }: proto::Batch,
+    start_within: Duration,
+) -> reply::Kind {
+    if transfers.len() > BATCH_MAX {
+        return reply::Kind::Invalid(Problem::too_many("transfers", BATCH_MAX).into());
+    }
+    let items = transfers.into_iter().map(wire::decode_transfer).collect();
+    let results = batch::run(session, items, ordered, start_within).await;
+    // A batch that achieved nothing fails like any other call, so that the client tries another node.
+    if let Some(Ok(first)) = results.first()
+        && results.iter().all(|result| matches!(result, Ok(Reply::Retry(_))))
+    {
+        return wire::encode_reply(first.clone());
+    }
+    let encode = |result| match result {
+        Ok(reply) => proto::Reply { tag: 0, kind: Some(wire::encode_reply(reply)) },
+        Err(problem) => invalid(0, problem),
+    };
+    reply::Kind::Batch(proto::Replies { replies: results.into_iter().map(encode).collect() })
+}
+
 fn invalid(tag: u64, problem: Problem) -> proto::Reply {
     proto::Reply { tag, kind: Some(reply::Kind::Invalid(problem.into())) }
 }
@@ -126,11 +167,15 @@ pub(crate) struct Exchange {
     session: Session,
     intake: Intake,
     answers: UnboundedReceiver<Answer>,
+    batches: Batches,
     collected: Vec<Answer>,
     /// The number of calls read since this stream last yielded. Refusals are ready immediately, so
     /// without a limit a flood of calls would never let it yield.
     taken: usize,
 }
+
+/// The batches that are running on a stream.
+type Batches = FuturesUnordered<BoxFuture<'static, proto::Reply>>;
 
 enum Intake {
     Open {
@@ -147,11 +192,15 @@ impl Stream for Exchange {
     fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         let this = self.get_mut();
         loop {
+            if let Poll::Ready(Some(reply)) = this.batches.poll_next_unpin(context) {
+                return Poll::Ready(Some(Ok(proto::Replies { replies: vec![reply] })));
+            }
             let polled = this.answers.poll_recv_many(context, &mut this.collected, BATCH_MAX);
             if !this.collected.is_empty() {
                 return Poll::Ready(Some(Ok(encode(this.collected.drain(..)))));
             }
             match &mut this.intake {
+                Intake::Closed(_) if !this.batches.is_empty() => return Poll::Pending,
                 Intake::Closed(error) => return polled.map(|_| error.take().map(Err)),
                 // The runtime has asked us to yield, and will poll again.
                 Intake::Open { .. } if !this.answers.is_empty() => return Poll::Pending,
@@ -162,8 +211,8 @@ impl Stream for Exchange {
                 }
                 Intake::Open { calls, answers } => match ready!(calls.poll_next_unpin(context)) {
                     Some(Ok(batch)) => {
-                        this.taken += batch.calls.len().max(1);
-                        match start(&this.session, batch.calls, answers) {
+                        this.taken += batch.calls.iter().map(size).sum::<usize>().max(1);
+                        match start(&this.session, batch.calls, answers, &this.batches) {
                             Ok(None) => {}
                             Ok(Some(replies)) => return Poll::Ready(Some(Ok(replies))),
                             Err(error) => this.intake = Intake::Closed(Some(error)),
@@ -176,11 +225,17 @@ impl Stream for Exchange {
     }
 }
 
+/// How many calls this one counts as.
+fn size(call: &proto::Call) -> usize {
+    if let Some(call::Kind::Batch(batch)) = &call.kind { 1 + batch.transfers.len() } else { 1 }
+}
+
 /// Starts the well-formed calls, and returns what can be answered at once.
 fn start(
     session: &Session,
     calls: Vec<proto::Call>,
     answers: &UnboundedSender<Answer>,
+    batches: &Batches,
 ) -> Result<Option<proto::Replies>, Status> {
     if calls.len() > BATCH_MAX {
         return Err(Status::invalid_argument(Problem::too_many("calls", BATCH_MAX).message));
@@ -188,8 +243,24 @@ fn start(
     let is_ping = calls.is_empty();
     let mut replies = Vec::new();
     let well_formed = calls.into_iter().filter_map(|proto::Call { tag, kind }| {
-        let call = wire::decode_call(kind).map_err(|problem| replies.push(invalid(tag, problem)));
-        Some((tag, call.ok()?))
+        match kind {
+            Some(call::Kind::Batch(_)) if batches.len() >= STREAMED_BATCHES_MAX => {
+                let refusal = wire::encode_reply(Reply::Retry(RetryReason::RateLimited));
+                replies.push(proto::Reply { tag, kind: Some(refusal) });
+            }
+            Some(call::Kind::Batch(batch)) => {
+                let session = session.clone();
+                batches.push(Box::pin(async move {
+                    let kind = run_batch(&session, batch, STREAMED_BATCH_START_WITHIN).await;
+                    proto::Reply { tag, kind: Some(kind) }
+                }));
+            }
+            kind => match wire::decode_call(kind) {
+                Ok(call) => return Some((tag, call)),
+                Err(problem) => replies.push(invalid(tag, problem)),
+            },
+        }
+        None
     });
     session.submit(well_formed, answers);
     Ok((is_ping || !replies.is_empty()).then_some(proto::Replies { replies }))

@@ -8,6 +8,7 @@
 pub mod admin_json;
 mod admission;
 mod backend;
+mod batch;
 mod callers;
 mod connection;
 mod fair_executor;

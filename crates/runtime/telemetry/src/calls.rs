@@ -96,7 +96,8 @@ pub struct Timer {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Kind {
-    Transfer,
+    /// This many transfers.
+    Transfers(usize),
     Read,
     Other,
 }
@@ -104,9 +105,9 @@ enum Kind {
 impl Timer {
     pub fn start(call: &Call, arrived: Instant) -> Self {
         let kind = match call {
-            Call::Transfer(transfer) => {
-                hottest::consider(transfer);
-                Kind::Transfer
+            Call::Transfer(_) | Call::Chain(_) => {
+                call.transfers().iter().for_each(hottest::consider);
+                Kind::Transfers(call.transfers().len())
             }
             Call::Balance(_) => Kind::Read,
             _ => Kind::Other,
@@ -114,16 +115,25 @@ impl Timer {
         Self { kind, arrived }
     }
 
+    /// Counts the call. Each transfer of a chain counts as a call of its own.
     pub fn stop(self, reply: &Reply) {
+        match (reply, self.kind) {
+            (Reply::Batch(replies), _) => replies.iter().for_each(|reply| self.count(reply)),
+            (_, Kind::Transfers(count)) => (0..count).for_each(|_| self.count(reply)),
+            _ => self.count(reply),
+        }
+    }
+
+    fn count(self, reply: &Reply) {
         let counts = &*COUNTS;
-        if self.kind == Kind::Transfer {
+        if matches!(self.kind, Kind::Transfers(_)) {
             counts.transfers(reply).inc();
         }
         // A `retry` is not timed. Refusals are fast, so they would make the latency look best when
         // the node is overloaded.
         match (reply, self.kind) {
             (Reply::Retry(reason), _) => counts.retries(*reason).inc(),
-            (_, Kind::Transfer) => {
+            (_, Kind::Transfers(_)) => {
                 counts.transfer_time.observe(self.arrived.elapsed().as_secs_f64())
             }
             (_, Kind::Read) => counts.read_time.observe(self.arrived.elapsed().as_secs_f64()),

@@ -14,8 +14,8 @@ use std::time::Duration;
 pub use machines::machine_change;
 pub use problem::{Class, Problem};
 pub use protobuf::{
-    decode_call, decode_feed_query, decode_reply, encode_call, encode_reply, feed_query,
-    open_accounts, statement_query,
+    decode_call, decode_feed_query, decode_reply, decode_transfer, encode_call, encode_reply,
+    feed_query, open_accounts, statement_query,
 };
 
 /// The types and stubs that are generated from `proto/meridian/v1/ledger.proto`.
@@ -23,7 +23,7 @@ pub mod proto {
     tonic::include_proto!("meridian.v1");
 }
 
-/// The most calls in one message of a stream, and the most transfers in one HTTP batch.
+/// The most calls in one message of a stream, and the most transfers in one batch.
 pub const BATCH_MAX: usize = 1_000;
 
 /// The most calls that one connection may have unanswered, or answered and not yet collected.

@@ -116,6 +116,7 @@ impl From<RetryReason> for Problem {
             RetryReason::Witness => "witness",
             RetryReason::Draining => "draining",
             RetryReason::RateLimited => "rate_limited",
+            RetryReason::NotStarted => "not_started",
         };
         let class =
             if retry == RetryReason::RateLimited { Class::RateLimited } else { Class::Retry };

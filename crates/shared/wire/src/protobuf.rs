@@ -9,7 +9,7 @@ use ledger::{
     Account, AccountStatus, AdminAction, AdminOp, Balance, CutoffNumber, DeclineReason, Invalid,
     Opening, OpeningResult, Outcome, Refusal, Timestamp, Transfer, TransferId,
 };
-use service::{Call, OPENINGS_MAX, RETRY_AFTER, Reply, RetryReason};
+use service::{Batch, Call, OPENINGS_MAX, RETRY_AFTER, Reply, RetryReason};
 
 pub use self::pages::{decode_feed_query, feed_query, statement_query};
 use crate::Problem;
@@ -19,6 +19,10 @@ use crate::proto::{self, account, call, changed, declined, opened, reply, retry}
 pub fn encode_call(call: &Call) -> call::Kind {
     match call {
         Call::Transfer(transfer) => call::Kind::Transfer(encode_transfer(transfer)),
+        Call::Batch(_) | Call::Chain(_) => call::Kind::Batch(proto::Batch {
+            transfers: call.transfers().iter().map(encode_transfer).collect(),
+            ordered: !matches!(call, Call::Batch(Batch { ordered: false, .. })),
+        }),
         Call::Balance(account) => {
             call::Kind::Account(proto::AccountQuery { account: account.get() })
         }
@@ -46,6 +50,10 @@ pub fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
             Problem::invalid("unknown_call", "this node does not support that kind of call")
         })? {
             call::Kind::Transfer(transfer) => Call::Transfer(decode_transfer(transfer)?),
+            call::Kind::Batch(proto::Batch { transfers, ordered }) => {
+                let transfers = transfers.into_iter().map(decode_transfer);
+                Call::Batch(Batch { transfers: transfers.collect::<Result<_, _>>()?, ordered })
+            }
             call::Kind::Account(query) => Call::Balance(query.account.try_into()?),
             call::Kind::Openings(proto::Openings { openings }) => {
                 open_accounts(openings, decode_opening)?
@@ -79,7 +87,7 @@ fn encode_transfer(&Transfer { id, debit, credit, amount, .. }: &Transfer) -> pr
     }
 }
 
-fn decode_transfer(
+pub fn decode_transfer(
     proto::Transfer { id, debit, credit, amount }: proto::Transfer,
 ) -> Result<Transfer, Problem> {
     Ok(Transfer::new(decode_id(&id)?, debit.try_into()?, credit.try_into()?, amount.try_into()?)?)
@@ -140,6 +148,12 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
             })
         }
         Reply::Conflict => reply::Kind::Conflict(Problem::conflict().into()),
+        Reply::Batch(replies) => {
+            let encode = |reply| proto::Reply { tag: 0, kind: Some(encode_reply(reply)) };
+            reply::Kind::Batch(proto::Replies {
+                replies: replies.into_iter().map(encode).collect(),
+            })
+        }
         Reply::Account(account) => reply::Kind::Account(proto::Account {
             account: account.id.get(),
             member: account.member.get().into(),
@@ -198,6 +212,9 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
             Reply::Decided { outcome, time: Timestamp(time_unix_ms), replayed }
         }
         reply::Kind::Conflict(_) => Reply::Conflict,
+        reply::Kind::Batch(proto::Replies { replies }) => Reply::Batch(
+            replies.into_iter().map(|reply| decode_reply(reply.kind)).collect::<Option<_>>()?,
+        ),
         reply::Kind::Account(account) => Reply::Account(Account {
             id: account.account.try_into().ok()?,
             member: u64::from(account.member).try_into().ok()?,
@@ -266,4 +283,4 @@ numbered!(AccountStatus, account::Status: Open, Blocked, Closed, Suspended);
 numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow);
 numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict);
 numbered!(Refusal, changed::Refusal: UnknownAccount, AccountBlocked, AccountClosed, NotEmpty, LimitInUse, Overflow);
-numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, RateLimited, Draining);
+numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, RateLimited, Draining, NotStarted);

@@ -12,6 +12,7 @@
 //! | `quorums` | That a commit does not rest on an acknowledgement that a restart has outdated |
 //! | `double_entry` | That the archives balance, at the end of a run |
 //! | `times` | That settlement times never go back, and that one wrong clock cannot push them far |
+//! | `order` | That the transfers of a chain take effect in their order |
 //! | `admin` | The cut-offs and the audit log |
 //! | `backups` | What a backup would hold |
 //! | `verify` | What `meridian verify` would report |
@@ -22,6 +23,7 @@ mod double_entry;
 mod durability;
 mod execution;
 mod logs;
+mod order;
 mod protocol;
 mod quorums;
 mod reference;
@@ -37,6 +39,7 @@ use node::{Message, Time};
 use replication::{LogId, NodeId, Topology};
 
 pub use self::logs::{NodeView, group, voters};
+pub use self::order::Predecessors;
 pub use self::reference::Reference;
 use crate::coverage::Seen;
 use crate::disk::{CheckpointFile, bytes_of};

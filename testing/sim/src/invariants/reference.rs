@@ -26,6 +26,8 @@ pub struct Reference {
     /// How many transfers have been logged, and how many of those stayed undecided.
     pub logged_transfers: u64,
     pub undecided_transfers: u64,
+    /// For each ID that this log has decided, how many it had decided before.
+    pub decision_places: HashMap<TransferId, usize>,
     /// The entries through this index were committed in an earlier ledger, where P1 was checked for
     /// them.
     pub inherited_commits: u64,
@@ -73,6 +75,7 @@ impl Reference {
             archive: Vec::new(),
             logged_transfers: 0,
             undecided_transfers: 0,
+            decision_places: HashMap::new(),
             inherited_commits: 0,
             log_cuts: Vec::new(),
             backup_cuts: BTreeMap::new(),
@@ -160,6 +163,11 @@ impl Reference {
         let advance = self.executor.advance(&mut events);
         let undecided = events.iter().filter(|event| matches!(event, Event::Undecided(..)));
         self.undecided_transfers += undecided.count() as u64;
+        for event in &events {
+            if let Event::Decided(_, decision) = event {
+                self.decision_places.insert(decision.transfer.id, self.decision_places.len());
+            }
+        }
         match advance {
             Ok(Advance::Blocked) => return false,
             Ok(Advance::Sent) => {}

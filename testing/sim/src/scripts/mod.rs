@@ -9,6 +9,7 @@
 //! `helpers` has the functions that scripts are written with.
 
 mod admin;
+mod chains;
 mod corruptions;
 mod degraded;
 mod disks;
@@ -48,6 +49,7 @@ impl Script {
             learnt_commits::SCRIPTS,
             lost_state::SCRIPTS,
             epochs::SCRIPTS,
+            chains::SCRIPTS,
             corruptions::SCRIPTS,
             targeted_faults::SCRIPTS,
             admin::SCRIPTS,

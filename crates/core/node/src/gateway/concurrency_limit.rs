@@ -21,8 +21,8 @@ impl ConcurrencyLimit {
         self.finished.max(least)
     }
 
-    pub fn note_finished(&mut self) {
-        self.finished += 1;
+    pub fn note_finished(&mut self, weight: usize) {
+        self.finished += weight;
     }
 
     pub fn tick(&mut self) {
@@ -37,7 +37,7 @@ mod tests {
     fn limit_after_ticks_of(limit: &mut ConcurrencyLimit, finished: usize) -> usize {
         for _ in 0..10 * TICKS {
             limit.tick();
-            (0..finished).for_each(|_| limit.note_finished());
+            limit.note_finished(finished);
         }
         limit.len(100)
     }

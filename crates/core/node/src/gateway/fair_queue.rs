@@ -4,7 +4,7 @@
 //! Each caller has one queue for its transfers and one for all its other calls, which are called
 //! reads here. The queues are served round robin. A caller that is alone may use the whole
 //! concurrency limit for transfers, and a caller that floods the gateway lengthens only its own
-//! queue.
+//! queue. A call that counts as many, such as a chain of transfers, uses up that many turns.
 //!
 //! Round robin cannot protect a call from the calls that are already running, with which it shares
 //! the cluster. Reads are quick, so even a small share of the limit serves many of them. One
@@ -49,6 +49,8 @@ struct CallerQueue {
     /// The queued calls, oldest first. Some may have been refused while they waited.
     waiting: VecDeque<CallRef>,
     running: usize,
+    /// How many turns the queue must sit out, because its last call counted as several.
+    turns_owed: usize,
 }
 
 impl FairQueue {
@@ -81,7 +83,12 @@ impl FairQueue {
             let place =
                 self.round_robin.iter().position(|&queue| self.has_room(queue, concurrency_min))?;
             let queue = self.round_robin.remove(place)?;
-            let waiting = &mut self.get(queue).waiting;
+            let CallerQueue { waiting, turns_owed, .. } = self.get(queue);
+            if *turns_owed > 0 {
+                *turns_owed -= 1;
+                self.round_robin.push_back(queue);
+                continue;
+            }
             if let Some(call) =
                 std::iter::from_fn(|| waiting.pop_front()).find(|&call| is_pending(call))
             {
@@ -92,6 +99,11 @@ impl FairQueue {
             }
         }
         None
+    }
+
+    /// Records that a call of this weight has had its queue's turn.
+    pub fn charge(&mut self, queue: QueueId, weight: usize) {
+        self.get(queue).turns_owed = weight - 1;
     }
 
     /// Records that a call's weight among the running calls has changed from `before` to `after`.
@@ -155,6 +167,21 @@ mod tests {
             .map(|call| call.0)
             .collect();
         assert_eq!(order, [0, 10, 1, 11, 2, 3]);
+    }
+
+    #[test]
+    fn a_chain_uses_up_a_turn_for_each_of_its_transfers() {
+        let mut fair_queue = FairQueue::default();
+        let chains = enqueue(&mut fair_queue, 1, Kind::Transfers, 0..2);
+        enqueue(&mut fair_queue, 2, Kind::Transfers, 10..15);
+        let next = || {
+            let CallRef(call) = fair_queue.next(LIMIT, LIMIT, |_| true)?;
+            if call < 10 {
+                fair_queue.charge(chains, 3);
+            }
+            Some(call)
+        };
+        assert_eq!(std::iter::from_fn(next).collect::<Vec<_>>(), [0, 10, 11, 12, 1, 13, 14]);
     }
 
     #[test]

@@ -135,13 +135,14 @@ impl Gateway {
                 pending.task.involves(|partition| outbox.routes[partition.index()] == route)
             };
             if any(Route::OtherSiteServes) {
-                self.finish(origin, Reply::Retry(RetryReason::OtherSiteServes), outbox);
+                self.give_up(origin, RetryReason::OtherSiteServes, outbox);
             } else if any(Route::NoQuorum) {
-                self.finish(origin, Reply::Retry(RetryReason::NoQuorum), outbox);
+                self.give_up(origin, RetryReason::NoQuorum, outbox);
             } else if any(Route::Pending) {
                 pending.enter(Stage::Inactive, &mut self.fair_queue);
             } else {
                 pending.enter(Stage::Running { since: outbox.now }, &mut self.fair_queue);
+                self.fair_queue.charge(pending.queue, pending.weight);
                 pending.task.start(origin, outbox);
             }
         }
@@ -184,11 +185,11 @@ impl Gateway {
             && now >= pending.arrived + tuning.resend_after.min(tuning.call_deadline)
         {
             if now >= pending.arrived + tuning.call_deadline {
-                self.finish(origin, Reply::Retry(RetryReason::OutcomeUnknown), outbox);
+                self.give_up(origin, RetryReason::OutcomeUnknown, outbox);
             } else if let Stage::Queued { since } = pending.stage
                 && now >= since + tuning.queue_deadline()
             {
-                self.finish(origin, Reply::Retry(RetryReason::Overloaded), outbox);
+                self.give_up(origin, RetryReason::Overloaded, outbox);
             } else if let Stage::Running { since } | Stage::Overdue { since } = pending.stage
                 && now >= since + tuning.resend_after
                 && pending.task.is_cheap_to_repeat()
@@ -201,11 +202,16 @@ impl Gateway {
             now + tuning.tick * ((cursor.0 - oldest.0) / CALLS_SEARCHED_PER_TICK).min(10) as u32;
     }
 
+    fn give_up(&mut self, origin: CallRef, reason: RetryReason, outbox: &mut Outbox) {
+        let reply = self.calls.get(origin).expect("the call is pending").task.give_up(reason);
+        self.finish(origin, reply, outbox);
+    }
+
     /// Sends the call's one reply, and forgets the call.
     fn finish(&mut self, origin: CallRef, reply: Reply, outbox: &mut Outbox) {
         let mut pending = self.calls.remove(origin);
         if matches!(pending.stage, Stage::Running { .. }) {
-            self.limit.note_finished();
+            self.limit.note_finished(pending.weight);
         }
         pending.enter(Stage::Inactive, &mut self.fair_queue);
         self.total_weight -= pending.weight;

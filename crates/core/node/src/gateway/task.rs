@@ -3,7 +3,7 @@
 use ledger::{
     AccountId, Attribution, AuditLog, CallRef, Command, Opening, OpeningResult, PartitionId,
 };
-use service::{Call, Caller, Reply};
+use service::{Call, Caller, Reply, RetryReason};
 
 use super::admin::AdminTask;
 use super::queries::{Feed, HistoryQuery, Lookup, Statement};
@@ -44,7 +44,10 @@ impl Task {
     pub fn new(call: Call, caller: Caller, config: &Config) -> Result<Self, Reply> {
         let placement = &config.placement;
         match call {
-            Call::Transfer(transfer) => Ok(Self::Transfer(TransferTask::new(transfer, placement))),
+            Call::Transfer(_) | Call::Chain(_) => {
+                Ok(Self::Transfer(TransferTask::new(call.transfers(), placement)))
+            }
+            Call::Batch(_) => unreachable!("the API splits a batch into transfers and chains"),
             Call::Balance(account) => {
                 Ok(Self::Balance { account, partition: placement.of_account(account) })
             }
@@ -89,6 +92,7 @@ impl Task {
     /// Returns how many calls the task counts as, against the gateway's limits.
     pub fn weight(&self) -> usize {
         match self {
+            Self::Transfer(task) => task.len(),
             Self::Open { results, .. } => 1 + results.len() / OPENINGS_PER_WEIGHT,
             _ => 1,
         }
@@ -97,7 +101,7 @@ impl Task {
     /// Whether the task is retried when it has had no response. A large batch of openings is not,
     /// since it is usually slow because the log is busy, and a retry would add to that.
     pub fn is_cheap_to_repeat(&self) -> bool {
-        self.weight() == 1
+        matches!(self, Self::Transfer(_)) || self.weight() == 1
     }
 
     /// Whether `test` holds for any partition that the task still needs.
@@ -112,10 +116,10 @@ impl Task {
     }
 
     /// Sends the task's requests. It is safe to repeat at any step.
-    pub fn start(&self, origin: CallRef, outbox: &mut Outbox) {
+    pub fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
         match self {
             Self::Transfer(task) => task.start(origin, outbox),
-            &Self::Balance { account, partition } => {
+            &mut Self::Balance { account, partition } => {
                 outbox.read(partition, origin, Query::Account(account))
             }
             Self::Query(query) => query.start(origin, outbox),
@@ -125,6 +129,14 @@ impl Task {
                 }
             }
             Self::Admin(task) => task.start(origin, outbox),
+        }
+    }
+
+    /// Returns the reply for a call that cannot finish.
+    pub fn give_up(&mut self, reason: RetryReason) -> Reply {
+        match self {
+            Self::Transfer(task) => task.give_up(reason),
+            _ => Reply::Retry(reason),
         }
     }
 

@@ -1,11 +1,15 @@
-//! Tests of a gateway that runs one call at a time, in a cluster that never responds.
+//! Tests of a gateway that runs one call at a time, in a cluster that responds only as a test says.
 
 use std::num::NonZeroU16;
 
-use ledger::Placement;
+use ledger::{
+    ArchiveOffset, Command, Decision, DecisionNotice, Epoch, Outcome, Placement, Timestamp,
+    Transfer, TransferId,
+};
+use service::Chain;
 
 use super::*;
-use crate::Tuning;
+use crate::{Message, Tuning};
 
 const LEADER: Route = Route::Leader { node: NodeId(1), term: 1 };
 
@@ -61,4 +65,103 @@ fn the_wait_for_a_leader_is_not_held_against_a_call() {
     fixture.outbox.routes[0] = LEADER;
     fixture.gateway.routes_changed(&[PartitionId(0)], fixture.outbox.now);
     assert_eq!(fixture.run_until(call_deadline * 3 / 4), []);
+}
+
+/// Member 7's chain of the transfers with the IDs 1 to 4.
+struct ChainFixture(Fixture);
+
+const REPLAY: Reply =
+    Reply::Decided { outcome: Outcome::Settled, time: Timestamp(0), replayed: true };
+
+fn transfer(id: u128, amount: u64) -> Transfer {
+    let [debit, credit] = [1, 2].map(|number: u64| number.try_into().unwrap());
+    Transfer::new(TransferId(id), debit, credit, amount.try_into().unwrap()).unwrap()
+}
+
+fn owner() -> Response {
+    Response::Owner(Some(7.try_into().unwrap()))
+}
+
+fn unused(id: u128) -> Response {
+    Response::Unused(TransferId(id), ArchiveOffset(0))
+}
+
+fn stored(id: u128, amount: u64) -> Response {
+    let decision =
+        Decision { transfer: transfer(id, amount), outcome: Outcome::Settled, time: Timestamp(0) };
+    Response::Decided(DecisionNotice { decision, origin: None })
+}
+
+impl ChainFixture {
+    fn start() -> Self {
+        let mut fixture = Fixture::with_calls(0, LEADER);
+        let Fixture { gateway, config, outbox } = &mut fixture;
+        let chain = Chain::new((1..=4).map(|id| transfer(id, 5)).collect()).unwrap();
+        let member = Caller::Member(7.try_into().unwrap());
+        gateway.call(CallId(0), member, Call::Chain(chain), config, outbox);
+        gateway.start_waiting_calls(config, outbox);
+        Self(fixture)
+    }
+
+    /// Returns the IDs that the responses cause to be logged, and whether each is chained.
+    fn respond<const N: usize>(&mut self, responses: [Response; N]) -> Vec<(u128, bool)> {
+        let Fixture { gateway, outbox, .. } = &mut self.0;
+        for response in responses {
+            gateway.on_response(gateway.calls.oldest(), response, outbox);
+        }
+        outbox.send_batches();
+        let commands = outbox.effects.drain(..).flat_map(|effect| match effect {
+            Effect::Send(_, Message::Commands(_, commands)) => commands,
+            _ => Vec::new(),
+        });
+        let gist =
+            |it: Command| (it.request().unwrap().transfer.id.0, matches!(it, Command::Chained(_)));
+        commands.map(gist).collect()
+    }
+
+    fn reply_at_deadline(self) -> Reply {
+        let Fixture { mut gateway, config, mut outbox } = self.0;
+        outbox.now += config.tuning.call_deadline;
+        gateway.tick(&config, &mut outbox);
+        let Some(Effect::Reply(_, reply)) = outbox.effects.pop() else { panic!("no reply") };
+        reply
+    }
+}
+
+#[test]
+fn a_chain_is_logged_once_every_id_is_looked_up_and_without_the_stored_outcomes() {
+    let mut chain = ChainFixture::start();
+    assert_eq!(chain.respond([unused(4), stored(1, 5), owner(), unused(2)]), []);
+    assert_eq!(chain.respond([stored(3, 6)]), [(2, false), (4, true)]);
+    let retry = Reply::Retry(RetryReason::OutcomeUnknown);
+    let expected = vec![REPLAY, retry.clone(), Reply::Conflict, retry];
+    assert_eq!(chain.reply_at_deadline(), Reply::Batch(expected));
+}
+
+#[test]
+fn an_undecided_transfer_goes_alone_before_the_rest_of_its_chain() {
+    let mut chain = ChainFixture::start();
+    assert_eq!(chain.respond([owner(), unused(1), unused(2), unused(3), unused(4)]).len(), 4);
+    let undecided = |id| Response::Undecided(TransferId(id), Epoch(9));
+    assert_eq!(chain.respond([stored(1, 5), undecided(2), undecided(3), undecided(4)]), []);
+    assert_eq!(chain.respond([unused(3), unused(2)]), [(2, false)]);
+    assert_eq!(chain.respond([stored(2, 5), unused(4)]), [(3, false), (4, true)]);
+}
+
+#[test]
+fn the_start_of_a_chain_goes_ahead_when_later_lookups_are_dropped() {
+    let mut chain = ChainFixture::start();
+    assert_eq!(chain.respond([owner(), unused(1), unused(2), unused(4)]), []);
+    let Fixture { gateway, config, outbox } = &mut chain.0;
+    outbox.now += config.tuning.resend_after;
+    gateway.tick(config, outbox);
+    assert_eq!(chain.respond([]), [(1, false), (2, true)]);
+    assert_eq!(chain.respond([stored(1, 5), stored(2, 5), unused(3)]), [(3, false), (4, true)]);
+}
+
+#[test]
+fn a_chain_reveals_no_outcome_until_its_caller_is_permitted() {
+    let mut chain = ChainFixture::start();
+    assert_eq!(chain.respond([stored(1, 5), unused(2), unused(3), unused(4)]), []);
+    assert_eq!(chain.reply_at_deadline(), Reply::Retry(RetryReason::OutcomeUnknown));
 }

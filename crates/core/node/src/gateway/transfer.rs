@@ -1,61 +1,116 @@
-//! The gateway's steps for one transfer.
+//! The gateway's steps for a chain of transfers. A single transfer is a chain of one.
 //!
-//! Two checks come before the transfer is logged:
+//! Two checks come before anything is logged:
 //!
 //! - The caller must own the debit account. An owner never changes, so the gateway can check this
 //!   and the ledger need not know about callers. A transfer that is answered `forbidden` has left
 //!   nothing behind that could settle later.
-//! - If the ID has been decided already, the stored decision is the answer, so a retry writes
+//! - If an ID has been decided already, the stored decision is the answer, so a retry writes
 //!   nothing.
 //!
-//! Both requests are sent at once, since either replica may be on another machine. The response
-//! about the ID is held back until the caller is permitted. Otherwise a member could learn the
-//! outcome of another member's transfer.
+//! All these requests are sent at once, since the replicas may be on other machines. Nothing about
+//! an ID is revealed until the caller is permitted. Otherwise a member could learn the outcome of
+//! another member's transfer.
+//!
+//! Invariant: a transfer is logged only if each one before it has a final answer, or is chained
+//! before it in the same entry. No copy of a chain can therefore let a transfer overtake an earlier
+//! one, however late or often that copy reaches the log.
 
-use ledger::{CallRef, Command, Decision, Epoch, MemberId, PartitionId, Placement, Transfer};
-use service::{Caller, Reply};
+use ledger::{
+    ArchiveOffset, CallRef, Command, Decision, DecisionNotice, Epoch, MemberId, PartitionId,
+    Placement, Transfer, TransferId,
+};
+use service::{Caller, Reply, RetryReason};
+use smallvec::SmallVec;
 
 use crate::message::{Query, Request, Response};
 use crate::outbox::Outbox;
 
 pub(super) struct TransferTask {
-    transfer: Transfer,
-    id_partition: PartitionId,
+    /// The transfers in their order. A single one is stored inline, and needs no allocation.
+    items: SmallVec<[Item; 1]>,
+    /// The indexes of `items`, sorted by ID.
+    by_id: SmallVec<[usize; 1]>,
     debit: PartitionId,
-    credit: PartitionId,
-    permission: Permission,
-    /// The latest epoch in which the transfer was executed and stayed undecided.
+    is_permitted: bool,
+    /// The index of the first transfer that has no answer.
+    first: usize,
+    /// Every transfer before this index has an answer, or is ready to be logged.
+    ready: usize,
+    /// The transfers from this index on are held back until those before it have answers.
+    end: usize,
+    /// The latest epoch in which a transfer was executed and stayed undecided.
     undecided_in: Option<Epoch>,
 }
 
-enum Permission {
-    /// The owner is not known yet. This holds a response about the ID that came first.
-    Unknown(Option<Box<Response>>),
-    Granted,
+struct Item {
+    transfer: Transfer,
+    id_partition: PartitionId,
+    credit: PartitionId,
+    progress: Progress,
+}
+
+enum Progress {
+    /// The gateway waits for the result of a lookup, or for the transfer's execution.
+    Awaited,
+    /// The ID has been looked up, and the transfer has yet to be logged.
+    Unused(ArchiveOffset),
+    Answered(Reply),
 }
 
 impl TransferTask {
-    pub fn new(transfer: Transfer, placement: &Placement) -> Self {
-        Self {
+    /// The transfers must form a [`service::Chain`].
+    pub fn new(transfers: &[Transfer], placement: &Placement) -> Self {
+        let item = |&transfer: &Transfer| Item {
             transfer,
             id_partition: placement.of_id(transfer.id),
-            debit: placement.of_account(transfer.debit),
             credit: placement.of_account(transfer.credit),
-            permission: Permission::Unknown(None),
+            progress: Progress::Awaited,
+        };
+        let mut by_id: SmallVec<_> = (0..transfers.len()).collect();
+        by_id.sort_unstable_by_key(|&index: &usize| transfers[index].id);
+        Self {
+            items: transfers.iter().map(item).collect(),
+            by_id,
+            debit: placement.of_account(transfers[0].debit),
+            is_permitted: false,
+            first: 0,
+            ready: 0,
+            end: transfers.len(),
             undecided_in: None,
         }
     }
 
-    pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
-        test(self.id_partition) || test(self.debit) || test(self.credit)
+    pub fn len(&self) -> usize {
+        self.items.len()
     }
 
-    pub fn start(&self, origin: CallRef, outbox: &mut Outbox) {
-        if matches!(self.permission, Permission::Unknown(_)) {
-            outbox.ask(self.debit, origin, Query::Owner(self.transfer.debit));
+    pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
+        test(self.debit)
+            || self.items[self.first..].iter().any(|it| test(it.id_partition) || test(it.credit))
+    }
+
+    /// Sends the requests, for the first time or again.
+    pub fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
+        if !self.is_permitted {
+            outbox.ask(self.debit, origin, Query::Owner(self.items[0].transfer.debit));
         }
-        let (after, query) = (self.undecided_in, Query::Decision(self.transfer.id));
-        outbox.send_request(self.id_partition, Request { origin, after, query });
+        // A busy replica drops some lookups. If the transfers that are ready went on waiting for all
+        // the others, a long chain could miss its deadline on every attempt, and achieve nothing.
+        if self.ready > self.first {
+            self.end = self.ready;
+            return self.log(origin, outbox);
+        }
+        self.look_up(origin, outbox);
+    }
+
+    fn look_up(&self, origin: CallRef, outbox: &mut Outbox) {
+        for item in &self.items[self.first..self.end] {
+            if matches!(item.progress, Progress::Awaited) {
+                let (after, query) = (self.undecided_in, Query::Decision(item.transfer.id));
+                outbox.send_request(item.id_partition, Request { origin, after, query });
+            }
+        }
     }
 
     /// Returns the reply to the caller, if this response completes the call.
@@ -66,58 +121,110 @@ impl TransferTask {
         caller: Caller,
         outbox: &mut Outbox,
     ) -> Option<Reply> {
-        let Permission::Unknown(early) = &mut self.permission else {
-            return self.on_response_about_id(response, origin, outbox);
-        };
-        let owner = match response {
+        match response {
+            Response::Owner(_) | Response::Account(..) if self.is_permitted => return None,
             // The replica may be behind. Only a linearizable read can show that the account does
             // not exist.
             Response::Owner(None) if caller != Caller::Operator => {
-                outbox.read(self.debit, origin, Query::Account(self.transfer.debit));
-                return None;
+                outbox.read(self.debit, origin, Query::Account(self.items[0].transfer.debit));
             }
-            Response::Owner(owner) => owner,
-            Response::Account(_, account) => account.map(|account| account.member),
-            about_id => {
-                *early = Some(Box::new(about_id));
-                return None;
+            Response::Owner(owner) if may_debit(caller, owner) => self.is_permitted = true,
+            Response::Account(_, account) if may_debit(caller, account.map(|it| it.member)) => {
+                self.is_permitted = true
             }
-        };
-        if !may_debit(caller, owner) {
-            return Some(Reply::Forbidden);
+            Response::Owner(_) | Response::Account(..) => return Some(Reply::Forbidden),
+            Response::Decided(notice) => {
+                let item = self.unanswered(notice.decision.transfer.id)?;
+                item.progress = Progress::Answered(answer(item.transfer, notice, origin));
+            }
+            Response::Unused(id, absent_below) => {
+                self.unanswered(id)?.progress = Progress::Unused(absent_below)
+            }
+            // Acting on each of an epoch's responses, or on a duplicate, would multiply the requests
+            // in each round.
+            Response::Undecided(id, epoch) if Some(epoch) > self.undecided_in => {
+                self.unanswered(id)?;
+                self.undecided_in = Some(epoch);
+                // The first transfer must go alone. If the later ones went with it, they could take
+                // the room in its credit account again, and it would stay undecided for ever.
+                self.end = self.first + 1;
+                self.look_up(origin, outbox);
+            }
+            _ => return None,
         }
-        let early = early.take();
-        self.permission = Permission::Granted;
-        self.on_response_about_id(*early?, origin, outbox)
+        if self.is_permitted { self.advance(origin, outbox) } else { None }
     }
 
-    fn on_response_about_id(
-        &mut self,
-        response: Response,
-        origin: CallRef,
-        outbox: &mut Outbox,
-    ) -> Option<Reply> {
-        let transfer = self.transfer;
-        match response {
-            Response::Decided(notice) if notice.decision.transfer == transfer => {
-                let replayed = notice.origin != Some(origin);
-                let Decision { outcome, time, .. } = notice.decision;
-                return Some(Reply::Decided { outcome, time, replayed });
-            }
-            Response::Decided(_) => return Some(Reply::Conflict),
-            Response::Unused(_, absent_below) => {
-                let request = ledger::Request { transfer, origin, absent_below };
-                outbox.log(self.debit, Command::Transfer(request));
-            }
-            // Acting on a duplicate of this response would double the requests in each round.
-            Response::Undecided(_, epoch) if Some(epoch) > self.undecided_in => {
-                self.undecided_in = Some(epoch);
-                self.start(origin, outbox);
-            }
-            _ => {}
+    /// Returns the reply for a call that cannot finish. It keeps the answers that are final.
+    pub fn give_up(&mut self, reason: RetryReason) -> Reply {
+        let is_answered = |item: &Item| matches!(item.progress, Progress::Answered(_));
+        if self.is_permitted && self.items.iter().any(is_answered) {
+            self.take_reply(reason)
+        } else {
+            Reply::Retry(reason)
+        }
+    }
+
+    fn unanswered(&mut self, id: TransferId) -> Option<&mut Item> {
+        let place = self.by_id.binary_search_by_key(&id, |&it| self.items[it].transfer.id).ok()?;
+        Some(&mut self.items[self.by_id[place]])
+            .filter(|item| !matches!(item.progress, Progress::Answered(_)))
+    }
+
+    /// Takes the next step, if the responses so far allow one.
+    fn advance(&mut self, origin: CallRef, outbox: &mut Outbox) -> Option<Reply> {
+        let progress = |index: usize| self.items.get(index).map(|item| &item.progress);
+        while matches!(progress(self.first), Some(Progress::Answered(_))) {
+            self.first += 1;
+        }
+        while matches!(progress(self.ready), Some(Progress::Answered(_) | Progress::Unused(_))) {
+            self.ready += 1;
+        }
+        if self.first == self.len() {
+            return Some(self.take_reply(RetryReason::OutcomeUnknown));
+        }
+        if self.first >= self.end {
+            self.end = self.len();
+            self.look_up(origin, outbox);
+        }
+        if self.ready >= self.end {
+            self.log(origin, outbox);
         }
         None
     }
+
+    /// Logs the transfers that have no answer and are not held back, as one chain.
+    fn log(&mut self, origin: CallRef, outbox: &mut Outbox) {
+        let mut command: fn(_) -> _ = Command::Transfer;
+        for Item { transfer, progress, .. } in &mut self.items[self.first..self.end] {
+            if let Progress::Unused(absent_below) = *progress {
+                let request = ledger::Request { transfer: *transfer, origin, absent_below };
+                outbox.log(self.debit, command(request));
+                (command, *progress) = (Command::Chained, Progress::Awaited);
+            }
+        }
+        self.ready = self.first;
+    }
+
+    fn take_reply(&mut self, reason: RetryReason) -> Reply {
+        let mut replies = self.items.drain(..).map(|item| match item.progress {
+            Progress::Answered(reply) => reply,
+            _ => Reply::Retry(reason),
+        });
+        match replies.len() {
+            1 => replies.next().expect("there is one reply"),
+            _ => Reply::Batch(replies.collect()),
+        }
+    }
+}
+
+/// The answer to a transfer whose ID has this decision.
+fn answer(transfer: Transfer, notice: DecisionNotice, origin: CallRef) -> Reply {
+    if notice.decision.transfer != transfer {
+        return Reply::Conflict;
+    }
+    let Decision { outcome, time, .. } = notice.decision;
+    Reply::Decided { outcome, time, replayed: notice.origin != Some(origin) }
 }
 
 /// Whether the caller may debit an account with this owner. An operator may even name an account

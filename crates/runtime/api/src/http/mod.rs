@@ -5,7 +5,6 @@
 
 mod admin;
 mod backup;
-mod batch;
 mod console;
 mod health;
 mod pages;
@@ -28,15 +27,16 @@ use axum::{Extension, Json, Router};
 use config::PolicyFile;
 use ledger::Invalid;
 use serde_json::Value;
-use service::{Call, Reply, Status};
+use service::{Call, Reply, RetryReason, Status};
 use wire::{Class, Problem, machine_change, text};
 
-use self::request::ParsedTransfer;
+use self::request::{Batch, ParsedTransfer};
 pub(crate) use self::response::ErrorResponse;
 pub use self::response::{AccountJson, TransferResult};
 use self::response::{BatchResults, refusal};
 pub(crate) use self::unparsed::{JsonErrorStream, closing_response, head_too_large};
 use crate::backend::Session;
+use crate::batch;
 use crate::served_ledger::Mismatch;
 
 const OPENAPI: &str = include_str!("../../../../../proto/openapi.json");
@@ -109,14 +109,30 @@ async fn transfer(session: Caller, request: Request) -> TransferResult {
     }
 }
 
+/// A batch fails as a whole only if it is malformed, or if the caller's rate limit refused every
+/// transfer that was tried.
 async fn transfers(
     session: Caller,
     request: Request,
 ) -> Result<Json<BatchResults>, TransferResult> {
     let batch =
         request::body(request, BATCH_BYTES_MAX).await.and_then(|body| request::batch(&body));
-    let batch = batch.map_err(|problem| TransferResult::refused(None, problem))?;
-    batch::run(&session, batch).await.map(|results| Json(BatchResults { results }))
+    let Batch { transfers, ordered } =
+        batch.map_err(|problem| TransferResult::refused(None, problem))?;
+    let (ids, items): (Vec<_>, _) = transfers.into_iter().map(|it| (it.id, it.transfer)).unzip();
+    let results = batch::run(&session, items, ordered, batch::START_WITHIN).await;
+
+    let [limited, not_started] =
+        [RetryReason::RateLimited, RetryReason::NotStarted].map(Reply::Retry);
+    let mut tried = results.iter().flatten().filter(|reply| **reply != not_started).peekable();
+    if tried.peek().is_some() && tried.all(|reply| *reply == limited) {
+        return Err(TransferResult::new(None, limited));
+    }
+    let result = |(id, result)| match result {
+        Ok(reply) => TransferResult::new(id, reply),
+        Err(problem) => TransferResult::refused(id, problem),
+    };
+    Ok(Json(BatchResults { results: ids.into_iter().zip(results).map(result).collect() }))
 }
 
 async fn account(

@@ -25,8 +25,7 @@ pub(super) struct ParsedTransfer {
 
 pub(super) struct Batch {
     pub transfers: Vec<ParsedTransfer>,
-    /// Whether transfers that share an account may take effect in any order.
-    pub any_order: bool,
+    pub ordered: bool,
 }
 
 impl ParsedTransfer {
@@ -119,15 +118,15 @@ pub(super) fn batch(json: &[u8]) -> Result<Batch, Problem> {
         #[serde(borrow)]
         transfers: Vec<&'a RawValue>,
         #[serde(default)]
-        any_order: bool,
+        ordered: bool,
     }
-    let Fields { transfers, any_order } = object(json)?;
+    let Fields { transfers, ordered } = object(json)?;
     if transfers.len() > BATCH_MAX {
         return Err(Problem::too_many("transfers", BATCH_MAX));
     }
     Ok(Batch {
         transfers: transfers.iter().map(|item| transfer(item.get().as_bytes())).collect(),
-        any_order,
+        ordered,
     })
 }
 

@@ -1,14 +1,15 @@
 use serde_json::{Value, json};
 use service::{Caller, RetryReason};
 
-use crate::fake::{Behaviour, World, until};
+use crate::fake::{Behaviour, World, member, until};
 use crate::{Connection, order};
 
-/// Each result's reason, or else its outcome.
+/// Sends an ordered batch, and returns each result's reason, or else its outcome.
 async fn submit(world: &World, transfers: &[Value]) -> Vec<String> {
     let operator = Connection::open(world, Caller::Operator).await;
-    let (status, body) =
-        operator.post("/v1/transfers/batch", json!({ "transfers": transfers })).await;
+    let (status, body) = operator
+        .post("/v1/transfers/batch", json!({ "transfers": transfers, "ordered": true }))
+        .await;
     assert_eq!(status, 200);
     let gist = |result: &Value| {
         result["reason"].as_str().or(result["outcome"].as_str()).unwrap().to_owned()
@@ -47,20 +48,73 @@ async fn transfers_that_share_nothing_run_side_by_side() {
 }
 
 #[tokio::test]
-async fn a_payroll_in_any_order_runs_all_at_once_but_for_a_repeated_id() {
+async fn an_independent_payroll_runs_all_at_once_but_for_a_repeated_id() {
     let world = World::start();
     world.nodes[0].behave(Behaviour::Hold);
     let transfers: Vec<_> =
         (1..1_000).map(|id| order(id, 1, 2, 1)).chain([order(1, 1, 2, 7)]).collect();
     let operator = Connection::open(&world, Caller::Operator).await;
-    let batch =
-        operator.post("/v1/transfers/batch", json!({ "transfers": transfers, "any_order": true }));
+    let batch = operator.post("/v1/transfers/batch", json!({ "transfers": transfers }));
     let ((_, body), ()) = tokio::join!(batch, async {
         until(async || world.nodes[0].received() > 0).await;
         assert_eq!(world.nodes[0].received(), 999);
         world.nodes[0].behave(Behaviour::Serve);
     });
     assert_eq!((&body["results"][999]["outcome"], world.balance(2)), (&json!("conflict"), 999));
+}
+
+#[tokio::test]
+async fn an_ordered_payroll_is_one_call_whatever_malformed_or_unrelated_items_it_contains() {
+    let world = World::start();
+    world.nodes[0].behave(Behaviour::Hold);
+    let mut transfers: Vec<_> = (0..1_000).map(|id| order(id, 1, 2 + id as u64 % 2, 2)).collect();
+    transfers[100] = json!("nonsense");
+    transfers[200] = order(200, 5, 6, 1);
+    let (results, ()) = tokio::join!(submit(&world, &transfers), async {
+        until(async || world.nodes[0].received() > 0).await;
+        world.nodes[0].behave(Behaviour::Serve);
+    });
+    assert_eq!(world.nodes[0].received(), 2);
+    assert_eq!(results[100], "malformed_json");
+    assert_eq!(results[201..502], ["settled"; 301]);
+    assert_eq!(results[502..], ["insufficient_funds"; 498]);
+}
+
+#[tokio::test]
+async fn a_debit_does_not_join_a_chain_past_a_transfer_that_it_must_follow() {
+    let world = World::start();
+    let (transfers, expected): (Vec<_>, Vec<_>) = [
+        (order(1, 1, 2, 500), "settled"),
+        (order(2, 2, 3, 500), "settled"),
+        (order(3, 2, 4, 100), "insufficient_funds"),
+        (order(4, 1, 2, 100), "settled"), // In the first chain, it would pay for the one before it.
+        (order(4, 1, 5, 100), "id_already_used"),
+        (order(5, 1, 5, 400), "settled"),
+    ]
+    .into_iter()
+    .unzip();
+    assert_eq!(submit(&world, &transfers).await, expected);
+}
+
+#[tokio::test]
+async fn a_rate_limit_lets_in_the_start_of_an_ordered_payroll_and_nothing_after_a_gap() {
+    let world = World::start();
+    let limit = json!({ "limits": { "7": { "transfers_per_s": 5 } } });
+    Connection::open(&world, Caller::Operator).await.post("/v1/policy", &limit).await;
+    let bank = Connection::open(&world, member(7)).await;
+    until(async || bank.post("/v1/transfers", order(0, 1, 3, 1)).await.0 == 429).await;
+    let transfers: Vec<_> = (1..=900).map(|id| order(id, 1, 2, 1)).collect();
+    let batch = json!({ "transfers": transfers, "ordered": true });
+    let mut body = Value::Null;
+    until(async || {
+        body = bank.post("/v1/transfers/batch", &batch).await.1;
+        body["results"].is_array()
+    })
+    .await;
+    let results = body["results"].as_array().unwrap();
+    let (paid, rest) = results.split_at(world.balance(2) as usize);
+    assert!(!paid.is_empty() && paid.iter().all(|result| result["outcome"] == "settled"));
+    assert!(!rest.is_empty() && rest.iter().all(|result| result["reason"] == "rate_limited"));
 }
 
 #[tokio::test]

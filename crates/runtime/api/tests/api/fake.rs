@@ -259,6 +259,9 @@ impl Book {
     fn answer(&mut self, caller: Caller, call: Call) -> Reply {
         match call {
             Call::Transfer(transfer) => self.transfer(caller, transfer),
+            Call::Chain(chain) => Reply::Batch(
+                chain.transfers().iter().map(|&it| self.transfer(caller, it)).collect(),
+            ),
             Call::Balance(id) => match self.accounts.get(&id) {
                 Some(account) if caller.acts_for(account.member) => Reply::Account(*account),
                 Some(_) => Reply::Forbidden,

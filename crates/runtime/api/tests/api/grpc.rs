@@ -56,6 +56,35 @@ async fn an_id_is_the_same_id_in_grpc_and_in_json() {
 }
 
 #[tokio::test]
+async fn a_batch_has_the_same_results_alone_and_on_a_stream_and_a_bad_transfer_spoils_no_other() {
+    let world = World::start();
+    let bank = Connection::open(&world, member(7)).await;
+    let item = |id: u8, debit, amount| proto::Transfer {
+        id: vec![id; 16].into(),
+        debit,
+        credit: 3,
+        amount,
+    };
+    let transfers = vec![item(1, 1, 600), item(2, 1, 0), item(3, 2, 1), item(4, 1, 600)];
+    let batch = proto::Batch { transfers, ordered: true };
+    let alone = ledger!(bank).submit_batch(batch.clone()).await.unwrap().into_inner();
+    let call = proto::Call { tag: 5, kind: Some(call::Kind::Batch(batch)) };
+    let mut streamed: Vec<_> =
+        exchange(&bank, stream::iter([vec![call]])).await.try_collect().await.unwrap();
+    let streamed = streamed.remove(0).replies.remove(0);
+    assert_eq!(streamed.tag, 5);
+    for reply in [alone, streamed] {
+        use reply::Kind::{Batch, Declined, Forbidden, Invalid, Settled};
+        let Some(Batch(results)) = reply.kind else { panic!("{reply:?}") };
+        let kinds: Vec<_> = results.replies.into_iter().flat_map(|reply| reply.kind).collect();
+        assert!(
+            matches!(kinds[..], [Settled(_), Invalid(_), Forbidden(_), Declined(_)]),
+            "{kinds:?}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn each_call_on_a_stream_gets_one_reply_and_a_bad_one_spoils_no_other() {
     let world = World::start();
     let bank = Connection::open(&world, member(7)).await;

@@ -1,9 +1,12 @@
 package meridian.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.grpc.Grpc;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -15,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import meridian.client.MeridianException.LedgerChanged;
@@ -118,6 +122,33 @@ public final class Client implements AutoCloseable {
   }
 
   /**
+   * Submits a batch of any length, 1,000 transfers at a time, and blocks until it can return their
+   * outcomes in order. The timeout runs from the last time that any of them got a final answer.
+   * Send those whose outcome is {@link Outcome.Unknown} again, in the same order. This throws only
+   * {@link LedgerChanged}.
+   *
+   * @param ordered if true, the transfers take effect as if they had been sent one after another,
+   *     even across retries; otherwise they are independent
+   */
+  public List<Outcome> transferBatch(List<Transfer> transfers, boolean ordered) {
+    List<Transfer> all = List.copyOf(transfers);
+    var outcomes = new Outcome[all.size()];
+    Client pinned = pinned();
+    try {
+      for (int first = 0; first < outcomes.length; first++) {
+        while (outcomes[first] == null) {
+          var unanswered = IntStream.range(first, all.size()).filter(at -> outcomes[at] == null);
+          pinned.sendPart(all, unanswered.limit(Link.BATCH_MAX).toArray(), ordered, outcomes);
+        }
+      }
+    } catch (MeridianException.NoAnswer error) {
+      var unknown = new Outcome.Unknown(error.getMessage());
+      Arrays.setAll(outcomes, at -> Objects.requireNonNullElse(outcomes[at], unknown));
+    }
+    return List.of(outcomes);
+  }
+
+  /**
    * Submits many transfers, keeping up to 256 in flight. They may take effect in any order, but
    * {@code report} is called in the order of {@code transfers}, on this thread. If your code
    * throws, or this method throws {@link LedgerChanged}, the outcome is unknown for every transfer
@@ -214,6 +245,23 @@ public final class Client implements AutoCloseable {
   @Override
   public void close() {
     router.close();
+  }
+
+  /** Sends the transfers at these places as one batch, and stores the outcomes that are final. */
+  private void sendPart(List<Transfer> all, int[] places, boolean ordered, Outcome[] outcomes) {
+    var batch = Wire.Batch.newBuilder().setOrdered(ordered);
+    Arrays.stream(places).forEach(at -> batch.addTransfers(Codec.encode(all.get(at))));
+    var replies = Codec.batch(await(call(Wire.Call.newBuilder().setBatch(batch))), places.length);
+    long pauseMillis = 0;
+    for (int i = 0; i < places.length; i++) {
+      Wire.Reply reply = replies.get(i);
+      if (reply.hasRetry()) {
+        pauseMillis = Math.max(pauseMillis, reply.getRetry().getRetryAfterMs());
+      } else {
+        outcomes[places[i]] = Codec.outcome(reply);
+      }
+    }
+    await(new CompletableFuture<>().completeOnTimeout(null, pauseMillis, MILLISECONDS));
   }
 
   private Stream<FeedPage> feed(int member, String after, boolean follow) {

@@ -40,6 +40,15 @@ final class Codec {
     };
   }
 
+  /** Returns the replies to a batch of {@code count} transfers, of which at least one is final. */
+  static List<Wire.Reply> batch(Wire.Reply reply, int count) {
+    List<Wire.Reply> replies = reply.getBatch().getRepliesList();
+    if (replies.size() != count || replies.stream().allMatch(Wire.Reply::hasRetry)) {
+      throw new MeridianException.NoAnswer(failure(reply).getMessage());
+    }
+    return replies;
+  }
+
   /** Returns the exception for a reply that is not of the expected kind. */
   static MeridianException failure(Wire.Reply reply) {
     for (Object field : reply.getAllFields().values()) {

@@ -53,7 +53,7 @@ final class Link {
   private static final int SILENT_TICKS = 9;
   private static final int DISCONNECT_TICKS = 200;
   private static final long RECONNECT_MILLIS = 200;
-  private static final int BATCH_MAX = 1_000;
+  static final int BATCH_MAX = 1_000;
   private static final int UNANSWERED_MAX = 16_384;
 
   final String address;
@@ -154,7 +154,12 @@ final class Link {
       while (due.hasNext() && batch.getCallsCount() < BATCH_MAX) {
         var entry = due.next();
         batch.addCalls(entry.getValue().call().toBuilder().setTag(entry.getKey()));
+        // A batch of transfers fills a message, so that the message stays within the size limit.
+        boolean isFull = entry.getValue().call().hasBatch();
         due.remove();
+        if (isFull) {
+          break;
+        }
       }
       stream.calls.sendMessage(batch.build());
     }

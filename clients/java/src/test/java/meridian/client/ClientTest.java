@@ -100,6 +100,31 @@ class ClientTest {
   }
 
   @Test
+  void anOrderedBatchIsResentInOrderWithoutWhatIsFinal() {
+    var notStarted = reply("retry { reason: REASON_NOT_STARTED }");
+    home.script =
+        call -> {
+          var replies = Wire.Replies.newBuilder();
+          for (Wire.Transfer transfer : call.getBatch().getTransfersList()) {
+            long amount = transfer.getAmount();
+            boolean isHeldBack = home.calls.size() == 1 && (amount == 3 || amount == 999);
+            var answer = amount == 999 ? reply("conflict {}") : SETTLED;
+            replies.addReplies(isHeldBack ? notStarted : answer);
+          }
+          return Wire.Reply.newBuilder().setBatch(replies).build();
+        };
+    var transfers = LongStream.range(0, 1002).mapToObj(n -> new Transfer(new UUID(0, n), 1, 2, n));
+    List<Outcome> outcomes = client.transferBatch(transfers.toList(), true);
+    assertEquals(999, outcomes.indexOf(new Outcome.Conflict()));
+    assertEquals(1001, outcomes.stream().filter(Outcome.Settled.class::isInstance).count());
+    Wire.Batch second = home.calls.get(1).getBatch();
+    assertTrue(second.getOrdered());
+    assertEquals(
+        List.of(3L, 999L, 1000L, 1001L),
+        second.getTransfersList().stream().map(Wire.Transfer::getAmount).toList());
+  }
+
+  @Test
   void eachOfManyCallsOnOneStreamGetsItsOwnAnswer() {
     var allSent = new CompletableFuture<Void>();
     home.script =

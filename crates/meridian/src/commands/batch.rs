@@ -1,0 +1,105 @@
+//! `meridian batch`
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use api::TransferResult;
+use client::{Batch, NoAnswer, TransferAnswer};
+use ledger::Transfer;
+use serde_json::json;
+use service::{Reply, RetryReason};
+use wire::{Problem, text};
+
+use crate::arguments::ClientArgs;
+use crate::report::Report;
+use crate::runtime::block_on;
+
+const HEADER: &str = "id,debit,credit,amount";
+
+const AFTER_HELP: &str = "\
+The file has the header id,debit,credit,amount and any number of rows. Each ID is a UUID, and is that
+transfer's idempotency key, so it is safe to run the command again with the same file.
+
+Example:
+  meridian batch payroll.csv --cluster lab/lab.json
+  meridian batch payroll.csv --ordered --cluster lab/lab.json
+
+Exit status: 0 all settled; 1 some declined, conflict or forbidden; 2 not sent, or an outcome is
+unknown.";
+
+/// Send a file of transfers, each exactly once
+#[derive(clap::Args)]
+#[command(after_help = AFTER_HELP)]
+pub struct Args {
+    /// The CSV file of transfers. Nothing is sent if any row is malformed
+    #[arg(value_name = "FILE.csv")]
+    file: PathBuf,
+    /// Make the transfers take effect in the order of the file. Otherwise they are independent, and
+    /// if the funds run out, any of them may be declined
+    #[arg(long)]
+    ordered: bool,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub fn run(Args { file, ordered, client }: Args) -> Result<Report> {
+    let batch = Batch { transfers: read(&file)?, ordered };
+    let answers = match block_on(client.client()?.transfer_batch(&batch))? {
+        Ok(answers) => answers,
+        Err(change) => return Ok(Report::ledger_changed(change)),
+    };
+    let results: Vec<_> = batch.transfers.iter().zip(&answers).map(result).collect();
+    let unsettled = results.iter().filter(|result| result.outcome != "settled");
+    let mut lines: Vec<_> = unsettled.map(describe).collect();
+    let settled = results.len() - lines.len();
+    lines.push(format!("{settled} of {} transfers settled", results.len()));
+    let no_answer = answers.iter().find_map(|answer| answer.as_ref().err());
+    lines.extend(no_answer.map(|error| format!("{error}\nRun the same command again.")));
+    let report = Report::new(&json!({ "results": results }), lines.join("\n"));
+    Ok(match no_answer {
+        Some(_) => report.could_not_run(),
+        None => report.answer(settled == results.len()),
+    })
+}
+
+fn result((transfer, answer): (&Transfer, &Result<TransferAnswer, NoAnswer>)) -> TransferResult {
+    let unknown = Reply::Retry(RetryReason::OutcomeUnknown);
+    let reply = answer.as_ref().map_or(unknown, |&answer| answer.into());
+    TransferResult::new(Some(text::of_id(transfer.id)), reply)
+}
+
+fn describe(TransferResult { id, outcome, reason, .. }: &TransferResult) -> String {
+    let reason = reason.unwrap_or_default().replace('_', " ");
+    format!("{}: {outcome} ({reason})", id.as_deref().unwrap_or_default())
+}
+
+fn read(path: &Path) -> Result<Vec<Transfer>> {
+    let name = path.display();
+    let contents = fs::read_to_string(path).with_context(|| format!("cannot read {name}"))?;
+    let lines = (1..).zip(contents.trim_start_matches('\u{feff}').lines());
+    let mut lines = lines.filter(|(_, line)| !line.trim().is_empty());
+    ensure!(
+        lines.next().is_some_and(|(_, line)| fields(line).join(",") == HEADER),
+        "{name}: the header must be {HEADER}"
+    );
+    let row = |(number, line)| transfer(line).with_context(|| format!("{name}, line {number}"));
+    lines.map(row).collect()
+}
+
+fn fields(line: &str) -> Vec<&str> {
+    line.split(',').map(|field| field.trim().trim_matches('"')).collect()
+}
+
+fn transfer(line: &str) -> Result<Transfer> {
+    let [id, debit, credit, amount] = fields(line)[..] else {
+        bail!("a row must have four fields: {HEADER}")
+    };
+    let within = |column| move |problem: Problem| problem.within(column);
+    Ok(Transfer::new(
+        text::id(id).map_err(within("id"))?,
+        text::account(debit).map_err(within("debit"))?,
+        text::account(credit).map_err(within("credit"))?,
+        text::amount(amount).map_err(within("amount"))?,
+    )?)
+}
