@@ -11,9 +11,8 @@
 //! would stop it again at each restart. A message that contradicts this replica's own state can only
 //! come from corruption, and is reported as a [`Divergence`].
 
-use std::collections::HashSet;
-
 use foldhash::fast::RandomState;
+use hashbrown::HashSet;
 
 use crate::commit::message::{CreditVote, Requests, Verdicts, Votes};
 use crate::commit::receipt::ReceiptChecksums;
