@@ -21,7 +21,8 @@ use crate::world::World;
 scripts![
     recovery_does_not_reopen_an_epoch_that_a_log_skipped,
     recovery_drops_a_lost_credit_from_every_replica,
-    second_recovery_from_a_shorter_log_keeps_the_first_cut,
+    recovery_does_not_execute_an_epoch_that_another_log_has_on_one_disk,
+    later_recoveries_keep_the_first_cut,
     recovery_drops_the_receipts_of_entries_that_another_log_has_lost,
     recovery_does_not_trust_a_lookup_in_an_archive_that_it_gave_up,
     recovery_gives_up_a_checkpoint_between_the_stable_epoch_and_the_cut,
@@ -77,9 +78,31 @@ fn recovery_drops_a_lost_credit_from_every_replica(world: &mut World) {
     world.expect_service_at(B2);
 }
 
+/// The transfer involves only partition 1, but b1 alone has its epoch in partition 0. If b1 answered
+/// it and then lost its disk, the next recovery would cut the logs before an acknowledged transfer.
+fn recovery_does_not_execute_an_epoch_that_another_log_has_on_one_disk(world: &mut World) {
+    world.quiesce();
+    world.hold(|packet| append(packet, A1, ALL - B1) && packet.partition() == Some(P0));
+    let transfer = world.clients.workload.probe_transfer(P1);
+    commit(world, A1, transfer, P1);
+    world.wait(20..=30);
+    world.kill(A | W);
+    world.require("b1 alone has the entry", world.p0_replica(B1).last > world.p0_replica(B2).last);
+    world.hold(|packet| append(packet, B1, ALL) && packet.partition() == Some(P0));
+    recover(world, A | W);
+    world.require("the transfer is before the cut", world.decision(transfer.id).is_some());
+    for _ in 0..50 {
+        let gateway = world.rng.pick(&[B1, B2]);
+        send(world, gateway, transfer);
+        world.wait(0..=40);
+    }
+    world.resume();
+}
+
 /// b1 and b2 are lost before they have passed on the first recovery's entries. The second ledger's
-/// own entries therefore get indexes that the first recovery had cut.
-fn second_recovery_from_a_shorter_log_keeps_the_first_cut(world: &mut World) {
+/// own entries therefore get indexes that the first recovery had cut. The third recovery cuts the
+/// logs much later, and they are then replayed from before the first cut.
+fn later_recoveries_keep_the_first_cut(world: &mut World) {
     let lost = leave_site_b_with_a_credit_and_without_its_debit(world);
     recover(world, A);
     world.kill(B1 | B2);
@@ -87,6 +110,9 @@ fn second_recovery_from_a_shorter_log_keeps_the_first_cut(world: &mut World) {
     let plan = recover(world, A | B2);
     check!(plan.risk.is_some(), "the plan says that nothing can be lost");
     check!(world.decision(lost.id).is_none(), "the transfer whose debit was lost is decided");
+    world.expect_service();
+    let plan = recover(world, A | B2);
+    check!(plan.risk.is_none(), "the plan sees {:?}", plan.risk);
     world.expect_service();
 }
 

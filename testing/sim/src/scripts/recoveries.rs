@@ -174,14 +174,21 @@ fn recovery_without_the_holder_states_from_when_transfers_are_lost(world: &mut W
     check!(is_close, "the link was cut at {cut_at} s, and the plan says {since:?}");
 }
 
-/// Site B has caught up in every partition but the first. The other partitions hold the effects of
-/// entries that it lacks in the first, so the books would not balance.
+/// Site B has caught up in every partition but the first. Its checkpoints of another partition all
+/// hold the effects of entries that it lacks in the first, so the books would not balance.
 fn recovery_is_refused_while_the_other_site_catches_up(world: &mut World) {
     cut_off_site_b(world);
     world.wait(500..=600);
     world.repair_links();
     world.hold(|packet| packet.goes(A, B) && packet.partition() == Some(P0));
     world.wait(500..=600);
+    let behind = (B & world.setup.nodes).iter().map(|it| world.inspect_directory(it));
+    let last = behind.map(|it| it.epochs[&group(P0)].last).max().expect("site B has machines");
+    world.reach("every checkpoint of the second partition at site B is later", |world| {
+        let checkpoint = |node| world.machine(node).disk.contents.checkpoint_index(group(P1));
+        let closing = world.invariants.reference(P1).index_closing(last.next());
+        (B & world.setup.nodes).iter().all(|it| closing.is_some_and(|at| checkpoint(it) >= at))
+    });
     world.kill(A);
     world.wait_about_a_second();
     let answer = attempt(world, A);

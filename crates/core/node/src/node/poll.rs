@@ -76,7 +76,7 @@ impl Node {
             let mut has_advanced = false;
             for replica in self.replicas.values_mut() {
                 let taken = replica.take_committed(&mut self.replicator, &mut self.outbox);
-                let done = taken.and_then(|()| replica.execute(&mut self.outbox));
+                let done = taken.and_then(|()| replica.execute(&self.replicator, &mut self.outbox));
                 if let Some(weight) = done.map_err(|divergence| (replica.id, divergence))? {
                     (work, has_advanced) = (work + weight, true);
                 }

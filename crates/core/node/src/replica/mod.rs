@@ -138,7 +138,7 @@ impl Replica {
         replicator: &mut Replicator,
         outbox: &mut Outbox,
     ) -> Result<(), Divergence> {
-        while !self.has_enough_to_replay()
+        while (!self.has_enough_to_replay() || self.awaits_commit_after_recovery(replicator))
             && let Some((index, payload)) = replicator.next_committed(group(self.id))
         {
             let term = replicator.applied(group(self.id)).log_id().term;
@@ -160,11 +160,26 @@ impl Replica {
         self.executor.receipted().since(self.ledger().epoch()) >= self.bounds.replay_epochs
     }
 
+    /// Whether the next epoch must wait, because the log has committed nothing since a disaster
+    /// recovery. A recovery marks the log that it keeps as committed, although its last entries may be
+    /// on one disk. If another partition answered a transfer in one of their epochs, the loss of that
+    /// disk would lose an acknowledged transfer.
+    fn awaits_commit_after_recovery(&self, replicator: &Replicator) -> bool {
+        replicator.topology().log_cuts().last().is_some_and(|cut| {
+            self.executor.sent().epoch().0 > cut.stable_epoch
+                && replicator.applied(group(self.id)).log_id().term <= cut.term
+        })
+    }
+
     /// Executes until an epoch has finished or an input is missing. Returns how much work that was,
     /// in transfers, or `None` if nothing could be done.
-    pub fn execute(&mut self, outbox: &mut Outbox) -> Result<Option<usize>, Divergence> {
+    pub fn execute(
+        &mut self,
+        replicator: &Replicator,
+        outbox: &mut Outbox,
+    ) -> Result<Option<usize>, Divergence> {
         let (mut work, mut events) = (None, Vec::new());
-        while !self.is_archive_behind() {
+        while !self.is_archive_behind() && !self.awaits_commit_after_recovery(replicator) {
             let advance = self.executor.advance(&mut events)?;
             events.drain(..).for_each(|event| self.answer(event, outbox));
             match advance {
