@@ -2,11 +2,18 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
 
+use client::Endpoint;
+use futures_util::future::join_all;
+use ledger::{AdminAction, AdminOp, Change, TransferId};
 use serde_json::{Value, json};
-use service::Caller;
+use service::{Call, Caller};
 
-use crate::harness::{LIGHT_LOAD, TestDir, https, member, until};
+use crate::harness::{LIGHT_LOAD, TIMEOUT, TestDir, https, member, until};
+use crate::recovery::block_on;
 
 const TAKE: &str = "backup take --to backups --cluster lab.json";
 const ELSEWHERE: &str = "--dir new --site-a h1,h2,h3 --site-b h4,h5,h6 --witness h7";
@@ -84,6 +91,49 @@ fn a_restored_ledger_remembers_all_that_came_before_its_backup_and_nothing_after
         json!([1, 2]),
         "the restored archives should continue from the backup"
     );
+}
+
+/// An admin operation takes effect in one epoch, and reaches the audit log in the next. A backup may
+/// be cut between the two.
+#[test]
+fn a_restored_ledger_finishes_the_admin_operations_that_were_under_way_at_its_cut() {
+    let dir = three_banks();
+    let fund = |number| {
+        let change = Change::Fund(2.try_into().unwrap(), 1.try_into().unwrap());
+        Call::AdminOp(AdminOp::new(TransferId(number), AdminAction::Change(change)).into())
+    };
+    let count = |contents: &Value, kind: &str| contents[kind].as_u64().unwrap();
+    let take = || {
+        dir.succeed(TAKE);
+        dir.succeed("backup check backups")["contents"].clone()
+    };
+    let (cluster, openings) = (dir.cluster(), count(&take(), "audit_entries"));
+    let (is_done, mut fundings) = (AtomicBool::new(false), 0);
+    std::thread::scope(|scope| {
+        let endpoint = Endpoint::new(&cluster, &cluster.nodes[0], Caller::Operator).unwrap();
+        scope.spawn(|| {
+            let (endpoint, began) = (endpoint, Instant::now());
+            let operator = async |first: u128| {
+                let goes_on = |_: &u128| !is_done.load(SeqCst) && began.elapsed() < TIMEOUT;
+                for number in (first << 64..).take_while(goes_on) {
+                    let _ = endpoint.ask(fund(number), TIMEOUT).await;
+                }
+            };
+            block_on(join_all((1..=32).map(operator)));
+        });
+        until(|| {
+            let contents = take();
+            fundings = count(&contents, "postings");
+            openings + fundings > count(&contents, "audit_entries")
+        });
+        is_done.store(true, SeqCst);
+    });
+
+    dir.succeed("lab restore --from backups --dir .");
+    let last = format!("GET /v1/audit?after={}", openings + fundings - 1);
+    let page = https(&dir.cluster(), Caller::Operator, "a1", &last, &Value::Null).unwrap().1;
+    assert_eq!(page["entries"].as_array().unwrap().len(), 1, "{page}");
+    assert_eq!(ask(&dir, "balance 2")["balance"], fundings.to_string());
 }
 
 #[test]
