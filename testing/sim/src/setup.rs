@@ -152,6 +152,7 @@ fn bounds(rng: &mut SimRng, percent: u32) -> Bounds {
         replay_epochs: bound(rng, percent, &[1, 2], usual.replay_epochs),
         waiting_requests: bound(rng, percent, &[2, 6], usual.waiting_requests),
         lookups: bound(rng, percent, &[2, 8], usual.lookups),
+        ..usual
     }
 }
 

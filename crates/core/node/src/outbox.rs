@@ -118,3 +118,27 @@ impl Outbox {
         self.effects.push(Effect::Disk(job));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Starts a process, and has it send the barrier of its first read.
+    fn first_barrier(incarnation: u64) -> (Outbox, CallRef) {
+        let mut outbox = Outbox::new(NodeId(1), incarnation, 1, Time::ZERO);
+        outbox.nearest[0] = Some(outbox.me);
+        outbox.read(PartitionId(0), CallRef(0), Query::Account(1.try_into().unwrap()));
+        let (barrier, _) = outbox.barriers.take_due().unwrap();
+        (outbox, barrier)
+    }
+
+    #[test]
+    fn p4_a_barrier_from_before_a_restart_releases_no_read() {
+        let ((_, old), (mut outbox, new)) =
+            (first_barrier(0x1111_2222), first_barrier(0x3333_4444));
+        outbox.barrier_committed(old, Epoch(5));
+        assert!(outbox.local.is_empty());
+        outbox.barrier_committed(new, Epoch(9));
+        assert_eq!(outbox.local.len(), 1);
+    }
+}

@@ -65,6 +65,9 @@ pub struct Bounds {
     pub unstable_epochs: u64,
     /// How many epochs' receipts a replica that replays its log reads ahead.
     pub replay_epochs: u64,
+    /// A replica stops executing while its disk has this much of the archive to write. It must exceed
+    /// the amount that the disk writes between two reports of its progress.
+    pub unarchived_bytes: u64,
     /// The most requests that may wait for an epoch to finish.
     pub waiting_requests: usize,
     /// The most ID lookups that may wait for the archive.
@@ -111,6 +114,7 @@ impl Default for Bounds {
             unexecuted_epochs: 32,
             unstable_epochs: 2048,
             replay_epochs: 16,
+            unarchived_bytes: 32 << 20,
             waiting_requests: 1 << 16,
             lookups: 1 << 15,
         }

@@ -5,6 +5,7 @@
 mod archive;
 mod contents;
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -21,12 +22,15 @@ use crate::coverage::{Coverage, Seen};
 use crate::failure::check;
 use crate::rng::SimRng;
 
+/// The disk reports its progress at least once in this many bytes of an archive.
+const REPORT_LEN: u64 = 1000;
+
 /// A disk job that is in progress.
 pub enum Task {
     /// A write to the log, and how long it takes.
     WriteLog(LogWrite, Time),
     ReadLog(LogRead),
-    Archive(PartitionId, ArchiveOffset),
+    Archive(PartitionId, Range<ArchiveOffset>),
     Checkpoint(PartitionId, Rc<CheckpointFile>),
     Fetch {
         partition: PartitionId,
@@ -103,8 +107,10 @@ impl Disk {
             "a batch at {start} leaves a gap in an archive that is confirmed up to {held}"
         );
         match archive.append(batch) {
-            Ok(()) => self
-                .begin(now + rng.up_to(self.sync + ms(10)), Task::Archive(partition, batch.end())),
+            Ok(()) => self.begin(
+                now + rng.up_to(self.sync + ms(10)),
+                Task::Archive(partition, batch.start..batch.end()),
+            ),
             Err(_) => self.has_failed = true,
         }
     }
@@ -245,7 +251,12 @@ impl Disk {
                 Some(Done::FetchFailed(partition))
             }
             // The store may report many batches at once, so most of these are not reported.
-            task @ Task::Archive(..) => Some(self.complete(task)).filter(|_| rng.percent(10)),
+            // Like the real one, it does report at regular distances.
+            Task::Archive(partition, written) => {
+                let is_due = written.start.0 / REPORT_LEN < written.end.0 / REPORT_LEN;
+                let done = self.complete(Task::Archive(partition, written));
+                (rng.percent(10) || is_due).then_some(done)
+            }
             task => Some(self.complete(task)),
         }
     }
@@ -290,7 +301,7 @@ impl Disk {
                 Done::LogWritten(took)
             }
             Task::ReadLog(read) => Done::LogRead(read, self.contents.read(read)),
-            Task::Archive(partition, end) => {
+            Task::Archive(partition, Range { end, .. }) => {
                 self.contents.files(partition).archive.publish(end);
                 Done::Archived(partition, end)
             }

@@ -23,9 +23,11 @@ scripts![
     deposed_leader_hears_the_commit_of_a_later_debit,
     deposed_leader_hears_the_commit_of_a_debit_that_it_logged,
     statement_follows_a_debit_answered_by_a_lost_leader,
+    read_at_a_replica_that_is_one_epoch_behind,
     rivals_for_an_id_are_answered_after_a_stall,
     transfers_drain_through_a_leader_whose_backlog_is_full,
     logs_stop_growing_while_one_is_stalled,
+    backlog_is_executed_although_it_is_larger_than_the_archives_queue,
     leader_cannot_read_the_entries_that_its_next_commit_needs,
     no_replica_can_read_the_entries_for_a_while,
     checkpoints_do_not_keep_an_idle_cluster_busy,
@@ -177,6 +179,22 @@ fn read_at_a1_after(world: &mut World, transfer: Transfer) {
     world.resume();
 }
 
+/// b3 hears that its barrier has committed in partition 0, and cannot execute the epoch before it
+/// for lack of partition 1's entry. That epoch holds a credit that a1 has acknowledged.
+fn read_at_a_replica_that_is_one_epoch_behind(world: &mut World) {
+    for _ in 0..5 {
+        world.quiesce();
+        world.hold(|packet| append(packet, ALL, B3) && packet.partition() == Some(P1));
+        let payment = world.pay(A1);
+        world.reach("a1 answers", |world| world.is_answered(payment));
+        let read = world.read(B3);
+        world.wait(15..=20);
+        world.repair_links();
+        world.expect("b3 answers", |world| world.is_answered(read));
+    }
+    world.resume();
+}
+
 /// Stops a log from committing. Heartbeats still arrive, so no failure is detected.
 fn stall(world: &mut World, partition: PartitionId) {
     world.hold(move |packet| append(packet, ALL, ALL) && packet.partition() == Some(partition));
@@ -227,6 +245,28 @@ fn transfers_drain_through_a_leader_whose_backlog_is_full(world: &mut World) {
     world.expect("every transfer is decided", |world| {
         transfers.iter().all(|transfer| world.decision(transfer.id).is_some())
     });
+}
+
+/// The records of the backlog can go to the archive only once all of it has been executed, because
+/// their receipts are logged behind it.
+fn backlog_is_executed_although_it_is_larger_than_the_archives_queue(world: &mut World) {
+    world.quiesce();
+    world.setup.tuning.bounds.unarchived_bytes = 2000;
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.quiesce();
+    stall(world, P0);
+    let mut calls = Vec::new();
+    for _ in 0..40 {
+        let transfer = world.clients.workload.probe_transfer(P1);
+        calls.push(send(world, A1, transfer));
+        world.wait(1..=2);
+    }
+    world.repair_links();
+    world.expect("every transfer is answered", |world| {
+        calls.iter().all(|&it| world.is_answered(it))
+    });
+    world.resume();
 }
 
 /// No entry can be executed or dropped from memory during the stall, so the leaders must stop

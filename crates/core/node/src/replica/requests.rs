@@ -208,7 +208,68 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
+    use ledger::{Command, Entry, Partition, PartitionId, Placement, Transfer};
+    use replication::NodeId;
+
     use super::*;
+    use crate::Bounds;
+    use crate::message::origin;
+
+    const ME: NodeId = NodeId(1);
+    const FIRST: TransferId = TransferId(1);
+
+    /// The only replica of a ledger's only partition. Its dedup window holds one or two decisions.
+    fn lone_replica() -> (Replica, Outbox) {
+        let placement = Placement { key: [0; 16], partitions: 1.try_into().unwrap() };
+        let ledger = Partition::with_dedup_window(PartitionId(0), placement, 1);
+        (Replica::new(ledger, Bounds::default(), ME), Outbox::new(ME, 1, 1, Time::ZERO))
+    }
+
+    /// Decides so many IDs that the first of them leaves the dedup window.
+    fn decide_several(replica: &mut Replica) {
+        let [debit, credit] = [1, 2].map(|number: u64| number.try_into().unwrap());
+        let command = |id| {
+            let transfer =
+                Transfer::new(TransferId(id), debit, credit, 1.try_into().unwrap()).unwrap();
+            let (origin, absent_below) = (CallRef(0), ArchiveOffset(0));
+            Command::Transfer(ledger::Request { transfer, origin, absent_below })
+        };
+        let (epoch, commands) = (replica.ledger().epoch().next(), (1..=5).map(command).collect());
+        replica.executor.commit(Entry { epoch, commands, ..Entry::default() }).unwrap();
+        while replica.ledger().epoch() < epoch {
+            replica.executor.advance(&mut Vec::new()).unwrap();
+        }
+    }
+
+    fn begin_lookup(replica: &mut Replica, outbox: &mut Outbox) -> Lookup {
+        let request = Request { origin: origin(ME, 1), after: None, query: Query::Decision(FIRST) };
+        replica.receive_request(request, outbox);
+        outbox.lookups.pop().expect("the archive is asked")
+    }
+
+    #[test]
+    fn p2_a_lookup_does_not_vouch_for_the_decisions_that_were_made_while_it_ran() {
+        let (mut replica, mut outbox) = lone_replica();
+        let lookup = begin_lookup(&mut replica, &mut outbox);
+        decide_several(&mut replica);
+        replica.looked_up(lookup, LookupResult::AbsentBelow(ArchiveOffset(0)), &mut outbox);
+        assert!(matches!(
+            outbox.local.pop_front(),
+            Some(Message::Response(_, Response::Unused(FIRST, ArchiveOffset(0))))
+        ));
+    }
+
+    #[test]
+    fn p4_an_id_is_not_called_unused_while_the_archive_ends_before_the_dedup_window() {
+        let (mut replica, mut outbox) = lone_replica();
+        decide_several(&mut replica);
+        let lookup = begin_lookup(&mut replica, &mut outbox);
+        replica.looked_up(lookup, LookupResult::AbsentBelow(ArchiveOffset(0)), &mut outbox);
+        assert!(outbox.local.is_empty());
+        replica.expire_requests(Time::ZERO);
+        replica.serve_waiting_requests(&mut outbox);
+        assert_eq!(outbox.lookups.len(), 1, "it is looked up again");
+    }
 
     #[test]
     fn one_members_flood_of_scans_leaves_room_for_anothers() {

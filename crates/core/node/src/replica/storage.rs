@@ -22,9 +22,6 @@ use crate::disk::{ArchiveRead, Job};
 use crate::outbox::Outbox;
 use crate::{Effect, Time, Tuning, group};
 
-/// Backpressure: a replica stops executing while its disk has this much of the archive to write.
-/// Records that are not stable do not count, because only executing makes them stable.
-const UNARCHIVED_BYTES_MAX: u64 = 32 << 20;
 /// What a log entry counts for towards a checkpoint, in addition to its payload.
 const ENTRY_OVERHEAD_BYTES: u64 = 48;
 /// Entries without commands count towards a checkpoint only once a command follows them, or once
@@ -146,8 +143,9 @@ impl Replica {
         self.storage.unstable.back().map(|&(epoch, _)| epoch).max(for_checkpoint)
     }
 
+    /// Records that are not stable do not count, because only executing makes them stable.
     pub(super) fn is_archive_behind(&self) -> bool {
-        self.storage.submitted.0 >= self.storage.archived.0 + UNARCHIVED_BYTES_MAX
+        self.storage.submitted.0 >= self.storage.archived.0 + self.bounds.unarchived_bytes
     }
 
     pub fn archived(&mut self, end: ArchiveOffset) {
