@@ -14,7 +14,7 @@ use crate::disk::bytes_of;
 use crate::failure::{check, fail};
 use crate::invariants::group;
 use crate::machine::Machine;
-use crate::nodes::{A, ALL, B, Nodes, name};
+use crate::nodes::{ALL, name};
 use crate::trace::say;
 use crate::world::World;
 
@@ -49,7 +49,7 @@ impl World<'_> {
         self.heal();
         self.finish_recoveries();
         self.await_that("the cluster is back to normal", Self::is_normal);
-        self.await_that("the leaders are spread out", Self::leaders_are_spread);
+        self.await_that("the usual leaders lead", Self::has_the_usual_leaders);
         self.stop_load();
         // Wait before anything is sent again, because a transfer must finish even if its client has
         // given up.
@@ -107,26 +107,10 @@ impl World<'_> {
             && self.setup.nodes.iter().all(|node| self.node(node).is_some_and(says_so))
     }
 
-    fn leaders_are_spread(&self) -> bool {
-        let leaders: Option<Vec<_>> =
-            self.partitions().map(|partition| self.leader(partition)).collect();
-        leaders.is_some_and(|leaders| {
-            let led_in = |site: Nodes| leaders.iter().filter(|&&leader| site.has(leader)).count();
-            let are_distinct = Nodes::from_iter(leaders.iter().copied()).count() == leaders.len();
-            // Moves balance the replicas and not the leaders, so after a change of topology a
-            // machine may lead two partitions.
-            let is_first = |it| {
-                self.topology
-                    .replicas(group(it))
-                    .chunks(3)
-                    .any(|site| Some(site[0]) == self.leader(it))
-            };
-            led_in(A).abs_diff(led_in(B)) <= 1
-                && if self.topology.version() == 0 {
-                    are_distinct
-                } else {
-                    self.partitions().all(is_first)
-                }
+    fn has_the_usual_leaders(&self) -> bool {
+        self.partitions().all(|partition| {
+            self.leader(partition)
+                == self.topology.group_config(group(partition)).succession().next()
         })
     }
 

@@ -23,6 +23,9 @@ pub struct Setup {
     /// The nodes that are in the cluster, and those that may be added to it.
     pub possible_nodes: Nodes,
     pub placement: Placement,
+    /// Whether the cluster starts with its leaders on different machines, instead of with
+    /// production's placement.
+    pub rotates_roles: bool,
     pub tuning: Tuning,
     pub to_witness: Duration,
     /// How long a healthy disk takes to sync.
@@ -45,6 +48,7 @@ impl Setup {
             nodes: Nodes::of_cluster(3),
             possible_nodes: Nodes::of_cluster(4),
             placement: placement(3, rng),
+            rotates_roles: true,
             tuning: Tuning {
                 replication,
                 checkpoint_after_bytes: 5000,
@@ -70,6 +74,7 @@ impl Setup {
             nodes: Nodes::of_cluster(machines),
             possible_nodes: Nodes::of_cluster(machines + 1),
             placement: placement(partitions, rng),
+            rotates_roles: rng.percent(50),
             tuning: tuning(rng),
             to_witness: rng.pick(&[ms(5), ms(5), ms(25)]),
             sync: rng.pick(&[us(100), us(500), ms(2)]),
@@ -104,7 +109,9 @@ impl Setup {
     pub fn topology(&self) -> Topology {
         let nodes =
             self.nodes.iter().map(|node| (nodes::name(node).to_owned(), nodes::location(node)));
-        Topology::new(nodes.collect(), self.placement.partitions.get()).expect("a valid cluster")
+        let topology = Topology::new(nodes.collect(), self.placement.partitions.get());
+        let topology = topology.expect("a valid cluster");
+        if self.rotates_roles { topology.with_rotating_roles() } else { topology }
     }
 }
 

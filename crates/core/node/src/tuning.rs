@@ -86,7 +86,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             replication: replication::Tuning::default(),
-            epoch_interval: Duration::from_micros(250),
+            epoch_interval: Duration::from_micros(500),
             epoch_interval_apart: Duration::from_millis(1),
             tick: Duration::from_millis(10),
             idle_progress_every: Duration::from_millis(100),

@@ -31,7 +31,7 @@ use crate::up_to_date::UpToDate;
 use crate::verifier::Verifier;
 
 /// A transfer passes through about six iterations, and waits on average half of this for each.
-const BATCH_INTERVAL: Time = Time::from_micros(300);
+const BATCH_INTERVAL: Time = Time::from_micros(100);
 /// A longer gap between iterations is a stall, since the node's timers ask for one far more often
 /// than this.
 const STALL_THRESHOLD: Time = Time::from_millis(100);

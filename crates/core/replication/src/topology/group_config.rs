@@ -37,14 +37,25 @@ pub struct GroupConfig {
 }
 
 impl GroupConfig {
-    /// Chooses the initial placement of a group. Roles rotate from machine to machine. The leading
-    /// site alternates during each pass over the machines and flips between passes, so that two
-    /// passes give every machine one leader.
+    /// Chooses the initial placement of a group. It takes the next three machines of each site, so
+    /// every machine gets about as many replicas.
+    ///
+    /// If a site has a multiple of three machines, each has the same role in all its groups, and all
+    /// leaders are on a third of the machines of site A. Every epoch waits for every log, so that is
+    /// faster, and fewer machines can stop the ledger by failing.
     pub fn place(group: usize, machines: &[Vec<NodeId>; 2], witness: NodeId) -> Self {
+        Self::starting_at(group * REPLICAS_PER_SITE, Site::A, machines, witness)
+    }
+
+    pub(crate) fn starting_at(
+        first: usize,
+        leading_site: Site,
+        machines: &[Vec<NodeId>; 2],
+        witness: NodeId,
+    ) -> Self {
         let ranked = machines
             .each_ref()
-            .map(|site| std::array::from_fn(|rank| site[(group + rank) % site.len()]));
-        let lap = machines[0].len();
+            .map(|site| std::array::from_fn(|rank| site[(first + rank) % site.len()]));
         Self {
             first_voters: ranked
                 .iter()
@@ -56,7 +67,7 @@ impl GroupConfig {
             changed_at: LogId::default(),
             ranked,
             sites: ranked.map(NodeSet::from_iter),
-            leading_site: Site::BOTH[(group % lap + group / lap) % 2],
+            leading_site,
             witness,
         }
     }

@@ -152,6 +152,21 @@ impl Topology {
         Ok(topology)
     }
 
+    /// This initial topology with roles that rotate from group to group, and leaders in both sites.
+    ///
+    /// Failures and moves can leave a real cluster with any arrangement of roles. Tests start from
+    /// this one so that they can strike one group's leader and spare the others.
+    #[cfg(feature = "simulation")]
+    pub fn with_rotating_roles(mut self) -> Self {
+        let machines = Site::BOTH.map(|site| self.at(Location::Site(site)).iter().collect());
+        let lap = Vec::len(&machines[0]);
+        for (group, config) in self.groups.iter_mut().enumerate() {
+            let leading_site = Site::BOTH[(group % lap + group / lap) % 2];
+            *config = GroupConfig::starting_at(group, leading_site, &machines, config.witness);
+        }
+        self
+    }
+
     pub fn version(&self) -> u64 {
         self.version
     }
@@ -310,14 +325,19 @@ mod tests {
     }
 
     #[test]
-    fn with_a_group_for_each_machine_every_machine_leads_one() {
-        for machines in 3..=24 {
+    fn every_machine_holds_its_share_and_takes_all_its_messages_from_one_lane() {
+        for machines in (3..=24).step_by(3) {
             let topology = topology(machines, machines, 1, 2 * machines as u16).unwrap();
-            let leaders: NodeSet = topology
-                .groups()
-                .filter_map(|group| topology.group_config(group).succession().next())
-                .collect();
-            assert_eq!(leaders.len() as usize, 2 * machines);
+            let configs = || topology.groups().map(|group| topology.group_config(group));
+            let leaders: NodeSet = configs().filter_map(|it| it.succession().next()).collect();
+            assert_eq!(leaders.len() as usize, machines / 3);
+            assert!(topology.at(Location::Site(Site::A)).covers(leaders));
+            for node in topology.nodes().filter(|&it| topology.location(it) != Location::Witness) {
+                assert_eq!(configs().filter(|it| it.data().has(node)).count(), 6);
+                let nearest =
+                    topology.groups().map(|it| topology.replicas_by_distance(node, it)[0]);
+                assert_eq!(nearest.collect::<NodeSet>().len() as usize, machines / 3);
+            }
         }
     }
 

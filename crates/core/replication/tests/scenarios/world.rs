@@ -125,7 +125,7 @@ impl World {
             to_witness: 5 * MS,
             fetch_time: 100 * MS,
             proposing: true,
-            topology: Topology::new(nodes.collect(), GROUPS).unwrap(),
+            topology: Topology::new(nodes.collect(), GROUPS).unwrap().with_rotating_roles(),
             machines: ALL
                 .iter()
                 .map(|_| Machine { sync_time: MS / 2, ..Machine::default() })
