@@ -84,21 +84,27 @@ def stored_ledger():
 
 
 @pytest.fixture
-async def client(home, other, stored_ledger, monkeypatch) -> AsyncIterator[Client]:
-    """The home site has three addresses, all of them `home`. No clock moves a call unless a test sets it."""
+def sites():
+    """Turns the addresses of `home` and `other` into the two sites. Each has three addresses for one node."""
+    return lambda home, other: {"home": [home] * 3, "other": [other] * 3}
+
+
+@pytest.fixture
+async def client(home, other, sites, stored_ledger, monkeypatch) -> AsyncIterator[Client]:
+    """No clock moves a call unless a test sets it."""
     monkeypatch.setattr(
         grpc.aio, "secure_channel", lambda to, _, options: grpc.aio.insecure_channel(to, options)
     )
     monkeypatch.setattr("meridian._router.ATTEMPT_TIMEOUT_SECONDS", 3600)
     monkeypatch.setattr("meridian._link.SILENT_TICKS", 10**9)
     monkeypatch.setattr("meridian._link.DISCONNECT_TICKS", 10**9)
-    servers, sites = [grpc.aio.server(), grpc.aio.server()], []
+    servers, addresses = [grpc.aio.server(), grpc.aio.server()], []
     for server, node in zip(servers, [home, other], strict=True):
         services.add_LedgerServicer_to_server(node, server)
-        sites.append([f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"] * 3)
+        addresses.append(f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}")
         await server.start()
     files = dict.fromkeys(["ca", "cert", "key"], os.devnull)
-    async with Client(home=sites[0], other=sites[1], timeout=60, ledger=stored_ledger, **files) as client:
+    async with Client(**sites(*addresses), timeout=60, ledger=stored_ledger, **files) as client:
         yield client
     await asyncio.gather(*(server.stop(None) for server in servers))
 
@@ -170,6 +176,19 @@ async def test_one_nodes_word_is_enough_to_shun_its_whole_site(client, home, mon
     await client.transfer(PAYMENT)
     await client.transfer(PAYMENT)
     assert len(home.calls) == 1
+
+
+@pytest.mark.parametrize("sites", [lambda one, another: {"home": [one, another], "other": ["127.0.0.1:1"]}])
+async def test_a_node_that_wrongly_points_to_the_other_site_does_not_hide_its_own(client, home, other):
+    """Both nodes are at home, and the other site is down. The node that is asked first is cut off."""
+    asked = []
+
+    def answer(node):
+        asked.append(node)
+        return retry("OTHER_SITE_SERVES") if node is asked[0] else SETTLED
+
+    home.script, other.script = lambda call: answer(home), lambda call: answer(other)
+    assert await client.transfer(PAYMENT) == Settled(False)
 
 
 async def test_a_node_that_is_slow_to_answer_is_pinged(client, home):

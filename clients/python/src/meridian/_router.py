@@ -92,8 +92,11 @@ class Router:
 
     def _avoid(self, failed: Route, cause: RetryCause, now: float) -> None:
         whole_site = isinstance(cause, wire.Retry) and cause.reason == wire.Retry.REASON_OTHER_SITE_SERVES
+        # A node that is already being avoided does not have its time extended by another node's answer.
+        # Otherwise, with the other site down, a node that is cut off and wrongly says that its site does not
+        # serve would be the only one asked, indefinitely.
         for route in self._routes:
-            if route is failed or (whole_site and route.site == failed.site):
+            if route is failed or (whole_site and route.site == failed.site and route.avoid_until <= now):
                 route.avoid_until = now + AVOID_SECONDS
 
 

@@ -105,10 +105,14 @@ final class Router {
   }
 
   private void avoid(Route failed, RetryCause cause) {
-    long until = System.nanoTime() + AVOID_FOR.toNanos();
+    long now = System.nanoTime();
     for (Route route : routes) {
-      if (route == failed || (cause.wholeSite() && route.site == failed.site)) {
-        route.avoidUntil = until;
+      // A node that is already being avoided does not have its time extended by another node's
+      // answer. Otherwise, with the other site down, a node that is cut off and wrongly says that
+      // its site does not serve would be the only one asked, indefinitely.
+      boolean isAvoided = route.avoidUntil - now > 0;
+      if (route == failed || (cause.wholeSite() && route.site == failed.site && !isAvoided)) {
+        route.avoidUntil = now + AVOID_FOR.toNanos();
       }
     }
   }

@@ -62,8 +62,11 @@ class ClientTest {
   }
 
   void connect(UUID storedLedger) {
+    connect(List.of(List.of("home"), List.of("other")), storedLedger);
+  }
+
+  void connect(List<List<String>> sites, UUID storedLedger) {
     Link.Dial dial = name -> InProcessChannelBuilder.forName(name).directExecutor().build();
-    var sites = List.of(List.of("home"), List.of("other"));
     client = new Client(new Router(sites, dial, storedLedger), Duration.ofMinutes(1));
   }
 
@@ -166,6 +169,23 @@ class ClientTest {
     Thread.sleep(1100);
     pay();
     assertEquals(List.of(2, 1), callCounts());
+  }
+
+  /** Both nodes are at home, and the other site is down. The node that is asked first is cut off. */
+  @Test
+  void aNodeThatWronglyPointsToTheOtherSiteDoesNotHideItsOwn() {
+    client.close();
+    connect(List.of(List.of("home", "other"), List.of("down")), null);
+    var cutOff = new CompletableFuture<ScriptedNode>();
+    var refusal = reply("retry {reason: REASON_OTHER_SITE_SERVES}");
+    for (var node : List.of(home, other)) {
+      node.script =
+          call -> {
+            cutOff.complete(node);
+            return node == cutOff.join() ? refusal : SETTLED;
+          };
+    }
+    assertEquals(FRESHLY_SETTLED, pay());
   }
 
   @Test
