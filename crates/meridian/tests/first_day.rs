@@ -301,7 +301,7 @@ fn a_mistake_gets_a_clear_error() {
     admin.refuses("status --cluster prod/ca.pem", "cannot read the cluster file");
     admin.refuses("accounts import missing.csv", "missing.csv");
     admin.refuses("node --name c1", "its nodes are a1, a2");
-    admin.refuses("node --name a1 --data prod/ca.pem/data", "cannot use the data folder");
+    admin.refuses("node --name a1 --data prod/ca.pem/data", "cannot use the data directory");
     admin.refuses(
         "certs issue --member 7 --request prod/ca.pem",
         "cannot read the certificate request",

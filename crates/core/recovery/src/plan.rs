@@ -42,8 +42,8 @@ pub enum Refusal {
     #[error("no survivor has any data; restore a backup instead")]
     NoData,
     #[error(
-        "the data folder of {name} belongs to ledger {found}, and ledger {ledger} has replaced that one; name \
-         {name} as lost, and keep a copy of the folder, since it may hold transfers that were given up"
+        "the data directory of {name} belongs to ledger {found}, and ledger {ledger} has replaced that one; name \
+         {name} as lost, and keep a copy of the directory, since it may hold transfers that were given up"
     )]
     OtherLedger { name: String, found: Uuid, ledger: Uuid },
     #[error(
@@ -61,7 +61,7 @@ pub enum Refusal {
     NoCopy(u16),
     #[error(
         "the survivors are too few to keep transfers safe: every partition needs three replicas across both \
-         sites, or two in one and the same site. Install a machine with an empty data folder under the name of a \
+         sites, or two in one and the same site. Install a machine with an empty data directory under the name of a \
          lost one, and do not name it as lost"
     )]
     TooFewMachines,

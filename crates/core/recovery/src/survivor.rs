@@ -53,11 +53,11 @@ pub enum Step {
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum StepRefused {
-    #[error("its data folder has changed since it was inspected; run the command again")]
+    #[error("its data directory has changed since it was inspected; run the command again")]
     Changed,
     #[error(
-        "its data folder is not the one that was sealed for this recovery; put that one back, or empty the \
-         folder, or name the machine as lost"
+        "its data directory is not the one that was sealed for this recovery; put that one back, or empty the \
+         directory, or name the machine as lost"
     )]
     NotTheSealedFolder,
     #[error("another recovery is under way on this machine; let only one operator run the command")]

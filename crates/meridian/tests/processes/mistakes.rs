@@ -40,7 +40,10 @@ fn a_second_process_cannot_share_a_data_directory() {
         [a1.api, a1.peer] =
             [&a1.api, &a1.peer].map(|address| address.replace("127.0.0.1", "127.0.0.2"));
     });
-    dir.refuse("node --cluster edited.json --name a1", "another process is using the data folder");
+    dir.refuse(
+        "node --cluster edited.json --name a1",
+        "another process is using the data directory",
+    );
     dir.succeed(PAYMENT);
 }
 

@@ -83,7 +83,7 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     let cluster_identity = ClusterIdentity::new(cluster, me)?;
     let policy = PolicyFile::open(options.data.as_ref().unwrap_or(&me.data));
     let policy =
-        Arc::new(policy.context("cannot use the data folder; check its path and its owner")?);
+        Arc::new(policy.context("cannot use the data directory; check its path and its owner")?);
     let api_tls = cluster.api_server_tls(me)?;
     let inbox = Arc::new(Inbox::new()?);
     let directory = PeerDirectory::new(cluster, me, &options.via);

@@ -30,7 +30,7 @@ pub(crate) struct Introduction {
 pub(crate) enum PeerRejected {
     #[error(
         "this machine, {0}, has been replaced or removed, and takes no part any more. Disable its service, \
-         and erase its data folder"
+         and erase its data directory"
     )]
     ThisNode(String),
     #[error("it is not the machine that the cluster now knows as {0}, if there is one")]

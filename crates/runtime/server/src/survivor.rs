@@ -100,7 +100,7 @@ impl Survivor<'_> {
             let expected = self.identity(ledger)?;
             ensure!(
                 found == expected,
-                "the data folder {} belongs to {found} with [{}], and this machine is {} with [{}]",
+                "the data directory {} belongs to {found} with [{}], and this machine is {} with [{}]",
                 self.data.display(),
                 found.layout,
                 expected.node,
@@ -108,7 +108,7 @@ impl Survivor<'_> {
             );
         }
         let plan = plan.map(|json| serde_json::from_slice(&json)).transpose();
-        let plan = plan.context("the file `recovery` in the data folder is damaged")?;
+        let plan = plan.context("the file `recovery` in the data directory is damaged")?;
         // A directory that `init` or `restore` made, and that no node has started on, has not
         // stored its topology.
         let has_data = log.bootstrap || !checkpoints.is_empty();

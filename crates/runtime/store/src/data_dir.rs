@@ -161,7 +161,7 @@ impl DataDir {
                 from,
                 places.find(|place| !place.exists()).expect("the numbers never end"),
             )?;
-            sync_dir(from.parent().expect("it is inside the folder"))?;
+            sync_dir(from.parent().expect("it is inside the directory"))?;
         }
         sync_dir(&self.discarded())
     }
@@ -174,7 +174,7 @@ impl DataDir {
         for from in paths.iter().filter(|path| path.exists()) {
             let to = place.join(from.strip_prefix(&self.dir).expect("the paths are ours"));
             let parents =
-                [&to, from].map(|path| path.parent().expect("they are inside the folder"));
+                [&to, from].map(|path| path.parent().expect("they are inside the directory"));
             create_dir(parents[0])?;
             fs_err::rename(from, &to)?;
             parents.into_iter().try_for_each(sync_dir)?;

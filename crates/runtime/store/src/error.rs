@@ -10,26 +10,26 @@ use std::path::{Path, PathBuf};
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(
-        "another process is using the data folder {0}; stop it, or give this node its own folder"
+        "another process is using the data directory {0}; stop it, or give this node its own directory"
     )]
     InUse(PathBuf),
     #[error(
-        "{0} holds files that are not Meridian's; give this node its own data folder, or an empty one"
+        "{0} holds files that are not Meridian's; give this node its own data directory, or an empty one"
     )]
     Foreign(PathBuf),
-    #[error("{0} already holds a node's data; a new cluster needs an empty folder")]
+    #[error("{0} already holds a node's data; a new cluster needs an empty directory")]
     Occupied(PathBuf),
     #[error(
-        "the data folder {0} is sealed for a recovery that has not finished; run `meridian recover` again"
+        "the data directory {0} is sealed for a recovery that has not finished; run `meridian recover` again"
     )]
     Sealed(PathBuf),
     #[error(
-        "the data folder {dir} is damaged ({cause}); name this machine as lost, or stop its node and move \
-         everything out of the folder, and then run the command again"
+        "the data directory {dir} is damaged ({cause}); name this machine as lost, or stop its node and move \
+         everything out of the directory, and then run the command again"
     )]
     Damaged { dir: PathBuf, cause: io::Error },
     #[error(
-        "the data folder {dir} belongs to {found}, but this is {expected}; use this node's own folder, or an empty one"
+        "the data directory {dir} belongs to {found}, but this is {expected}; use this node's own directory, or an empty one"
     )]
     WrongOwner { dir: PathBuf, found: String, expected: String },
     #[error(
@@ -38,7 +38,7 @@ pub enum Error {
     )]
     Layout { dir: PathBuf, found: String, expected: String },
     #[error(
-        "the data folder {dir} has format {found}, and this release, {}, {ours}; nothing was changed, so \
+        "the data directory {dir} has format {found}, and this release, {}, {ours}; nothing was changed, so \
          run the release that wrote it",
         service::RELEASE
     )]
@@ -46,7 +46,7 @@ pub enum Error {
     #[error("the disk under {dir} is full; free some space and start the node again ({cause})")]
     Full { dir: PathBuf, cause: io::Error },
     #[error(
-        "cannot use the data folder {dir}; check its disk and permissions, and start the node again ({cause})"
+        "cannot use the data directory {dir}; check its disk and permissions, and start the node again ({cause})"
     )]
     Disk { dir: PathBuf, cause: io::Error },
 }

@@ -79,7 +79,7 @@ impl Storage {
                     data_dir.checkpoints(),
                 ])?;
                 tracing::error!(
-                    "the data folder is damaged ({error}). This node starts as from an empty disk, and will \
+                    "the data directory is damaged ({error}). This node starts as from an empty disk, and will \
                      catch up from its peers. Its old files are in {}; delete them once it has caught up",
                     place.display()
                 );

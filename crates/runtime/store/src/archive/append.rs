@@ -144,7 +144,7 @@ impl Archive {
     pub fn other_history(&self) -> io::Error {
         let partition = self.partition.0;
         io::Error::other(format!(
-            "the archive of partition {partition} is not of the cluster's history; empty this node's data folder"
+            "the archive of partition {partition} is not of the cluster's history; empty this node's data directory"
         ))
     }
 }
