@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -27,6 +28,7 @@ type Lab struct {
 	newcomers  int
 	snapshots  map[string][]string // copies of each machine's earlier disks
 	recoveries int
+	ledgerEnds sync.Map // for each ledger ID, when the disaster that ended it began
 }
 
 type clusterStatus struct {

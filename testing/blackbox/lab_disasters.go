@@ -41,6 +41,12 @@ func (l *Lab) disasters() []Fault {
 	}
 }
 
+// endLedger injects the fault after which the present ledger never serves again, and notes when that began.
+func (l *Lab) endLedger(words ...string) {
+	l.ledgerEnds.Store(readClusterFile(l.file()).ID, now())
+	l.do(words...)
+}
+
 func (l *Lab) site(site string) []string {
 	return slices.DeleteFunc(l.machines(), func(name string) bool { return siteOf(name) != site })
 }
@@ -74,7 +80,7 @@ func (l *Lab) losePowerAnd(lost ...string) {
 	for slices.Contains(lost, survivor) {
 		survivor = l.nodeIn(otherSite(lost[0]))
 	}
-	l.do("kill", "all")
+	l.endLedger("kill", "all")
 	oldDisk := fmt.Sprint(l.data(survivor), ".shelved-", now())
 	check(os.CopyFS(oldDisk, os.DirFS(l.data(survivor))))
 	if slices.Contains(lost, "witness") {
@@ -98,7 +104,7 @@ func (l *Lab) losePowerAnd(lost ...string) {
 
 func (l *Lab) loseTheHolder(node string) {
 	wasNormal := l.serveAlone(siteOf(node))
-	l.do("kill", siteOf(node))
+	l.endLedger("kill", siteOf(node))
 	l.do("heal")
 	recovery := l.recoverWithout(l.site(siteOf(node)))
 	recovery.WasNormalUntilCut = wasNormal
@@ -107,7 +113,7 @@ func (l *Lab) loseTheHolder(node string) {
 
 func (l *Lab) loseAllButTwoOfTheHolder(node string) {
 	l.serveAlone(siteOf(node))
-	l.do("kill", "all")
+	l.endLedger("kill", "all")
 	l.do("heal")
 	lost := append(l.site(otherSite(node)), "witness", node)
 	l.installAnEmptyWitness(lost)
@@ -120,7 +126,7 @@ func (l *Lab) loseAllButTwoOfTheHolder(node string) {
 // nothing may be lost, because the site cannot have served alone without the witness.
 func (l *Lab) loseASiteAndTheWitness(node string) {
 	l.do("wipe", "witness")
-	l.do("wipe", siteOf(node))
+	l.endLedger("wipe", siteOf(node))
 	time.Sleep(time.Second)
 	recovery := l.recoverWithout(append(l.site(siteOf(node)), "witness"))
 	recovery.IsHarmless = true

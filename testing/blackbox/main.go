@@ -8,10 +8,8 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -127,40 +125,12 @@ func runWithFaults(dir string, faults func(*Lab) []Fault) bool {
 	})
 	together(
 		func() { drive(lab.file(), dir, length(), injecting.Wait) },
-		func() { loadPassed = *load == 0 || addLoad(lab.file(), dir, until) },
+		func() { loadPassed = *load == 0 || lab.addLoad(dir, until) },
 	)
 	lab.require(loadPassed, "the background load passes its own check", "see load-*.txt")
 	lab.close()
 	restoreBackups(lab.file(), dir, *restores)
 	return judge(readRecord(dir)).with(lab.Verdict).print()
-}
-
-// addLoad runs `meridian bench` once in each ledger, because a bench does not continue in a newer ledger.
-func addLoad(file, dir string, until time.Time) bool {
-	var runs sync.WaitGroup
-	var hasFailed atomic.Bool
-	for ledger := ""; time.Until(until) > time.Second; time.Sleep(200 * time.Millisecond) {
-		present := readClusterFile(file).ID
-		accepted, _ := os.ReadFile(filepath.Join(dir, ledgerFile))
-		if present == ledger || ledger != "" && string(accepted) != present {
-			continue
-		}
-		ledger = present
-		runs.Go(func() {
-			name, left := filepath.Join(dir, "load-"+present), strconv.Itoa(int(time.Until(until).Round(time.Second).Seconds()))
-			// The bench also fails if it is slow, which it will be under these faults. So its exit status is ignored,
-			// and `meridian check` checks its history.
-			bench := meridianWithin(length()+2*grace, "bench", "--cluster", file, "--accounts", "20000",
-				"--rate", strconv.Itoa(*load), "--seconds", left, "--history", name+".history")
-			judging := meridian("check", name+".history")
-			check(os.WriteFile(name+".txt", fmt.Appendln(nil, bench, judging), 0o644))
-			if judging.Status != 0 {
-				hasFailed.Store(true)
-			}
-		})
-	}
-	runs.Wait()
-	return !hasFailed.Load()
 }
 
 func check(err error) {

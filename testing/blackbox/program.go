@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
@@ -20,11 +21,16 @@ type CommandResult struct {
 func meridian(words ...string) CommandResult { return meridianWithin(10*time.Minute, words...) }
 
 func meridianWithin(limit time.Duration, words ...string) CommandResult {
+	return meridianWatched(limit, io.Discard, words...)
+}
+
+// meridianWatched also copies the command's standard error to the watcher, as it is printed.
+func meridianWatched(limit time.Duration, watcher io.Writer, words ...string) CommandResult {
 	deadline, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	var output, stderr strings.Builder
 	command := exec.CommandContext(deadline, *program, words...)
-	command.Stdout, command.Stderr = &output, &stderr
+	command.Stdout, command.Stderr = &output, io.MultiWriter(&stderr, watcher)
 	check(command.Start())
 	command.Wait()
 	return CommandResult{command.ProcessState.ExitCode(), output.String(), tail(stderr.String())}
