@@ -132,7 +132,7 @@ pub enum Reply {
     UnknownAccount,
     /// The transfer that used the ID, and its outcome.
     Decision(Box<Decision>),
-    /// At some instant during the call, no transfer had claimed the ID.
+    /// At some instant during the call, no transfer with this ID had been decided.
     UnknownTransfer,
     Feed(Box<FeedPage>),
     Statement(Box<StatementPage>),

@@ -13,7 +13,7 @@ use crate::{Credentials, Error};
 
 const SITE_MACHINES_MIN: usize = 3;
 const NODES_MAX: usize = 63;
-/// Each pair of partitions has a channel, so the cost grows quadratically. This limit catches a
+/// Each pair of partitions exchanges messages, so the cost grows quadratically. This limit catches a
 /// typing mistake that would make the cluster unusable.
 const PARTITIONS_MAX: u16 = 256;
 const NAME_LENGTH_MAX: usize = 32;
