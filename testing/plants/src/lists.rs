@@ -37,6 +37,8 @@ pub struct Plant {
     also: Option<Change>,
     #[serde(default)]
     pub harmless: bool,
+    #[serde(default)]
+    pub endless: bool,
     pub script: Option<String>,
     pub test: Option<String>,
 }

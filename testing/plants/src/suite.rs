@@ -52,7 +52,8 @@ pub fn run(lists: &Lists, args: &Args) -> anyhow::Result<bool> {
     for &(number, plant) in &plants {
         let baseline = plant.baseline.map_or(String::new(), |it| format!(" (baseline {it})"));
         println!("\n{}{baseline}: {}", plant.name, plant.harm);
-        let runs = simulate(Some(number), &Plan::default(), seeds.clone());
+        let seeds = if plant.endless { 0..0 } else { seeds.clone() };
+        let runs = simulate(Some(number), &Plan::default(), seeds);
         println!("    chance: {}", describe(&runs));
         let is_caught = catches(&runs).next().is_some();
         caught_by_chance.extend(is_caught.then_some(plant));

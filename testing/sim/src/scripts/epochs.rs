@@ -27,6 +27,7 @@ scripts![
     rivals_for_an_id_are_answered_after_a_stall,
     transfers_drain_through_a_leader_whose_backlog_is_full,
     logs_stop_growing_while_one_is_stalled,
+    leaders_on_two_nodes_fall_silent,
     backlog_is_executed_although_it_is_larger_than_the_archives_queue,
     leader_cannot_read_the_entries_that_its_next_commit_needs,
     no_replica_can_read_the_entries_for_a_while,
@@ -245,6 +246,24 @@ fn transfers_drain_through_a_leader_whose_backlog_is_full(world: &mut World) {
     world.expect("every transfer is decided", |world| {
         transfers.iter().all(|transfer| world.decision(transfer.id).is_some())
     });
+}
+
+/// Each leader hears of the other's epochs, and must log exactly those. a1 gets no entries of
+/// partition 1, so it cannot take that log back.
+fn leaders_on_two_nodes_fall_silent(world: &mut World) {
+    world.stop_load();
+    world.wait(300..=400);
+    world.hold(|packet| append(packet, ALL, A1) && packet.partition() == Some(P1));
+    world.campaign(A2, P1);
+    world.reach("a2 leads partition 1", |world| world.leader(P1) == Some(A2.id()));
+    world.pay_until_settled(A2);
+    world.wait(300..=400);
+    let logged = |world: &World| world.invariants.reference(P0).logged();
+    let before = logged(world);
+    world.wait(200..=300);
+    world.require("the leaders are apart", world.leader(P0) != world.leader(P1));
+    check!(logged(world) == before, "an idle log grows from epoch {before} to {}", logged(world));
+    world.resume();
 }
 
 /// The records of the backlog can go to the archive only once all of it has been executed, because
