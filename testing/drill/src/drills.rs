@@ -53,6 +53,8 @@ pub enum Drill {
     /// Kill every process at once, and start them again. Unlike in a real power failure, unsynced
     /// writes survive
     PowerLoss,
+    /// Kill every process at once, and start all but a leader. Service returns without an operator
+    PowerLossOneDown,
     /// Stop and start every process in turn. At most 50 ms without service, and p99 under 20 ms
     RollingRestart,
     /// Back up twice, lose every disk, and restore. No outcome from before the last backup is lost
@@ -145,6 +147,7 @@ impl Drill {
             Self::Rejoin => heal_and_await_normal(run, format!("started {}", options.site)),
             Self::OldDisk => swap_disks(run),
             Self::PowerLoss => lose_power(run),
+            Self::PowerLossOneDown => lose_power_and_a_leader(run),
             Self::RollingRestart => rolling::run(run),
             Self::Restore | Self::Recover => unreachable!("this drill starts its own run"),
             Self::ReplaceMachine => leader(run).and_then(|leader| machines::replace(run, leader)),
@@ -254,6 +257,30 @@ fn lose_power(run: &mut Run) -> Result<()> {
     run.wait(DETECTION_TIME);
     ensure!(run.status().is_err(), "a node still answers");
     heal_and_await_normal(run, "started every machine")
+}
+
+fn lose_power_and_a_leader(run: &mut Run) -> Result<()> {
+    let absent = leader(run)?;
+    lose_power_and(run, Target::One(absent))?;
+    await_status(run, &format!("service without {absent}"), |status| {
+        status.mode == Mode::Normal
+            && status.nodes.iter().any(|node| node.name == absent.name() && !node.up)
+    })?;
+    recover::await_backlog(run)?;
+    let resumed_at = run.now();
+    run.wait_until(run.testbed.settings.span.max(resumed_at + FAILOVER));
+    run.require_pace(resumed_at..run.now());
+    heal_and_await_normal(run, format!("started {absent}"))
+}
+
+/// Kills every process, and starts all but the `absent` ones.
+pub(crate) fn lose_power_and(run: &mut Run, absent: Target) -> Result<()> {
+    let lab = run.lab()?;
+    run.kill(Target::All)?;
+    run.mark(format!("started every machine but {absent}"));
+    let roster = lab.roster()?;
+    let mut others = roster.all().filter(|&machine| !absent.includes(machine));
+    others.try_for_each(|machine| lab.start(Target::One(machine)))
 }
 
 fn build_backlog(

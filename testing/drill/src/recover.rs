@@ -19,7 +19,7 @@ use serde::Serialize;
 use serde_json::Value;
 use service::{Caller, Mode, Status};
 
-use crate::drills::{await_status, leader};
+use crate::drills::{await_status, lose_power_and};
 use crate::faults::DETECTION_TIME;
 use crate::figures::seconds;
 use crate::run::Run;
@@ -42,7 +42,7 @@ const TIMEOUT: Duration = Duration::from_secs(180);
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Disaster {
-    /// Every machine loses power, and one voter does not come back. No transfer may be lost
+    /// Every machine loses power, and site A does not come back. No transfer may be lost
     PowerLoss,
     /// The sites are cut apart, and site A serves alone and is then lost. Its last transfers are
     /// lost with it
@@ -155,14 +155,11 @@ fn script(run: &mut Run, disasters: &[Disaster], recoveries: &mut Vec<Recovery>)
 /// Causes the disaster. Returns the lost machines, once every survivor reports that it cannot
 /// serve.
 fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Target> {
-    let (lab, site_a) = (run.lab()?, "a".parse()?);
-    let lost = if disaster == Disaster::PowerLoss { Target::One(leader(run)?) } else { site_a };
+    let (lab, lost): (_, Target) = (run.lab()?, "a".parse()?);
     let survivors: Vec<_> =
         lab.roster()?.all().filter(|&machine| !lost.includes(machine)).collect();
     if disaster == Disaster::PowerLoss {
-        run.kill(Target::All)?;
-        run.mark(format!("started every machine but {lost}"));
-        survivors.iter().try_for_each(|&machine| lab.start(Target::One(machine)))?;
+        lose_power_and(run, lost)?;
     } else {
         if disaster == Disaster::Evicted {
             run_command(run, &["evict", "b"])?;
@@ -316,7 +313,7 @@ fn run_command(run: &mut Run, words: &[&str]) -> Result<Value> {
 }
 
 /// Waits until the transfers that fell due during the outage have been answered.
-fn await_backlog(run: &mut Run) -> Result<()> {
+pub(crate) fn await_backlog(run: &mut Run) -> Result<()> {
     wait_for(run, "the load to be answered on time", |run| {
         run.stream
             .timeline()

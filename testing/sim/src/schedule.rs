@@ -26,6 +26,7 @@ enum FaultKind {
     KillLeader,
     KillSite,
     KillAll,
+    LosePowerAndOneNode,
     Restart,
     Stop,
     Drain,
@@ -157,18 +158,15 @@ pub fn random_faults(
     }
     if world.rng.percent(25) {
         lose_a_site_after_healing(world);
+    } else if world.rng.percent(20) {
+        lose_power_after_healing(world);
     }
 }
 
 /// Checks that a cluster which reports itself as normal survives the loss of a site, whatever has
 /// happened to it before.
 fn lose_a_site_after_healing(world: &mut World) {
-    world.heal();
-    world.finish_recoveries();
-    world
-        .await_that("the last late packet is in", |world| !world.network.has_stragglers(world.now));
-    world.wait(200..=300);
-    world.await_that("the cluster is back to normal", World::is_normal);
+    return_to_normal(world);
     let site = world.rng.pick(&[A, B]);
     world.kill(site);
     let serves_alone =
@@ -176,6 +174,32 @@ fn lose_a_site_after_healing(world: &mut World) {
     world.await_that("the other site serves", |world| {
         world.running().iter().all(|it| serves_alone(world, it))
     });
+    await_a_new_decision(world);
+}
+
+/// Checks that a cluster which reports itself as normal resumes after a power loss, although any one
+/// node stays down.
+fn lose_power_after_healing(world: &mut World) {
+    return_to_normal(world);
+    let absent = Nodes::from(draw_target(world).node);
+    world.kill(ALL);
+    world.start_one_by_one(ALL - absent);
+    world.await_that("the others serve", |world| {
+        (world.running() & DATA).iter().all(|it| world.serves(it))
+    });
+    await_a_new_decision(world);
+}
+
+fn return_to_normal(world: &mut World) {
+    world.heal();
+    world.finish_recoveries();
+    world
+        .await_that("the last late packet is in", |world| !world.network.has_stragglers(world.now));
+    world.wait(200..=300);
+    world.await_that("the cluster is back to normal", World::is_normal);
+}
+
+fn await_a_new_decision(world: &mut World) {
     let first = world.clients.calls.len();
     world.await_that("it settles or declines a new transfer", |world| {
         let is_new =
@@ -205,6 +229,7 @@ fn inject(
         FaultKind::KillLeader => world.kill(world.leader(partition).into_iter().collect()),
         FaultKind::KillSite => world.kill(site),
         FaultKind::KillAll => world.kill(ALL),
+        FaultKind::LosePowerAndOneNode => lose_power_and_one_node(world, one, other.into()),
         FaultKind::Restart => world.restart(some),
         FaultKind::Stop => {
             let nodes = world.rng.pick(&[one, some]);
@@ -272,6 +297,30 @@ fn inject(
         FaultKind::RepairLinks => world.repair_links(),
         FaultKind::Heal => world.heal(),
     }
+}
+
+/// Everything loses power but perhaps the witness, and `absent` stays away. It is either down, or still
+/// running and cut off from some or all of the others. Up to two of the others have bad disks.
+fn lose_power_and_one_node(world: &mut World, absent: Nodes, other: Nodes) {
+    let runs_on = world.rng.pick(&[absent, Nodes::default()]);
+    let spared = runs_on | (world.rng.pick(&[W, Nodes::default(), Nodes::default()]) - absent);
+    if world.rng.percent(50) {
+        world.back_up();
+        world.wait(0..=30);
+    }
+    world.kill(ALL - spared);
+    let third = Nodes::from(draw_target(world).other);
+    let bad = world.rng.pick(&[Nodes::default(), other, other, other | third, other | W]);
+    world.swap_disks_in_a_power_loss(bad, absent);
+    if world.rng.percent(70) {
+        world.repair_links();
+    }
+    let some = Nodes(world.rng.nonce() | world.rng.nonce());
+    let unreachable = world.rng.pick(&[ALL, some]);
+    world.cut(runs_on, unreachable);
+    world.start(ALL - absent);
+    let longest = world.setup.tuning.replication.absent_after.as_millis() as u64 + 400;
+    world.wait(0..=longest);
 }
 
 /// Sets the drains and the eviction. In half of the cases only a random set of nodes hears of it.

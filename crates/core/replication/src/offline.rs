@@ -104,8 +104,12 @@ impl DiskSummary {
             } else {
                 let is_in_group = topology.group_config(group).data().has(me);
                 self.logs.get(&group).filter(|log| is_in_group && log.last == restart.after)?;
-                let state =
-                    GroupState { term, vote: raft::INVALID_ID, committed: restart.end(term).index };
+                let state = GroupState {
+                    term,
+                    vote: raft::INVALID_ID,
+                    committed: restart.end(term).index,
+                    ..GroupState::default()
+                };
                 (restart.entries(term), encode(&state))
             };
             // A log that only has a checkpoint may still store older entries, which a start passes

@@ -6,14 +6,20 @@
 use serde::{Deserialize, Serialize};
 
 use crate::log_id::LogId;
-use crate::topology::Site;
+use crate::topology::group_config::{GroupConfig, REPLICAS_PER_SITE};
 use crate::topology::voters::{NodeSet, Voters};
+use crate::topology::{NodeId, Site};
 
 /// The witness fills in only `rejoined`, `term` and `durable`.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct ReplicaStatus {
     /// Whether it has finished restart recovery.
     pub rejoined: bool,
+    /// Whether it has rejoined and its log reaches its vote floor. It then has every committed entry
+    /// that it ever acknowledged.
+    pub reaches_floor: bool,
+    /// Whether it has led, or followed a leader, since it started.
+    pub has_had_leader: bool,
     /// Whether this disk bootstrapped the cluster or has since been written to by a leader, and its
     /// log reaches `Members::changed_at`. Restart recovery needs one such replica, so empty disks
     /// never start a ledger.
@@ -26,6 +32,7 @@ pub struct ReplicaStatus {
     /// The last entry that it has fsynced.
     pub durable: LogId,
     pub committed: LogId,
+    pub peer_commits: PeerCommits,
     pub applied: u64,
     /// The index of its newest checkpoint.
     pub checkpoint: u64,
@@ -53,6 +60,33 @@ pub struct ReplicaStatus {
     pub fresh: NodeSet,
     /// If it leads, the peers that are caught up.
     pub caught_up: NodeSet,
+}
+
+/// The highest `ReplicaStatus::committed` that each data replica of a group has been heard to
+/// report. Those entries were on its disk and are never replaced, so a replica whose log later ends
+/// below that position has an old disk. A replica that moves in takes over the record of the one
+/// that left.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct PeerCommits([[LogId; REPLICAS_PER_SITE]; 2]);
+
+impl PeerCommits {
+    /// Returns `None` for a node that is not a data replica of the group.
+    pub fn of(&self, group_config: &GroupConfig, node: NodeId) -> Option<LogId> {
+        Self::place(group_config, node).map(|(site, rank)| self.0[site][rank])
+    }
+
+    /// Records a report, and returns whether it was higher than the last.
+    pub fn raise(&mut self, group_config: &GroupConfig, node: NodeId, committed: LogId) -> bool {
+        let Some((site, rank)) = Self::place(group_config, node) else { return false };
+        let recorded = self.0[site][rank];
+        self.0[site][rank] = recorded.max(committed);
+        committed > recorded
+    }
+
+    fn place(group_config: &GroupConfig, node: NodeId) -> Option<(usize, usize)> {
+        let site = group_config.site_of(node)?;
+        Some((site as usize, group_config.ranked(site).iter().position(|&it| it == node)?))
+    }
 }
 
 /// How much is committed and waits to be applied.

@@ -45,6 +45,16 @@ pub enum Rule {
     /// As a grant ends, the witness's position moves past every log in which the holder votes
     /// alone.
     RecordClosing,
+    /// Restart recovery does without one member only if every data replica has restarted.
+    AbsentAfterPowerLoss,
+    /// It does so only if no site may have been committing alone.
+    AbsentWithoutGrant,
+    /// It does so only if no disk is seen to be old or empty.
+    AbsentWithoutOldDisks,
+    /// The vote floor then covers the learners' logs too.
+    AbsentPollsLearners,
+    /// The replica then skips the terms that the absent member may have won.
+    AbsentSkipsTerms,
     /// A replica learns of a commit by itself only for an entry of its current term.
     LearnOwnTerm,
     /// It counts only the acknowledgements that were made in that term.
@@ -58,7 +68,7 @@ pub enum Rule {
 }
 
 impl Rule {
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 28] = [
         Self::WitnessGate,
         Self::Grant,
         Self::WitnessFilter,
@@ -77,6 +87,11 @@ impl Rule {
         Self::EarlierStay,
         Self::ReachWitness,
         Self::RecordClosing,
+        Self::AbsentAfterPowerLoss,
+        Self::AbsentWithoutGrant,
+        Self::AbsentWithoutOldDisks,
+        Self::AbsentPollsLearners,
+        Self::AbsentSkipsTerms,
         Self::LearnOwnTerm,
         Self::LearnFromSameTerm,
         Self::LearnFromVoters,

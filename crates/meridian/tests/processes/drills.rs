@@ -67,6 +67,11 @@ fn old_and_empty_disks_cause_no_wrong_answer() {
 }
 
 #[test]
+fn service_returns_by_itself_after_a_power_loss_although_a_leader_stays_down() {
+    drill("power-loss-one-down --seconds 1");
+}
+
+#[test]
 fn service_returns_by_itself_after_a_power_loss() {
     assert!(
         drill("power-loss --seconds 1")["outage_ms"].as_u64().unwrap() > 1_000,

@@ -19,6 +19,9 @@ const OPENING_BALANCE: i64 = 1_000;
 const SITE_A: [&str; 3] = ["a1", "a2", "a3"];
 const POWER_LOSS_WITHOUT_A1: [&str; 5] =
     ["kill all", "start a2", "start a3", "start b", "start witness"];
+/// The cluster resumes by itself without one machine, but it waits for these two.
+const POWER_LOSS_WITHOUT_A1_AND_B1: [&str; 6] =
+    ["kill all", "start a2", "start a3", "start b2", "start b3", "start witness"];
 /// How long the tests send calls to old machines. If a restarted site were going to serve, it would
 /// do so well within this time.
 const QUESTIONING: Duration = Duration::from_secs(4);
@@ -232,37 +235,37 @@ fn a_dry_run_and_a_declined_confirmation_change_nothing() {
 }
 
 #[test]
-fn a_voter_that_stays_down_after_a_power_loss_can_be_given_up_twice_with_no_loss() {
+fn two_voters_that_stay_down_after_a_power_loss_can_be_given_up_twice_with_no_loss() {
     let dir = start_lab(6);
     finds_nothing_to_recover(&dir, "a1");
     for id in [1, 2] {
         assert!(!was_settled(&dir, id));
         let (old, before) = (dir.cluster(), balances(&dir));
-        lab(&dir, &POWER_LOSS_WITHOUT_A1);
+        lab(&dir, &POWER_LOSS_WITHOUT_A1_AND_B1);
         until(|| ask(&dir, "status")["mode"] == "unavailable");
         is_refused(&dir, "a", "a2 still answers");
         dir.refuse("recover --lost c1 --cluster lab.json --yes", "no node named");
         assert_eq!(dir.cluster().id, old.id);
 
-        let report = recover(&dir, "a1");
+        let report = recover(&dir, "a1,b1");
         assert_eq!(
             (&report["lost"], &report["may_lose_transfers"]),
-            (&json!(["a1"]), &json!(false))
+            (&json!(["a1", "b1"]), &json!(false))
         );
         assert_eq!(balances(&dir), before);
         assert!((1..=id).all(|id| was_settled(&dir, id)));
-        finds_nothing_to_recover(&dir, "a1");
+        finds_nothing_to_recover(&dir, "a1,b1");
 
-        lab(&dir, &["start a1"]);
-        give_no_final_answer(&old, &["a1"]);
-        rejoin(&dir, &["a1"]);
+        lab(&dir, &["start a1", "start b1"]);
+        give_no_final_answer(&old, &["a1", "b1"]);
+        rejoin(&dir, &["a1", "b1"]);
     }
 }
 
 #[test]
 fn a_machine_that_was_given_up_can_be_removed_and_the_command_then_does_nothing() {
     let dir = start_lab(6);
-    lab(&dir, &POWER_LOSS_WITHOUT_A1);
+    lab(&dir, &["kill all"]);
     recover(&dir, "a1");
     lab(&dir, &["add a4", "remove a1"]);
     let cluster = dir.cluster();

@@ -152,7 +152,7 @@ impl World<'_> {
 
     /// Waits long enough for a failover. Exactly this many partitions must then settle a transfer
     /// through these gateways, and at least as many must answer a read.
-    pub(super) fn expect_served(&mut self, gateways: Nodes, partitions: usize) {
+    fn expect_served(&mut self, gateways: Nodes, partitions: usize) {
         self.run(FAILOVER);
         let mut probes = Vec::new();
         for (partition, gateway) in

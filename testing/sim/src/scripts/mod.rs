@@ -25,6 +25,7 @@ mod machines;
 mod maintenance;
 mod moves;
 mod outages;
+mod power_losses;
 mod races;
 mod recoveries;
 mod rollbacks;
@@ -42,6 +43,7 @@ impl Script {
     pub fn all() -> impl Iterator<Item = &'static Self> {
         [
             outages::SCRIPTS,
+            power_losses::SCRIPTS,
             degraded::SCRIPTS,
             disks::SCRIPTS,
             rollbacks::SCRIPTS,

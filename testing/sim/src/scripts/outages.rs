@@ -26,6 +26,7 @@ scripts![
     leader_is_cut_from_the_other_site,
     witness_dies,
     link_is_cut_without_a_witness,
+    witness_restarts_while_the_link_is_cut,
     one_machine_dies_in_each_site,
     two_machines_die_in_one_site,
     site_dies_while_the_other_sites_voters_lag,
@@ -36,7 +37,6 @@ scripts![
     all_wall_clocks_run_backwards,
     retry_storm_meets_a_dying_site,
     power_fails,
-    power_fails_and_one_machine_stays_down,
 ];
 
 fn healthy_cluster_has_no_election_and_no_grant(world: &mut World) {
@@ -131,6 +131,21 @@ fn link_is_cut_without_a_witness(world: &mut World) {
     world.kill(W);
     world.cut(A, B);
     world.expect_refusal_at(DATA);
+}
+
+/// The leaders in each site have entries that the other site never got. The witness must not demand
+/// those of a candidate in the site that it gives the grant to.
+fn witness_restarts_while_the_link_is_cut(world: &mut World) {
+    world.quiesce();
+    world.campaign(B1, P0);
+    world.reach("b1 leads", |world| world.leader(P0) == Some(B1.id()));
+    world.kill(W);
+    world.cut(A, B);
+    world.start_load();
+    world.pay(B1);
+    world.wait_about_a_second();
+    world.start(W);
+    expect_only_the_holder_serves(world);
 }
 
 fn one_machine_dies_in_each_site(world: &mut World) {
@@ -234,12 +249,4 @@ fn power_fails(world: &mut World) {
     world.wait(0..=10);
     world.restart(ALL);
     world.expect_service();
-}
-
-/// Any disk may have been rolled back, so each partition waits for all its voters. Only the
-/// partition in which a1 is a learner can serve.
-fn power_fails_and_one_machine_stays_down(world: &mut World) {
-    world.kill(ALL);
-    world.start(ALL - A1);
-    world.expect_served(DATA, 1);
 }

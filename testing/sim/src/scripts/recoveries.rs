@@ -28,6 +28,7 @@ use crate::world::World;
 
 scripts![
     recovery_without_one_voter_after_a_power_failure_loses_nothing,
+    recovery_without_two_voters_after_a_power_failure_loses_nothing,
     recovery_without_a_site_and_another_machine_keeps_every_commit,
     recovery_without_a_site_and_the_witness_keeps_every_commit,
     recovery_without_two_machines_of_a_site_and_the_witness_keeps_every_commit,
@@ -63,8 +64,15 @@ scripts![
 fn recovery_without_one_voter_after_a_power_failure_loses_nothing(world: &mut World) {
     world.kill(ALL);
     world.start(ALL - A1);
-    world.expect_served(DATA, 1);
+    world.expect_service();
     recover_without_risk(world, A1);
+}
+
+fn recovery_without_two_voters_after_a_power_failure_loses_nothing(world: &mut World) {
+    world.kill(ALL);
+    world.start(ALL - A1 - B1);
+    world.expect_refusal_at(DATA);
+    recover_without_risk(world, A1 | B1);
 }
 
 fn recovery_without_a_site_and_another_machine_keeps_every_commit(world: &mut World) {

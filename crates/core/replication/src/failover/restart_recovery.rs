@@ -8,28 +8,34 @@
 //! So the replica takes no part in its group until it has learnt two things from its peers: the
 //! highest term, and a *vote floor* that covers every committed entry that it may have
 //! acknowledged. The floor comes from a recovery entry that a leader committed without it, or else
-//! from polling all voters. The replica has then *rejoined*.
+//! from polling all voters. After a power loss, `power_loss` may let it poll all members but one
+//! instead. The replica has then *rejoined*.
 //!
 //! Invariant: a replica never votes for a log that ends below its vote floor, not even its own.
 //!
 //! See "A node that returns with an old disk" in docs/design/replication.md.
 
 use crate::cluster_view::ClusterView;
+use crate::failover::power_loss;
+use crate::liveness::clock::Time;
 use crate::log_id::LogId;
 use crate::replica_status::ReplicaStatus;
 use crate::rules::Rule;
+use crate::topology::group_config::GroupConfig;
 use crate::topology::voters::NodeSet;
-use crate::topology::{GroupId, NodeId};
+use crate::topology::{GroupId, NodeId, Site};
 
 pub struct RestartRecovery {
     group: GroupId,
     /// It is `None` until the replica has rejoined.
     vote_floor: Option<LogId>,
+    /// The time since which the reports of all members but one would have been enough.
+    one_absent_since: Option<Time>,
 }
 
 impl RestartRecovery {
     pub fn begin(group: GroupId) -> Self {
-        Self { group, vote_floor: None }
+        Self { group, vote_floor: None, one_absent_since: None }
     }
 
     pub fn has_rejoined(&self) -> bool {
@@ -49,25 +55,62 @@ impl RestartRecovery {
     /// Rejoins if the peers' statuses now allow it. On the call that does so, it returns the
     /// highest term that they report. The caller must treat its vote in that term as already cast.
     pub fn review(&mut self, cluster: &ClusterView, durable: LogId) -> Option<u64> {
-        if let Some(vote_floor) = &mut self.vote_floor {
+        if let Some(vote_floor) = self.vote_floor {
             // The only log that reached the floor may since have been lost, and then no candidate
             // could ever satisfy it. Poll again, as a restart would.
-            if durable < *vote_floor {
-                *vote_floor =
-                    poll_all_voters(cluster, self.group).unwrap_or(*vote_floor).min(*vote_floor);
+            if durable < vote_floor {
+                let polled =
+                    poll_all_voters(cluster, self.group).or(self.poll_all_but_one(cluster));
+                self.vote_floor = Some(polled.unwrap_or(vote_floor).min(vote_floor));
             }
             return None;
         }
         let unasked = (!cluster.tuning().keeps(Rule::RestartRecovery) && durable > LogId::ORIGIN)
             .then_some(durable);
-        let vote_floor = unasked
+        let complete = unasked
             .or_else(|| recovery_entry(cluster, self.group))
-            .or_else(|| poll_all_voters(cluster, self.group))?;
+            .or_else(|| poll_all_voters(cluster, self.group));
+        let vote_floor = complete.or_else(|| self.poll_all_but_one(cluster))?;
         self.vote_floor =
             Some(if cluster.tuning().keeps(Rule::VoteFloor) { vote_floor } else { LogId::ORIGIN });
         tracing::debug!(group = self.group.0, ?vote_floor, "finished restart recovery");
+        if complete.is_none() {
+            let absent = cluster.group_config(self.group).all() - cluster.peers.alive();
+            tracing::warn!(
+                group = self.group.0,
+                "resuming after a power loss without {}, which has not reported",
+                cluster.topology().names(absent)
+            );
+        }
+        // A peer that has rejoined has skipped these terms already, or had no need to.
+        let skips = complete.is_none() && cluster.tuning().keeps(Rule::AbsentSkipsTerms);
+        let term = |status: &ReplicaStatus| {
+            status.term + if skips && !status.rejoined { power_loss::TERMS_SKIPPED } else { 0 }
+        };
         let peers = cluster.group_config(self.group).all().iter();
-        peers.filter_map(|node| cluster.status(node, self.group)).map(|status| status.term).max()
+        peers.filter_map(|node| cluster.status(node, self.group)).map(term).max()
+    }
+
+    /// Polls all members but one, once that one has had `Tuning::absent_after` in which to report.
+    fn poll_all_but_one(&mut self, cluster: &ClusterView) -> Option<LogId> {
+        let vote_floor = power_loss::poll_all_but_one(cluster, self.group).ok();
+        self.one_absent_since = vote_floor.and(self.one_absent_since.or(Some(cluster.now())));
+        vote_floor.filter(|_| {
+            self.one_absent_since
+                .is_some_and(|at| cluster.now() >= at + cluster.tuning().absent_after)
+        })
+    }
+
+    /// Lowers the witness's vote floor to what the site that holds the grant can reach.
+    ///
+    /// A poll takes the longest log of either site. While the link is cut, that may end in entries
+    /// that never left the other site, and the witness would reject all the holder's candidates.
+    pub fn lower_floor_for_holder(&mut self, cluster: &ClusterView, holder: Site) {
+        if poll_all_voters(cluster, self.group).is_some() {
+            let reports: Vec<_> = cluster.data_statuses(self.group).collect();
+            let lower = floor_within_site(cluster.group_config(self.group), holder, &reports);
+            self.vote_floor = self.vote_floor.map(|floor| lower.unwrap_or(floor).min(floor));
+        }
     }
 }
 
@@ -127,6 +170,28 @@ fn floor_from_poll(
         .then_some(vote_floor)
 }
 
+/// A vote floor for the witness that is taken from one site's voters, if their logs are sure to
+/// cover every committed entry that it has acknowledged.
+///
+/// The witness gate lets an entry through only once a voter of each site has it, unless the other
+/// site is committing alone. That voter still has the entry, unless it is below its own vote floor.
+fn floor_within_site(
+    group_config: &GroupConfig,
+    site: Site,
+    reports: &[(NodeId, &ReplicaStatus)],
+) -> Option<LogId> {
+    let statuses = || reports.iter().map(|&(_, status)| status);
+    let newest = statuses().max_by_key(|status| (status.durable, status.committed))?;
+    let voters = newest.possible_voters & group_config.site(site);
+    let whole =
+        || reports.iter().filter(|(node, status)| voters.has(*node) && status.reaches_floor);
+    let is_covered = whole().count() == voters.len() as usize
+        && group_config.votes_in_both_sites(newest.voters)
+        && statuses().all(|status| status.opened != Some(site.other()));
+    let longest = whole().map(|(_, status)| status.durable).max().filter(|_| is_covered)?;
+    Some(statuses().map(|status| status.committed).fold(longest, LogId::max))
+}
+
 /// The nodes whose logs a poll of all voters must compare, given the status with the newest log.
 ///
 /// The witness is among them even if a site serves alone with three voters of its own. That
@@ -147,6 +212,7 @@ pub fn nodes_to_poll(cluster: &ClusterView, group: GroupId, newest: &ReplicaStat
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::topology::voters::Voters;
 
     fn at(index: u64) -> LogId {
         LogId { term: 1, index }
@@ -183,6 +249,45 @@ mod tests {
     }
 
     #[test]
+    fn the_witness_ignores_the_other_sites_longer_log_only_if_the_holder_has_every_commit() {
+        let [a1, a2, a3, b1, b2, b3, witness] = [1, 2, 3, 4, 5, 6, 7].map(NodeId);
+        let group_config = GroupConfig::place(0, &[vec![a1, a2, a3], vec![b1, b2, b3]], witness);
+        let usual = ReplicaStatus {
+            reaches_floor: true,
+            committed: at(7),
+            voters: Voters::simple(group_config.first_voters),
+            possible_voters: group_config.first_voters,
+            ..ReplicaStatus::default()
+        };
+        // The statuses are those of a1, a2, b1 and b2, whose logs end at 7, 8, 12 and 11.
+        type Case = (&'static str, fn(&mut [ReplicaStatus; 4]), Option<u64>);
+        let cases: [Case; 6] = [
+            ("site B has entries that site A never got", |_| {}, Some(8)),
+            ("a voter of site A is below its floor", |it| it[0].reaches_floor = false, None),
+            (
+                "a learner of site A may vote",
+                |it| it[2].possible_voters = it[2].possible_voters.with(NodeId(3)),
+                None,
+            ),
+            ("site B has opened a grant", |it| it[3].opened = Some(Site::B), None),
+            (
+                "site B votes alone",
+                |it| it[2].voters.incoming = (4..=6).map(NodeId).collect(),
+                None,
+            ),
+            ("site B knows of a later commit", |it| it[2].committed = at(10), Some(10)),
+        ];
+        for (case, change, expected) in cases {
+            let mut statuses =
+                [7, 8, 12, 11].map(|end| ReplicaStatus { durable: at(end), ..usual });
+            change(&mut statuses);
+            let reports: Vec<_> = [a1, a2, b1, b2].into_iter().zip(&statuses).collect();
+            let floor = floor_within_site(&group_config, Site::A, &reports);
+            assert_eq!(floor, expected.map(at), "{case}");
+        }
+    }
+
+    #[test]
     fn a_replica_votes_and_campaigns_only_after_it_has_rejoined_and_never_below_its_floor() {
         let cases = [
             ("it has not rejoined", None, at(9), false),
@@ -191,7 +296,7 @@ mod tests {
             ("the log is shorter, in a later term", Some(at(9)), LogId { term: 2, index: 5 }, true),
         ];
         for (case, vote_floor, last, allowed) in cases {
-            let recovery = RestartRecovery { group: GroupId(0), vote_floor };
+            let recovery = RestartRecovery { vote_floor, ..RestartRecovery::begin(GroupId(0)) };
             assert_eq!(recovery.allows_vote_for(last), allowed, "{case}");
         }
     }

@@ -77,6 +77,11 @@ impl Witness {
                 self.replicas.iter().filter_map(|replica| replica.grant_use),
             ));
         }
+        if let Some(holder) = cluster.grant().holder() {
+            for replica in &mut self.replicas {
+                replica.restart_recovery.lower_floor_for_holder(cluster, holder);
+            }
+        }
         let rejoined_for = cluster.now() - *self.rejoined_at.get_or_insert(cluster.now());
         if rejoined_for >= DETECTIONS_BEFORE_FIRST_GRANT * cluster.tuning().failure_timeout
             && cluster.tuning().keeps(Rule::Grant)

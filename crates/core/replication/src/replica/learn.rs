@@ -10,13 +10,14 @@
 //!
 //! A voter may acknowledge an entry, lose its disk, rejoin, and then vote for a log that lacks the
 //! entry. A follower guards against that as a leader does, because the filters in
-//! `replicator::inbound` do not depend on the receiver's role. If the voter rejoined by a poll,
-//! every other voter reported its log to the new incarnation. Either one of them already had the
-//! entry, and the vote floor covers it, or they all acknowledged it after they had accepted the new
-//! incarnation. Such an acknowledgement is ignored until its sender's heartbeat has named that
-//! incarnation here, and `Replica::forget` has then dropped the lost one. If the voter rejoined by a
-//! recovery entry, either that entry follows ours in the same log, or it was committed by a quorum
-//! that had left our term, and too few voters remain to acknowledge ours.
+//! `replicator::inbound` do not depend on the receiver's role. If the voter rejoined by a poll, at
+//! least one of the two other voters that are counted reported its log to the new incarnation.
+//! Either that one already had the entry, and the vote floor covers it, or it acknowledged the
+//! entry after it had accepted the new incarnation. Such an acknowledgement is ignored until its
+//! sender's heartbeat has named that incarnation here, and `Replica::forget` has then dropped the
+//! lost one. If the voter rejoined by a recovery entry, either that entry follows ours in the same
+//! log, or it was committed by a quorum that had left our term, and too few voters remain to
+//! acknowledge ours.
 //!
 //! See "Learning of a commit" in docs/design/replication.md.
 

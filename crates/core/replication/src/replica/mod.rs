@@ -73,6 +73,8 @@ pub struct Replica {
     /// position.
     recovery_entries: BTreeMap<NodeId, (u64, LogId)>,
     pub restart_recovery: RestartRecovery,
+    /// Whether this replica has led, or followed a leader, since it started.
+    has_had_leader: bool,
     storage: Storage,
     after_sync: AfterSync,
     election: Election,
@@ -111,6 +113,7 @@ impl Replica {
             acks: Acks::default(),
             recovery_entries: BTreeMap::new(),
             restart_recovery: RestartRecovery::begin(group),
+            has_had_leader: false,
             storage,
             after_sync: AfterSync::default(),
             election: Election::default(),
@@ -202,6 +205,8 @@ impl Replica {
         let logged = self.latest_config();
         ReplicaStatus {
             rejoined: self.restart_recovery.has_rejoined(),
+            reaches_floor: self.restart_recovery.allows_vote_for(self.storage.durable),
+            has_had_leader: self.has_had_leader,
             has_cluster_data: (self.founding || self.storage.durable > LogId::ORIGIN)
                 && self.storage.durable >= self.group_config.changed_at,
             term: self.raft.term,
@@ -209,6 +214,7 @@ impl Replica {
             serves: self.leading().is_some(),
             durable: self.storage.durable,
             committed: self.committed_position(),
+            peer_commits: self.storage.peer_commits,
             applied: self.log().applied().index,
             checkpoint: self.catch_up.checkpoint,
             backlog: self.backlog(cluster),
@@ -238,6 +244,7 @@ impl Replica {
     /// Takes the next step that the peers' statuses call for. Each step follows from the log and
     /// those statuses, so any replica can continue where another stopped.
     pub fn reconcile(&mut self, cluster: &mut ClusterView) {
+        self.record_peer_commits(cluster);
         if let Some(term) = self.restart_recovery.review(cluster, self.storage.durable) {
             assert!(self.leader.is_none(), "a replica cannot lead during restart recovery");
             self.raft.become_follower(term.max(self.raft.term), raft::INVALID_ID);

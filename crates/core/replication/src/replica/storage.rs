@@ -14,17 +14,20 @@ use super::Replica;
 use crate::cluster_view::ClusterView;
 use crate::codec::{decode, encode};
 use crate::disk::{GroupWrite, StoredGroup};
+use crate::liveness::clock::Time;
 use crate::log::Log;
 use crate::log::config::Applied;
 use crate::log_id::LogId;
+use crate::replica_status::PeerCommits;
 use crate::topology::GroupId;
 
-/// Raft's hard state.
+/// Raft's hard state, and the record by which this replica notices its peers' old disks.
 #[derive(Clone, Copy, Default, Deserialize, Serialize)]
 pub struct GroupState {
     pub term: u64,
     pub vote: u64,
     pub committed: u64,
+    pub peer_commits: PeerCommits,
 }
 
 impl GroupState {
@@ -33,7 +36,8 @@ impl GroupState {
     pub fn fitted_to(self, log: &Log) -> Self {
         let committed = self.committed.clamp(log.base().index, log.last().index);
         let term = self.term.max(log.last().term);
-        Self { term, vote: if term == self.term { self.vote } else { raft::INVALID_ID }, committed }
+        let vote = if term == self.term { self.vote } else { raft::INVALID_ID };
+        Self { term, vote, committed, ..self }
     }
 }
 
@@ -46,9 +50,13 @@ pub struct Storage {
     written_vote: (u64, u64),
     unwritten_from: Option<u64>,
     clear: bool,
-    /// Whether a `ConfChangeDone` entry has committed, so that the commit index needs a write of
-    /// its own. Restart recovery uses it to tell which voters to poll.
+    /// Whether the state needs a write of its own, for restart recovery to use. Either a
+    /// `ConfChangeDone` entry has committed, which says which voters to poll, or `peer_commits` has
+    /// gone unwritten for too long.
     pub commit_matters: bool,
+    pub peer_commits: PeerCommits,
+    /// When `peer_commits` first changed after the last write.
+    peer_commits_changed_at: Option<Time>,
     pub compact_below: Option<u64>,
 }
 
@@ -83,6 +91,8 @@ pub fn recover(applied: Applied, stored: Option<StoredGroup>) -> (Log, GroupStat
         unwritten_from: None,
         clear: last == log.base(),
         commit_matters: false,
+        peer_commits: state.peer_commits,
+        peer_commits_changed_at: None,
         // Entries before the checkpoint were kept only for followers. They are not loaded, so they
         // can be deleted.
         compact_below: (log.base() > LogId::ORIGIN).then_some(log.base().index + 1),
@@ -102,7 +112,21 @@ impl Replica {
             term: self.raft.term,
             vote: self.raft.vote,
             committed: self.raft.raft_log.committed,
+            peer_commits: self.storage.peer_commits,
         }
+    }
+
+    /// Records how far each replica says that it has committed. The record goes to disk with the next
+    /// entries, or after a heartbeat interval if none come.
+    pub(super) fn record_peer_commits(&mut self, cluster: &ClusterView) {
+        let storage = &mut self.storage;
+        for (node, status) in cluster.data_statuses(self.group) {
+            if storage.peer_commits.raise(&self.group_config, node, status.committed) {
+                storage.peer_commits_changed_at.get_or_insert(cluster.now());
+            }
+        }
+        let is_due = |at| cluster.now() >= at + cluster.tuning().heartbeat_interval;
+        storage.commit_matters |= storage.peer_commits_changed_at.is_some_and(is_due);
     }
 
     /// Returns what the next log write must store for this group, if anything. A new commit index
@@ -117,6 +141,7 @@ impl Replica {
             return None;
         }
         (storage.written, storage.written_vote) = (log.last(), (state.term, state.vote));
+        storage.peer_commits_changed_at = None;
         let from = storage.unwritten_from.take().unwrap_or(log.last().index + 1);
         Some(GroupWrite {
             group: self.group,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::cluster_view::ClusterView;
+use crate::failover::power_loss::{self, MustWait};
 use crate::failover::restart_recovery;
 use crate::membership::rebalance;
 use crate::replica_status::{Backlog, ReplicaStatus};
@@ -211,11 +212,33 @@ fn obstacle(cluster: &ClusterView, group: GroupId) -> String {
     } else if restarting.is_empty() {
         format!("{} to come back: too few voters are in contact", names(silent))
     } else {
-        format!(
-            "{} to report: {} restarted, and cannot tell what a disk may have lost",
-            names(silent),
-            names(restarting)
-        )
+        format!("{} to report: {}", names(silent), why_reports_matter(cluster, group, restarting))
+    }
+}
+
+/// Why the group cannot finish restart recovery without the members that have not reported.
+fn why_reports_matter(cluster: &ClusterView, group: GroupId, restarting: NodeSet) -> String {
+    let names = |nodes| cluster.topology().names(nodes);
+    let restarted =
+        format!("{} restarted, and cannot tell what a disk may have lost", names(restarting));
+    let absent = cluster.group_config(group).all() - cluster.peers.alive();
+    match power_loss::poll_all_but_one(cluster, group) {
+        Ok(_) => "the others are about to resume without it".to_owned(),
+        Err(MustWait::NoPowerLoss) => restarted,
+        Err(MustWait::NotOneAbsent) if absent.len() < 2 => restarted,
+        Err(MustWait::NotOneAbsent) => {
+            format!("{restarted}. After a power loss, only one of {} may stay down", names(absent))
+        }
+        Err(MustWait::SiteServedAlone) => {
+            format!("{restarted}. A site was serving alone, with only two copies of each entry")
+        }
+        Err(MustWait::OldDisks(nodes)) => {
+            format!(
+                "{} started on an old or empty disk, so the absent node may have the only copy of an entry",
+                names(nodes)
+            )
+        }
+        Err(MustWait::LongerLog) => "it may have entries that no node in contact has".to_owned(),
     }
 }
 

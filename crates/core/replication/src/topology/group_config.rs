@@ -134,6 +134,14 @@ impl GroupConfig {
             && in_each_site(voters.outgoing)
     }
 
+    /// Whether these voters include two replicas of each site and the witness, both before and
+    /// after any change that is under way.
+    pub fn votes_in_both_sites(&self, voters: Voters) -> bool {
+        [voters.incoming, voters.outgoing].into_iter().all(|half| {
+            half.has(self.witness) && self.sites.iter().all(|&site| (site & half).len() == 2)
+        })
+    }
+
     /// Chooses the voters from `among`: two in each site and the witness, or none from the other
     /// site if one site serves `alone`. Nodes with a lower `drawback` are preferred, and then those
     /// of higher rank.

@@ -198,7 +198,7 @@ fn a_holder_that_has_lost_its_logs_is_named() {
 }
 
 #[test]
-fn after_a_power_loss_the_cluster_waits_for_every_voter_and_names_it() {
+fn after_a_power_loss_with_an_old_disk_the_cluster_waits_for_every_voter_and_names_it() {
     let mut world = world();
     let old_disk = world.machine(2).disk.clone();
     world.run(SECOND);

@@ -1,0 +1,217 @@
+//! Scripts in which everything loses power, and one machine stays down.
+//!
+//! With honest disks the others must resume without it. Each script with old disks would lose a
+//! transfer, or elect two leaders in one term, without one of the conditions for doing so.
+
+use super::degraded::lose_site_b;
+use super::helpers::{P0, append, raft};
+use super::scripts;
+use crate::failure::check;
+use crate::faults::{BadDisk, FOR_EVER};
+use crate::nodes::*;
+use crate::world::World;
+
+scripts![
+    power_fails_and_one_machine_stays_down,
+    power_fails_and_any_one_node_stays_down,
+    power_fails_and_the_witness_stays_down,
+    power_fails_in_both_sites_and_the_witness_runs_on,
+    power_fails_and_two_machines_stay_down,
+    power_fails_around_a_leader_that_is_cut_off,
+    absent_leader_has_an_acknowledgement_from_before_the_power_failure,
+    power_fails_while_two_voters_are_slow,
+    machine_with_the_longest_log_returns_for_a_moment,
+    learner_has_the_last_copy_after_a_power_failure,
+    two_disks_are_rolled_back_in_a_power_failure,
+    two_voters_lose_their_last_writes_while_the_others_run,
+    power_fails_after_a_site_has_served_alone,
+    two_voters_forget_that_they_elected_the_absent_machine,
+];
+
+fn power_fails_and_one_machine_stays_down(world: &mut World) {
+    resume_without(world, A1);
+}
+
+fn power_fails_and_any_one_node_stays_down(world: &mut World) {
+    let nodes: Vec<_> = world.setup.nodes.iter().collect();
+    let absent = world.rng.pick(&nodes);
+    resume_without(world, absent.into());
+}
+
+fn power_fails_and_the_witness_stays_down(world: &mut World) {
+    resume_without(world, W);
+}
+
+fn resume_without(world: &mut World, absent: Nodes) {
+    world.request(20);
+    world.wait(0..=10);
+    world.kill(ALL);
+    world.start_one_by_one(ALL - absent);
+    world.expect_service();
+}
+
+fn power_fails_in_both_sites_and_the_witness_runs_on(world: &mut World) {
+    world.kill(DATA);
+    world.start(DATA - A1);
+    world.expect_service();
+}
+
+/// The two may have had an entry that only one other disk held, and that disk may be old.
+fn power_fails_and_two_machines_stay_down(world: &mut World) {
+    world.kill(ALL);
+    world.start(ALL - A1 - B1);
+    world.expect_refusal_at(DATA);
+    expect_reason(world, "a1, b1 to report");
+    world.start(B1);
+    world.expect_service();
+}
+
+/// a1 still leads, and has b1's acknowledgement of an entry that b1 then loses. It comes back at some
+/// moment before, during or after the others' restart recovery.
+fn power_fails_around_a_leader_that_is_cut_off(world: &mut World) {
+    world.quiesce();
+    world.hold(|packet| append(packet, A1, ALL - B1));
+    world.pay(A1);
+    world.wait(5..=10);
+    world.cut(A1, ALL);
+    lose_power(world, ALL - A1, B1);
+    world.start(ALL);
+    world.wait(400..=700);
+    world.resume();
+}
+
+/// a1 runs on with b1's acknowledgement of an entry that b1 then loses. Site B and the witness rejoin
+/// without a1, so their vote floors are below that entry. Only then does a2 acknowledge it.
+fn absent_leader_has_an_acknowledgement_from_before_the_power_failure(world: &mut World) {
+    world.quiesce();
+    world.hold(|packet| append(packet, A1, ALL - B1));
+    world.pay(A1);
+    world.wait(10..=15);
+    world.cut(A1, ALL - A2);
+    lose_power(world, ALL - A1, B1);
+    world.hold(|packet| raft(packet, ALL, ALL));
+    world.start(ALL);
+    world.reach("the voters have finished restart recovery", |world| {
+        (A2 | B1 | B2 | W).iter().all(|node| world.p0_replica(node.into()).admitted)
+    });
+    world.hold(|packet| raft(packet, ALL - A1 - A2, ALL) || raft(packet, ALL, ALL - A1 - A2));
+    world.wait(100..=150);
+    world.hold(|packet| raft(packet, A1 | A2, ALL));
+    world.campaign(B2, P0);
+    world.wait(100..=150);
+    world.resume();
+}
+
+/// The transfer commits on a1, b1 and the learner a3, through the witness. Two voters are then
+/// behind a commit, although no disk has lost anything.
+fn power_fails_while_two_voters_are_slow(world: &mut World) {
+    world.quiesce();
+    world.hold(|packet| append(packet, ALL, A2 | B2 | B3) && packet.partition() == Some(P0));
+    world.pay_until_settled(A1);
+    world.wait(150..=200);
+    lose_power(world, ALL, Nodes::default());
+    world.repair_links();
+    world.start(ALL - A1);
+    world.expect_service();
+}
+
+/// The others take their vote floor from a1's log, and a1 is gone before it can lead.
+fn machine_with_the_longest_log_returns_for_a_moment(world: &mut World) {
+    world.quiesce();
+    world.hold(|packet| raft(packet, A1, ALL));
+    world.pay(A1);
+    world.reach("a1 is ahead", |world| world.p0_replica(A1).durable > world.p0_replica(A2).last);
+    world.restart(ALL);
+    world.reach("all have finished restart recovery", |world| {
+        world.setup.nodes.iter().all(|node| world.p0_replica(node.into()).admitted)
+    });
+    world.kill(A1);
+    world.resume();
+}
+
+/// The transfer commits on a1, b1 and a3, through the witness. b1 and the witness then lose it.
+fn learner_has_the_last_copy_after_a_power_failure(world: &mut World) {
+    world.quiesce();
+    world.hold(|packet| append(packet, ALL, A2 | B2 | B3) && packet.partition() == Some(P0));
+    world.pay_until_settled(A1);
+    lose_power(world, ALL, B1 | W);
+    world.repair_links();
+    world.start(ALL - A1);
+    world.expect_service();
+}
+
+/// Only a1, a2 and b1 have the transfer. The others have heard them say so.
+fn two_disks_are_rolled_back_in_a_power_failure(world: &mut World) {
+    world.quiesce();
+    keep_entries_from_all_but_three_voters(world);
+    world.pay_until_settled(A1);
+    world.wait(150..=200);
+    world.kill(ALL);
+    for node in (A2 | B1).iter() {
+        let bad = world.rng.pick(&[BadDisk::Old, BadDisk::Empty]);
+        world.swap_disk(node, bad);
+    }
+    world.repair_links();
+    world.start(ALL - A1);
+    world.expect_refusal_at(DATA);
+    expect_reason(world, "a1 to report: a2, b1 started on an old or empty disk");
+    world.start(A1);
+    world.expect_service();
+}
+
+/// No other replica has heard of the transfer, so the loss leaves no trace. That is survived,
+/// because the others did not lose power.
+fn two_voters_lose_their_last_writes_while_the_others_run(world: &mut World) {
+    world.quiesce();
+    keep_entries_from_all_but_three_voters(world);
+    world.pay_until_settled(A1);
+    world.pause(A1, FOR_EVER);
+    lose_power(world, A2 | B1, A2 | B1);
+    world.hold(|_| false);
+    world.start(ALL);
+    world.expect_refusal_at(DATA - A1);
+}
+
+/// Only a1 and a2 have the transfer, and a2 loses it. One old disk must not cost a transfer.
+fn power_fails_after_a_site_has_served_alone(world: &mut World) {
+    lose_site_b(world);
+    world.stop_load();
+    world.wait(300..=320);
+    world.back_up();
+    world.hold(|packet| append(packet, A1, A3 | W) && packet.partition() == Some(P0));
+    world.pay_until_settled(A1);
+    lose_power(world, ALL, A2);
+    world.repair_links();
+    world.start(ALL - A1);
+    world.expect_refusal_at(DATA);
+    expect_reason(world, "A site was serving alone");
+    world.start(A1);
+    world.expect_service();
+}
+
+/// b1 wins a term with the votes of b2 and the witness, and no other node hears of that term.
+fn two_voters_forget_that_they_elected_the_absent_machine(world: &mut World) {
+    world.quiesce();
+    world.hold(|packet| raft(packet, B1, ALL - B2 - W) || append(packet, B1, ALL));
+    world.campaign(B1, P0);
+    world.reach("b1 leads", |world| world.p0_replica(B1).leads);
+    lose_power(world, ALL, B2 | W);
+    world.repair_links();
+    world.start(ALL - B1);
+    world.expect_service();
+}
+
+fn keep_entries_from_all_but_three_voters(world: &mut World) {
+    world.hold(|packet| append(packet, ALL, A3 | B2 | B3 | W) && packet.partition() == Some(P0));
+}
+
+/// Kills these nodes, and gives the `old` ones among them their last backups.
+fn lose_power(world: &mut World, nodes: Nodes, old: Nodes) {
+    world.kill(nodes);
+    old.iter().for_each(|node| world.swap_disk(node, BadDisk::Old));
+}
+
+fn expect_reason(world: &mut World, reason: &str) {
+    let lines = world.node(B2.id()).expect("b2 is running").status().waiting_for;
+    check!(lines.iter().any(|line| line.contains(reason)), "the status says {lines:?}");
+}
