@@ -113,9 +113,10 @@ These ten decisions explain the system, and are best read in this order.
 - [17 Recover from a lost quorum online, with `declare-lost`](decisions/17-online-unsafe-recovery.md) (superseded by 87)
 - [72 A backup is the archive and a consistent cut without accounts](decisions/72-backup-is-the-archive-and-a-consistent-cut.md)
 - [73 A restore keeps the certificate authority, and takes a new cluster ID](decisions/73-restore-keeps-the-ca-and-changes-the-id.md)
-- [87 Disaster recovery is offline, and starts a ledger with a new ID](decisions/87-offline-recovery-with-a-new-ledger-id.md) (one choice superseded by 101)
+- [87 Disaster recovery is offline, and starts a ledger with a new ID](decisions/87-offline-recovery-with-a-new-ledger-id.md) (some choices superseded by 101 and 108)
 - [97 A recovery keeps the requests that it cannot judge, even if that decides an ID anew](decisions/97-recovery-keeps-undecided-requests.md)
 - [101 A disaster recovery requires a witness, which may be empty](decisions/101-recovery-requires-a-witness.md)
+- [108 A disaster recovery cuts all logs at one epoch, and records the cut in the topology](decisions/108-recovery-cuts-the-logs-at-one-epoch.md)
 
 ### Testing
 

@@ -1,6 +1,6 @@
 # 87 Disaster recovery is offline, and starts a ledger with a new ID
 
-**Status:** Current. It supersedes the override of [17](17-online-unsafe-recovery.md) and [83](../reports/83-review-of-the-grant-and-unsafe-recovery.md), whose last commit is `814882d`. [93](93-simulate-recovery-with-a-history-per-ledger.md), [94](../reports/94-recovery-drill.md) and [95](../reports/95-fifth-audit.md) test it, and [96](96-tell-log-corruption-from-a-torn-write.md) and [97](97-recovery-keeps-undecided-requests.md) correct it. [101](101-recovery-requires-a-witness.md) supersedes its choice to run without a witness.
+**Status:** Current. It supersedes the override of [17](17-online-unsafe-recovery.md) and [83](../reports/83-review-of-the-grant-and-unsafe-recovery.md), whose last commit is `814882d`. [93](93-simulate-recovery-with-a-history-per-ledger.md), [94](../reports/94-recovery-drill.md) and [95](../reports/95-fifth-audit.md) test it, and [96](96-tell-log-corruption-from-a-torn-write.md) and [97](97-recovery-keeps-undecided-requests.md) correct it. [101](101-recovery-requires-a-witness.md) supersedes its choice to run without a witness, and [108](108-recovery-cuts-the-logs-at-one-epoch.md) its choice to keep each log whole.
 
 - The online command for unsafe recovery, `declare-lost`, could spend money twice, and three rounds of patches had not converged.
 - `meridian recover` stops the survivors, appends an ordinary Raft membership change to their logs, and gives their data directories a new ledger ID.
