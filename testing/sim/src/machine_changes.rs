@@ -232,7 +232,9 @@ impl World<'_> {
     fn swap_machine(&mut self, node: NodeId, goes: bool, comes: bool) {
         let (one, blank) =
             (Nodes::from(node), Machine::new(node, &self.setup, self.topology.clone(), false));
-        let blank = Machine { ledger: self.ledgers.current, ..blank };
+        let mut blank = Machine { ledger: self.ledgers.current, ..blank };
+        // Settlement times never go back, so a retired machine's wrong clock still explains them.
+        blank.wall_clock.lead_max_ms = self.machine(node).wall_clock.lead_max_ms;
         if self.outsiders().has(node) {
             self.swap_disk(node, BadDisk::Empty);
             self.machine_mut(node).ledger = self.ledgers.current;
