@@ -93,7 +93,7 @@ pub enum Seen {
     RecoveredAgain,
     RecoveryGaveUpCommits,
     RecoveryStatedATime,
-    RecoveryGaveUpACopy,
+    DryRunGaveUpACopy,
     DryRunStatedATime,
     RecoveryKilled,
     RecoveryResumed,

@@ -153,8 +153,6 @@ impl World<'_> {
         self.ledgers.new_witness = None;
         self.trace.coverage.note(Seen::Recovered);
         self.trace.coverage.note_if(plan.risk.is_none(), Seen::RecoveredWithoutRisk);
-        let empties = plan.start.groups.iter().any(|group| !group.emptied.is_empty());
-        self.trace.coverage.note_if(empties, Seen::RecoveryGaveUpACopy);
         self.trace.coverage.note_if(!plan.old_ledger.is_nil(), Seen::RecoveredAgain);
     }
 

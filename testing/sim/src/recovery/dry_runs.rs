@@ -44,6 +44,8 @@ impl World<'_> {
     }
 
     pub fn check_dry_run(&mut self, plan: &Plan, survivors: Nodes) {
+        let empties = plan.start.groups.iter().any(|group| !group.emptied.is_empty());
+        self.trace.coverage.note_if(empties, Seen::DryRunGaveUpACopy);
         let safe_before = match &plan.risk {
             Some(risk) => Time::from_secs(risk.since.unwrap_or(0)),
             None if survivors.iter().any(|node| self.is_rolled_back(node)) => return,
