@@ -100,7 +100,11 @@ Each of these scripts fails in all five runs that we made with its rule broken.
 | `recovery_does_not_execute_an_epoch_that_another_log_has_on_one_disk` | Replicas do not wait for a commit | A transfer was acknowledged from one disk |
 | `later_recoveries_keep_the_first_cut` | A recovery forgets the earlier cuts | The dropped receipts came back |
 
-SOAK
+We then made 3,000 random runs with recoveries: 2,700 with three to six machines in a site, and 300 with six. They completed 3,982
+recoveries. Three runs failed, and none for a reason that we could trace to the cut. In two, the check of settlement times had forgotten
+the wrong clock of a machine that was replaced, and they pass now that it remembers. In the third, nine partitions on separate machines
+never came within that run's tiny bound of four unstable epochs, so their leaders logged receipts for ever. Only three of the first
+2,700 runs' recoveries gave up a copy, so that path rests mainly on its script.
 
 ## What we got wrong
 

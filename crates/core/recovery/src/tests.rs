@@ -79,13 +79,7 @@ fn folders(survivors: NodeSet, holder: Option<Site>) -> Folders {
         holder.map_or(nodes("a1 a2 b1 b2 witness"), |site| topology.group_config(GROUP).site(site));
     let grant = holder.map_or(usual, |site| Grant { epoch: 1, released: false, site, ..usual });
     let logs = [(GROUP, log(voters))].into();
-    let disk = DiskSummary {
-        bootstrap: true,
-        grant,
-        topology: Some(topology.clone()),
-        logs,
-        ..Default::default()
-    };
+    let disk = DiskSummary { bootstrap: true, grant, topology: Some(topology.clone()), logs };
     let (epochs, up_to_date) = ([(GROUP, epochs(0, 8, 10))].into(), noted(100));
     let folder = Folder { ledger: Some(OLD), up_to_date, disk, epochs, ..Folder::default() };
     let folders = survivors.iter().map(|node| (topology.name(node).to_owned(), folder.clone()));
