@@ -132,6 +132,7 @@ These ten decisions explain the system, and are best read in this order.
 - [93 Simulate disaster recovery with one history for each ledger](decisions/93-simulate-recovery-with-a-history-per-ledger.md)
 - [99 The simulator is a separate program, so the shipped one cannot switch a safety rule off](decisions/99-simulator-is-a-separate-program.md)
 - [106 The simulator checks the epoch commit against reference executors](decisions/106-simulate-epochs-against-reference-executors.md)
+- [109 Test the executors against a naive ledger, and check a checkpoint's accounts against running sums](decisions/109-test-the-executors-against-a-naive-ledger.md)
 
 ## Reports
 
