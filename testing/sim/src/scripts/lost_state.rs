@@ -59,6 +59,7 @@ fn voter_forgets_its_vote_and_a_rival_asks_for_it(world: &mut World) {
 fn witness_crashes_before_its_vote_is_synced(world: &mut World) {
     world.quiesce();
     world.hold(|packet| raft(packet, B1, A) || raft(packet, A1, B | W) || append(packet, B1, ALL));
+    world.cut_one_way(B1 | B2, A | B3);
     world.hang_disk(W.id(), FOR_EVER);
     world.campaign(B1, P0);
     world.reach("the witness decides for b1", |world| world.p0_replica(W).vote == Some(B1.id()));
@@ -66,6 +67,7 @@ fn witness_crashes_before_its_vote_is_synced(world: &mut World) {
     world.restart(W);
     world.hang_disk(W.id(), ms(0));
     world.restart_on_bad_disk(B1 | B2);
+    world.reconnect(B1 | B2, A | B3);
     world.reach("all three have finished restart recovery", |world| {
         (B1 | B2 | W).iter().all(|node| world.p0_replica(node.into()).admitted)
     });
