@@ -1,6 +1,6 @@
 # 92 Keep a suite of planted bugs, and check invariants in random runs
 
-**Status:** Current. The command is `cargo run -p meridian-plants`, and the lists are in that crate.
+**Status:** Current. The command is `cargo run -p meridian-plants`, and the lists are in that crate. [109](109-test-the-executors-against-a-naive-ledger.md) adds the plants of the commit in epochs.
 
 - Of 20 one-line bugs that a review planted, random simulator runs used to catch 12, and five were caught by nothing.
 - Eighteen still apply. Each now has a script that catches it, and 2,000 random runs catch all 18.
