@@ -33,6 +33,7 @@ rollback, apart from a witness that is ahead of every log.
 | One, as a site begins to serve alone, without comparing incarnations | 7.3 million | A commit is lost |
 
 The model has no changes of voters, so it never shrinks them to one site. It therefore found nothing wrong with a variant that ignores the grant. The simulator does.
+It also has all the replicas rejoin at once, so only a script covers one replica that reaches the absent member while the others do not.
 For changes of voters between both sites we rely on an argument and on the simulator: every such quorum has three members, and the poll hears two of them.
 
 ## The second model: which old disks are noticed?
@@ -103,5 +104,6 @@ The floor also stays at or above every reported commit, and is not lowered if a 
   after which one node stays down, and require service.
 - Three of those seeds failed, and no group had resumed in this way in any of them. Two gave an answer just after a disaster recovery, from an entry that only one survivor had.
   The third decided no new transfer after the loss of a site, with six machines in each.
+- A second run of 5,000 seeds, on a later commit, resumed 3,385 times, and in 851 of those with a bad disk. One seed failed, again with no such resumption: its logs kept growing after the load had stopped.
 - The drill `power-loss-one-down` kills every process under load, and starts all but a leader. In one run at 400 transfers a second on a busy machine, service was back after 1.5 s.
 - The drill `recover` used to give up one machine after a power loss. It now gives up site A, for which the cluster still waits.
