@@ -190,6 +190,12 @@ impl World<'_> {
         self.machine_mut(node).disk.hung_until = self.now + span;
     }
 
+    /// The log's writes go on, so the node does not report a hung disk. Healing does not end this.
+    pub fn stall_archive(&mut self, node: NodeId, span: Duration) {
+        say!(self, Events, "ARCHIVE of {} stalls for {span:?}", name(node));
+        self.machine_mut(node).disk.archive_stalled_until = self.now + span;
+    }
+
     pub fn damage_disk(&mut self, node: NodeId, unreadable_percent: u32) {
         say!(self, Events, "DISK of {} fails {unreadable_percent}% of reads", name(node));
         self.machine_mut(node).disk.unreadable_percent = unreadable_percent;

@@ -37,6 +37,8 @@ pub struct ReplicaStatus {
     /// The index of its newest checkpoint.
     pub checkpoint: u64,
     pub backlog: Backlog,
+    /// See [`crate::Replicator::set_execution_lags`].
+    pub execution_lags: bool,
     /// If it is fetching a checkpoint, an index that the checkpoint will reach. Otherwise 0.
     pub fetching: u64,
     /// Whether it can acknowledge nothing until it has fetched a checkpoint.

@@ -53,6 +53,8 @@ pub struct Disk {
     /// How long an fsync takes. The times of other jobs are derived from this.
     pub sync: Duration,
     pub hung_until: Time,
+    /// Until this time no write to an archive finishes. All other jobs do.
+    pub archive_stalled_until: Time,
     pub unreadable_percent: u32,
     /// Set when a batch from the node contradicts its confirmed archive. That stops the process.
     pub has_failed: bool,
@@ -66,6 +68,7 @@ impl Disk {
             contents,
             sync,
             hung_until: Time::ZERO,
+            archive_stalled_until: Time::ZERO,
             unreadable_percent: 0,
             has_failed: false,
             tasks: Vec::new(),
@@ -108,7 +111,7 @@ impl Disk {
         );
         match archive.append(batch) {
             Ok(()) => self.begin(
-                now + rng.up_to(self.sync + ms(10)),
+                now.max(self.archive_stalled_until) + rng.up_to(self.sync + ms(10)),
                 Task::Archive(partition, batch.start..batch.end()),
             ),
             Err(_) => self.has_failed = true,

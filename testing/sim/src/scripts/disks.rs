@@ -1,7 +1,7 @@
 //! Scripts with disks that are old, empty, slow or hung, and with interrupted state transfers.
 
 use super::degraded::{cut_off_site_b, lose_site_b};
-use super::helpers::P0;
+use super::helpers::{P0, P1};
 use super::scripts;
 use crate::clock::ms;
 use crate::coverage::Seen;
@@ -30,6 +30,9 @@ scripts![
     learner_catches_up_although_each_copy_outlasts_the_retained_log,
     leaders_leave_a_slow_disk,
     leaders_leave_a_hung_disk,
+    leader_has_a_stalled_archive,
+    replica_with_a_stalled_archive_is_elected,
+    leader_is_copying_another_partition,
     unreadable_archive_doubles_nothing,
 ];
 
@@ -262,6 +265,81 @@ fn expect_a1_to_lead_nothing(world: &mut World) {
     world.expect("others lead all that a1 led", others_lead);
     world.expect_service_at(DATA - A1);
     world.expect("they still do", others_lead);
+}
+
+/// a1 can still commit, but it executes nothing and so logs no receipts.
+fn leader_has_a_stalled_archive(world: &mut World) {
+    stall_execution(world, A1, 4);
+    world.expect_service_at(DATA - A1);
+    world.expect_service_at(DATA - A1);
+}
+
+/// a2 wins an election, and cannot take the entries of earlier terms that it needs in order to serve.
+/// The usual leader is down, so a2 has no other reason to step down.
+fn replica_with_a_stalled_archive_is_elected(world: &mut World) {
+    stall_execution(world, A2, 20);
+    world.kill(A1);
+    elect_in_p0(world, A2);
+    world.expect_service_at(DATA - A1 - A2);
+}
+
+/// Stalls the node's archive for longer than the script lasts, and runs until its replica of partition
+/// 0 is this many epochs behind b1's because of that.
+fn stall_execution(world: &mut World, node: Nodes, epochs: u64) {
+    world.quiesce();
+    world.setup.tuning.bounds.unarchived_bytes = 2000;
+    world.restart(ALL);
+    world.reach("a1 leads again", |world| world.is_normal() && world.p0_replica(A1).leads);
+    world.stall_archive(node.id(), ms(10_000));
+    let executed = |world: &World, node: Nodes| {
+        let executor = world.node(node.id()).and_then(|node| node.executor(P0));
+        executor.expect("it is running").partition().epoch()
+    };
+    world.start_load();
+    for _ in 0..100 {
+        let ahead = executed(world, B1);
+        world.pay(B1);
+        world.run(ms(30));
+        if ahead.since(executed(world, node)) >= epochs {
+            return;
+        }
+    }
+    world.require("the replica stops executing", false);
+}
+
+/// The load pauses, because a candidate whose log is an entry short would lose.
+fn elect_in_p0(world: &mut World, node: Nodes) {
+    world.stop_load();
+    for _ in 0..20 {
+        world.wait(40..=50);
+        world.campaign(node, P0);
+        if world.run_until(ms(50), |world| world.p0_replica(node).leads) {
+            return world.start_load();
+        }
+    }
+    world.require("the candidate is elected", false);
+}
+
+/// a1 leads partition 0, and must take partition 1's messages from another machine.
+fn leader_is_copying_another_partition(world: &mut World) {
+    world.setup.tuning.replication.retain_absent_bytes = 500;
+    world.setup.tuning.checkpoint_after_bytes = 500;
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.kill(A1);
+    world.wait(2000..=2100);
+    world.start(A1);
+    let is_copying = |world: &World| {
+        world.machine(A1.id()).disk.any(|task| matches!(task, Task::Fetch { partition: P1, .. }))
+    };
+    world.reach("a1 copies partition 1", is_copying);
+    let ends = world.now + ms(8000);
+    world.machine_mut(A1.id()).disk.end_fetch_at(ends);
+    world
+        .reach("a1 votes in partition 0", |world| world.voters(P0) == Some(world.usual_voters(P0)));
+    elect_in_p0(world, A1);
+    world.expect_service_at(DATA - A1);
+    world.require("a1 still leads, and copies", world.p0_replica(A1).leads && is_copying(world));
 }
 
 fn unreadable_archive_doubles_nothing(world: &mut World) {

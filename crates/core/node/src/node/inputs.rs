@@ -73,7 +73,7 @@ impl Node {
     fn receive_progress(&mut self, from: NodeId, progress: Progress) {
         for reported in &progress.replicas {
             if let Some(replica) = self.replicas.get_mut(&reported.partition) {
-                replica.receive_progress(from, reported);
+                replica.receive_progress(from, reported, self.outbox.now);
             }
         }
         for (partition, replica) in &mut self.replicas {

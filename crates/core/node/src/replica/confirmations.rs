@@ -9,12 +9,15 @@ use std::collections::BTreeMap;
 use ledger::{Divergence, Epoch, ExecutionDigest, Executor};
 use replication::NodeId;
 
+use crate::Time;
+
 #[derive(Debug, Default)]
 pub(super) struct Confirmations {
     /// The latest epoch after which another replica had the same digest.
     confirmed: Epoch,
-    /// For each replica that is ahead of this one, a report that cannot be compared yet.
-    early: BTreeMap<NodeId, (Epoch, ExecutionDigest)>,
+    /// For each replica that is ahead of this one, a report that cannot be compared yet, and when
+    /// it arrived.
+    early: BTreeMap<NodeId, (Epoch, ExecutionDigest, Time)>,
     /// For each replica, the latest epoch after which it had another digest.
     contradicted: BTreeMap<NodeId, Epoch>,
 }
@@ -26,18 +29,25 @@ impl Confirmations {
 
     /// Keeps a peer's oldest report until it is compared. If each report replaced the last, a peer
     /// that is always a little ahead would never confirm anything.
-    pub fn note(&mut self, peer: NodeId, epoch: Epoch, digest: ExecutionDigest) {
-        let report = self.early.entry(peer).or_insert((epoch, digest));
+    pub fn note(&mut self, peer: NodeId, epoch: Epoch, digest: ExecutionDigest, now: Time) {
+        let report = self.early.entry(peer).or_insert((epoch, digest, now));
         if epoch < report.0 {
-            *report = (epoch, digest);
+            *report = (epoch, digest, now);
         }
+    }
+
+    /// The time since which a peer is known to have finished an epoch that this replica has not.
+    pub fn behind_since(&self) -> Option<Time> {
+        self.early.values().map(|&(.., arrived)| arrived).min()
     }
 
     /// Compares the reports for the epochs that have finished here. If two replicas contradict this
     /// one and none agrees with it, it must stop, since it may be a leader that holds up the ledger.
     pub fn compare(&mut self, executor: &Executor) -> Result<(), Divergence> {
         let finished = executor.partition().epoch();
-        for (peer, (epoch, digest)) in self.early.extract_if(.., |_, report| report.0 <= finished) {
+        for (peer, (epoch, digest, _)) in
+            self.early.extract_if(.., |_, report| report.0 <= finished)
+        {
             match executor.digest_at(epoch) {
                 Some(own) if own == digest => self.confirmed = self.confirmed.max(epoch),
                 Some(_) => _ = self.contradicted.insert(peer, epoch),

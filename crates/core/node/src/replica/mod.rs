@@ -124,8 +124,8 @@ impl Replica {
         self.executor.receive(from, step, message);
     }
 
-    pub fn receive_progress(&mut self, peer: NodeId, progress: &ReplicaProgress) {
-        self.confirmations.note(peer, progress.epoch, progress.digest);
+    pub fn receive_progress(&mut self, peer: NodeId, progress: &ReplicaProgress, now: Time) {
+        self.confirmations.note(peer, progress.epoch, progress.digest, now);
     }
 
     /// Gives the executor the entries that have committed.
@@ -223,7 +223,10 @@ impl Replica {
         outbox.respond(origin, response);
     }
 
-    pub fn tick(&mut self, replicator: &Replicator, tuning: &Tuning, outbox: &mut Outbox) {
+    pub fn tick(&mut self, replicator: &mut Replicator, tuning: &Tuning, outbox: &mut Outbox) {
+        let is_long_ago = |since| outbox.now >= since + tuning.replication.failure_timeout;
+        let lags = self.confirmations.behind_since().is_some_and(is_long_ago);
+        replicator.set_execution_lags(group(self.id), lags);
         self.backlog.expire(outbox.now.saturating_sub(tuning.resend_after));
         self.expire_requests(outbox.now.saturating_sub(tuning.call_deadline));
         self.serve_waiting_requests(outbox);

@@ -69,6 +69,8 @@ pub struct Replica {
     /// The index of the last control entry that has taken effect since this replica started.
     last_control: u64,
     acks: Acks,
+    /// See [`crate::Replicator::set_execution_lags`].
+    pub execution_lags: bool,
     /// For each node, the incarnation in its newest committed recovery entry, and that entry's
     /// position.
     recovery_entries: BTreeMap<NodeId, (u64, LogId)>,
@@ -111,6 +113,7 @@ impl Replica {
             log_config,
             last_control: 0,
             acks: Acks::default(),
+            execution_lags: false,
             recovery_entries: BTreeMap::new(),
             restart_recovery: RestartRecovery::begin(group),
             has_had_leader: false,
@@ -218,6 +221,7 @@ impl Replica {
             applied: self.log().applied().index,
             checkpoint: self.catch_up.checkpoint,
             backlog: self.backlog(cluster),
+            execution_lags: self.execution_lags,
             fetching: self.catch_up.fetching.unwrap_or(0),
             needs_checkpoint: self.catch_up.needs.is_some(),
             voters: self.log_config.voters,

@@ -172,6 +172,14 @@ impl Replicator {
         self.replicas.get_mut(group)?.next_committed(&self.cluster)
     }
 
+    /// Says whether the caller executes the group's entries much later than another replica does. Such
+    /// a replica gives up its leadership, and none is transferred to it.
+    pub fn set_execution_lags(&mut self, group: GroupId, lags: bool) {
+        if let Some(replica) = self.replicas.get_mut(group) {
+            replica.execution_lags = lags;
+        }
+    }
+
     /// Whether `next_committed` has returned all that is known here to be committed.
     pub fn has_applied_all(&self, group: GroupId) -> bool {
         self.replicas.get(group).is_some_and(|replica| replica.has_applied_all(&self.cluster))
