@@ -34,6 +34,8 @@ scripts![
     replica_with_a_stalled_archive_is_elected,
     leader_is_copying_another_partition,
     unreadable_archive_doubles_nothing,
+    leaders_gateway_serves_although_its_archive_is_unreadable,
+    gateway_serves_although_its_archive_is_stalled,
 ];
 
 fn leader_has_a_bad_disk(world: &mut World) {
@@ -349,4 +351,21 @@ fn unreadable_archive_doubles_nothing(world: &mut World) {
         world.wait(50..=150);
     }
     world.require("a lookup has failed", world.trace.coverage.of(Seen::ArchiveUnreadable) > 0);
+}
+
+fn leaders_gateway_serves_although_its_archive_is_unreadable(world: &mut World) {
+    world.damage_disk(A1.id(), 100);
+    world.expect_service_at(A1);
+}
+
+/// b3 goes on executing, but its archive ends before its dedup window begins, so it cannot show that
+/// an ID is unused.
+fn gateway_serves_although_its_archive_is_stalled(world: &mut World) {
+    // A simulated checkpoint would write the stalled records too.
+    world.setup.tuning.checkpoint_after_bytes = u64::MAX / 4;
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.stall_archive(B3.id(), ms(8000));
+    world.run(ms(4000));
+    world.expect_service_at(B3);
 }

@@ -1,12 +1,12 @@
 //! Dispatches each call, message and disk result to the part of the node that handles it.
 
-use ledger::{Executor, Step};
-use replication::{Location, NodeId};
+use ledger::{Executor, PartitionId, Step};
+use replication::{Location, NodeId, Replicator};
 use service::{Call, Caller, Reply, RetryReason};
 
 use super::{Node, hosted};
 use crate::disk::{Checkpoint, Done};
-use crate::message::{Delivery, Message, Progress, Response};
+use crate::message::{Delivery, Message, Progress, Response, gateway_of};
 use crate::{CallId, Effect, group};
 
 impl Node {
@@ -97,7 +97,9 @@ impl Node {
             Done::Released(partition) => replicator.released(group(partition)),
             Done::LookedUp(results) => {
                 for (lookup, result) in results {
-                    hosted(replicas, lookup.partition).looked_up(lookup, result, outbox);
+                    let (me, partition) = (outbox.me, lookup.partition);
+                    let next = |origin| next_replica(replicator, partition, gateway_of(origin), me);
+                    hosted(replicas, partition).looked_up(lookup, result, next, outbox);
                 }
             }
             Done::ArchiveRead(results) => {
@@ -127,4 +129,17 @@ impl Node {
             }
         }
     }
+}
+
+/// The working replica that comes after `me`, by distance from the gateway. The last has none, so a
+/// request that no replica can answer does not circle.
+fn next_replica(
+    replicator: &Replicator,
+    partition: PartitionId,
+    gateway: NodeId,
+    me: NodeId,
+) -> Option<NodeId> {
+    let replicas = replicator.topology().replicas_by_distance(gateway, group(partition));
+    let mut further = replicas.into_iter().skip_while(|&node| node != me).skip(1);
+    further.find(|&node| replicator.is_listening(node, group(partition)))
 }

@@ -9,6 +9,7 @@ use std::mem;
 use ledger::{
     ArchiveOffset, CallRef, DecisionNotice, FeedRequest, MemberId, Scan, ScanResult, TransferId,
 };
+use replication::NodeId;
 
 use super::Replica;
 use crate::disk::{ArchiveRead, Lookup, LookupResult};
@@ -184,7 +185,14 @@ impl Replica {
         }
     }
 
-    pub fn looked_up(&mut self, lookup: Lookup, result: LookupResult, outbox: &mut Outbox) {
+    /// If this replica's archive cannot answer, `next_replica` says who should be asked instead.
+    pub fn looked_up(
+        &mut self,
+        lookup: Lookup,
+        result: LookupResult,
+        next_replica: impl FnOnce(CallRef) -> Option<NodeId>,
+        outbox: &mut Outbox,
+    ) {
         let search = self.requests.lookups.swap_remove(&lookup.token);
         let Search { arrived, request, since } = search.expect("each lookup is answered once");
         match result {
@@ -196,10 +204,14 @@ impl Replica {
                 outbox.respond(request.origin, Response::Unused(lookup.id, searched));
             }
             // A decision could lie between the end of the search and the start of the dedup window.
-            LookupResult::AbsentBelow(_) => self.requests.repeats.push((arrived, request)),
-            LookupResult::Unreadable => {
-                if let Some(leader) = outbox.leader(self.id).filter(|&it| it != outbox.me) {
-                    outbox.send(leader, Message::Request(self.id, request));
+            // No other archive has those records either until they are stable.
+            LookupResult::AbsentBelow(_) if self.stable_archive_end() < since => {
+                self.requests.repeats.push((arrived, request))
+            }
+            LookupResult::AbsentBelow(_) | LookupResult::Unreadable => {
+                match next_replica(request.origin) {
+                    Some(next) => outbox.send(next, Message::Request(self.id, request)),
+                    None => self.requests.repeats.push((arrived, request)),
                 }
             }
         }
@@ -209,7 +221,6 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use ledger::{Command, Entry, Partition, PartitionId, Placement, Transfer};
-    use replication::NodeId;
 
     use super::*;
     use crate::Bounds;
@@ -252,7 +263,12 @@ mod tests {
         let (mut replica, mut outbox) = lone_replica();
         let lookup = begin_lookup(&mut replica, &mut outbox);
         decide_several(&mut replica);
-        replica.looked_up(lookup, LookupResult::AbsentBelow(ArchiveOffset(0)), &mut outbox);
+        replica.looked_up(
+            lookup,
+            LookupResult::AbsentBelow(ArchiveOffset(0)),
+            |_| None,
+            &mut outbox,
+        );
         assert!(matches!(
             outbox.local.pop_front(),
             Some(Message::Response(_, Response::Unused(FIRST, ArchiveOffset(0))))
@@ -264,7 +280,12 @@ mod tests {
         let (mut replica, mut outbox) = lone_replica();
         decide_several(&mut replica);
         let lookup = begin_lookup(&mut replica, &mut outbox);
-        replica.looked_up(lookup, LookupResult::AbsentBelow(ArchiveOffset(0)), &mut outbox);
+        replica.looked_up(
+            lookup,
+            LookupResult::AbsentBelow(ArchiveOffset(0)),
+            |_| None,
+            &mut outbox,
+        );
         assert!(outbox.local.is_empty());
         replica.expire_requests(Time::ZERO);
         replica.serve_waiting_requests(&mut outbox);

@@ -148,6 +148,11 @@ impl Replica {
         self.storage.submitted.0 >= self.storage.archived.0 + self.bounds.unarchived_bytes
     }
 
+    /// Where the records end that are stable, and have been sent to the disk.
+    pub(super) fn stable_archive_end(&self) -> ArchiveOffset {
+        self.storage.submitted
+    }
+
     pub fn archived(&mut self, end: ArchiveOffset) {
         self.storage.archived = self.storage.archived.max(end);
     }
