@@ -45,6 +45,8 @@ pub struct Ledgers {
     pub(super) late_steps: Vec<(NodeId, Step)>,
     /// A witness that has been installed for a recovery, and has not been started yet.
     pub(super) new_witness: Option<Machine>,
+    /// New witnesses that the operator stopped using before any recovery had started them.
+    pub(super) unused_witnesses: Vec<Machine>,
     /// The witness that a new one most recently replaced.
     pub(super) lost_witness: Option<Machine>,
 }
@@ -75,6 +77,7 @@ impl Ledgers {
             converting: Nodes::default(),
             late_steps: Vec::new(),
             new_witness: None,
+            unused_witnesses: Vec::new(),
             lost_witness: None,
         }
     }

@@ -23,9 +23,31 @@ impl World<'_> {
         let listed = self.machine(W.id());
         if self.ledgers.new_witness.as_ref().is_none_or(|it| it.since() != listed.since()) {
             let machine = Machine::new(W.id(), &self.setup, listed.topology.clone(), false);
+            self.set_new_witness_aside();
             self.ledgers.new_witness = Some(Machine { ledger, ..machine });
             say!(self, Events, "a new witness is installed, and not started");
         }
+    }
+
+    /// The operator stops using the new witness. Its machine stays switched off, with its disk.
+    pub(super) fn set_new_witness_aside(&mut self) {
+        self.ledgers.unused_witnesses.extend(self.ledgers.new_witness.take());
+    }
+
+    /// If only a new witness has stored the current ledger's plan, makes the next run of the command
+    /// use that witness, and returns true. A run with any other witness knows nothing of the plan.
+    pub(super) fn return_to_the_witness_with_the_plan(&mut self) -> bool {
+        let current = self.ledgers.current;
+        let has_plan = |machine: &Machine| {
+            machine.disk.contents.metadata.plan.as_ref().is_some_and(|plan| plan.ledger == current)
+        };
+        if self.setup.nodes.iter().any(|node| has_plan(self.machine(node))) {
+            return false;
+        }
+        self.set_new_witness_aside();
+        let unused = &mut self.ledgers.unused_witnesses;
+        self.ledgers.new_witness = unused.iter().position(has_plan).map(|at| unused.remove(at));
+        self.ledgers.new_witness.is_some()
     }
 
     /// Like [`Self::perform_step`].

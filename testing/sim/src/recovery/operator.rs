@@ -62,14 +62,16 @@ impl World<'_> {
     /// machines that are outside the ledger, and lets them rejoin it.
     pub fn finish_recoveries(&mut self) {
         self.ledgers.late_steps.clear();
-        let mut failures = Vec::new();
+        let (mut failures, mut lost) = (Vec::new(), Nodes::default());
         while self.ledgers.is_unfinished {
             if failures.len() > 2 * self.setup.possible_nodes.count() {
                 fail!(Stuck, "the recovery cannot be finished: {failures:?}");
             }
             self.install_listed_machines();
-            let Err(failed) = self.attempt_recovery(Attempt::default()) else { break };
+            let attempt = Attempt { lost, ..Attempt::default() };
+            let Err(failed) = self.attempt_recovery(attempt) else { break };
             match &failed {
+                _ if lost.is_empty() && self.return_to_the_witness_with_the_plan() => lost = W,
                 Failed::Refused(Refusal::OtherLedger { name, .. }) => {
                     self.rejoin(node_named(name).into())
                 }
@@ -102,7 +104,7 @@ impl World<'_> {
         let file = self.rng.percent(15).then(|| self.ledgers.files[old_file].clone());
         let (fault_percent, longest) = (self.rng.pick(&[0, 3, 15]), self.rng.pick(&[1, 10, 30]));
         if self.rng.percent(20) {
-            self.ledgers.new_witness = None;
+            self.set_new_witness_aside();
         }
         let installs_no_witness = self.rng.percent(10);
         let attempt =
