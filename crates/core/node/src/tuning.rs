@@ -61,7 +61,7 @@ pub struct Bounds {
     pub backlog_weight: usize,
     /// A leader logs no commands while this many of its committed epochs have not been executed.
     pub unexecuted_epochs: u64,
-    /// A leader logs no commands while this many of its epochs are not stable.
+    /// A leader logs no commands while its last ones are this many epochs after the stable epoch.
     pub unstable_epochs: u64,
     /// How many epochs' receipts a replica that replays its log reads ahead.
     pub replay_epochs: u64,

@@ -37,7 +37,8 @@ impl World<'_> {
         let (stable, bounds) = (self.invariants.stable(), self.setup.tuning.bounds);
         let Invariants { references, protocol, commits, .. } = &mut self.invariants;
         let (reference, coverage) = (&mut references[partition.index()], &mut self.trace.coverage);
-        let (previous, mut weight) = (reference.logged(), 0);
+        let (previous, last_commands) = (reference.logged(), reference.last_commands);
+        let mut weight = 0;
         if let Some(entry) = reference.commit(entry, term) {
             for command in &entry.commands {
                 weight += command.weight();
@@ -58,8 +59,8 @@ impl World<'_> {
         // Every replica keeps an epoch in memory until it is stable.
         invariant!(
             self,
-            weight == 0 || previous.since(stable) < bounds.unstable_epochs,
-            "p{}: commands are logged after epoch {previous}, and only epoch {stable} is stable",
+            weight == 0 || last_commands.since(stable) < bounds.unstable_epochs,
+            "p{}: commands follow those of epoch {last_commands}, and only epoch {stable} is stable",
             partition.0
         );
     }

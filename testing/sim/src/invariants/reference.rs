@@ -34,6 +34,8 @@ pub struct Reference {
     /// Where the disaster recoveries that led to this ledger cut the logs.
     pub log_cuts: Vec<LogCut>,
     pub backup_cuts: BTreeMap<Epoch, BackupCut>,
+    /// The epoch of the last committed entry that has commands.
+    pub last_commands: Epoch,
     /// Each entry, with the term of the replica that first took it as committed.
     entries: Vec<(Entry, u64)>,
     /// The index of each entry that has an epoch.
@@ -79,6 +81,7 @@ impl Reference {
             inherited_commits: 0,
             log_cuts: Vec::new(),
             backup_cuts: BTreeMap::new(),
+            last_commands: Epoch::default(),
             entries: Vec::new(),
             indexes: BTreeMap::new(),
             receipted: Epoch::default(),
@@ -145,6 +148,9 @@ impl Reference {
             self.receipted = receipt.epoch;
         }
         self.indexes.insert(epoch, index);
+        if !entry.commands.is_empty() {
+            self.last_commands = epoch;
+        }
         self.logged_transfers += entry.commands.iter().filter_map(Command::request).count() as u64;
         self.waiting.push_back(entry);
         self.waiting.back()

@@ -34,6 +34,7 @@ scripts![
     checkpoints_do_not_keep_an_idle_cluster_busy,
     receipts_catch_up_although_entries_have_little_room,
     leaders_do_not_race_each_other_with_receipts,
+    commands_are_logged_although_stability_always_trails_by_the_bound,
 ];
 
 /// Has the leader of the credit's partition `to` answer a transfer, and kills it.
@@ -365,6 +366,20 @@ fn leaders_do_not_race_each_other_with_receipts(world: &mut World) {
     world.await_quiet();
     let epochs = world.invariants.reference(P0).logged().since(before);
     check!(epochs <= 3 * behind, "it took {epochs} epochs to log the receipts of {behind}");
+}
+
+/// An epoch's receipt is in a later entry, so the last entry of a log is never stable.
+fn commands_are_logged_although_stability_always_trails_by_the_bound(world: &mut World) {
+    world.quiesce();
+    let usual = std::mem::replace(&mut world.setup.tuning.bounds.unstable_epochs, 1);
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    for _ in 0..5 {
+        world.pay_until_settled(A1);
+    }
+    world.setup.tuning.bounds.unstable_epochs = usual;
+    world.restart(ALL);
+    world.resume();
 }
 
 /// No leader has its results confirmed for a second, and an entry has the least room for receipts.

@@ -26,6 +26,8 @@ pub(super) struct Leader {
     /// The epochs of the log's last entry and of its last receipt, whether or not they are committed.
     logged: Epoch,
     receipted: Epoch,
+    /// No entry after this epoch has commands.
+    last_commands: Epoch,
     logged_at: Time,
 }
 
@@ -75,7 +77,13 @@ impl Leader {
     /// logged, each further entry would stay in the memory of every replica.
     fn admits_commands(&self, executor: &Executor, bounds: &Bounds) -> bool {
         unexecuted_epochs(executor) < bounds.unexecuted_epochs
-            && self.logged.since(executor.stable()) < bounds.unstable_epochs
+            && !self.awaits_stability(executor, bounds)
+    }
+
+    /// Entries without commands do not count. The leaders log receipts in such entries, so if they
+    /// counted, each step towards stability would move the goal, and the wait might never end.
+    fn awaits_stability(&self, executor: &Executor, bounds: &Bounds) -> bool {
+        self.last_commands.since(executor.stable()) >= bounds.unstable_epochs
     }
 
     /// The next receipts, as far as another replica has confirmed them.
@@ -111,16 +119,16 @@ impl Replica {
         let term = replicator.leading(group(self.id));
         if term != self.leader.as_ref().map(|leader| leader.term) {
             let (logged, receipted) = (self.executor.logged(), self.executor.receipted());
+            let (last_commands, logged_at) = (logged, Time::ZERO);
             self.leader =
-                term.map(|term| Leader { term, logged, receipted, logged_at: Time::ZERO });
+                term.map(|term| Leader { term, logged, receipted, last_commands, logged_at });
         }
     }
 
     /// The epoch that must become stable before this leader can log the commands that it holds.
     pub(super) fn stable_epoch_for_backlog(&self) -> Option<Epoch> {
         let leader = self.leader.as_ref().filter(|_| self.backlog.weight > 0)?;
-        let is_blocked = leader.logged.since(self.executor.stable()) >= self.bounds.unstable_epochs;
-        is_blocked.then(|| self.executor.stable().next())
+        leader.awaits_stability(&self.executor, &self.bounds).then(|| self.executor.stable().next())
     }
 
     /// When this replica should start a new epoch, if it leads and has a reason to.
@@ -174,6 +182,9 @@ impl Replica {
         let receipts =
             leader.take_receipts(executor, confirmations.confirmed(), bounds.receipt_bytes);
         (leader.logged, leader.logged_at) = (epoch, now);
+        if !commands.is_empty() {
+            leader.last_commands = epoch;
+        }
         let entry = Entry { epoch, time: time.unwrap_or_default(), commands, receipts };
         replicator.propose(group(self.id), entry::encode(&entry));
         true
