@@ -183,7 +183,7 @@ tests:
   - name: three failovers are flapping
     interval: 1m
     input_series:
-      - series: 'meridian_grant_epoch{node="a1"}'
+      - series: 'meridian_grant_number{node="a1"}'
         values: 0 1 1 2 2 3 3
     alert_rule_test:
       - {eval_time: 4m, alertname: MeridianFlapping, exp_alerts: []}

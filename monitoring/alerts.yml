@@ -88,7 +88,7 @@ groups:
           runbook: docs/runbook.md#meridianclockskew
 
       - alert: MeridianFlapping
-        expr: max(changes(meridian_grant_epoch[30m])) >= 3
+        expr: max(changes(meridian_grant_number[30m])) >= 3
         labels: {severity: ticket}
         annotations:
           summary: The sites have lost each other three times or more in half an hour.

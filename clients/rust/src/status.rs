@@ -70,13 +70,13 @@ async fn ask(endpoint: &Endpoint) -> Result<Status, AttemptError> {
     }
 }
 
-/// Ranks a view by how up to date it is. Epochs, topology versions and terms only increase, so a
+/// Ranks a view by how up to date it is. Grant numbers, topologies and terms only increase, so a
 /// greater one is more recent.
 fn freshness(view: &Status) -> impl Ord + use<> {
     let terms: u128 = view.partitions.iter().map(|partition| u128::from(partition.term)).sum();
     let nodes_up = view.nodes.iter().filter(|node| node.up).count();
     (
-        view.grant_epoch,
+        view.grant_number,
         view.mode != Mode::Unavailable,
         view.topology_version,
         !view.draining,
@@ -103,7 +103,7 @@ fn nobody_answers(cluster: &Cluster, errors: Vec<AttemptError>) -> Status {
         seen_by: String::new(),
         mode: Mode::Unavailable,
         grant: None,
-        grant_epoch: 0,
+        grant_number: 0,
         evicted: None,
         draining: false,
         topology_version: 0,

@@ -31,10 +31,10 @@ pub(crate) struct Run {
     /// What the drill did, in order. The first mark is the fault.
     pub marks: Vec<Mark>,
     pub sites_are_cut: bool,
-    /// The first and the highest term seen in each partition. `epochs` is the same for the grant's
-    /// epoch.
+    /// The first and the highest term seen in each partition. `grants` is the same for the grant
+    /// number.
     terms: BTreeMap<u16, Range<u64>>,
-    epochs: Option<Range<u64>>,
+    grants: Option<Range<u64>>,
     /// Spans in which the cluster must keep up, judged at the end.
     paced: Vec<Range<Duration>>,
     surge: Option<Surge>,
@@ -92,7 +92,7 @@ impl Run {
             marks: Vec::new(),
             sites_are_cut: false,
             terms: [].into(),
-            epochs: None,
+            grants: None,
             paced: Vec::new(),
             surge,
             floor,
@@ -159,8 +159,8 @@ impl Run {
             );
         }
         widen(
-            self.epochs.get_or_insert(status.grant_epoch..status.grant_epoch),
-            status.grant_epoch,
+            self.grants.get_or_insert(status.grant_number..status.grant_number),
+            status.grant_number,
         );
     }
 
@@ -186,7 +186,7 @@ impl Run {
         self.testbed.poll();
         self.probing.store(false, Relaxed);
         let Self {
-            mut testbed, stream, marks, terms, epochs, paced, surge, floor, readers, ..
+            mut testbed, stream, marks, terms, grants, paced, surge, floor, readers, ..
         } = self;
         let usage = testbed.meter.as_ref().map(lab::Meter::usage);
         let floor =
@@ -222,7 +222,7 @@ impl Run {
             usage,
             // The terms that a partition skips after a power loss had no election.
             elections: terms.values().map(|seen| (seen.end - seen.start) % TERMS_SKIPPED).sum(),
-            grants: epochs.map_or(0, |seen| seen.end - seen.start),
+            grants: grants.map_or(0, |seen| seen.end - seen.start),
             marks,
             surge,
             missed,

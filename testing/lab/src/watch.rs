@@ -47,7 +47,7 @@ impl Watch {
     pub fn status(&self) -> Option<Status> {
         self.views().into_iter().max_by_key(|view| {
             let nodes_up = view.nodes.iter().filter(|node| node.up).count();
-            (view.mode != Mode::Unavailable, view.grant_epoch, nodes_up)
+            (view.mode != Mode::Unavailable, view.grant_number, nodes_up)
         })
     }
 

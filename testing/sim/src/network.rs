@@ -63,9 +63,9 @@ impl Envelope {
         self.packet().map_or(0, Packet::version)
     }
 
-    /// Returns the epoch of the grant that the packet carries.
-    pub fn epoch(&self) -> u64 {
-        self.packet().map_or(0, |packet| packet.grant().epoch)
+    /// Returns the number of the grant that the packet carries.
+    pub fn grant_number(&self) -> u64 {
+        self.packet().map_or(0, |packet| packet.grant().number)
     }
 
     pub fn holder(&self) -> Option<Site> {

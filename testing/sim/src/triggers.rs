@@ -110,7 +110,7 @@ impl World<'_> {
             Some(Assertion::Acknowledgement(_)) => Event::Acknowledgement,
             _ if W.has(from)
                 && self.running().has(to)
-                && envelope.epoch() > self.view(to).grant.epoch =>
+                && envelope.grant_number() > self.view(to).grant.number =>
             {
                 Event::Grant
             }

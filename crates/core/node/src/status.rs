@@ -141,7 +141,7 @@ pub(crate) fn status(
             replication::Mode::Unavailable => Mode::Unavailable,
         },
         grant: overview.grant.map(|site| site.to_string()),
-        grant_epoch: overview.grant_epoch,
+        grant_number: overview.grant_number,
         evicted: overview.evicted.map(|site| site.to_string()),
         draining: overview.draining,
         topology_version: topology.version(),

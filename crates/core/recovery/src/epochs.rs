@@ -21,8 +21,8 @@ use replication::{LogCut, LogId};
 use serde::{Deserialize, Serialize};
 
 /// How many of a log's last receipts are compared with those of the other logs. The admin partition
-/// has compared the earlier ones, because leaders log no commands when half as many epochs are not
-/// stable.
+/// has compared the earlier ones, because leaders stop logging commands when half as many epochs
+/// are not stable.
 const COMPARED_RECEIPTS: usize = 4096;
 
 /// The epochs in one replica's copy of a partition, as earlier recoveries have left them.

@@ -97,7 +97,7 @@ impl Plan {
 
         let logs = || survivors.folders().flat_map(|folder| folder.disk.logs.values());
         let grant = Grant {
-            epoch: 1 + logs().map(|log| log.epoch).fold(survivors.grant().epoch, u64::max),
+            number: 1 + logs().map(|log| log.grant_number).fold(survivors.grant().number, u64::max),
             released: holder.is_none(),
             site: holder.unwrap_or(Site::A),
             flaps: 0,

@@ -79,10 +79,11 @@ fn reason(survivors: &Survivors, group: GroupId, kept: &LogSummary) -> Option<Re
     {
         // The survivors' voters may show a grant that the witness has forgotten.
         let votes_alone = (kept.possible_voters & members.site(site.other())).is_empty();
-        // Two grants can share an epoch if the witness has lost its disk, and then either may have
+        // Two grants can share a number if the witness has lost its disk, and then either may have
         // been used.
         let newest = survivors.grant();
-        let is_granted = |grant: Grant| grant.holder() == Some(site) && grant.epoch == newest.epoch;
+        let is_granted =
+            |grant: Grant| grant.holder() == Some(site) && grant.number == newest.number;
         if votes_alone
             || !newest.released && survivors.folders().any(|it| is_granted(it.disk.grant))
         {

@@ -57,7 +57,7 @@ fn log(voters: NodeSet) -> LogSummary {
         terms,
         voters,
         possible_voters,
-        epoch: 0,
+        grant_number: 0,
         topology: 0,
     }
 }
@@ -77,7 +77,7 @@ fn folders(survivors: NodeSet, holder: Option<Site>) -> Folders {
     let (topology, usual) = (Arc::new(topology()), Grant::default());
     let voters =
         holder.map_or(nodes("a1 a2 b1 b2 witness"), |site| topology.group_config(GROUP).site(site));
-    let grant = holder.map_or(usual, |site| Grant { epoch: 1, released: false, site, ..usual });
+    let grant = holder.map_or(usual, |site| Grant { number: 1, released: false, site, ..usual });
     let logs = [(GROUP, log(voters))].into();
     let disk = DiskSummary { bootstrap: true, grant, topology: Some(topology.clone()), logs };
     let (epochs, up_to_date) = ([(GROUP, epochs(0, 8, 10))].into(), noted(100));
@@ -222,7 +222,7 @@ fn a_witness_that_only_the_cluster_file_lists_is_taken_even_if_the_files_version
 fn a_grant_that_only_the_witness_knows_of_is_a_risk() {
     let mut folders = folders(nodes("b1 b2 b3 witness"), None);
     folders.get_mut("witness").unwrap().disk.grant =
-        Grant { epoch: 1, released: false, ..Grant::default() };
+        Grant { number: 1, released: false, ..Grant::default() };
     assert_eq!(plan(&folders).unwrap().risk.unwrap().reason, Reason::HeldTheGrant(Site::A));
 }
 
@@ -318,7 +318,7 @@ fn a_folder_without_entries_that_has_heard_from_a_newer_ledger_is_not_taken_for_
     };
     let refusal = Some(Refusal::NewerLedger { name: "b3".into(), found: NEW });
     assert_eq!(with_b3(|_| {}), None);
-    assert_eq!(with_b3(|disk| disk.grant.epoch = 5), refusal);
+    assert_eq!(with_b3(|disk| disk.grant.number = 5), refusal);
 }
 
 #[test]
@@ -496,7 +496,7 @@ fn a_resumed_recovery_does_not_take_a_directory_that_has_heard_from_a_ledger_for
         folders.get_mut("b1").unwrap().plan = Some(plan(&folders).unwrap().into());
         folders.values_mut().for_each(|folder| folder.sealed = true);
         let mut b3 = Folder { ledger: Some(ledger), sealed, ..Folder::default() };
-        b3.disk.grant.epoch = 5;
+        b3.disk.grant.number = 5;
         folders.insert("b3".into(), b3.clone());
 
         let names: Vec<_> = folders.keys().cloned().collect();

@@ -5,7 +5,7 @@
 //! neither site could settle a transfer that spans them. Only the witness issues grants. Every
 //! packet carries one, and every node stores the greatest that it has seen.
 //!
-//! Invariant: a grant is held until every group has committed the `Close` of its epoch. It never
+//! Invariant: a grant is held until every group has committed its `Close`. It never
 //! expires and is never revoked, because its holder may have acknowledged transfers that the other
 //! site lacks.
 //!
@@ -26,7 +26,7 @@ const DOUBLINGS_MAX: u8 = 4;
 /// greater.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Grant {
-    pub epoch: u64,
+    pub number: u64,
     pub released: bool,
     pub site: Site,
     /// How many grants came shortly before this one. Each of them doubles the hold-down.
@@ -35,7 +35,7 @@ pub struct Grant {
 
 impl Default for Grant {
     fn default() -> Self {
-        Self { epoch: 0, released: true, site: Site::A, flaps: 0 }
+        Self { number: 0, released: true, site: Site::A, flaps: 0 }
     }
 }
 
@@ -50,14 +50,14 @@ impl Grant {
         self.holder() == Some(site.other())
     }
 
-    /// Whether `site` may commit alone in a group whose newest `Close` entry is for the epoch
+    /// Whether `site` may commit alone in a group whose newest `Close` entry is for the grant
     /// `closing`.
     ///
-    /// A group must not use an epoch after it has logged the `Close`. The witness may release the
+    /// A group must not use a grant after it has logged the `Close`. The witness may release the
     /// grant as soon as that entry commits, and the other site could then take over without the
     /// entries that were committed alone.
     pub(crate) fn covers(self, site: Site, closing: u64) -> bool {
-        self.holder() == Some(site) && closing < self.epoch
+        self.holder() == Some(site) && closing < self.number
     }
 
     /// How long the other site must stay caught up before it votes again.
@@ -70,17 +70,17 @@ impl Grant {
 mod tests {
     use super::*;
 
-    fn held(site: Site, epoch: u64) -> Grant {
-        Grant { epoch, released: false, site, ..Grant::default() }
+    fn held(site: Site, number: u64) -> Grant {
+        Grant { number, released: false, site, ..Grant::default() }
     }
 
     #[test]
-    fn only_the_holder_commits_alone_and_only_until_the_group_closes_the_epoch() {
+    fn only_the_holder_commits_alone_and_only_until_the_group_closes_the_grant() {
         let released = Grant { released: true, ..held(Site::A, 3) };
         let cases = [
             ("the holder", held(Site::A, 3), 2, true),
             ("the other site holds it", held(Site::B, 3), 2, false),
-            ("the group has closed the epoch", held(Site::A, 3), 3, false),
+            ("the group has closed the grant", held(Site::A, 3), 3, false),
             ("the grant is released", released, 2, false),
         ];
         for (case, grant, closing, covered) in cases {

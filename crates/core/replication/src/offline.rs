@@ -52,8 +52,8 @@ pub struct LogSummary {
     /// As they are if the whole log commits.
     pub voters: Voters,
     pub possible_voters: NodeSet,
-    /// The newest epoch of a grant, and the newest version of the topology, that the log mentions.
-    pub epoch: u64,
+    /// The highest grant number, and the newest version of the topology, that the log mentions.
+    pub grant_number: u64,
     pub topology: u64,
 }
 
@@ -138,7 +138,7 @@ impl LogSummary {
             terms: log.terms().to_vec(),
             voters: log_config.voters,
             possible_voters: log.possible_voters(state.committed),
-            epoch: log_config.closed.max(log_config.opened.map_or(0, |(epoch, ..)| epoch)),
+            grant_number: log_config.closed.max(log_config.opened.map_or(0, |(number, ..)| number)),
             topology: log_config.topology,
         }
     }

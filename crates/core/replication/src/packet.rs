@@ -84,7 +84,7 @@ pub enum Message {
     /// Raft's AppendEntries.
     Append(Append),
     /// AppendEntries for the witness, which carries a log position and no entries. `under` is the
-    /// epoch of the grant that the leader relies on to send it, if any.
+    /// number of the grant that the leader relies on to send it, if any.
     WitnessAppend {
         position: LogId,
         under: Option<u64>,

@@ -46,12 +46,12 @@ pub struct ReplicaStatus {
 
     pub voters: Voters,
     pub possible_voters: NodeSet,
-    /// The site that has opened an epoch in its log. It is `None` if that epoch has been closed, or
+    /// The site that has opened a grant in its log. It is `None` if that grant has been closed, or
     /// the replica knows of a later grant.
     pub opened: Option<Site>,
-    /// The epoch of the newest `Close` in its log, whether or not that is committed.
+    /// The grant number in the newest `Close` in its log, whether or not that is committed.
     pub closing: u64,
-    /// The epoch of the newest committed `Close`.
+    /// The grant number in the newest committed `Close`.
     pub closed: u64,
     /// The version in the newest committed `Vacated`.
     pub vacated: u64,

@@ -25,7 +25,7 @@ pub enum Rule {
     /// A peer's new incarnation is accepted only when it proves to be the later one.
     IncarnationOrder,
     /// After restart recovery, the witness answers an unknown grant by reissuing its own with a
-    /// higher epoch.
+    /// higher number.
     Outbid,
     /// At the end of restart recovery, the witness gives the grant to the site that the logs show
     /// to be using one.

@@ -108,7 +108,7 @@ impl Packet {
     }
 }
 
-/// The state of one replica. The witness knows nothing of commits, voters or epochs.
+/// The state of one replica. The witness knows nothing of commits or voters.
 #[derive(Clone, Debug, Default)]
 pub struct ReplicaProbe {
     pub admitted: bool,
@@ -136,7 +136,7 @@ pub struct ReplicaProbe {
     pub joint: bool,
     /// Whether raft-rs counts other voters than those.
     pub miscounts: bool,
-    /// The epoch of the newest committed `Close`.
+    /// The grant number in the newest committed `Close`.
     pub closed: u64,
 }
 

@@ -12,7 +12,7 @@ pub struct Status {
     /// The site that holds the witness's grant: "a" or "b".
     pub grant: Option<String>,
     /// The number of the latest grant. It increases with each one.
-    pub grant_epoch: u64,
+    pub grant_number: u64,
     /// The site that an operator has evicted. The eviction has taken effect once the other site
     /// holds the grant.
     pub evicted: Option<String>,

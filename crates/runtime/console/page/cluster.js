@@ -51,12 +51,12 @@ export class Cluster {
 
   /**
    * The chosen node's view while that node answers, and otherwise the best-informed view. A higher grant
-   * epoch is more recent.
+   * number is more recent.
    */
   get view() {
     const knowledge = ({ status }) => [
       this.siteOf(status.seen_by, status.nodes) !== "witness",
-      status.grant_epoch,
+      status.grant_number,
       status.mode !== "unavailable",
       !status.draining,
       status.nodes.filter((node) => node.up).length,

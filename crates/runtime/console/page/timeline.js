@@ -38,8 +38,8 @@ export function mergeEvents(cluster) {
   for (const report of reports(cluster)) {
     const key = [report.event, topic(cluster, report)].join();
     let incident = latest.get(key);
-    // A node that was cut off reports a grant late. The epoch shows that it is the same grant.
-    if (!incident || (!report.epoch && report.at_ms > incident.at_ms + SAME_WITHIN_MS)) {
+    // A node that was cut off reports a grant late. The number shows that it is the same grant.
+    if (!incident || (!report.number && report.at_ms > incident.at_ms + SAME_WITHIN_MS)) {
       incident = { ...report, reporters: new Set(), pauseMs: 0 };
       latest.set(key, incident);
       incidents.push(incident);
@@ -67,10 +67,10 @@ function joinSubjects(incidents) {
   });
 }
 
-function topic(cluster, { event, reporter, subject, epoch, message }) {
+function topic(cluster, { event, reporter, subject, number, message }) {
   if (subject) return subject;
   if (["resumed", "unavailable"].includes(event)) return cluster.siteOf(reporter);
-  return epoch ?? message;
+  return number ?? message;
 }
 
 /** Yields the events, except those that only reflect a node starting or reconnecting. */
@@ -94,7 +94,7 @@ function* reports(cluster) {
   }
 }
 
-function words(cluster, { event, message, reporters, subjects, pauseMs, epoch }) {
+function words(cluster, { event, message, reporters, subjects, pauseMs, number }) {
   const who = names(cluster, reporters).replace(/^(site|the) /, sentence);
   switch (event) {
     case "started":
@@ -113,7 +113,7 @@ function words(cluster, { event, message, reporters, subjects, pauseMs, epoch })
       return `${who} began to refuse calls`;
   }
   const text = sentence(message.replace(/\bsite ([ab])\b/g, (_, site) => siteName(site)));
-  return epoch ? `${text} (epoch ${epoch})` : text;
+  return number ? `${text} (grant ${number})` : text;
 }
 
 /** Lists nodes in words. A whole site, or most of a large one, is listed by the site's name. */

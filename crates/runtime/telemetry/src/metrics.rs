@@ -45,9 +45,9 @@ impl Gauges {
             .set(1.0);
         self.one("ready", "1 if /readyz succeeds.", status.is_ready().into());
         self.one(
-            "grant_epoch",
-            "The latest grant's epoch, which increases with each grant.",
-            status.grant_epoch as f64,
+            "grant_number",
+            "The latest grant's number, which increases with each grant.",
+            status.grant_number as f64,
         );
         let modes = self.add("mode", "1 for the cluster's mode, as this node sees it.", &["mode"]);
         for (name, mode) in MODES {

@@ -227,7 +227,7 @@ impl World<'_> {
             say!(self, Events, "p{p}: {who} no longer leads");
         }
         if after.leads && after.closed != before.closed {
-            say!(self, Events, "p{p}: epoch {} is closed", after.closed);
+            say!(self, Events, "p{p}: grant {} is closed", after.closed);
         }
         if after.leads && before.joint && !after.joint {
             let now = voters(after);

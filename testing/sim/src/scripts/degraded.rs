@@ -118,13 +118,13 @@ fn machine_flaps_in_the_only_site(world: &mut World) {
     world.expect_service();
 }
 
-/// One partition has closed the epoch and the others have not, so site A needs a grant with a new
-/// epoch.
+/// One partition has closed the grant and the others have not, so site A needs a grant with a new
+/// number.
 fn link_is_cut_again_on_the_way_back(world: &mut World) {
     cut_off_site_b(world);
     world.repair_links();
     world.hold(|packet| packet.goes(ALL, B) && packet.partition() == Some(PartitionId(2)));
-    world.reach("one partition has closed the epoch", |world| world.p0_replica(A1).closed == 1);
+    world.reach("one partition has closed the grant", |world| world.p0_replica(A1).closed == 1);
     world.require("the grant is still held", world.holder().is_some());
     world.cut(A, B);
     world.expect_service();

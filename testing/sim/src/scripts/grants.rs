@@ -41,7 +41,7 @@ fn wipe_witness_unseen_by_b3(world: &mut World) {
 }
 
 fn hold_grants(packet: &Envelope) -> bool {
-    raft(packet, ALL, W) || packet.goes(W, ALL) && packet.epoch() > 0
+    raft(packet, ALL, W) || packet.goes(W, ALL) && packet.grant_number() > 0
 }
 
 /// The witness gives the grant to B and then loses its disk. A packet that announces the grant is
@@ -95,28 +95,28 @@ fn shrink_on_a_forgotten_grant(world: &mut World) {
     world.resume();
 }
 
-/// The witness gives B a grant with a second epoch and forgets it, and then gives A a grant with
-/// the same epoch. b3 hears of the forgotten grant after the voters have shrunk to site A.
+/// The witness gives B a second grant and forgets it, and then gives A a grant with
+/// the same number. b3 hears of the forgotten grant after the voters have shrunk to site A.
 fn b3_brings_up_a_forgotten_grant(world: &mut World, down: Nodes) {
     world.cut(A, B | W);
     world.expect_voters(B);
     world.repair_links();
     world.hold(|packet| packet.goes(ALL, A) && packet.partition() == Some(PartitionId(2)));
-    world.reach("one partition has closed the epoch", |world| world.p0_replica(B2).closed == 1);
+    world.reach("one partition has closed the grant", |world| world.p0_replica(B2).closed == 1);
     world.cut(A, B | W);
-    world.hold(|packet| packet.goes(W, ALL) && packet.epoch() > 1);
-    world.reach("the witness gives B a second epoch", |world| world.disk(W).grant().epoch == 2);
+    world.hold(|packet| packet.goes(W, ALL) && packet.grant_number() > 1);
+    world.reach("the witness gives B a second grant", |world| world.disk(W).grant().number == 2);
     world.wait(1..=2);
     wipe_witness_unseen_by_b3(world);
-    world.reach("the first epoch is released", |world| {
-        world.grant(W).released && world.grant(W).epoch == 1
+    world.reach("the first grant is released", |world| {
+        world.grant(W).released && world.grant(W).number == 1
     });
     world.cut(B, A | W);
     world.expect_voters(A);
     world.kill(down);
     world.reconnect(B | W, B | W);
     world.release(|packet| packet.goes(W, B3) && packet.holder() == Some(Site::B));
-    world.reach("b3 hears of the forgotten grant", |world| world.grant(B3).epoch >= 2);
+    world.reach("b3 hears of the forgotten grant", |world| world.grant(B3).number >= 2);
 }
 
 fn forgotten_grant_returns(world: &mut World) {
@@ -142,7 +142,7 @@ fn grant_is_held_until_its_closing_reaches_the_other_site(world: &mut World) {
     world.repair_links();
     world.reach("site B begins to vote again", |world| world.p0_replica(A1).joint);
     world.hold(|packet| append(packet, ALL, B) && packet.partition() == Some(P0));
-    world.reach("the other partitions have closed the epoch", |world| {
+    world.reach("the other partitions have closed the grant", |world| {
         [P1, P2]
             .into_iter()
             .all(|it| world.replica(A1.id(), it).is_some_and(|replica| replica.closed == 1))
@@ -184,7 +184,7 @@ fn witness_loses_a_disk_with_an_unheard_grant(world: &mut World, site: Site) -> 
     world.repair_links();
     world.start(W);
     world.await_that("the cluster is back to normal", World::is_normal);
-    world.require("nobody has heard of that grant", world.grant(W).epoch == 0);
+    world.require("nobody has heard of that grant", world.grant(W).number == 0);
     first_disk
 }
 
@@ -203,7 +203,7 @@ fn witness_gets_back_a_disk_with_an_unheard_grant_for_b(world: &mut World) {
 }
 
 /// The witness gets back a disk with a grant that no node has heard of. Meanwhile the other site
-/// has been given a grant with the same epoch, and serves alone. It must keep serving, whether or
+/// has been given a grant with the same number, and serves alone. It must keep serving, whether or
 /// not the first site is back.
 fn witness_gets_its_first_disk_back(world: &mut World, unheard: Site) {
     let first_disk = witness_loses_a_disk_with_an_unheard_grant(world, unheard);

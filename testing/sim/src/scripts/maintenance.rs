@@ -37,7 +37,7 @@ scripts![
     eviction_waits_for_a_site_that_could_serve_alone,
     eviction_waits_for_the_witness,
     holder_of_the_grant_is_evicted,
-    eviction_comes_as_the_epoch_closes,
+    eviction_comes_as_the_grant_closes,
     each_site_believes_the_other_evicted,
 ];
 
@@ -53,7 +53,7 @@ fn every_process_restarts_one_by_one_without_a_pause(world: &mut World) {
         world.start(node);
         world.expect("the cluster is back to normal", World::is_normal);
     }
-    check!(world.grant(W).epoch == 0, "a rolling restart needed a grant");
+    check!(world.grant(W).number == 0, "a rolling restart needed a grant");
 }
 
 fn stopping_node_answers_the_calls_that_it_holds(world: &mut World) {
@@ -179,7 +179,7 @@ fn drained_site_still_saves_every_transfer(world: &mut World) {
     world.expect_no_pause(B, ms(300));
     world.expect_leaders_in(B);
     world.expect_refusal_at(A);
-    check!(world.grant(W).epoch == 0, "a drain needed a grant");
+    check!(world.grant(W).number == 0, "a drain needed a grant");
 }
 
 fn drained_site_takes_no_call_while_it_hands_over(world: &mut World) {
@@ -235,7 +235,7 @@ fn evicted_site_stays_out_until_that_is_undone(world: &mut World) {
 fn evicted_site_is_slow(world: &mut World) {
     (A & world.setup.nodes).iter().for_each(|node| world.slow_disk(node, ms(60)));
     world.wait_about_a_second();
-    world.require("no grant has been given", world.grant(W).epoch == 0);
+    world.require("no grant has been given", world.grant(W).number == 0);
     world.evict(Site::A);
     world.expect_voters(B);
     world.expect_leaders_in(B);
@@ -275,11 +275,11 @@ fn holder_of_the_grant_is_evicted(world: &mut World) {
     world.expect_service_at(B);
 }
 
-fn eviction_comes_as_the_epoch_closes(world: &mut World) {
+fn eviction_comes_as_the_grant_closes(world: &mut World) {
     world.cut(A, B);
     world.expect_voters(A);
     world.repair_links();
-    world.reach("partition 0 closes the epoch", |world| world.p0_replica(A1).closed == 1);
+    world.reach("partition 0 closes the grant", |world| world.p0_replica(A1).closed == 1);
     world.evict(Site::B);
     world.expect_voters(A);
     world.expect_service_at(A);

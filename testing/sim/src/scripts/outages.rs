@@ -46,7 +46,7 @@ fn healthy_cluster_has_no_election_and_no_grant(world: &mut World) {
         world.trace.coverage.of(Seen::Election) == elections,
         "a healthy cluster held an election"
     );
-    check!(world.grant(W).epoch == 0, "a healthy cluster needed a grant");
+    check!(world.grant(W).number == 0, "a healthy cluster needed a grant");
 }
 
 fn leader_dies(world: &mut World) {

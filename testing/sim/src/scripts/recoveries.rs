@@ -36,7 +36,7 @@ scripts![
     new_witness_that_loses_its_disk_leaves_the_grant_with_the_survivors,
     recovery_without_a_holder_that_never_used_its_grant_keeps_every_commit,
     recovery_without_a_machine_of_the_only_site_loses_nothing,
-    recovery_without_the_witness_as_an_epoch_opens_loses_nothing,
+    recovery_without_the_witness_as_a_grant_opens_loses_nothing,
     recovery_without_the_holder_states_from_when_transfers_are_lost,
     recovery_is_refused_while_the_other_site_catches_up,
     recovery_is_not_refused_when_the_surviving_site_was_evicted,
@@ -150,7 +150,7 @@ fn recovery_without_a_machine_of_the_only_site_loses_nothing(world: &mut World) 
 
 /// The `Open` entry commits only in the new ledger, and must not stop the leaders from spreading
 /// over both sites.
-fn recovery_without_the_witness_as_an_epoch_opens_loses_nothing(world: &mut World) {
+fn recovery_without_the_witness_as_a_grant_opens_loses_nothing(world: &mut World) {
     world.quiesce();
     world.cut(A, B);
     world.hold(|packet| append(packet, A, W));

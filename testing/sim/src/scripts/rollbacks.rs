@@ -51,7 +51,7 @@ fn site_gets_back_its_old_disks_while_the_other_site_holds_the_grant(world: &mut
     roll_back_site_a(world);
 }
 
-/// The grant names site A, as A's old logs do, but it has a later epoch. Site A has committed
+/// The grant names site A, as A's old logs do, but it has a higher number. Site A has committed
 /// nothing under it.
 fn site_gets_back_its_old_disks_as_it_is_given_the_grant_again(world: &mut World) {
     back_up_site_a_while_it_serves_alone(world);

@@ -8,7 +8,7 @@ use crate::grant::Grant;
 use crate::replica_status::ReplicaStatus;
 use crate::topology::{GroupId, Site};
 
-/// A site that has opened an epoch in one group's log, and has not closed it.
+/// A site that has opened a grant in one group's log, and has not closed it.
 #[derive(Clone, Copy)]
 pub struct Use {
     site: Site,
@@ -36,12 +36,12 @@ pub fn use_in(cluster: &ClusterView, group: GroupId) -> Option<Use> {
 ///
 /// That one may have been issued from a disk that was then out of use for a while, during which the
 /// other site got a grant and committed alone. The logs show which site that is, and it gets a new
-/// epoch above both.
+/// number above both.
 pub fn reconcile(grant: Grant, uses: impl Iterator<Item = Use>) -> Grant {
     let is_holder = |it: &Use| grant.holder() == Some(it.site);
     match uses.max_by_key(|it| (it.votes_alone, is_holder(it))) {
         Some(it) if !is_holder(&it) => {
-            Grant { epoch: grant.epoch + 1, released: false, site: it.site, ..grant }
+            Grant { number: grant.number + 1, released: false, site: it.site, ..grant }
         }
         _ => grant,
     }
@@ -51,11 +51,11 @@ pub fn reconcile(grant: Grant, uses: impl Iterator<Item = Use>) -> Grant {
 pub fn decide(cluster: &ClusterView, flapping: bool) -> Grant {
     let (grant, groups) = (cluster.grant(), || cluster.topology().groups());
     let statuses = |group| cluster.data_statuses(group).map(|(_, status)| status);
-    let closed = |group| statuses(group).any(|status| status.closed == grant.epoch);
+    let closed = |group| statuses(group).any(|status| status.closed == grant.number);
     let evidence = Evidence {
         groups: groups().count(),
         closed: groups().filter(|&group| closed(group)).count(),
-        is_closing: groups().flat_map(statuses).any(|status| status.closing == grant.epoch),
+        is_closing: groups().flat_map(statuses).any(|status| status.closing == grant.number),
         working: &|grant| groups().filter(|&group| would_work(cluster, group, grant)).count(),
         works_alone: &|grant| groups().all(|group| would_work_alone(cluster, group, grant)),
         to_evict: cluster.site_to_evict(),
@@ -68,7 +68,7 @@ pub fn decide(cluster: &ClusterView, flapping: bool) -> Grant {
 /// Everything that the next grant depends on, apart from the current one.
 struct Evidence<'a> {
     groups: usize,
-    /// How many groups have committed the `Close` of the current epoch.
+    /// How many groups have committed the `Close` of the current grant.
     closed: usize,
     /// Whether any replica has logged that `Close`.
     is_closing: bool,
@@ -90,7 +90,7 @@ struct Evidence<'a> {
 fn next_grant(mut grant: Grant, evidence: &Evidence) -> Grant {
     let &Evidence { groups, closed, is_closing, working, works_alone, .. } = evidence;
     grant.released = grant.released || closed == groups;
-    let next = |site, flaps| Grant { epoch: grant.epoch + 1, released: false, site, flaps };
+    let next = |site, flaps| Grant { number: grant.number + 1, released: false, site, flaps };
 
     if let Some(site) = evidence.to_evict.map(Site::other)
         && grant.holder().is_none_or(|holder| holder == site && is_closing)
@@ -104,7 +104,7 @@ fn next_grant(mut grant: Grant, evidence: &Evidence) -> Grant {
         return grant;
     }
     let helps = |next: &Grant| match grant.holder() {
-        // A group that has logged its closing needs a new epoch to commit alone again.
+        // A group that has logged its closing needs a new grant to commit alone again.
         Some(holder) => holder == next.site && working(*next) > working_now,
         None => working(*next) == groups,
     };
@@ -127,7 +127,7 @@ fn would_work(cluster: &ClusterView, group: GroupId, grant: Grant) -> bool {
     else {
         return false;
     };
-    let is_new = grant.epoch > cluster.grant().epoch;
+    let is_new = grant.number > cluster.grant().number;
     cluster.data_statuses(group).any(|(node, status)| {
         let status = if is_new { status.without_stragglers() } else { *status };
         cluster.could_commit_under(
@@ -143,8 +143,8 @@ fn would_work(cluster: &ClusterView, group: GroupId, grant: Grant) -> bool {
 mod tests {
     use super::*;
 
-    fn held(site: Site, epoch: u64) -> Grant {
-        Grant { epoch, released: false, site, ..Grant::default() }
+    fn held(site: Site, number: u64) -> Grant {
+        Grant { number, released: false, site, ..Grant::default() }
     }
 
     #[test]
@@ -155,7 +155,7 @@ mod tests {
         let cases = [
             ("no log shows a grant", vec![], stored),
             ("the holder uses it", vec![alone(Site::A)], stored),
-            ("only the other site has opened an epoch", vec![opened(Site::B)], reissued),
+            ("only the other site has opened a grant", vec![opened(Site::B)], reissued),
             ("both have opened one", vec![opened(Site::A), opened(Site::B)], stored),
             ("the other site votes alone", vec![alone(Site::B), opened(Site::A)], reissued),
         ];
@@ -168,7 +168,7 @@ mod tests {
     fn the_grant_passes_to_the_other_site_only_after_every_group_has_closed_it() {
         use Site::{A, B};
         let (a_holds, free) = (held(A, 3), Grant { released: true, ..held(A, 3) });
-        // There are two groups. The array says how many of them would work under the current epoch,
+        // There are two groups. The array says how many of them would work under the current grant,
         // under a new one for site A, and under a new one for site B.
         let cases = [
             ("every group works", free, 2, [2, 2, 2], None, free),
@@ -187,7 +187,7 @@ mod tests {
             ("site B is evicted as it returns", a_holds, 1, [2, 2, 2], Some(B), held(A, 4)),
         ];
         for (case, grant, closed, works, to_evict, expected) in cases {
-            let working = |it: Grant| works[if it.epoch == 3 { 0 } else { 1 + it.site as usize }];
+            let working = |it: Grant| works[if it.number == 3 { 0 } else { 1 + it.site as usize }];
             let evidence = Evidence {
                 groups: 2,
                 closed,

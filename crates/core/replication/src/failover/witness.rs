@@ -112,16 +112,16 @@ impl Witness {
     ///
     /// Restart recovery reveals every grant under which anything was committed. A grant that turns
     /// up later was therefore never used. Adopting it could displace a grant that is in use, and
-    /// let both sites commit alone, so the witness reissues its own with a higher epoch.
+    /// let both sites commit alone, so the witness reissues its own with a higher number.
     ///
     /// During restart recovery it adopts what it hears, with one exception. If this disk gave the
-    /// same epoch to the other site, either grant may be the one in use, so it keeps its own until
+    /// same number to the other site, either grant may be the one in use, so it keeps its own until
     /// `arbitration::reconcile` decides.
     pub fn on_unknown_grant(&self, own: Grant, heard: Grant) -> Grant {
         let is_rival =
-            heard.epoch == self.grant_at_start.epoch && heard.excludes(self.grant_at_start.site);
+            heard.number == self.grant_at_start.number && heard.excludes(self.grant_at_start.site);
         match self.rejoined_at {
-            Some(_) => Grant { epoch: heard.epoch + 1, ..own },
+            Some(_) => Grant { number: heard.number + 1, ..own },
             None if is_rival => own,
             None => heard,
         }
@@ -201,7 +201,7 @@ impl WitnessReplica {
     fn record_closing(&mut self, cluster: &ClusterView) {
         let statuses = cluster.data_statuses(self.group).map(|(_, status)| status);
         let closed = statuses.filter(|status| {
-            cluster.grant().holder().is_some() && status.closed == cluster.grant().epoch
+            cluster.grant().holder().is_some() && status.closed == cluster.grant().number
         });
         self.state.position =
             closed.map(|status| status.committed).fold(self.state.position, LogId::max);
@@ -308,8 +308,8 @@ impl WitnessReplica {
 /// any other grant than its own, or on one that it has not yet announced and may still replace.
 fn may_act_on(message: &Message, site: Option<Site>, grant: Grant, is_announced: bool) -> bool {
     match *message {
-        Message::WitnessAppend { under: Some(epoch), .. } => {
-            is_announced && epoch == grant.epoch && grant.holder() == site
+        Message::WitnessAppend { under: Some(number), .. } => {
+            is_announced && number == grant.number && grant.holder() == site
         }
         _ => !site.is_some_and(|site| grant.excludes(site)),
     }
@@ -342,8 +342,8 @@ mod tests {
         }
     }
 
-    fn held(site: Site, epoch: u64) -> Grant {
-        Grant { epoch, released: false, site, flaps: 0 }
+    fn held(site: Site, number: u64) -> Grant {
+        Grant { number, released: false, site, flaps: 0 }
     }
 
     #[test]
@@ -356,8 +356,8 @@ mod tests {
             ("the holder relies on no grant", a_holds, false, A, None, true),
             ("the holder relies on this grant", a_holds, true, A, Some(3), true),
             ("the grant is not announced yet", a_holds, false, A, Some(3), false),
-            ("the holder relies on another epoch", a_holds, true, A, Some(2), false),
-            ("the other site relies on this epoch", a_holds, true, B, Some(3), false),
+            ("the holder relies on another grant", a_holds, true, A, Some(2), false),
+            ("the other site relies on this grant", a_holds, true, B, Some(3), false),
             ("the grant has been released", free, true, A, Some(3), false),
         ];
         for (case, grant, is_announced, site, under, heard) in cases {
@@ -371,7 +371,7 @@ mod tests {
         let (own, rejoined) = (held(Site::A, 3), Some(Time::ZERO));
         let cases = [
             ("during restart recovery", None, held(Site::B, 5), held(Site::B, 5)),
-            ("the other site has the same epoch", None, held(Site::B, 3), own),
+            ("the other site has the same number", None, held(Site::B, 3), own),
             ("after restart recovery", rejoined, held(Site::B, 5), held(Site::A, 6)),
         ];
         for (case, rejoined_at, heard, expected) in cases {

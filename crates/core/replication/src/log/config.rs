@@ -1,5 +1,5 @@
 //! The control entries in a group's log, and the configuration that results from them: who votes,
-//! and which epochs of the grant have been opened and closed.
+//! and which grants have been opened and closed.
 //!
 //! `LogConfig` is computed by applying the control entries in order, so a checkpoint can store it
 //! in place of those entries.
@@ -19,10 +19,10 @@ use crate::topology::{GroupId, NodeId, Site, Topology};
 /// payload.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Control {
-    /// From this entry on, `site` may commit alone under the grant with this epoch.
-    Open { epoch: u64, site: Site },
-    /// Both sites vote again, and the epoch may not be used any more.
-    Close { epoch: u64 },
+    /// From this entry on, `site` may commit alone under the grant with this number.
+    Open { number: u64, site: Site },
+    /// Both sites vote again, and the grant may not be used any more.
+    Close { number: u64 },
     /// Names an incarnation that is in restart recovery. The entry commits without that node, so
     /// its position covers everything that the node acknowledged before, and becomes its vote
     /// floor.
@@ -61,9 +61,9 @@ pub struct LogConfig {
     pub voters: Voters,
     /// Every node that some replica may still regard as a voter.
     pub possible_voters: NodeSet,
-    /// The newest `Open`: its epoch, site and index.
+    /// The newest `Open`: its grant number, site and index.
     pub(crate) opened: Option<(u64, Site, u64)>,
-    /// The epoch of the newest `Close`.
+    /// The grant number in the newest `Close`.
     pub closed: u64,
     /// The topology version in the newest `Vacated` entry.
     pub vacated: u64,
@@ -74,8 +74,8 @@ pub struct LogConfig {
 impl LogConfig {
     pub fn note(&mut self, index: u64, control: &Control) {
         match *control {
-            Control::Open { epoch, site } => self.opened = Some((epoch, site, index)),
-            Control::Close { epoch } => self.closed = epoch,
+            Control::Open { number, site } => self.opened = Some((number, site, index)),
+            Control::Close { number } => self.closed = number,
             Control::RecoveryEntry { .. } => {}
             Control::Voters(incoming) => {
                 self.voters = Voters { incoming, outgoing: self.voters.incoming };
@@ -87,18 +87,18 @@ impl LogConfig {
         }
     }
 
-    /// The site that has opened this grant's epoch, or a later one, and has not closed it. It may
-    /// differ from `grant.site`, because a witness whose disk was rolled back can issue one epoch
+    /// The site that has opened this grant, or a later one, and has not closed it. It may
+    /// differ from `grant.site`, because a witness whose disk was rolled back can issue one number
     /// twice.
     pub fn opener(&self, grant: Grant) -> Option<Site> {
-        let (epoch, site, _) = self.opened?;
-        (epoch >= grant.epoch && epoch > self.closed).then_some(site)
+        let (number, site, _) = self.opened?;
+        (number >= grant.number && number > self.closed).then_some(site)
     }
 
-    /// The index at which this grant's epoch was opened.
+    /// The index at which this grant was opened.
     pub fn opening(&self, grant: Grant) -> Option<u64> {
-        let (epoch, site, index) = self.opened?;
-        (epoch == grant.epoch && site == grant.site).then_some(index)
+        let (number, site, index) = self.opened?;
+        (number == grant.number && site == grant.site).then_some(index)
     }
 }
 

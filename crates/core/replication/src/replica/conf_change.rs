@@ -32,12 +32,12 @@ impl Replica {
     /// Appends an `Open` entry if this site holds the grant and the log has none for it, and
     /// returns whether it did. It does not wait for the term's first commit, which may be
     /// impossible without it.
-    pub(super) fn open_epoch(&mut self, cluster: &mut ClusterView) -> bool {
+    pub(super) fn open_grant(&mut self, cluster: &mut ClusterView) -> bool {
         let due = self.is_covered(cluster) && self.opening(cluster).is_none();
         if due {
             self.append(
                 cluster,
-                Control::Open { epoch: cluster.grant().epoch, site: self.site }.into_entry(),
+                Control::Open { number: cluster.grant().number, site: self.site }.into_entry(),
             );
         }
         due
@@ -88,7 +88,7 @@ impl Replica {
             return Some(Control::Voters(wanted));
         }
         (returned && !shrunk && self.is_covered(cluster) && cluster.tuning().keeps(Rule::Grant))
-            .then_some(Control::Close { epoch: cluster.grant().epoch })
+            .then_some(Control::Close { number: cluster.grant().number })
             .or_else(|| self.vacate(cluster))
     }
 

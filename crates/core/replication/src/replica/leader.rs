@@ -195,7 +195,7 @@ impl Replica {
             return;
         }
         self.propose_recovery_entries(cluster);
-        if !self.open_epoch(cluster) && !self.transfer_leadership(cluster) {
+        if !self.open_grant(cluster) && !self.transfer_leadership(cluster) {
             self.propose_conf_change(cluster);
             self.advance_moves(cluster);
         }

@@ -93,7 +93,7 @@ impl Replica {
         if awaited && max_index > gate.told || overdue {
             (gate.told, gate.told_at) = (max_index, Some(cluster.now()));
             let position = self.log().position(max_index).expect("the gate is within the log");
-            let under = relied_on.map(|_| cluster.grant().epoch);
+            let under = relied_on.map(|_| cluster.grant().number);
             cluster.send(
                 witness,
                 self.group,
@@ -103,7 +103,7 @@ impl Replica {
         }
     }
 
-    /// Whether this site holds the grant, and this group has not logged the `Close` of its epoch.
+    /// Whether this site holds the grant, and this group has not logged its `Close`.
     pub(super) fn is_covered(&self, cluster: &ClusterView) -> bool {
         cluster.grant().covers(self.site, self.latest_config().closed)
     }

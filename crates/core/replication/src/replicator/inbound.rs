@@ -140,7 +140,7 @@ impl Replicator {
     fn learn_grant(&mut self, heard: Grant) {
         let cluster = &mut self.cluster;
         if !cluster.tuning().keeps(Rule::Grant) {
-            let own = |site| Grant { epoch: 1, released: false, site, ..Grant::default() };
+            let own = |site| Grant { number: 1, released: false, site, ..Grant::default() };
             cluster.adopt_grant(cluster.site_of(cluster.me()).map(own).unwrap_or_default());
         } else if heard > cluster.grant() {
             let witness = self.witness.as_ref().filter(|_| cluster.tuning().keeps(Rule::Outbid));

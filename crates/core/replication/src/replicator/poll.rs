@@ -100,13 +100,13 @@ impl Replicator {
                 Some(site) => {
                     tracing::warn!(
                         event = "grant_held",
-                        epoch = grant.epoch,
+                        number = grant.number,
                         "site {site} holds the grant, and may commit alone"
                     )
                 }
                 None => tracing::info!(
                     event = "grant_released",
-                    epoch = grant.epoch,
+                    number = grant.number,
                     "the grant is released: both sites serve"
                 ),
             }

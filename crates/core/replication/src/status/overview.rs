@@ -29,7 +29,7 @@ pub enum Mode {
 pub struct Overview {
     pub mode: Mode,
     pub grant: Option<Site>,
-    pub grant_epoch: u64,
+    pub grant_number: u64,
     /// The site that an operator has asked to evict, whether or not that has taken effect.
     pub evicted: Option<Site>,
     /// Whether this node sends callers elsewhere.
@@ -80,7 +80,7 @@ pub fn overview(cluster: &ClusterView) -> Overview {
     Overview {
         mode,
         grant: cluster.grant().holder(),
-        grant_epoch: cluster.grant().epoch,
+        grant_number: cluster.grant().number,
         evicted: cluster.site_to_evict(),
         draining: cluster.is_draining(),
         moving,

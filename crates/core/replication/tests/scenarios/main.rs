@@ -84,7 +84,7 @@ fn a_paused_node_wakes_without_accusing_anyone() {
     world.machine(1).paused = false;
     assert_outage(&mut world, 20);
     assert_whole(&mut world);
-    assert_eq!((terms(&mut world)[1], world.node(1).overview().grant_epoch), (before, 0));
+    assert_eq!((terms(&mut world)[1], world.node(1).overview().grant_number), (before, 0));
 }
 
 #[test]
@@ -99,7 +99,7 @@ fn stalls_shorter_than_detection_cause_no_election() {
         world.machine(node).sync_time = MS / 2;
         world.run(100 * MS);
     }
-    assert_eq!((terms(&mut world), world.node(1).overview().grant_epoch), (vec![2; 6], 0));
+    assert_eq!((terms(&mut world), world.node(1).overview().grant_number), (vec![2; 6], 0));
 }
 
 #[test]

@@ -237,7 +237,7 @@ impl State {
                 Mode::Unavailable
             },
             grant: None,
-            grant_epoch: 0,
+            grant_number: 0,
             waiting_for: Vec::new(),
             evicted: None,
             draining: false,
