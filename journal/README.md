@@ -11,10 +11,10 @@ These ten decisions explain the system, and are best read in this order.
 1. [01 Build a partitioned ledger, with a target of 20 ms at 40,000 transfers a second](decisions/01-partitioned-ledger-with-a-20-ms-target.md). The promises and the workload, and how PostgreSQL and TigerBeetle fare at them.
 2. [02 Two voters in each site, a witness without data, and one grant for the cluster](decisions/02-two-voters-per-site-and-a-witness.md). How a commit reaches both sites, and how either site can serve alone without split brain.
 3. [03 A restarted node does not vote until it has learnt what it may have forgotten](decisions/03-restarted-node-votes-only-after-recovery.md). Why a restored or empty disk cannot fork the ledger.
-4. [05 Claim the ID and reserve the funds in parallel, and commit at the credit partition](decisions/05-claim-and-reserve-in-parallel.md). The two-phase commit that moves money between partitions without locking an account.
+4. [113 Log each transfer once, and execute the logs deterministically in epochs](decisions/113-deterministic-commit-in-epochs.md). How money moves between partitions in one round of Raft, and the two-phase commit that this replaced.
 5. [10 Authorize a transfer and look up its ID before anything is logged](decisions/10-authorize-and-deduplicate-before-logging.md). How a transfer is made idempotent.
-6. [35 Acknowledge a transfer after one Raft round](decisions/35-acknowledge-after-one-raft-round.md). How the client is answered before the second phase of that commit.
-7. [04 Linearizable reads use ReadIndex, and no leases](decisions/04-readindex-and-no-leases.md). How a balance read sees every acknowledged transfer without trusting a clock.
+6. [107 Every replica learns of a commit from the voters, without waiting for the leader](decisions/107-every-replica-learns-commits-from-the-voters.md). Why a transfer crosses the link only twice, whichever site it is sent to.
+7. [114 Put all leaders on one machine, and let epochs do the batching](decisions/114-all-leaders-on-one-machine.md). Why spreading the leaders made the ledger slower.
 8. [07 An append-only archive with a small index, and one write-ahead log for each node](decisions/07-append-only-archive-and-shared-log.md). What is on the disk, and how the log keeps its fsync latency.
 9. [87 Disaster recovery is offline, and starts a ledger with a new ID](decisions/87-offline-recovery-with-a-new-ledger-id.md). What an operator does when a quorum is gone for good.
 10. [30 Test the real node code in a deterministic simulation](decisions/30-deterministic-simulation-of-real-nodes.md). How all of this is tested.
@@ -41,19 +41,20 @@ These ten decisions explain the system, and are best read in this order.
 
 ### Transfers and reads
 
-- [04 Linearizable reads use ReadIndex, and no leases](decisions/04-readindex-and-no-leases.md) (superseded: see 107)
-- [05 Claim the ID and reserve the funds in parallel, and commit at the credit partition](decisions/05-claim-and-reserve-in-parallel.md) (35 answers a round sooner)
+- [04 Linearizable reads use ReadIndex, and no leases](decisions/04-readindex-and-no-leases.md) (superseded by 107 and 113)
+- [05 Claim the ID and reserve the funds in parallel, and commit at the credit partition](decisions/05-claim-and-reserve-in-parallel.md) (superseded by 113)
 - [10 Authorize a transfer and look up its ID before anything is logged](decisions/10-authorize-and-deduplicate-before-logging.md)
-- [35 Acknowledge a transfer after one Raft round](decisions/35-acknowledge-after-one-raft-round.md)
+- [35 Acknowledge a transfer after one Raft round](decisions/35-acknowledge-after-one-raft-round.md) (superseded by 113)
+- [113 Log each transfer once, and execute the logs deterministically in epochs](decisions/113-deterministic-commit-in-epochs.md)
 - [110 Each epoch has one settlement time, which is the greatest that any leader has logged](decisions/110-one-settlement-time-for-each-epoch.md)
 
 ### Feeds, lookups, cut-offs and account changes
 
 - [49 Index each member's feed inside the archive, and make a cursor a list of counts](decisions/49-feed-index-inside-the-archive.md)
-- [50 A transfer lookup is a linearizable read at the leader of the ID's partition](decisions/50-transfer-lookups-go-to-the-leader.md)
-- [51 A cut-off is a Chandy-Lamport snapshot of running sums](decisions/51-cut-off-by-chandy-lamport-snapshot.md)
+- [50 A transfer lookup is a linearizable read at the leader of the ID's partition](decisions/50-transfer-lookups-go-to-the-leader.md) (superseded by 113)
+- [51 A cut-off is a Chandy-Lamport snapshot of running sums](decisions/51-cut-off-by-chandy-lamport-snapshot.md) (partly superseded by 113)
 - [52 Admin operations are idempotent, and partition 0 keeps their audit log](decisions/52-idempotent-admin-operations.md) (one rule superseded by 78)
-- [78 Account changes wait for reservations, and the leader judges an unknown feed cursor](decisions/78-changes-wait-for-reservations.md)
+- [78 Account changes wait for reservations, and the leader judges an unknown feed cursor](decisions/78-changes-wait-for-reservations.md) (superseded by 113)
 
 ### Storage
 
@@ -73,11 +74,12 @@ These ten decisions explain the system, and are best read in this order.
 
 - [06 One event loop and one fsync thread for each node, with pipelined appends](decisions/06-one-event-loop-and-one-fsync-thread.md) (amended by 13 and 42)
 - [11 The event loop owns the peers' sockets, and lost messages are retried end to end](decisions/11-event-loop-owns-sockets-and-retries-end-to-end.md) (partly superseded by 12, 13 and 41)
-- [13 Followers apply entries on worker threads, and huge pages are off](decisions/13-followers-apply-on-worker-threads.md)
-- [42 The event loop batches its work on an interval of 300 µs](decisions/42-batch-on-a-300-microsecond-interval.md)
+- [13 Followers apply entries on worker threads, and huge pages are off](decisions/13-followers-apply-on-worker-threads.md) (partly superseded by 113)
+- [42 The event loop batches its work on an interval of 300 µs](decisions/42-batch-on-a-300-microsecond-interval.md) (its interval superseded by 114)
 - [47 For larger clusters, notify duplicate callers, run the lookups in parallel and pace each link](decisions/47-changes-for-larger-clusters.md)
 - [61 The allocator keeps freed memory, to avoid page-fault stalls](decisions/61-allocator-keeps-freed-memory.md)
 - [65 Keep off the CPU core that handles the disk's interrupts](decisions/65-avoid-the-disk-interrupt-core.md)
+- [114 Put all leaders on one machine, and let epochs do the batching](decisions/114-all-leaders-on-one-machine.md)
 
 ### Overload and fairness
 
@@ -111,7 +113,7 @@ These ten decisions explain the system, and are best read in this order.
 ### Backup and disaster recovery
 
 - [17 Recover from a lost quorum online, with `declare-lost`](decisions/17-online-unsafe-recovery.md) (superseded by 87)
-- [72 A backup is the archive and a consistent cut without accounts](decisions/72-backup-is-the-archive-and-a-consistent-cut.md)
+- [72 A backup is the archive and a consistent cut without accounts](decisions/72-backup-is-the-archive-and-a-consistent-cut.md) (partly superseded by 113)
 - [73 A restore keeps the certificate authority, and takes a new cluster ID](decisions/73-restore-keeps-the-ca-and-changes-the-id.md)
 - [87 Disaster recovery is offline, and starts a ledger with a new ID](decisions/87-offline-recovery-with-a-new-ledger-id.md) (some choices superseded by 101 and 108)
 - [97 A recovery keeps the requests that it cannot judge, even if that decides an ID anew](decisions/97-recovery-keeps-undecided-requests.md)

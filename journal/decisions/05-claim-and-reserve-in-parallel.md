@@ -1,6 +1,6 @@
 # 05 Claim the ID and reserve the funds in parallel, and commit at the credit partition
 
-**Status:** Current as the commit protocol, but [35](35-acknowledge-after-one-raft-round.md) now acknowledges most transfers after its first round. [10](10-authorize-and-deduplicate-before-logging.md) takes the caller out of the request.
+**Status:** Superseded by [113](113-deterministic-commit-in-epochs.md), which logs a transfer once and reserves nothing. The last commit with this protocol is `7078005`. [35](35-acknowledge-after-one-raft-round.md) made it acknowledge most transfers after its first round.
 
 - A transfer touches three Raft logs: those of its ID, its debit account and its credit account. Visiting them in turn missed the 20 ms target.
 - The ID is therefore claimed and the funds are reserved in parallel, and the credit's partition commits once it has both votes, in two Raft rounds.

@@ -1,6 +1,6 @@
 # 06 One event loop and one fsync thread for each node, with pipelined appends
 
-**Status:** Current in outline. [13](13-followers-apply-on-worker-threads.md) moves followers' applying to other threads, and [42](42-batch-on-a-300-microsecond-interval.md) replaces the interval of 500 µs with one of 300 µs for the whole loop.
+**Status:** Current in outline. [42](42-batch-on-a-300-microsecond-interval.md) and [114](114-all-leaders-on-one-machine.md) change the intervals.
 
 - Each node runs all its Raft groups on one event loop, and syncs their shared write-ahead log on one other thread.
 - A leader batches commands into an entry at most every 500 µs, and pipelines its appends.

@@ -1,6 +1,6 @@
 # 10 Authorize a transfer and look up its ID before anything is logged
 
-**Status:** Current.
+**Status:** Current. Since [113](113-deterministic-commit-in-epochs.md) there are no claims, and the gateway's checks come before the transfer's only log entry.
 
 - A transfer could be answered `forbidden` and still settle, if its debit account was opened while the transfer was in flight.
 - The gateway now checks who owns the account before it logs anything, so the ledger knows nothing of callers and a granted claim is never aborted.

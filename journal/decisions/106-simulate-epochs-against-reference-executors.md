@@ -68,6 +68,12 @@ The seeds are those of the build that first showed each bug. Each of the scripts
    stable, which is several entries after it was taken, so the next checkpoint came late. The count now starts at the checkpoint's entry.
    We found this by reading, after seed 91 had left a log too long, and did not prove that it was that seed's cause. It has no script.
 
+A seventh showed later (seed 1589 of that build). A leader logged no commands while its log was too far ahead of the stable epoch, but the receipts that end
+that wait need further entries. With a bound of 4 and six or more partitions, stability always trailed by more than the bound, so the leaders logged
+receipts for ever. We first meant to slow those entries down, which would have been a third guard on the same loop. The bound now counts from the last entry *with commands*, which
+does not move while the leader waits. The simulator's check changed in the same way, and allows as many unstable entries with commands as before. The script is
+`commands_are_logged_although_stability_always_trails_by_the_bound`.
+
 ## Corrupt memory
 
 The scripts in `scripts/corruptions.rs` flip a bit in a balance, or reverse a verdict as it arrives, at a follower and at a leader. The node must

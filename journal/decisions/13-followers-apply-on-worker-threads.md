@@ -1,6 +1,6 @@
 # 13 Followers apply entries on worker threads, and huge pages are off
 
-**Status:** Current. It supersedes part of [11](11-event-loop-owns-sockets-and-retries-end-to-end.md). [61](61-allocator-keeps-freed-memory.md) measures huge pages again, and keeps them off.
+**Status:** Partly superseded by [113](113-deterministic-commit-in-epochs.md): every replica now executes its log on the event loop. Prefetching and the pace of checkpoints remain, and [61](61-allocator-keeps-freed-memory.md) keeps huge pages off. It superseded part of [11](11-event-loop-owns-sockets-and-retries-end-to-end.md).
 
 - The event loop spent 16 µs on each transfer, where we had expected 2.5, largely to apply entries for partitions that it did not lead.
 - A follower's entries are now applied on a worker thread, which cut p99 from 85.8 to 23.8 ms.

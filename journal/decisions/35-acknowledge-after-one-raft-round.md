@@ -1,6 +1,6 @@
 # 35 Acknowledge a transfer after one Raft round
 
-**Status:** Current. It changes when the protocol of [05](05-claim-and-reserve-in-parallel.md) answers. [78](78-changes-wait-for-reservations.md) and [85](../reports/85-review-of-early-acknowledgement.md) reviewed it again, and found no new hole.
+**Status:** Superseded by [113](113-deterministic-commit-in-epochs.md), together with the protocol of [05](05-claim-and-reserve-in-parallel.md), whose answers it made earlier.
 
 - The two votes on a transfer have already committed in their own Raft logs, so the credit partition's leader knows the outcome before it logs them.
 - It now answers at that point, which cut the median latency from about 15 to 10 ms, and p99 from 21 ms or more to about 17.

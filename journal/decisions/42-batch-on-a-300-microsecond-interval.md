@@ -1,6 +1,6 @@
 # 42 The event loop batches its work on an interval of 300 µs
 
-**Status:** Current. It changes the batching of [06](06-one-event-loop-and-one-fsync-thread.md) and the relay of [08](08-grpc-stream-and-delay-relay.md).
+**Status:** Current, except that [114](114-all-leaders-on-one-machine.md) shortens the event loop's interval to 100 µs. It changes the batching of [06](06-one-event-loop-and-one-fsync-thread.md) and the relay of [08](08-grpc-stream-and-delay-relay.md).
 
 - A transfer cost 320 µs of CPU over the seven processes, and much of that went on waking threads.
 - A busy event loop now runs one iteration every 300 µs and sleeps in between, so nobody needs to wake it. The API's workers do the same every 250 µs.

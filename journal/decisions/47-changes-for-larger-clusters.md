@@ -1,6 +1,6 @@
 # 47 For larger clusters, notify duplicate callers, run the lookups in parallel and pace each link
 
-**Status:** Current.
+**Status:** Current, except that since [113](113-deterministic-commit-in-epochs.md) the gateway of a duplicate request looks the outcome up itself.
 
 - Clusters of 12 and 24 real nodes showed three problems of latency, and no wrong answer.
 - The ID's partition now tells the callers of duplicate requests the outcome, and a gateway looks up the owner and the ID in parallel.

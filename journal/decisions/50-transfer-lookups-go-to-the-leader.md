@@ -1,6 +1,6 @@
 # 50 A transfer lookup is a linearizable read at the leader of the ID's partition
 
-**Status:** Current.
+**Status:** Superseded by [113](113-deterministic-commit-in-epochs.md). Any replica now answers a lookup, and it says that an ID is unknown only after a barrier.
 
 - If a lookup wrongly says that a transfer is unknown, a bank may pay twice.
 - Every lookup therefore goes to the leader of the ID's partition, which confirms its leadership with a quorum and waits for any open claim.

@@ -1,6 +1,6 @@
 # 51 A cut-off is a Chandy-Lamport snapshot of running sums
 
-**Status:** Current.
+**Status:** Partly superseded by [113](113-deterministic-commit-in-epochs.md). The running sums remain, but the instant is now the end of an epoch, and there are no markers.
 
 - A cut-off must give every member's net position at one instant, with a total of zero, while transfers are in flight between partitions.
 - Each partition keeps a running sum for each member, and a marker on each channel between partitions defines the instant.

@@ -1,6 +1,6 @@
 # 52 Admin operations are idempotent, and partition 0 keeps their audit log
 
-**Status:** Current, except that [78](78-changes-wait-for-reservations.md) makes a change wait for debits in flight, where this entry refused it.
+**Status:** Current. Since [113](113-deterministic-commit-in-epochs.md) an operation takes effect between two epochs, so it never meets a debit in flight.
 
 - A delayed retry of an operator's request could block an account again after it was unblocked, or fund it twice.
 - Every admin operation therefore has an ID, which partition 0 deduplicates before it passes the operation to the other partitions.

@@ -1,6 +1,6 @@
 # 72 A backup is the archive and a consistent cut without accounts
 
-**Status:** Current.
+**Status:** Partly superseded by [113](113-deterministic-commit-in-epochs.md). A backup is still the archive, but its cut is now the end of an epoch, so a restore has no transfer to complete.
 
 - A backup must be consistent across all partitions, without pausing the ledger, and the second backup must be incremental.
 - It copies the new end of each append-only archive, and a small distributed snapshot (Lai-Yang) of the work in flight. A restore recomputes the accounts.

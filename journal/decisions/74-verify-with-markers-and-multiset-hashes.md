@@ -1,6 +1,6 @@
 # 74 `verify` compares replicas at a marker, and proves balances with multiset hashes
 
-**Status:** Current.
+**Status:** Current. Since [113](113-deterministic-commit-in-epochs.md) the marker is the end of an epoch.
 
 - Checksums cannot find a replica whose state is wrong because of a bug or bad memory.
 - `meridian verify` has every replica take an image at the same marker, and compares 8 KB of hash sums that can name a wrong account.

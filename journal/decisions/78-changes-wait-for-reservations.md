@@ -1,6 +1,6 @@
 # 78 Account changes wait for reservations, and the leader judges an unknown feed cursor
 
-**Status:** Current. It supersedes the refusal `debits_in_flight` of [52](52-idempotent-admin-operations.md). A cursor can now be lost in a recovery ([87](87-offline-recovery-with-a-new-ledger-id.md)), as it then could in an override.
+**Status:** Superseded by [113](113-deterministic-commit-in-epochs.md), which has no reservations. It superseded the refusal `debits_in_flight` of [52](52-idempotent-admin-operations.md).
 
 - Closing an account or lowering its limit could be refused because of debits that had already been acknowledged. The change now waits for them.
 - A replica could call a feed complete for a cursor from a history that had been given up. It now passes such a cursor to the leader.
