@@ -140,7 +140,9 @@ impl Partition {
             index.map(|&Index { count, mark, .. }| FeedCursor { count, mark }).unwrap_or_default();
         let left = (after == end || after.count < end.count).then(|| end.count - after.count)?;
         let taken = if left <= room.into() { left } else { left.min(share.into()) };
-        let trees = index.filter(|_| taken > 0).into_iter().flat_map(Index::trees);
+        // Even a scan that takes nothing must compare the cursor's checksum. Otherwise a cursor from
+        // a discarded history would get a page whenever other partitions had filled it.
+        let trees = index.filter(|_| left > 0).into_iter().flat_map(Index::trees);
         let excerpt = FeedScanResult {
             partition: self.id(),
             after,

@@ -133,7 +133,9 @@ fn a_place_in_a_history_that_was_given_up_is_told_so_and_never_skips() {
     lost.turn_page(2, &mut place, 10);
     for id in [1, 7, 8, 9] {
         kept.pay([id], 1, 2);
-        assert!(matches!(kept.feed(2, place, 10).0, ScanResult::CursorLost), "after {id}");
+        for room in [10, 0] {
+            assert!(matches!(kept.feed(2, place, room).0, ScanResult::CursorLost), "after {id}");
+        }
     }
 }
 
