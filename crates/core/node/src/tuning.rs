@@ -75,6 +75,14 @@ pub struct Bounds {
 }
 
 impl Tuning {
+    /// How much log lies between two checkpoints of a small partition. A new replica must be sent
+    /// that log at the catch-up rate, so this also bounds the time that each move of a replica takes.
+    pub(crate) fn checkpoint_interval_bytes(&self) -> u64 {
+        const CATCH_UP_SECONDS_MAX: u64 = 4;
+        let sent = self.replication.catch_up_bytes_per_s.saturating_mul(CATCH_UP_SECONDS_MAX);
+        self.checkpoint_after_bytes.min(sent)
+    }
+
     /// How long a call may wait in the fair queue. It leaves most of the call's deadline for the
     /// work itself.
     pub(crate) fn queue_deadline(&self) -> Duration {
@@ -97,7 +105,7 @@ impl Default for Tuning {
             shutdown_notice: Duration::from_millis(150),
             calls_max: 16_384,
             concurrency_min: 1280,
-            checkpoint_after_bytes: 64 << 20,
+            checkpoint_after_bytes: 40 << 20,
             dedup_window: ledger::Partition::DEDUP_WINDOW,
             bounds: Bounds::default(),
         }

@@ -285,7 +285,7 @@ impl Replica {
         }
         let opened = self.ledger().account_count() as u64 - accounts_checkpointed;
         let worth =
-            tuning.checkpoint_after_bytes.max(accounts_checkpointed * LOG_BYTES_PER_ACCOUNT);
+            tuning.checkpoint_interval_bytes().max(accounts_checkpointed * LOG_BYTES_PER_ACCOUNT);
         let logged = log_bytes.counted.saturating_sub(log_bytes.checkpointed);
         100 * (logged + opened * ACCOUNT_BYTES) / worth
     }
