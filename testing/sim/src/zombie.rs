@@ -19,6 +19,7 @@ use crate::invariants::NodeView;
 use crate::machine::Machine;
 use crate::network::Envelope;
 use crate::nodes::{A, B, Nodes, name};
+use crate::recovery::Metadata;
 use crate::trace::say;
 use crate::volumes::BadDisk;
 use crate::world::World;
@@ -93,7 +94,13 @@ impl World<'_> {
             .map(|zombie| &zombie.machine)
             .filter(move |machine| machine.id == node);
         let disks = zombie.chain([self.machine(node)]).flat_map(Machine::disks);
-        disks.filter(|disk| disk.metadata.ledger == Some(self.ledgers.active))
+        // A conversion writes the next ledger's entries before it changes the ledger ID. They may
+        // have the same index and term as different entries of this ledger.
+        disks.filter(|disk| {
+            let Metadata { ledger, plan, .. } = &disk.metadata;
+            *ledger == Some(self.ledgers.active)
+                && plan.as_ref().is_none_or(|plan| plan.old_ledger != self.ledgers.active)
+        })
     }
 
     pub fn run_zombie(&mut self) {

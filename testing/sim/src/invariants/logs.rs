@@ -144,7 +144,7 @@ impl World<'_> {
                 (Some(entry), Some(first)) => {
                     check!(
                         entry == first,
-                        "p{p}: {} commits a different entry {index} from the other replicas",
+                        "p{p}: {} commits {entry:?}, and the other replicas {first:?}",
                         name(node)
                     )
                 }
