@@ -66,11 +66,7 @@ impl KnownLedger {
 
     /// Checks the response headers for a request that was sent with the ledger ID `named`. Fails if
     /// the response must not be used.
-    pub(crate) fn check_response(
-        &self,
-        named: Uuid,
-        headers: &HeaderMap,
-    ) -> Result<(), AttemptError> {
+    pub fn check_response(&self, named: Uuid, headers: &HeaderMap) -> Result<(), AttemptError> {
         let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
         let served = text(LEDGER_HEADER).and_then(|id| id.parse().ok());
         let served =

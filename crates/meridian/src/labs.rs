@@ -14,7 +14,7 @@ use crate::progress::Progress;
 const DELAY_MAX_MS: f64 = 10_000.0;
 
 #[derive(clap::Args, Default)]
-#[group(id = "shape")]
+#[group(id = "lab")]
 pub struct Shape {
     /// How many machines a new lab has in each site. With more than three, each machine holds only
     /// some of the partitions [default: 3]

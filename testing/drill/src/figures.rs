@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use checker::Verdict;
 use lab::Usage;
-use load::{Latencies, Timeline};
+use load::{Latencies, Protocol, Timeline};
 use serde::{Serialize, Serializer};
 
 use crate::overload::SurgeFigures;
@@ -21,6 +21,8 @@ const WINDOW: Duration = Duration::from_secs(10);
 pub struct Figures {
     pub seed: u64,
     pub accounts: u64,
+    pub shape: Option<&'static str>,
+    pub protocol: Protocol,
     pub generators: u16,
     pub load_s: f64,
     pub seconds: f64,
@@ -40,9 +42,11 @@ pub struct Figures {
     /// One value for each ten seconds of the run, to show a drift.
     pub p50_ms_by_10s: Vec<Option<f64>>,
     pub p99_ms_by_10s: Vec<Option<f64>>,
+    /// Reads are balance reads and lookups.
     pub read_p50_ms: Option<f64>,
     pub read_p99_ms: Option<f64>,
     pub read_p999_ms: Option<f64>,
+    pub read_worst_10s_p99_ms: Option<f64>,
     /// The time from a transfer's acknowledgement until its credit appears in the payee's feed. It
     /// is measured only if feeds are followed.
     pub feed_p50_ms: Option<f64>,
@@ -164,6 +168,8 @@ impl Figures {
         Self {
             seed: settings.seed,
             accounts: settings.accounts,
+            shape: settings.shape_name,
+            protocol: settings.protocol,
             generators: seen.generators,
             load_s: seconds(seen.load_time),
             seconds: seconds(span),
@@ -177,12 +183,13 @@ impl Figures {
             p99_ms: transfers.quantile(0.99).map(ms),
             p999_ms: transfers.quantile(0.999).map(ms),
             max_ms: transfers.quantile(1.0).map(ms),
-            worst_10s_p99_ms: timeline.worst_p99(WINDOW, span).map(ms),
+            worst_10s_p99_ms: timeline.worst_p99(Timeline::transfers, WINDOW, span).map(ms),
             p50_ms_by_10s,
             p99_ms_by_10s,
             read_p50_ms: reads.quantile(0.5).map(ms),
             read_p99_ms: reads.quantile(0.99).map(ms),
             read_p999_ms: reads.quantile(0.999).map(ms),
+            read_worst_10s_p99_ms: timeline.worst_p99(Timeline::reads, WINDOW, span).map(ms),
             feed_p50_ms: feed_lags.quantile(0.5).map(ms),
             feed_p99_ms: feed_lags.quantile(0.99).map(ms),
             resubmissions: repeats.count(),

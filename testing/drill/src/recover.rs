@@ -287,7 +287,7 @@ async fn refuses(endpoint: &Endpoint, jobs: &[Job]) -> Result<()> {
     while refused < jobs.len() {
         for (tag, reply) in replies.next().await? {
             if !matches!(Answer::from(&reply), Answer::Retry(_)) {
-                bail!("it gave a final answer to {}: {reply:?}", jobs[tag as usize].request);
+                bail!("it gave a final answer to {:?}: {reply:?}", jobs[tag as usize].request);
             }
             refused += 1;
         }

@@ -64,9 +64,11 @@ impl Run {
     ) -> Result<Self> {
         (testbed.progress)("connecting the members");
         let pace = if testbed.lab.is_some() { Pace::open_loop } else { Pace::on_own_machine };
+        let Settings { rate, shape, protocol, .. } = testbed.settings;
+        let pace = |rate| pace(Pace::equivalent_rate(rate, shape, protocol));
         let pace = match &surge {
             Some(surge) => pace(surge.rate()).with_surge(surge.span.clone()),
-            None => pace(testbed.settings.rate / u64::from(testbed.other_generators.share().of)),
+            None => pace(rate / u64::from(testbed.other_generators.share().of)),
         };
         let readers = testbed
             .settings

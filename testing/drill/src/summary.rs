@@ -60,7 +60,12 @@ impl Figures {
             ),
             (
                 "Reads",
-                format!("p99 {}, p99.9 {}", millis(self.read_p99_ms), millis(self.read_p999_ms)),
+                format!(
+                    "p99 {}, p99.9 {}; p99 of the worst 10 s {}",
+                    millis(self.read_p99_ms),
+                    millis(self.read_p999_ms),
+                    millis(self.read_worst_10s_p99_ms)
+                ),
             ),
             (
                 "Repeats",

@@ -13,7 +13,8 @@ use config::Cluster;
 use lab::{Lab, Machine, Meter, Roster, Target, Watch};
 use ledger::Opening;
 use load::{
-    Generators, Job, Load, Pace, Population, Recording, Shape, SharedSettings, Stream, Workload,
+    Generators, Job, Load, Pace, Population, Protocol, Recording, Shape, SharedSettings, Stream,
+    Workload,
 };
 use service::Caller;
 use tokio::runtime::Runtime;
@@ -31,6 +32,9 @@ pub struct Settings {
     pub span: Duration,
     pub accounts: u64,
     pub shape: Shape,
+    /// Set if the shape is one of the named ones.
+    pub shape_name: Option<&'static str>,
+    pub protocol: Protocol,
     pub seed: u64,
     /// Whether every bank follows its feed, and some look transfers up.
     pub feeds: bool,
@@ -77,13 +81,14 @@ impl Testbed {
         let owned = lab.as_ref().filter(|_| settings.owns_lab).map(Lab::roster).transpose()?;
         let started = Instant::now();
         open_accounts(cluster, population.openings(), settings.accounts, &progress)?;
-        let Settings { rate, span, accounts, shape, seed, .. } = settings;
+        let Settings { rate, span, accounts, shape, protocol, seed, .. } = settings;
         Ok(Self {
             shared_settings: SharedSettings {
                 cluster: cluster.id,
                 accounts_seed,
                 accounts,
                 shape,
+                protocol,
                 seed,
                 rate,
                 span,
@@ -91,7 +96,7 @@ impl Testbed {
             cluster: cluster.clone(),
             other_generators: Generators::default(),
             load_time: started.elapsed(),
-            load: Load::new(cluster, population.clone(), Recording::On(history))?,
+            load: Load::new(cluster, population.clone(), protocol, Recording::On(history))?,
             watch: Watch::start(cluster)?,
             meter: lab.clone().map(Meter::new),
             expected: owned.into_iter().flat_map(Roster::all).collect(),

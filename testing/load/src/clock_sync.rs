@@ -8,7 +8,7 @@
 //! Invariant: converting an attempt only widens it, so the checker never reports a false violation.
 //! The cost is that the checker treats two events as concurrent unless a sample lies between them.
 
-use checker::{Attempt, Time};
+use checker::{Attempt, Lookup, Time};
 
 /// One request for the first generator's time: when it was sent, the answer, and when the answer
 /// arrived.
@@ -23,13 +23,28 @@ pub(crate) struct ClockSample {
 /// Converts an attempt's times. `samples` must be in order, and the last must have been requested
 /// after every answer arrived.
 pub(crate) fn translate(attempt: Attempt, samples: &[ClockSample]) -> Attempt {
-    let before = &samples[..samples.partition_point(|sample| sample.heard < attempt.sent)];
-    let after = |time| samples[samples.partition_point(|sample| sample.asked <= time)].told;
     Attempt {
-        sent: before.last().map_or(Time(0), |sample| sample.told),
-        answer: attempt.answer.map(|(time, answer)| (after(time), answer)),
+        sent: before(attempt.sent, samples),
+        answer: attempt.answer.map(|(time, answer)| (after(time, samples), answer)),
         ..attempt
     }
+}
+
+pub(crate) fn translate_lookup(lookup: Lookup, samples: &[ClockSample]) -> Lookup {
+    Lookup {
+        sent: before(lookup.sent, samples),
+        answered: after(lookup.answered, samples),
+        ..lookup
+    }
+}
+
+fn before(time: Time, samples: &[ClockSample]) -> Time {
+    let earlier = &samples[..samples.partition_point(|sample| sample.heard < time)];
+    earlier.last().map_or(Time(0), |sample| sample.told)
+}
+
+fn after(time: Time, samples: &[ClockSample]) -> Time {
+    samples[samples.partition_point(|sample| sample.asked <= time)].told
 }
 
 #[cfg(test)]

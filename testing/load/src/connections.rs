@@ -1,6 +1,6 @@
 //! One worker's connections, and which nodes it considers healthy.
 //!
-//! Each bank has a client at each site. A client sends to its preferred node, and keeps a second
+//! Each bank has one or more clients at each site. A client sends to its preferred node, and keeps a second
 //! connection open to the other site, so that a failover does not begin with hundreds of TLS
 //! handshakes. A node that refuses calls, goes silent or drops a connection is marked unhealthy
 //! until it gives a fresh answer.
@@ -11,14 +11,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use checker::Site;
-use client::{Calls, Endpoint, KnownLedger};
+use client::{Endpoint, KnownLedger};
 use config::Cluster;
+use serde::{Deserialize, Serialize};
 use service::{Call, Caller, Reply};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::{Population, Share};
+use crate::population::scramble;
+use crate::{Job, Population, Shape, Share, http};
 
 /// A node counts as silent if it has had a call outstanding for this long without answering, and
 /// another node has answered since. If all nodes stall together, sending everything twice would not
@@ -31,6 +33,38 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const OPENING_MAX: usize = 2;
 const CONNECTIONS_PER_CLIENT: usize = 2;
 
+/// How the workload's requests are sent.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Protocol {
+    /// One gRPC stream for each client.
+    Grpc,
+    /// JSON over HTTP/2.
+    Http,
+    /// JSON over a pool of HTTP/1.1 connections.
+    Http1,
+}
+
+#[derive(Clone)]
+enum Dialer {
+    Grpc(Endpoint),
+    Http(http::Endpoint),
+}
+
+/// The sending half of an open connection.
+pub(crate) enum Calls {
+    Grpc(client::Calls),
+    Http(mpsc::UnboundedSender<(u64, Call)>),
+}
+
+/// A caller, and the number of one of its clients at a site. It has at most one connection to each
+/// node in one worker.
+#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) struct Line {
+    pub caller: usize,
+    number: usize,
+}
+
 /// The endpoint through which each caller reaches each node. A caller is identified by its bank's
 /// index in the population, and the operator comes last.
 pub(crate) struct Endpoints {
@@ -40,13 +74,13 @@ pub(crate) struct Endpoints {
     /// one.
     pub ledger: KnownLedger,
     /// Indexed by node, and then by caller.
-    by_node: Vec<Vec<Endpoint>>,
+    by_node: Vec<Vec<Dialer>>,
     share: Share,
 }
 
 impl Endpoints {
     /// A bank whose certificate is not in the cluster file calls as the operator.
-    pub fn new(cluster: &Cluster, share: Share) -> Result<Self> {
+    pub fn new(cluster: &Cluster, protocol: Protocol, share: Share) -> Result<Self> {
         let caller = |bank| {
             if cluster.members.contains_key(&bank) {
                 Caller::Member(bank)
@@ -61,22 +95,25 @@ impl Endpoints {
         let mut by_node = vec![Vec::new(); sites.len()];
         let ledger = KnownLedger::new(cluster.id);
         for &caller in &callers {
-            let of_caller = Endpoint::all_with_ledger(cluster, caller, &ledger)?;
-            by_node
-                .iter_mut()
-                .zip(of_caller)
-                .for_each(|(of_node, endpoint)| of_node.push(endpoint));
+            let grpc = Endpoint::all_with_ledger(cluster, caller, &ledger)?;
+            let tls = cluster.api_client_tls(caller)?;
+            for ((of_node, node), grpc) in by_node.iter_mut().zip(cluster.data_nodes()).zip(grpc) {
+                of_node.push(match protocol {
+                    Protocol::Grpc => Dialer::Grpc(grpc),
+                    _ => Dialer::Http(http::Endpoint::new(node, &tls, protocol, ledger.clone())?),
+                });
+            }
         }
         Ok(Self { callers, sites, ledger, by_node, share })
     }
 
-    pub fn operator(&self) -> usize {
-        self.callers.len() - 1
+    pub fn operator(&self) -> Line {
+        Line { caller: self.callers.len() - 1, number: 0 }
     }
 
     /// Returns the nodes in the order in which a client tries them: its preferred node first, and
     /// then alternating between the sites.
-    fn preference(&self, bank: usize, site: usize) -> Vec<usize> {
+    fn preference(&self, line: Line, site: usize) -> Vec<usize> {
         let mut ranked = Vec::new();
         for (side, &name) in [Site::A, Site::B].iter().enumerate() {
             let mut nodes: Vec<_> =
@@ -84,7 +121,7 @@ impl Endpoints {
             // Each generator gives a bank a different preferred node, because one node may not be
             // able to carry the busiest bank.
             let apart = usize::from(self.share.place) * nodes.len().div_ceil(self.share.of.into());
-            let preferred = (bank + side + apart) % nodes.len();
+            let preferred = (line.caller + line.number + side + apart) % nodes.len();
             nodes.rotate_left(preferred);
             ranked.extend(
                 nodes.into_iter().enumerate().map(|(rank, node)| (rank, side != site, node)),
@@ -98,7 +135,7 @@ impl Endpoints {
 /// What the tasks that read the connections tell the worker. `generation` identifies events from
 /// connections that have since been closed.
 pub(crate) enum ConnectionEvent {
-    Opened { node: usize, generation: u64, caller: usize, calls: Calls },
+    Opened { node: usize, generation: u64, line: Line, calls: Calls },
     Replies(Instant, Vec<(u64, Reply)>),
     Broken { node: usize, generation: u64 },
 }
@@ -112,7 +149,7 @@ enum Connection {
 }
 
 struct Node {
-    /// Indexed by caller.
+    /// Indexed by [`Connections::place`].
     connections: Vec<Connection>,
     readers: JoinSet<()>,
     generation: u64,
@@ -127,32 +164,50 @@ struct Node {
 
 pub(crate) struct Connections {
     endpoints: Arc<Endpoints>,
-    /// Each client's nodes in order of preference, indexed by bank and then by site. The list is
+    /// Each client's nodes in order of preference, indexed by line and then by site. The list is
     /// empty for other workers' clients.
     clients: Vec<[Vec<usize>; 2]>,
+    clients_per_site: usize,
     nodes: Vec<Node>,
     last_fresh_answer: Instant,
     events: mpsc::Sender<ConnectionEvent>,
 }
 
 impl Connections {
+    /// Returns the connections of the worker with this `index`, of `workers` in all.
     pub fn new(
         endpoints: Arc<Endpoints>,
-        is_ours: impl Fn(usize, usize) -> bool,
+        shape: Shape,
+        (index, workers): (usize, usize),
         events: mpsc::Sender<ConnectionEvent>,
     ) -> Self {
-        let client = |bank, site| {
-            if is_ours(bank, site) { endpoints.preference(bank, site) } else { Vec::new() }
+        let clients_per_site = usize::from(shape.clients_per_site);
+        // The clients of the two largest banks go to different workers, because one of those banks
+        // may be very busy. So do the clients of one bank at one site.
+        let sites_in_use = if matches!(shape.site_a_percent, 0 | 100) { 1 } else { 2 };
+        let client = |line: Line, site| {
+            let is_ours = (sites_in_use * (line.caller + line.number) + site) % workers == index;
+            if is_ours { endpoints.preference(line, site) } else { Vec::new() }
         };
-        let clients =
-            (0..endpoints.operator()).map(|bank| [client(bank, 0), client(bank, 1)]).collect();
-        let nodes =
-            endpoints.sites.iter().map(|_| Node::new(endpoints.callers.len(), 0, false)).collect();
-        Self { endpoints, clients, nodes, last_fresh_answer: Instant::now(), events }
+        let lines = (0..usize::from(shape.banks))
+            .flat_map(|caller| (0..clients_per_site).map(move |number| Line { caller, number }));
+        let clients = lines.map(|line| [client(line, 0), client(line, 1)]).collect();
+        let lines = endpoints.callers.len() * clients_per_site;
+        let nodes = endpoints.sites.iter().map(|_| Node::new(lines, 0, false)).collect();
+        let last_fresh_answer = Instant::now();
+        Self { endpoints, clients, clients_per_site, nodes, last_fresh_answer, events }
     }
 
-    pub fn has_client(&self, bank: usize, site: usize) -> bool {
-        !self.clients[bank][site].is_empty()
+    /// Returns the line on which `bank` sends the job, if that client belongs to this worker. Jobs
+    /// that are due together share a line, so a batch is not split.
+    pub fn line_for(&self, job: &Job, bank: usize) -> Option<Line> {
+        let number = scramble(0, job.due.as_nanos() as u64) as usize % self.clients_per_site;
+        let line = Line { caller: bank, number };
+        (!self.clients[self.place(line)][job.site].is_empty()).then_some(line)
+    }
+
+    fn place(&self, line: Line) -> usize {
+        line.caller * self.clients_per_site + line.number
     }
 
     pub fn all_unhealthy(&self) -> bool {
@@ -160,25 +215,29 @@ impl Connections {
     }
 
     /// Returns the best node for this client, avoiding `failed` if there is another.
-    pub fn route(&self, bank: usize, site: usize, failed: Option<usize>) -> Option<usize> {
-        let usable = |&node: &usize| !self.nodes[node].unhealthy && self.is_open(node, bank);
-        self.clients[bank][site]
+    pub fn route(&self, line: Line, site: usize, failed: Option<usize>) -> Option<usize> {
+        let usable = |&node: &usize| !self.nodes[node].unhealthy && self.is_open(node, line);
+        self.clients[self.place(line)][site]
             .iter()
             .copied()
             .filter(usable)
             .min_by_key(|&node| Some(node) == failed)
     }
 
-    /// Sends a call. If the connection has broken, its reading task reports that.
-    pub fn send(&mut self, node: usize, caller: usize, tag: u64, call: Call, now: Instant) {
+    /// Sends a call. Each transfer of a batch counts as outstanding by itself. If the connection has
+    /// broken, its reading task reports that.
+    pub fn send(&mut self, node: usize, line: Line, tag: u64, call: Call, now: Instant) {
+        let (place, len) = (self.place(line), call.transfers().len().max(1));
         let node = &mut self.nodes[node];
-        if let Connection::Open(calls) = &node.connections[caller] {
-            let _ = calls.send(tag, call);
+        match &node.connections[place] {
+            Connection::Open(Calls::Grpc(calls)) => _ = calls.send(tag, call),
+            Connection::Open(Calls::Http(calls)) => _ = calls.send((tag, call)),
+            Connection::Closed | Connection::Opening => {}
         }
         if node.outstanding == 0 {
             node.quiet_since = now;
         }
-        node.outstanding += 1;
+        node.outstanding += len;
     }
 
     /// Records that a call is no longer outstanding, because it was answered at this time or given
@@ -215,15 +274,16 @@ impl Connections {
         self.nodes[node].generation == generation
     }
 
-    pub fn opened(&mut self, node: usize, caller: usize, calls: Calls) {
-        self.nodes[node].connections[caller] = Connection::Open(calls);
+    pub fn opened(&mut self, node: usize, line: Line, calls: Calls) {
+        let place = self.place(line);
+        self.nodes[node].connections[place] = Connection::Open(calls);
         self.nodes[node].opening -= 1;
     }
 
     /// Closes every connection to the node, which must have no call outstanding.
     pub fn disconnect(&mut self, node: usize) {
-        self.nodes[node] =
-            Node::new(self.endpoints.callers.len(), self.nodes[node].generation + 1, true);
+        let node = &mut self.nodes[node];
+        *node = Node::new(node.connections.len(), node.generation + 1, true);
     }
 
     /// Whether a probe should be sent now. Opens the operator's connection for it if necessary.
@@ -240,45 +300,45 @@ impl Connections {
     /// none.
     pub fn open_wanted(&mut self) -> bool {
         let mut wanted = Vec::new();
-        for (bank, clients) in self.clients.iter().enumerate() {
+        for (place, clients) in self.clients.iter().enumerate() {
+            let line = Line {
+                caller: place / self.clients_per_site,
+                number: place % self.clients_per_site,
+            };
             for preference in clients {
                 let best = preference
                     .iter()
                     .filter(|&&node| !self.nodes[node].unhealthy)
                     .take(CONNECTIONS_PER_CLIENT);
-                let lacking = best.enumerate().filter(|&(_, &node)| !self.is_open(node, bank));
-                wanted.extend(lacking.map(|(rank, &node)| (rank, bank, node)));
+                let lacking = best.enumerate().filter(|&(_, &node)| !self.is_open(node, line));
+                wanted.extend(lacking.map(|(rank, &node)| (rank, line, node)));
             }
         }
         wanted.sort_unstable();
-        wanted.iter().for_each(|&(_, bank, node)| self.open(node, bank));
+        wanted.iter().for_each(|&(_, line, node)| self.open(node, line));
         wanted.is_empty()
     }
 
-    fn is_open(&self, node: usize, caller: usize) -> bool {
-        matches!(self.nodes[node].connections[caller], Connection::Open(_))
+    fn is_open(&self, node: usize, line: Line) -> bool {
+        matches!(self.nodes[node].connections[self.place(line)], Connection::Open(_))
     }
 
-    fn open(&mut self, index: usize, caller: usize) {
+    fn open(&mut self, index: usize, line: Line) {
+        let place = self.place(line);
         let node = &mut self.nodes[index];
-        if matches!(node.connections[caller], Connection::Closed) && node.opening < OPENING_MAX {
-            node.connections[caller] = Connection::Opening;
+        if matches!(node.connections[place], Connection::Closed) && node.opening < OPENING_MAX {
+            node.connections[place] = Connection::Opening;
             node.opening += 1;
-            let endpoint = self.endpoints.by_node[index][caller].clone();
-            node.readers.spawn(read_connection(
-                endpoint,
-                index,
-                node.generation,
-                caller,
-                self.events.clone(),
-            ));
+            let (dialer, events) =
+                (self.endpoints.by_node[index][line.caller].clone(), self.events.clone());
+            node.readers.spawn(read_connection(dialer, index, node.generation, line, events));
         }
     }
 }
 
 impl Node {
-    fn new(callers: usize, generation: u64, unhealthy: bool) -> Self {
-        let connections = (0..callers).map(|_| Connection::Closed).collect();
+    fn new(lines: usize, generation: u64, unhealthy: bool) -> Self {
+        let connections = (0..lines).map(|_| Connection::Closed).collect();
         Self {
             connections,
             readers: JoinSet::new(),
@@ -293,16 +353,30 @@ impl Node {
 }
 
 async fn read_connection(
-    endpoint: Endpoint,
+    dialer: Dialer,
     node: usize,
     generation: u64,
-    caller: usize,
+    line: Line,
     events: mpsc::Sender<ConnectionEvent>,
 ) {
-    if let Ok(Ok((calls, mut replies))) = timeout(CONNECT_TIMEOUT, endpoint.connect()).await {
-        let _ = events.send(ConnectionEvent::Opened { node, generation, caller, calls }).await;
-        while let Ok(batch) = replies.next().await {
-            let _ = events.send(ConnectionEvent::Replies(Instant::now(), batch)).await;
+    let opened = |calls| events.send(ConnectionEvent::Opened { node, generation, line, calls });
+    let replied = |replies| events.send(ConnectionEvent::Replies(Instant::now(), replies));
+    match dialer {
+        Dialer::Grpc(endpoint) => {
+            if let Ok(Ok((calls, mut replies))) = timeout(CONNECT_TIMEOUT, endpoint.connect()).await
+            {
+                let _ = opened(Calls::Grpc(calls)).await;
+                while let Ok(batch) = replies.next().await {
+                    let _ = replied(batch).await;
+                }
+            }
+        }
+        Dialer::Http(endpoint) => {
+            if let Ok(Ok(client)) = timeout(CONNECT_TIMEOUT, endpoint.connect()).await {
+                let (calls, to_send) = mpsc::unbounded_channel();
+                let _ = opened(Calls::Http(calls)).await;
+                let _ = client.serve(to_send, |tag, reply| replied(vec![(tag, reply)])).await;
+            }
         }
     }
     let _ = events.send(ConnectionEvent::Broken { node, generation }).await;

@@ -15,14 +15,14 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use checker::{Attempt, Time};
+use checker::{Attempt, Lookup, Time};
 use config::Cluster;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::clock_sync::{self, ClockSample};
-use crate::run::Clock;
-use crate::{Load, Pace, Population, Recording, Shape, Stream, Timeline, Workload};
+use crate::run::{Clock, Kept};
+use crate::{Load, Pace, Population, Protocol, Recording, Shape, Stream, Timeline, Workload};
 
 /// Converting an attempt to the first generator's clock widens it by about this much, plus a round
 /// trip between the generators.
@@ -50,6 +50,7 @@ pub struct SharedSettings {
     pub accounts_seed: u64,
     pub accounts: u64,
     pub shape: Shape,
+    pub protocol: Protocol,
     pub seed: u64,
     /// The total rate of all the generators.
     pub rate: u64,
@@ -64,6 +65,7 @@ enum Message {
     WhatTime,
     Time(Time),
     Attempts(Vec<Attempt>),
+    Lookups(Vec<Lookup>),
     Finished(Box<Timeline>),
 }
 
@@ -129,6 +131,7 @@ fn follow(mut connection: Connection, load: &Load) -> Result<Timeline> {
         match connection.receive()? {
             Message::WhatTime => connection.send(&Message::Time(load.clock.now()))?,
             Message::Attempts(attempts) => load.record(attempts),
+            Message::Lookups(lookups) => load.record_lookups(lookups),
             Message::Finished(timeline) => return Ok(*timeline),
             _ => bail!("a generator sent an unexpected message"),
         }
@@ -146,11 +149,18 @@ pub fn join(cluster: &Cluster, first: &str, progress: &dyn Fn(&str)) -> Result<u
     ensure!(shared_settings.cluster == cluster.id, "the first generator is using another cluster");
     let population = Population::new(shared_settings.accounts_seed, shared_settings.accounts)
         .shaped(shared_settings.shape);
-    let load = Load::of_share(cluster, population.clone(), Recording::ForFirstGenerator, share)?;
+    let load = Load::of_share(
+        cluster,
+        population.clone(),
+        shared_settings.protocol,
+        Recording::ForFirstGenerator,
+        share,
+    )?;
     let jobs = Workload::new(population, shared_settings.seed, shared_settings.rate).share(share);
+    let SharedSettings { rate, shape, protocol, .. } = shared_settings;
     let stream = load.offer_after(
         jobs,
-        Pace::on_own_machine(shared_settings.rate / u64::from(share.of)),
+        Pace::on_own_machine(Pace::equivalent_rate(rate / u64::from(share.of), shape, protocol)),
         || {
             connection.send(&Message::Ready)?;
             ensure!(
@@ -163,7 +173,7 @@ pub fn join(cluster: &Cluster, first: &str, progress: &dyn Fn(&str)) -> Result<u
     stream.end_at(shared_settings.span);
     let samples = sample_clock(&mut connection, load.clock, &stream, progress)
         .inspect_err(|_| stream.stop())?;
-    let (mut timeline, attempts) = (stream.finish()?, load.take_attempts());
+    let (mut timeline, Kept { attempts, lookups }) = (stream.finish()?, load.take_kept());
 
     progress("sending the history to the first generator");
     for attempts in attempts.chunks(ATTEMPTS_A_FRAME) {
@@ -171,6 +181,10 @@ pub fn join(cluster: &Cluster, first: &str, progress: &dyn Fn(&str)) -> Result<u
             attempts.iter().map(|&attempt| clock_sync::translate(attempt, &samples)).collect();
         timeline.widening.push(span(&translated[0]).saturating_sub(span(&attempts[0])));
         connection.send(&Message::Attempts(translated))?;
+    }
+    for lookups in lookups.chunks(ATTEMPTS_A_FRAME) {
+        let translate = |&lookup| clock_sync::translate_lookup(lookup, &samples);
+        connection.send(&Message::Lookups(lookups.iter().map(translate).collect()))?;
     }
     connection.send(&Message::Finished(Box::new(timeline)))?;
     Ok(attempts.len())

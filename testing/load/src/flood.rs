@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use checker::Request;
 use client::{Calls, Endpoint, Replies};
 use config::Cluster;
 use ledger::TransferId;
@@ -19,7 +18,7 @@ use service::{Call, Caller, Reply, RetryReason};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{MissedTickBehavior, interval};
 
-use crate::{Population, Workload};
+use crate::{Population, Request, Workload};
 
 const TICK: Duration = Duration::from_millis(1);
 /// How many of the workload's first jobs are searched for the member's own transfers.

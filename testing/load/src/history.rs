@@ -128,13 +128,7 @@ impl History {
             .filter(move |&index| is_set(&named, index))
             .map(move |index| Request::Balance(population.account(index)));
         let requests = (0..again.len()).map(move |place| again[place]).chain(reads);
-        let job = |(place, request)| Job {
-            due: Duration::ZERO,
-            request,
-            is_repeat: true,
-            site: place % 2,
-        };
-        (requests.enumerate().map(job), len)
+        (requests.enumerate().map(Job::again), len)
     }
 
     /// Returns the times from acknowledgement to feed. A credit that appears in its feed before the

@@ -1,4 +1,4 @@
-//! The load generator. It sends the contract workload to any cluster, records a history for the
+//! The load generator. It sends a workload to any cluster, records a history for the
 //! checker, and measures the latencies.
 //!
 //! ```text
@@ -16,7 +16,10 @@ mod connections;
 mod distributed;
 mod flood;
 mod history;
+mod http;
+mod job;
 mod latencies;
+mod named_shapes;
 mod operator;
 mod pace;
 mod payrolls;
@@ -34,9 +37,12 @@ mod timer;
 mod worker;
 mod workload;
 
+pub use connections::Protocol;
 pub use distributed::{Generators, Share, SharedSettings, join};
 pub use flood::{Flood, FloodFigures};
+pub use job::{InBatch, Job, Request};
 pub use latencies::Latencies;
+pub use named_shapes::{NAMED_SHAPE_ACCOUNTS_MIN, NAMED_SHAPES, NamedShape};
 pub use operator::{Operator, OperatorTasks};
 pub use pace::Pace;
 pub use payrolls::Payrolls;
@@ -44,8 +50,8 @@ pub use population::{ACCOUNTS_MIN, Population};
 pub use readers::Readers;
 pub use recovery::Acknowledged;
 pub use run::{Load, Recording};
-pub use shape::Shape;
+pub use shape::{Group, Relation, Shape};
 pub use storm::with_retry_storm;
 pub use stream::Stream;
 pub use timeline::Timeline;
-pub use workload::{Job, Workload};
+pub use workload::Workload;

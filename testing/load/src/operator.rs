@@ -25,6 +25,7 @@ use tokio::time::{sleep, timeout};
 use crate::pace::OUTAGE_TIMEOUT;
 use crate::population::THIN_BALANCE;
 use crate::run::await_acceptance;
+use crate::shape::Funds;
 use crate::{Load, Population, Stream, Workload};
 
 /// The longest pause between two changes.
@@ -162,7 +163,7 @@ impl OperatorState {
 
     fn busy_account(&self, random: &mut SmallRng) -> u64 {
         let population = &self.workload.population;
-        if population.shape.near_limits {
+        if population.shape.funds == Funds::NearLimits {
             return random.random_range(0..population.accounts());
         }
         let (debtor, creditor) = self.workload.hot_accounts_at(self.start.elapsed());

@@ -5,6 +5,9 @@ use std::ops::Range;
 use std::thread;
 use std::time::Duration;
 
+use crate::shape::share;
+use crate::{Protocol, Shape};
+
 /// Transfers a second for each worker. At this rate a worker is idle most of the time.
 const TRANSFERS_PER_WORKER: u64 = 10_000;
 pub(crate) const OUTAGE_TIMEOUT: Duration = Duration::from_secs(180);
@@ -21,6 +24,17 @@ pub struct Pace {
 }
 
 impl Pace {
+    /// Returns the rate of the contract workload over gRPC that gives the workers as much to do as
+    /// this traffic. It is never less than `rate`.
+    pub fn equivalent_rate(rate: u64, shape: Shape, protocol: Protocol) -> u64 {
+        let requests = |shape: Shape| {
+            let others = [shape.reads_percent, shape.lookups_percent, shape.resubmissions_percent];
+            1.0 + others.map(share).iter().sum::<f64>() + share(shape.hedged_percent)
+        };
+        let cost = if protocol == Protocol::Grpc { 1.0 } else { 2.0 };
+        (rate as f64 * cost * (requests(shape) / requests(Shape::CONTRACT)).max(1.0)) as u64
+    }
+
     /// Sends on schedule. The window is sized to keep doing that through a stall as long as a
     /// client's timeout.
     pub fn open_loop(rate: u64) -> Self {

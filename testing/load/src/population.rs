@@ -3,14 +3,14 @@
 //! Even thirty million accounts need no table, because the generator, the importer and the recorder
 //! each compute an account when they need it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use ledger::{AccountId, Balance, MemberId, Opening, OverdraftLimit};
 
 use crate::Shape;
+use crate::shape::Funds;
 
-/// The number of member banks in the contract workload.
-const BANKS: u64 = 140;
 /// Two ordinary accounts and a thin one make the smallest workload.
 pub const ACCOUNTS_MIN: u64 = 3;
 
@@ -48,13 +48,7 @@ impl Population {
     /// Returns `len` accounts with consecutive numbers, far from those of any other seed. The nth
     /// bank holds 1/n as many accounts as the first.
     pub fn new(seed: u64, len: u64) -> Self {
-        let weights = (1..=BANKS).map(|rank| 1.0 / rank as f64);
-        let total: f64 = weights.clone().sum();
-        let shares = weights.scan(0.0, |sum, weight| {
-            *sum += weight / total;
-            Some((*sum * u64::MAX as f64) as u64)
-        });
-        let banks = Self::members().zip(shares).collect();
+        let banks = Self::banks(Shape::CONTRACT.banks);
         let first_number = 1 << 62 | scramble(seed, u64::MAX) >> 2;
         Self { seed, shape: Shape::CONTRACT, first_number, stride: 1, len, banks }
     }
@@ -62,11 +56,22 @@ impl Population {
     /// Returns the same population with another shape, which also applies to any workload on it.
     pub fn shaped(self, shape: Shape) -> Self {
         let stride = if shape.structured { ROUND_NUMBER } else { 1 };
-        Self { shape, stride, first_number: self.first_number.next_multiple_of(stride), ..self }
+        let first_number = self.first_number.next_multiple_of(stride);
+        Self { shape, stride, first_number, banks: Self::banks(shape.banks), ..self }
+    }
+
+    fn banks(count: u8) -> Arc<[(MemberId, u64)]> {
+        let weights = (1..=count).map(|rank| 1.0 / f64::from(rank));
+        let total: f64 = weights.clone().sum();
+        let shares = weights.scan(0.0, |sum, weight| {
+            *sum += weight / total;
+            Some((*sum * u64::MAX as f64) as u64)
+        });
+        Self::members().zip(shares).collect()
     }
 
     pub fn members() -> impl Iterator<Item = MemberId> {
-        (1..=BANKS).filter_map(|number| number.try_into().ok())
+        (1..=u64::from(Shape::CONTRACT.banks)).filter_map(|number| number.try_into().ok())
     }
 
     pub fn openings(&self) -> impl Iterator<Item = Opening> + use<> {
@@ -80,7 +85,10 @@ impl Population {
 
     /// Accounts from this index on are thin.
     pub(crate) fn first_thin(&self) -> u64 {
-        if self.shape.near_limits { 0 } else { self.len - self.len.div_ceil(THIN_ONE_IN) }
+        match self.shape.funds {
+            Funds::NearLimits => 0,
+            Funds::Ample | Funds::JustInTime => self.len - self.len.div_ceil(THIN_ONE_IN),
+        }
     }
 
     pub(crate) fn account(&self, index: u64) -> AccountId {
@@ -100,11 +108,22 @@ impl Population {
 
     /// Returns the index in [`Self::members`] of the bank that holds this account.
     pub(crate) fn bank(&self, index: u64) -> usize {
-        if self.shape.near_limits {
-            return (index % BANKS) as usize;
+        // The banks take turns if each must have an account among the first few, or if a batch needs
+        // `at_bank_of`. They then hold equally many accounts.
+        if self.shape.funds == Funds::NearLimits || self.shape.group.is_batch() {
+            return (index % self.banks.len() as u64) as usize;
         }
         let draw = scramble(self.seed, index);
         self.banks.partition_point(|&(_, share)| share < draw).min(self.banks.len() - 1)
+    }
+
+    /// Returns an account in `range` that is close to `index` and at the same bank as `other`, or
+    /// `other` itself if there is none. It is only for shapes with batches.
+    pub(crate) fn at_bank_of(&self, other: u64, index: u64, range: Range<u64>) -> u64 {
+        let banks = self.banks.len() as u64;
+        let close = index - index % banks + other % banks;
+        let candidates = [close, close + banks, close.wrapping_sub(banks)];
+        candidates.into_iter().find(|it| range.contains(it)).unwrap_or(other)
     }
 
     pub(crate) fn opening(&self, index: u64) -> Opening {

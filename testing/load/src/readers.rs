@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use checker::{Event, Found, Lookup, Page, Request};
+use checker::{Event, Found, Lookup, Page};
 use client::{Client, Options, ReadError};
 use config::{Cluster, Site};
 use ledger::{MemberId, Transfer};
@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 
 use crate::run::{Clock, await_acceptance};
-use crate::{Job, Load, Population, Stream};
+use crate::{Job, Load, Population, Request, Stream};
 
 const LOOKUP_GAP: Duration = Duration::from_millis(5);
 /// How long after a transfer is due it is looked up. Most delays fall while it is being decided,

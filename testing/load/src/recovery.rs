@@ -108,13 +108,7 @@ impl Acknowledged {
     /// What the members must send again.
     pub fn to_resend(&self) -> Vec<Job> {
         let requests = self.in_doubt.values().map(|&(transfer, _)| Request::Transfer(transfer));
-        let job = |(place, request)| Job {
-            due: Duration::ZERO,
-            request,
-            is_repeat: true,
-            site: place % 2,
-        };
-        requests.enumerate().map(job).collect()
+        requests.enumerate().map(Job::again).collect()
     }
 }
 

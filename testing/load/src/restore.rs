@@ -7,7 +7,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use checker::{Answer, Attempt, Event, Found, Lookup, Request, Time};
@@ -73,13 +72,7 @@ impl Load {
         let voided = self
             .with_history(|history| std::mem::take(&mut history.restore.voided))
             .unwrap_or_default();
-        let job = |(place, request)| Job {
-            due: Duration::ZERO,
-            request,
-            is_repeat: true,
-            site: place % 2,
-        };
-        voided.into_iter().enumerate().map(job).collect()
+        voided.into_iter().enumerate().map(Job::again).collect()
     }
 
     /// Looks up the last transfers before the backup and a sample of the rest, for the checker.

@@ -9,13 +9,14 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use crate::Job;
+use crate::connections::Line;
 
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
 
 /// A job that has no final answer yet.
 pub(crate) struct PendingJob {
     pub job: Job,
-    pub bank: usize,
+    pub line: Line,
     pub failures: u32,
     /// The node at which the last attempt failed.
     pub failed_at: Option<usize>,
@@ -89,7 +90,7 @@ mod tests {
         let mut retries = Retries::new(100);
         for job in Workload::new(Population::new(1, 100), 1, 100).take(10) {
             retries.push_failed(
-                PendingJob { job, bank: 0, failures: 0, failed_at: None },
+                PendingJob { job, line: Line::default(), failures: 0, failed_at: None },
                 0,
                 Instant::now(),
             );

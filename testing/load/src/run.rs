@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use checker::{AdminAttempt, Attempt, Event, Fault, Time, Verdict};
+use checker::{AdminAttempt, Attempt, Event, Fault, Lookup, Time, Verdict};
 use client::{Client, KnownLedger, Options};
 use config::Cluster;
 use ledger::Placement;
@@ -17,7 +17,7 @@ use uuid::Uuid;
 use crate::connections::Endpoints;
 use crate::history::History;
 use crate::pace::OUTAGE_TIMEOUT;
-use crate::{Latencies, Pace, Population, Share, Stream};
+use crate::{Latencies, Pace, Population, Protocol, Share, Stream};
 
 /// The clock on which all the times in a history are measured.
 #[derive(Clone, Copy)]
@@ -38,7 +38,7 @@ pub enum Recording {
     Off,
     /// The history is given to the checker, and is written to this file if there is one.
     On(Option<File>),
-    /// The attempts are kept, to be sent to the first generator.
+    /// The attempts and the lookups are kept, to be sent to the first generator.
     ForFirstGenerator,
 }
 
@@ -50,18 +50,31 @@ pub struct Load {
     pub(crate) placement: Option<Placement>,
     pub(crate) clock: Clock,
     history: Arc<Mutex<Option<History>>>,
-    for_first_generator: Option<Arc<Mutex<Vec<Attempt>>>>,
+    for_first_generator: Option<Arc<Mutex<Kept>>>,
+}
+
+/// What a generator keeps for the first one.
+#[derive(Default)]
+pub(crate) struct Kept {
+    pub attempts: Vec<Attempt>,
+    pub lookups: Vec<Lookup>,
 }
 
 impl Load {
     /// The population's accounts must be open, and used by nobody else.
-    pub fn new(cluster: &Cluster, population: Population, recording: Recording) -> Result<Self> {
-        Self::of_share(cluster, population, recording, Share::WHOLE)
+    pub fn new(
+        cluster: &Cluster,
+        population: Population,
+        protocol: Protocol,
+        recording: Recording,
+    ) -> Result<Self> {
+        Self::of_share(cluster, population, protocol, recording, Share::WHOLE)
     }
 
     pub(crate) fn of_share(
         cluster: &Cluster,
         population: Population,
+        protocol: Protocol,
         recording: Recording,
         share: Share,
     ) -> Result<Self> {
@@ -75,7 +88,7 @@ impl Load {
             Recording::On(file) => Some(History::new(population.clone(), file)),
         };
         Ok(Self {
-            endpoints: Arc::new(Endpoints::new(cluster, share)?),
+            endpoints: Arc::new(Endpoints::new(cluster, protocol, share)?),
             population,
             placement: cluster.placement().ok(),
             clock: Clock(Instant::now()),
@@ -105,9 +118,16 @@ impl Load {
 
     pub(crate) fn record(&self, attempts: Vec<Attempt>) {
         if let Some(kept) = &self.for_first_generator {
-            lock(kept).extend(attempts);
+            lock(kept).attempts.extend(attempts);
         } else if let Some(history) = &mut *lock(&self.history) {
             attempts.into_iter().for_each(|attempt| history.record_attempt(attempt));
+        }
+    }
+
+    pub(crate) fn record_lookups(&self, lookups: Vec<Lookup>) {
+        match &self.for_first_generator {
+            Some(kept) => lock(kept).lookups.extend(lookups),
+            None => self.record_events(lookups.into_iter().map(Event::Lookup)),
         }
     }
 
@@ -128,10 +148,10 @@ impl Load {
         lock(&self.history).as_mut().map(read)
     }
 
-    pub(crate) fn take_attempts(&self) -> Vec<Attempt> {
+    pub(crate) fn take_kept(&self) -> Kept {
         self.for_first_generator
             .as_ref()
-            .map_or_else(Vec::new, |kept| std::mem::take(&mut lock(kept)))
+            .map_or_else(Kept::default, |kept| std::mem::take(&mut lock(kept)))
     }
 
     pub(crate) fn record_admin(&self, attempt: AdminAttempt) {

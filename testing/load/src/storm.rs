@@ -3,10 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use checker::Request;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::Job;
+use crate::{Job, Request};
 
 /// How many earlier transfers, settled and declined, the storm draws from.
 const REMEMBERED: usize = 1 << 16;
@@ -35,7 +34,7 @@ pub fn with_retry_storm(
             } else {
                 earlier[random.random_range(0..earlier.len())]
             };
-            Job { request, is_repeat: true, site: 1 - job.site, ..job }
+            Job { request, is_repeat: true, site: 1 - job.site, batch: None, ..job }
         });
         [Some(job), repeat]
     })

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use std::{io, panic};
 
 use anyhow::{Context, Result};
-use checker::{Answer, Attempt};
+use checker::{Answer, Attempt, Lookup};
 
 use crate::connections::Endpoints;
 use crate::run::{Clock, lock};
@@ -33,6 +33,7 @@ pub(crate) enum Note {
     /// A job has been drawn this long after it was due.
     Drawn(Duration),
     Attempt(Attempt),
+    Lookup(Lookup),
     /// A job has its final answer, or has been given up.
     Ended(Job, Instant, Option<Answer>),
     /// A job has been refused in a surge, and this stream will not send it again.
@@ -195,7 +196,7 @@ fn take_notes(
     start: Instant,
 ) {
     for notes in inbox {
-        let (mut attempts, mut timeline) = (Vec::new(), lock(timeline));
+        let (mut attempts, mut lookups, mut timeline) = (Vec::new(), Vec::new(), lock(timeline));
         for note in notes {
             match note {
                 Note::Drawn(lateness) => timeline.lateness.push(lateness),
@@ -203,10 +204,12 @@ fn take_notes(
                     timeline.note_attempt(&attempt);
                     attempts.push(attempt);
                 }
+                Note::Lookup(lookup) => lookups.push(lookup),
                 Note::PutOff(job) => timeline.put_off.push(job),
                 Note::Ended(job, at, answer) => timeline.note_end(&job, at - start, answer),
             }
         }
         load.record(attempts);
+        load.record_lookups(lookups);
     }
 }

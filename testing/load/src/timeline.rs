@@ -5,13 +5,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use checker::{Answer, Attempt, Request};
+use checker::{Answer, Attempt};
 use ledger::{AccountId, Outcome, Placement};
 use serde::{Deserialize, Serialize};
 use service::RetryReason;
 
 use crate::workload::HOT_PERIOD;
-use crate::{Job, Latencies};
+use crate::{Job, Latencies, Request};
 
 const SLICE: Duration = Duration::from_millis(100);
 const SECOND: Duration = Duration::from_secs(1);
@@ -93,7 +93,7 @@ impl Timeline {
 
     pub(crate) fn note_attempt(&mut self, attempt: &Attempt) {
         let answer = attempt.answer.map(|(_, answer)| answer);
-        if matches!(attempt.request, Request::Transfer(_)) {
+        if matches!(attempt.request, checker::Request::Transfer(_)) {
             self.retries += u64::from(matches!(answer, None | Some(Answer::Retry(_))));
         }
         self.silences += u64::from(answer.is_none());
@@ -106,7 +106,7 @@ impl Timeline {
         self.unanswered += u64::from(answer.is_none());
         let slice = grown_to(&mut self.slices, slice_of(job.due));
         let latencies = match job.request {
-            Request::Balance(_) => &mut slice.reads,
+            Request::Balance(_) | Request::Lookup(_) => &mut slice.reads,
             Request::Transfer(_) if job.is_repeat => &mut slice.repeats,
             Request::Transfer(_) => &mut slice.transfers,
         };
@@ -147,6 +147,7 @@ impl Timeline {
         Latencies::joined(slices.map(|slice| &slice.transfers))
     }
 
+    /// Returns the latencies of the balance reads and the lookups.
     pub fn reads(&self, span: Range<Duration>) -> Latencies {
         self.gather(span, |slice| &slice.reads)
     }
@@ -182,12 +183,17 @@ impl Timeline {
         })
     }
 
-    /// The highest p99 of any `window` that starts on a whole second.
-    pub fn worst_p99(&self, window: Duration, end: Duration) -> Option<Duration> {
+    /// The highest p99 of one kind of job, in any `window` that starts on a whole second.
+    pub fn worst_p99(
+        &self,
+        kind: fn(&Self, Range<Duration>) -> Latencies,
+        window: Duration,
+        end: Duration,
+    ) -> Option<Duration> {
         let starts =
             (0..=end.saturating_sub(window).as_secs_f64().ceil() as u64).map(Duration::from_secs);
         let starts = starts.map(|start| start.min(end.saturating_sub(window)));
-        starts.filter_map(|start| self.transfers(start..start + window).quantile(0.99)).max()
+        starts.filter_map(|start| kind(self, start..start + window).quantile(0.99)).max()
     }
 
     /// The longest part of `span` in which some partition committed nothing, as any client saw it.
@@ -307,7 +313,7 @@ mod tests {
     fn the_worst_window_shows_a_stall_that_the_whole_run_hides() {
         let timeline = run_with(ms(19_000)..ms(19_400));
         assert_eq!(timeline.transfers(ms(0)..END).quantile(0.99), Some(USUAL));
-        assert!(timeline.worst_p99(ms(10_000), END).unwrap() > LIMIT);
+        assert!(timeline.worst_p99(Timeline::transfers, ms(10_000), END).unwrap() > LIMIT);
     }
 
     #[test]

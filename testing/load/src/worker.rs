@@ -1,5 +1,5 @@
 //! One worker thread of the load. It draws the whole stream of jobs, and sends those that belong to
-//! its own clients. A client is one bank at one site.
+//! its own clients. A client belongs to one bank, at one site.
 //!
 //! Invariants: every attempt is reported exactly once, whether or not it is answered. Every job
 //! that is drawn is reported exactly once, as ended or as put off. At most `window` jobs are
@@ -12,15 +12,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use checker::{Answer, Attempt, Request};
-use service::{Reply, RetryReason};
+use checker::{Answer, Attempt, Found, Lookup};
+use service::{Batch, Call, Reply, RetryReason};
 use tokio::sync::mpsc;
 
-use crate::Job;
-use crate::connections::{ConnectionEvent, Connections};
+use crate::connections::{ConnectionEvent, Connections, Line};
 use crate::retries::{PendingJob, Retries};
 use crate::stream::{Note, NoteSender, Shared};
 use crate::timer::PreciseTimer;
+use crate::{InBatch, Job, Request};
 
 const TICK: Duration = Duration::from_millis(5);
 /// How long a member's client waits for the answer to one attempt.
@@ -38,6 +38,8 @@ struct InFlight {
     caller: usize,
     request: Request,
     sent: Instant,
+    /// If it is the first transfer of a batch, the batch's length. The others have the next tags.
+    batch_len: Option<usize>,
     /// `None` for a probe, and once the job has been sent to another node.
     pending: Option<PendingJob>,
 }
@@ -49,6 +51,8 @@ pub(crate) struct Worker {
     /// In the order in which they were sent. The first has the tag `first_tag`.
     in_flight: VecDeque<Option<InFlight>>,
     first_tag: u64,
+    /// The first jobs of a batch whose last has not been drawn yet.
+    batch: Vec<PendingJob>,
     retries: Retries,
     pending_count: usize,
     last_progress: Instant,
@@ -59,14 +63,13 @@ pub(crate) struct Worker {
 impl Worker {
     pub fn new(shared: Arc<Shared>, index: usize, recorder: NoteSender) -> Self {
         let (sender, events) = mpsc::channel(EVENTS_MAX);
-        // The clients of the two largest banks go to different workers, because one of those banks
-        // may be very busy.
-        let is_ours = |bank, site| (2 * bank + site) % shared.pace.workers == index;
+        let (endpoints, place) = (shared.endpoints.clone(), (index, shared.pace.workers));
         Self {
-            connections: Connections::new(shared.endpoints.clone(), is_ours, sender),
+            connections: Connections::new(endpoints, shared.population.shape, place, sender),
             events,
             in_flight: VecDeque::with_capacity(2 * shared.pace.window),
             first_tag: 0,
+            batch: Vec::new(),
             retries: Retries::new(shared.pace.window),
             pending_count: 0,
             last_progress: Instant::now(),
@@ -117,13 +120,13 @@ impl Worker {
         Ok(())
     }
 
-    /// This worker's next job and its bank, unless the stream has ended.
-    fn next_job(&self, jobs: &mut Peekable<impl Iterator<Item = Job>>) -> Option<(Job, usize)> {
+    /// This worker's next job and its line, unless the stream has ended.
+    fn next_job(&self, jobs: &mut Peekable<impl Iterator<Item = Job>>) -> Option<(Job, Line)> {
         loop {
             let job = *jobs.peek().filter(|job| job.due < self.shared.end())?;
             let bank = self.shared.population.bank(self.shared.population.index(job.owner()));
-            if self.connections.has_client(bank, job.site) {
-                return Some((job, bank));
+            if let Some(line) = self.connections.line_for(&job, bank) {
+                return Some((job, line));
             }
             jobs.next();
         }
@@ -138,8 +141,14 @@ impl Worker {
         now: Instant,
     ) -> Option<Instant> {
         for _ in 0..BURST_MAX {
-            let (job, bank) =
-                self.next_job(jobs).filter(|_| self.pending_count < self.shared.pace.window)?;
+            let Some((job, line)) = self.next_job(jobs) else {
+                // The stream may end in the middle of a batch.
+                self.send_batch(now);
+                return None;
+            };
+            if self.pending_count >= self.shared.pace.window {
+                return None;
+            }
             if start + job.due > now {
                 return Some(start + job.due);
             }
@@ -149,7 +158,16 @@ impl Worker {
             }
             self.pending_count += 1;
             self.notes.push(Note::Drawn(now - (start + job.due)));
-            self.send(PendingJob { job, bank, failures: 0, failed_at: None }, now);
+            let pending = PendingJob { job, line, failures: 0, failed_at: None };
+            match job.batch {
+                None => self.send(pending, now),
+                Some(InBatch { is_last, .. }) => {
+                    self.batch.push(pending);
+                    if is_last {
+                        self.send_batch(now);
+                    }
+                }
+            }
         }
         Some(now)
     }
@@ -167,32 +185,65 @@ impl Worker {
     }
 
     fn send(&mut self, pending: PendingJob, now: Instant) {
-        let PendingJob { job, bank, failed_at, .. } = pending;
-        let Some(node) = self.connections.route(bank, job.site, failed_at) else {
+        let PendingJob { job, line, failed_at, .. } = pending;
+        let Some(node) = self.connections.route(line, job.site, failed_at) else {
             return self.retries.push(pending, now + TICK);
         };
         if failed_at.is_some() {
             self.retries.spend();
         }
-        self.send_attempt(InFlight {
-            node,
-            caller: bank,
-            request: job.request,
-            sent: now,
-            pending: Some(pending),
-        });
+        self.send_alone(node, line, job.request, Some(pending), now);
     }
 
-    fn send_attempt(&mut self, attempt: InFlight) {
-        let tag = self.first_tag + self.in_flight.len() as u64;
-        self.connections.send(
-            attempt.node,
-            attempt.caller,
-            tag,
-            attempt.request.into(),
-            attempt.sent,
-        );
-        self.in_flight.push_back(Some(attempt));
+    fn send_alone(
+        &mut self,
+        node: usize,
+        line: Line,
+        request: Request,
+        pending: Option<PendingJob>,
+        sent: Instant,
+    ) {
+        self.connections.send(node, line, self.next_tag(), request.into(), sent);
+        let caller = line.caller;
+        self.in_flight.push_back(Some(InFlight {
+            node,
+            caller,
+            request,
+            sent,
+            batch_len: None,
+            pending,
+        }));
+    }
+
+    fn send_batch(&mut self, sent: Instant) {
+        let Some(&PendingJob { job: first, line, .. }) = self.batch.first() else { return };
+        let Some(node) = self.connections.route(line, first.site, None) else {
+            return self.batch.drain(..).for_each(|it| self.retries.push(it, sent + TICK));
+        };
+        let (tag, len) = (self.next_tag(), self.batch.len());
+        let mut transfers = Vec::with_capacity(len);
+        for pending in self.batch.drain(..) {
+            let request @ Request::Transfer(transfer) = pending.job.request else {
+                unreachable!("a batch holds only transfers")
+            };
+            let (caller, batch_len) = (line.caller, transfers.is_empty().then_some(len));
+            let pending = Some(pending);
+            self.in_flight.push_back(Some(InFlight {
+                node,
+                caller,
+                request,
+                sent,
+                batch_len,
+                pending,
+            }));
+            transfers.push(transfer);
+        }
+        let ordered = first.batch.is_some_and(|batch| batch.ordered);
+        self.connections.send(node, line, tag, Call::Batch(Batch { transfers, ordered }), sent);
+    }
+
+    fn next_tag(&self) -> u64 {
+        self.first_tag + self.in_flight.len() as u64
     }
 
     fn handle_event(&mut self, event: ConnectionEvent) {
@@ -200,10 +251,10 @@ impl Worker {
             ConnectionEvent::Replies(at, replies) => {
                 replies.iter().for_each(|(tag, reply)| self.handle_reply(*tag, reply, at))
             }
-            ConnectionEvent::Opened { node, generation, caller, calls }
+            ConnectionEvent::Opened { node, generation, line, calls }
                 if self.connections.is_current(node, generation) =>
             {
-                self.connections.opened(node, caller, calls);
+                self.connections.opened(node, line, calls);
             }
             ConnectionEvent::Broken { node, generation }
                 if self.connections.is_current(node, generation) =>
@@ -215,12 +266,23 @@ impl Worker {
     }
 
     fn handle_reply(&mut self, tag: u64, reply: &Reply, at: Instant) {
-        let place = tag
-            .checked_sub(self.first_tag)
-            .and_then(|place| self.in_flight.get_mut(place as usize));
-        let Some(attempt) = place.and_then(Option::take) else { return };
-        let answer = Answer::from(reply);
-        match answer {
+        let Some(first) = tag.checked_sub(self.first_tag).map(|place| place as usize) else {
+            return;
+        };
+        let Some(Some(InFlight { batch_len, .. })) = self.in_flight.get(first) else { return };
+        match (*batch_len, reply) {
+            (Some(len), Reply::Batch(replies)) if replies.len() == len => {
+                (first..).zip(replies).for_each(|(place, reply)| self.answer(place, reply, at))
+            }
+            (len, _) => {
+                (first..first + len.unwrap_or(1)).for_each(|place| self.answer(place, reply, at))
+            }
+        }
+    }
+
+    fn answer(&mut self, place: usize, reply: &Reply, at: Instant) {
+        let Some(attempt) = self.in_flight[place].take() else { return };
+        match Answer::from(reply) {
             Answer::Retry(
                 RetryReason::NoQuorum | RetryReason::OtherSiteServes | RetryReason::Draining,
             ) => self.connections.mark_unhealthy(attempt.node),
@@ -229,38 +291,63 @@ impl Worker {
             }
             _ => {}
         }
-        self.finish_attempt(attempt, Some((at, answer)));
+        self.finish_attempt(attempt, Some((at, reply)));
     }
 
-    fn finish_attempt(&mut self, attempt: InFlight, answer: Option<(Instant, Answer)>) {
-        let InFlight { node, caller, request, sent, pending } = attempt;
-        self.connections.finish_call(node, answer.map(|(at, _)| at));
-        self.notes.push(Note::Attempt(Attempt {
-            caller: self.shared.endpoints.callers[caller],
-            site: self.shared.endpoints.sites[node],
-            request,
-            sent: self.shared.clock.time(sent),
-            answer: answer.map(|(at, answer)| (self.shared.clock.time(at), answer)),
-        }));
+    fn finish_attempt(&mut self, attempt: InFlight, reply: Option<(Instant, &Reply)>) {
+        self.connections.finish_call(attempt.node, reply.map(|(at, _)| at));
+        let note = self.note_for_checker(&attempt, reply);
+        let is_noted = note.is_some();
+        self.notes.extend(note);
+        let InFlight { node, pending, .. } = attempt;
+        let answer = reply.map(|(at, reply)| (at, Answer::from(reply)));
         match (pending, answer) {
             (None, _) => {}
             (
                 Some(pending),
                 Some((_, Answer::Retry(RetryReason::Overloaded | RetryReason::RateLimited))),
             ) if self.shared.pace.surge.contains(&pending.job.due) => {
-                self.notes.push(Note::PutOff(pending.job));
+                self.notes.push(Note::PutOff(Job { batch: None, ..pending.job }));
                 self.pending_count -= 1;
             }
             (Some(pending), None | Some((_, Answer::Retry(_)))) => {
                 self.retries.push_failed(pending, node, Instant::now())
             }
             (Some(pending), Some((at, answer))) => {
-                self.notes.push(Note::Ended(pending.job, at, Some(answer)));
+                // A reply that is no answer to a lookup cannot be recorded, so it counts as none.
+                self.notes.push(Note::Ended(pending.job, at, is_noted.then_some(answer)));
                 self.pending_count -= 1;
                 self.retries.earn(1);
                 self.last_progress = at;
             }
         }
+    }
+
+    /// Returns `None` for a lookup without a final answer, which the history has no use for.
+    fn note_for_checker(
+        &self,
+        attempt: &InFlight,
+        reply: Option<(Instant, &Reply)>,
+    ) -> Option<Note> {
+        let Shared { endpoints, clock, .. } = &*self.shared;
+        let (caller, sent) = (endpoints.callers[attempt.caller], clock.time(attempt.sent));
+        let request = match attempt.request {
+            Request::Transfer(transfer) => checker::Request::Transfer(transfer),
+            Request::Balance(account) => checker::Request::Balance(account),
+            Request::Lookup(transfer) => {
+                let (answered, found) = (clock.time(reply?.0), Found::of(reply?.1)?);
+                return Some(Note::Lookup(Lookup {
+                    caller,
+                    id: transfer.id,
+                    sent,
+                    answered,
+                    found,
+                }));
+            }
+        };
+        let answer = reply.map(|(at, reply)| (clock.time(at), Answer::from(reply)));
+        let site = endpoints.sites[attempt.node];
+        Some(Note::Attempt(Attempt { caller, site, request, sent, answer }))
     }
 
     fn tick(&mut self, now: Instant, has_work: bool) {
@@ -317,13 +404,7 @@ impl Worker {
         let population = &self.shared.population;
         let request =
             Request::Balance(population.account(rand::random_range(0..population.accounts())));
-        self.send_attempt(InFlight {
-            node,
-            caller: self.shared.endpoints.operator(),
-            request,
-            sent: now,
-            pending: None,
-        });
+        self.send_alone(node, self.shared.endpoints.operator(), request, None, now);
     }
 
     fn flush_notes(&mut self) {
@@ -340,7 +421,7 @@ impl Worker {
         if self.pending_count > 0 {
             self.shared.stop();
         }
-        while let Some(pending) = self.retries.pop() {
+        while let Some(pending) = self.retries.pop().or_else(|| self.batch.pop()) {
             self.notes.push(Note::Ended(pending.job, now, None));
         }
         while let Some((job, _)) = self.next_job(&mut jobs) {

@@ -9,10 +9,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use config::Cluster;
 use drill::{Figures, Settings, Testbed};
 use lab::Lab;
+use load::{Group, NAMED_SHAPE_ACCOUNTS_MIN, NAMED_SHAPES, NamedShape, Protocol, Relation};
+use serde_json::json;
 
 use super::require_status;
 use crate::labs::{Shape, bring_up};
@@ -26,6 +29,8 @@ status is 1 if a promise was broken, a request was never answered, or the cluste
 Example:
   meridian bench --rate 5000 --seconds 20 --accounts 100000 --plot latency.svg
   meridian bench --rate 5000 --seconds 20 --accounts 140 --near-limits
+  meridian bench --protocol http --batch 100
+  meridian bench --shape payroll                                           see --list-shapes
   meridian bench --flood 200000
   meridian bench --payrolls ordered
   meridian bench --seconds 300 --cutoff-every 30
@@ -40,6 +45,9 @@ const SEVERAL: &str = "Load from several machines";
 pub struct Args {
     #[command(flatten)]
     run: Run,
+    /// List the values of --shape without running any
+    #[arg(long)]
+    list_shapes: bool,
     /// Make one member also send this many lookups a second, without backing off when it is refused
     #[arg(long, value_name = "N", conflicts_with = "join", value_parser = value_parser!(u64).range(1..=10_000_000))]
     flood: Option<u64>,
@@ -98,7 +106,7 @@ pub struct Run {
     /// Use this cluster instead of a temporary lab. The run opens new accounts in it, which can
     /// never be deleted
     // This is never read from MERIDIAN_CLUSTER, which may name a production cluster.
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["shape", "keep"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["lab", "keep"])]
     cluster: Option<PathBuf>,
     /// Create the lab in this new directory, and keep its data and logs after the run
     #[arg(long, value_name = "DIR")]
@@ -112,6 +120,19 @@ pub struct Run {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Workload variations")]
 struct Traffic {
+    /// Send gRPC streams, JSON over HTTP/2, or JSON over pools of HTTP/1.1 connections
+    #[arg(long, value_name = "NAME", default_value = "grpc")]
+    #[arg(value_parser = PossibleValuesParser::new(["grpc", "http", "http1"]).map(protocol))]
+    protocol: Protocol,
+    /// Send another kind of day's traffic at the same mean rate. `meridian bench --list-shapes`
+    /// describes them
+    #[arg(long = "shape", value_name = "NAME", hide_possible_values = true)]
+    #[arg(value_parser = PossibleValuesParser::new(NAMED_SHAPES.map(|it| it.name)).map(named_shape))]
+    #[arg(conflicts_with_all = ["hot_debits", "hot_credits", "batch", "burst", "near_limits", "structured"])]
+    named: Option<NamedShape>,
+    /// Send new transfers in independent batches of this size, each from one bank
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1_000))]
+    batch: Option<u16>,
     /// The percentage of debits that come from a single hot account
     #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u8).range(..=99))]
     #[arg(default_value_t = load::Shape::CONTRACT.hot_debit_percent)]
@@ -121,7 +142,7 @@ struct Traffic {
     #[arg(default_value_t = load::Shape::CONTRACT.hot_credit_percent)]
     hot_credits: u8,
     /// Send transfers in bursts of this size, at the same average rate
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", conflicts_with = "batch")]
     burst: Option<NonZeroU32>,
     /// Keep every account equally busy and close to its overdraft limit. With --accounts 140, each
     /// member has one account
@@ -132,7 +153,44 @@ struct Traffic {
     structured: bool,
 }
 
-pub fn run(Args { run, flood, payrolls, generators, listen, join }: Args) -> Result<Report> {
+fn protocol(name: String) -> Protocol {
+    serde_json::from_value(name.into()).expect("clap has checked the name")
+}
+
+fn named_shape(name: String) -> NamedShape {
+    NAMED_SHAPES.into_iter().find(|it| it.name == name).expect("clap has checked the name")
+}
+
+impl Traffic {
+    fn shape(&self) -> load::Shape {
+        if let Some(named) = self.named {
+            return named.shape;
+        }
+        let shape = load::Shape {
+            hot_debit_percent: self.hot_debits,
+            hot_credit_percent: self.hot_credits,
+            group: self.batch.map_or(Group::ALONE, |len| Group::batch(len, Relation::Unrelated)),
+            burst: self.burst,
+            structured: self.structured,
+            ..load::Shape::CONTRACT
+        };
+        if self.near_limits { shape.near_limits() } else { shape }
+    }
+}
+
+fn shapes() -> Report {
+    let json = NAMED_SHAPES.map(|it| json!({ "name": it.name, "about": it.about }));
+    let width = NAMED_SHAPES.iter().map(|it| it.name.len()).max().unwrap_or_default();
+    let lines = NAMED_SHAPES.map(|it| format!("{:<width$}  {}\n", it.name, it.about));
+    Report::new(&json, lines.concat())
+}
+
+pub fn run(
+    Args { run, list_shapes, flood, payrolls, generators, listen, join }: Args,
+) -> Result<Report> {
+    if list_shapes {
+        return Ok(shapes());
+    }
     if let (Some(first), Some(file)) = (join, &run.cluster) {
         let progress = Progress::start();
         let attempts = load::join(&Cluster::load(file)?, &first, &|line| progress.show(line))?;
@@ -140,7 +198,7 @@ pub fn run(Args { run, flood, payrolls, generators, listen, join }: Args) -> Res
             "Sent the history of {attempts} attempts to the generator at {first}, which \
                 reports the result."
         );
-        return Ok(Report::new(&serde_json::json!({ "attempts": attempts }), text));
+        return Ok(Report::new(&json!({ "attempts": attempts }), text));
     }
     let bind = |address| {
         TcpListener::bind(&address).with_context(|| format!("cannot listen on {address}"))
@@ -160,6 +218,10 @@ impl Run {
         needs_lab: bool,
         scenario: impl FnOnce(Testbed) -> Result<Figures>,
     ) -> Result<Report> {
+        ensure!(
+            self.traffic.named.is_none() || self.accounts >= NAMED_SHAPE_ACCOUNTS_MIN,
+            "--shape needs at least {NAMED_SHAPE_ACCOUNTS_MIN} accounts"
+        );
         // Create the output files first, so that a bad path fails before a long run and not after
         // it.
         let (history, plot) = (create(self.history.as_deref())?, create(self.plot.as_deref())?);
@@ -207,17 +269,10 @@ impl Run {
     }
 
     fn settings(&self) -> Settings {
-        let Traffic { hot_debits: hot_debit_percent, hot_credits: hot_credit_percent, .. } =
-            self.traffic;
-        let Traffic { burst, near_limits, structured, .. } = self.traffic;
         Settings {
-            shape: load::Shape {
-                hot_debit_percent,
-                hot_credit_percent,
-                burst,
-                near_limits,
-                structured,
-            },
+            shape: self.traffic.shape(),
+            shape_name: self.traffic.named.map(|it| it.name),
+            protocol: self.traffic.protocol,
             feeds: self.feeds,
             rate: self.rate,
             span: Duration::from_secs(self.seconds),

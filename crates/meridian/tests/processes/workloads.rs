@@ -37,3 +37,30 @@ fn payrolls_beside_the_load_get_right_answers() {
         assert_eq!(report["payrolls"], 5, "{report:#}");
     }
 }
+
+#[test]
+fn every_named_shape_gets_right_answers_over_grpc_and_over_http() {
+    let dir = TestDir::with_lab();
+    let bench = |options: String| {
+        let load = "--seconds 1 --rate 2000 --accounts 20000";
+        dir.spawn(&format!("bench --cluster lab.json {load} {options}"))
+    };
+    let start = |load::NamedShape { name, shape, .. }: &load::NamedShape| {
+        ["grpc", "http"].map(|it| (*shape, bench(format!("--shape {name} --protocol {it}"))))
+    };
+    for together in load::NAMED_SHAPES.chunks(3) {
+        for (shape, run) in together.iter().flat_map(start).collect::<Vec<_>>() {
+            let (status, report) = run.finish();
+            assert_eq!(report["violations"], 0, "{report:#}");
+            assert_eq!(report["failures"], serde_json::json!([]), "{report:#}");
+            assert!(status == Some(0) || report["missed"][0].is_string(), "{report:#}");
+            let checked = &report["verdict"]["checked"];
+            let [settled, declined] =
+                ["settled", "declined"].map(|it| checked[it].as_u64().unwrap());
+            assert!(settled > 0 && report["transfers"] == settled + declined, "{report:#}");
+            assert_eq!(checked["accounts_reconciled"], checked["accounts_moved"], "{report:#}");
+            assert_eq!(checked["lookups"] != 0, shape.lookups_percent > 0, "{report:#}");
+        }
+    }
+    bench("--protocol http1 --batch 10".into()).keeps_the_promises();
+}

@@ -120,7 +120,7 @@ fn bursts_leave_at_one_instant_and_keep_the_rate() {
 
 #[test]
 fn near_their_limits_every_bank_has_an_account_and_every_account_runs_short() {
-    let (population, jobs) = shaped(140, Shape { near_limits: true, ..Shape::CONTRACT });
+    let (population, jobs) = shaped(140, Shape::CONTRACT.near_limits());
     assert!(population.openings().map(|opening| opening.member).eq(Population::members()));
     let spendable =
         |opening: ledger::Opening| (opening.account, opening.balance.spendable(opening.limit));
@@ -151,5 +151,64 @@ fn structured_ids_differ_in_few_bits_and_never_repeat() {
     for Transfer { debit, .. } in transfers {
         assert!(debit.get().is_multiple_of(60_000));
         assert_eq!(population.account(population.index(debit)), debit);
+    }
+}
+
+const DAY: Duration = Duration::from_secs(20);
+
+fn day(name: &str) -> (Population, Vec<Job>) {
+    let named = crate::NAMED_SHAPES.into_iter().find(|it| it.name == name).unwrap();
+    let population = Population::new(7, crate::NAMED_SHAPE_ACCOUNTS_MIN).shaped(named.shape);
+    let jobs = Workload::new(population.clone(), 7, RATE).take_while(|job| job.due < DAY);
+    (population, jobs.collect())
+}
+
+#[test]
+fn every_named_shape_has_the_mean_rate_and_its_own_mix() {
+    for crate::NamedShape { name, shape, .. } in crate::NAMED_SHAPES {
+        let (population, jobs) = day(name);
+        assert!(jobs.is_sorted_by_key(|job| job.due), "{name}");
+        let expected = (RATE * DAY.as_secs()) as f64;
+        let has = |share: f64, is_counted: fn(&&Job) -> bool| {
+            let count = jobs.iter().filter(is_counted).count() as f64;
+            assert!((count - share * expected).abs() <= 0.1 * share * expected, "{name}: {count}");
+        };
+        has(1.0, |job| job.is_new_transfer());
+        has(share(shape.site_a_percent), |job| job.is_new_transfer() && job.site == 0);
+        has(share(shape.reads_percent), |job| matches!(job.request, Request::Balance(_)));
+        has(share(shape.lookups_percent), |job| matches!(job.request, Request::Lookup(_)));
+        has(share(shape.resubmissions_percent) + share(shape.hedged_percent), |job| job.is_repeat);
+
+        let batched: Vec<_> = jobs.iter().filter(|job| job.batch.is_some()).collect();
+        assert_eq!(batched.is_empty(), !shape.group.is_batch(), "{name}");
+        for batch in batched.split_inclusive(|job| job.batch.unwrap().is_last) {
+            let call =
+                |job: &Job| (job.due, job.site, population.bank(population.index(job.owner())));
+            assert_eq!(batch.len(), usize::from(shape.group.len), "{name}");
+            assert!(batch.iter().all(|job| call(job) == call(batch[0])), "{name}");
+        }
+    }
+}
+
+#[test]
+fn peaks_and_ramps_put_their_share_of_the_transfers_where_they_say() {
+    let check = |name, is_counted: fn(Duration) -> bool, expected| {
+        let dues: Vec<_> = day(name).1.into_iter().filter(Job::is_new_transfer).collect();
+        assert_share(dues.iter().filter(|job| is_counted(job.due)).count(), dues.len(), expected);
+    };
+    check("standing-orders", |due| due.subsec_millis() < 100, 0.5);
+    check("ticket-sale", |due| due.as_secs() % 10 == 0, 0.4);
+    check("tax-deadline", |due| due.as_secs() == 19, 1.76 / 20.0);
+}
+
+#[test]
+fn money_that_is_passed_on_cannot_be_paid_from_an_opening_balance() {
+    let (population, jobs) = day("sweeps");
+    for sweep in new_transfers(&jobs).chunks(10) {
+        for [earlier, later] in sweep.array_windows() {
+            assert_eq!((later.debit, later.amount), (earlier.credit, earlier.amount));
+            let opening = population.opening(population.index(later.debit));
+            assert!(opening.balance.debit(later.amount, opening.limit).is_none());
+        }
     }
 }

@@ -13,7 +13,7 @@ use config::Cluster;
 use console::Proxy;
 use lab::{Lab, Link, Plan, Target, Watch};
 use ledger::TransferId;
-use load::{Load, Pace, Population, Recording, Stream, Workload};
+use load::{Load, Pace, Population, Protocol, Recording, Stream, Workload};
 use service::Caller;
 
 use self::picture::Picture;
@@ -74,7 +74,7 @@ pub fn run(Args { rate, seconds }: Args) -> Result<Report> {
         &|line| progress.show(line),
     )?;
     let workload = Workload::new(population.clone(), rand::random(), rate);
-    let stream = Load::new(&cluster, population, Recording::Off)?
+    let stream = Load::new(&cluster, population, Protocol::Grpc, Recording::Off)?
         .offer(workload, Pace::open_loop(rate).for_ever())?;
     take_cutoffs(Client::new(&cluster, Caller::Operator, client::Options::default())?);
     drop(progress);
