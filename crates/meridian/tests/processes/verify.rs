@@ -134,6 +134,18 @@ fn forge_balances(path: &Path) {
     let places = [marked_bytes(), higher]
         .map(|balance| bytes.windows(7).position(|it| it == balance).unwrap());
     bytes.swap(places[0], places[1]);
+    write_with_valid_checksums(path, bytes);
+}
+
+/// Changes the marked balance alone, and recomputes the file's checksums.
+fn flip_marked_balance(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    let at = bytes.windows(7).position(|it| it == marked_bytes()).unwrap();
+    bytes[at] ^= 2;
+    write_with_valid_checksums(path, bytes);
+}
+
+fn write_with_valid_checksums(path: &Path, mut bytes: Vec<u8>) {
     let (mut at, mut checksum) = (4, 0);
     while at < bytes.len() {
         let len = u32::from_le_bytes(bytes[at..at + 4].try_into().unwrap()) as usize;
@@ -179,6 +191,10 @@ fn a_flipped_byte_in_a_checkpoint_and_a_replica_that_has_diverged_are_named() {
     flip(&data(&dir, "a3").join(SEGMENT), 5000);
     assert_eq!(findings(&dir, &offline, 1), [json!(["damaged_archive", ["a3"], 0, SEGMENT, []])]);
     flip(&data(&dir, "a3").join(SEGMENT), 5000);
+    let sound = fs::read(checkpoint("a3")).unwrap();
+    flip_marked_balance(&checkpoint("a3"));
+    assert_eq!(findings(&dir, &offline, 1)[0], json!(["unproved", ["a3"], 0, null, ["1"]]));
+    fs::write(checkpoint("a3"), sound).unwrap();
     forge_balances(&checkpoint("a3"));
     let unproved = json!(["unproved", ["a3"], 0, null, ["1", "2"]]);
     assert_eq!(findings(&dir, &offline, 1)[0], unproved);

@@ -112,7 +112,7 @@ fn fuzz_the_frames() {
         assert_eq!(format!("{again:?}"), format!("{:?}", [&message]));
         kinds_in(&message)
     });
-    for name in ["Heartbeat", "Append", "ReplicaRequest", "Claim", "Deliver", "Decided"] {
+    for name in ["Heartbeat", "Append", "Request", "Commands", "Deliveries", "Decided"] {
         assert!(
             kinds.iter().any(|kind| kind.split(' ').any(|word| word == name)),
             "no {name} was made"

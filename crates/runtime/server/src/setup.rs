@@ -12,7 +12,7 @@ use crate::handshake::Handshake;
 use crate::peers::Host;
 
 /// What never changes in a cluster's life. A data directory records it and peers compare it. If two
-/// nodes disagreed, a transfer ID could be claimed in two partitions and settle twice.
+/// nodes disagreed, a transfer ID could be taken as new in two partitions and settle twice.
 pub(crate) struct ClusterIdentity {
     cluster: Uuid,
     /// The witness does not have the key, and gets zeros.

@@ -142,11 +142,12 @@ fn p3_a_transfer_whose_credit_is_declined_debits_nothing() {
 
 #[test]
 fn p3_the_largest_amounts_are_exact() {
-    let mut bank = Bank::with(&[(i64::MAX, MOST), (0, 0), (0, 0)]);
-    let payments = [transfer(1, 1, 2, MOST), transfer(2, 1, 3, MOST), transfer(3, 1, 2, 1)];
-    // Account 2 has no room for both of its credits, so each gets an epoch.
-    assert_eq!(bank.submit_all([payments[0], payments[1]]), [Some(Settled); 2]);
-    assert_eq!(bank.submit(payments[2]), Some(Declined(InsufficientFunds)));
+    let mut bank = Bank::with(&[(i64::MAX, MOST), (0, 0), (0, 0), (0, 0)]);
+    let payments = [transfer(1, 1, 2, MOST), transfer(2, 1, 3, MOST), transfer(3, 1, 4, 1)];
+    assert_eq!(
+        bank.submit_all(payments).map(Option::unwrap),
+        [Settled, Settled, Declined(InsufficientFunds)]
+    );
     bank.finish();
     assert_eq!([1, 2, 3].map(|account| bank.balance(account)), [-i64::MAX, i64::MAX, i64::MAX]);
 }

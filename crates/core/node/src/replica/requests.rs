@@ -220,7 +220,10 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
-    use ledger::{Command, Entry, Partition, PartitionId, Placement, Transfer};
+    use ledger::{
+        Balance, Command, Entry, Opening, Partition, PartitionId, Period, Placement,
+        StatementRequest, Transfer,
+    };
 
     use super::*;
     use crate::Bounds;
@@ -245,8 +248,14 @@ mod tests {
             let (origin, absent_below) = (CallRef(0), ArchiveOffset(0));
             Command::Transfer(ledger::Request { transfer, origin, absent_below })
         };
-        let (epoch, commands) = (replica.ledger().epoch().next(), (1..=5).map(command).collect());
-        replica.executor.commit(Entry { epoch, commands, ..Entry::default() }).unwrap();
+        execute(replica, (1..=5).map(command).collect());
+    }
+
+    /// Executes an epoch with these commands, and with the receipt of the epoch before.
+    fn execute(replica: &mut Replica, commands: Vec<Command>) {
+        let last = replica.ledger().epoch();
+        let (epoch, receipts) = (last.next(), Vec::from_iter(replica.executor.receipt(last)));
+        replica.executor.commit(Entry { epoch, commands, receipts, ..Entry::default() }).unwrap();
         while replica.ledger().epoch() < epoch {
             replica.executor.advance(&mut Vec::new()).unwrap();
         }
@@ -294,10 +303,29 @@ mod tests {
 
     #[test]
     fn one_members_flood_of_scans_leaves_room_for_anothers() {
-        let [flooder, other] = [1, 2].map(|number: u64| MemberId::try_from(number).unwrap());
-        let mut requests = Requests::default();
-        let admitted = (0..1_000).filter_map(|_| requests.admit_scan(flooder, false)).count();
-        assert_eq!(admitted, OTHER_SCANS_MAX.into());
-        assert!(requests.admit_scan(other, false).is_some());
+        let (mut replica, mut outbox) = lone_replica();
+        let openings = [1, 2].map(|number: u64| {
+            let (account, member) = (number.try_into().unwrap(), number.try_into().unwrap());
+            Opening::new(account, member, Balance(0), Default::default()).unwrap()
+        });
+        let open = Command::Open(CallRef(0), openings.into(), Default::default());
+        execute(&mut replica, vec![open]);
+        for Opening { account, .. } in std::iter::repeat_n(openings[0], 1_000).chain([openings[1]])
+        {
+            let request =
+                StatementRequest { account, period: Period::default(), from: None, limit: 1 };
+            let query = Query::Statement(request.into());
+            replica.receive_request(
+                Request { origin: origin(ME, 1), after: None, query },
+                &mut outbox,
+            );
+        }
+        // The scans reach the disk once the openings are stable.
+        execute(&mut replica, Vec::new());
+        execute(&mut replica, Vec::new());
+        replica.tick_storage(&mut outbox);
+        let count =
+            |member| outbox.scans.iter().filter(|(read, _)| read.member.get() == member).count();
+        assert_eq!([1, 2].map(count), [OTHER_SCANS_MAX.into(), 1]);
     }
 }

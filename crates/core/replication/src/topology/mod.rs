@@ -342,6 +342,18 @@ mod tests {
     }
 
     #[test]
+    fn with_any_number_of_machines_each_holds_its_share() {
+        for machines in 3..=24 {
+            let topology = topology(machines, machines, 1, 2 * machines as u16).unwrap();
+            for node in topology.nodes().filter(|&it| topology.location(it) != Location::Witness) {
+                let held =
+                    topology.groups().filter(|&it| topology.group_config(it).data().has(node));
+                assert_eq!(held.count(), 6, "with {machines} machines in a site");
+            }
+        }
+    }
+
+    #[test]
     fn whoever_is_left_no_site_is_a_majority_by_itself() {
         let topology = topology(3, 3, 1, 1).unwrap();
         let group_config = topology.group_config(GroupId(0));

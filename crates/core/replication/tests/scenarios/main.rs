@@ -56,6 +56,46 @@ fn a_new_cluster_elects_once_and_spreads_its_leaders() {
 }
 
 #[test]
+fn with_all_leaders_on_one_machine_no_outage_is_longer() {
+    type Fault = fn(&mut World);
+    let cases: [(&str, Fault, Fault, u32); 8] = [
+        ("a1 dies", |it| it.kill(&[1]), |it| it.start(&[1]), 350),
+        ("a1 pauses", |it| it.machine(1).paused = true, |it| it.machine(1).paused = false, 350),
+        (
+            "a1's disk hangs",
+            |it| it.machine(1).sync_time = 3 * SECOND,
+            |it| it.machine(1).sync_time = MS / 2,
+            350,
+        ),
+        (
+            "a1's disk is slow",
+            |it| it.machine(1).sync_time = 40 * MS,
+            |it| it.machine(1).sync_time = MS / 2,
+            350,
+        ),
+        ("the witness dies", |it| it.kill(WITNESS), |it| it.start(WITNESS), 5),
+        ("site A dies", |it| it.kill(SITE_A), |it| it.start(SITE_A), 500),
+        ("site B dies", |it| it.kill(SITE_B), |it| it.start(SITE_B), 500),
+        ("the link is cut", |it| it.cut(SITE_A, SITE_B), World::heal, 500),
+    ];
+    for (case, fault, repair, most_ms) in cases {
+        let mut world = World::founded_as_in_production();
+        assert_eq!((leaders(&mut world, 1), terms(&mut world)), (vec![1; 6], vec![2; 6]));
+        fault(&mut world);
+        let outage = world.run(2 * SECOND);
+        assert!(outage <= most_ms * MS, "{case}, and some group is silent for {outage:?}");
+        repair(&mut world);
+        let outage = world.run(5 * SECOND);
+        assert!(outage <= 20 * MS, "{case}, and the repair silences some group for {outage:?}");
+        assert_eq!(world.node(1).overview().mode, Mode::Normal, "{case}");
+        assert_eq!(
+            (leaders(&mut world, 1), voters(&mut world, 1)),
+            (vec![1; 6], vec![1, 2, 4, 5, 7])
+        );
+    }
+}
+
+#[test]
 fn empty_disks_never_start_a_ledger() {
     let mut world = World::unformatted(Tuning::default());
     world.start(ALL);

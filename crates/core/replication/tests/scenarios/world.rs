@@ -105,27 +105,39 @@ pub struct World {
 impl World {
     /// A cluster that was created a moment ago, and serves.
     pub fn founded(tuning: Tuning) -> Self {
-        let mut world = Self::unformatted(tuning);
-        world.machines.iter_mut().for_each(|machine| machine.disk.founding = true);
-        world.start(ALL);
-        world.run(1500 * MS);
-        world
+        Self::unformatted(tuning).found()
     }
 
-    pub fn unformatted(tuning: Tuning) -> Self {
+    /// The same with the roles placed as in production, where they do not rotate.
+    pub fn founded_as_in_production() -> Self {
+        Self { topology: Self::topology(), ..Self::unformatted(Tuning::default()) }.found()
+    }
+
+    fn found(mut self) -> Self {
+        self.machines.iter_mut().for_each(|machine| machine.disk.founding = true);
+        self.start(ALL);
+        self.run(1500 * MS);
+        self
+    }
+
+    fn topology() -> Topology {
         let sites = [("a", Site::A), ("b", Site::B)];
         let site = |(name, site)| {
             (1..=3).map(move |number| (format!("{name}{number}"), Location::Site(site)))
         };
         let nodes =
             sites.into_iter().flat_map(site).chain([("witness".to_owned(), Location::Witness)]);
+        Topology::new(nodes.collect(), GROUPS).unwrap()
+    }
+
+    pub fn unformatted(tuning: Tuning) -> Self {
         Self {
             now: Time::ZERO,
             tuning,
             to_witness: 5 * MS,
             fetch_time: 100 * MS,
             proposing: true,
-            topology: Topology::new(nodes.collect(), GROUPS).unwrap().with_rotating_roles(),
+            topology: Self::topology().with_rotating_roles(),
             machines: ALL
                 .iter()
                 .map(|_| Machine { sync_time: MS / 2, ..Machine::default() })
