@@ -86,6 +86,8 @@ impl World<'_> {
     }
 
     pub fn start_process(&mut self, id: NodeId) {
+        // The node may rely on reports only as far as its bound demands them.
+        self.machine_mut(id).disk.report_len = self.setup.tuning.bounds.unarchived_bytes / 2;
         let (now, incarnation, reading) = (self.now, self.rng.nonce(), self.rng.up_to(ms(5000)));
         let (stored, topology) =
             (self.machine(id).disk.contents.load(), self.machine(id).topology.clone());

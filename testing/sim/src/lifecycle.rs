@@ -25,7 +25,7 @@ const TIMEOUT: Duration = Duration::from_secs(100);
 const IDLE_FOR: Duration = ms(300);
 const IDLE_WITHIN: Duration = ms(3000);
 /// The entries after a log's last command call for no checkpoint until there is this much of them.
-const IDLE_BYTES_MAX: u64 = 64 << 10;
+pub const IDLE_BYTES_MAX: u64 = 64 << 10;
 const STORM_CALLS: usize = 30;
 
 impl World<'_> {
@@ -71,6 +71,8 @@ impl World<'_> {
         let references = self.invariants.references();
         let any_undecided = references.iter().any(|it| it.undecided_transfers > 0);
         self.trace.coverage.note_if(any_undecided, Seen::TransferLeftUndecided);
+        let any_cut_off = references.iter().any(|it| it.has_cut_off_a_busy_epoch);
+        self.trace.coverage.note_if(any_cut_off, Seen::CutoffAmidTransfers);
         self.check_order();
         let verdict = self.clients.verdict(&self.readers.history);
         check!(verdict.violations() == 0, "the history breaks a promise\n{verdict}");
@@ -152,7 +154,7 @@ impl World<'_> {
 
     /// Whether every log has been compacted. A log keeps the entries since its checkpoint, and a
     /// bounded number of earlier ones for peers that are behind.
-    fn logs_are_short(&self) -> bool {
+    pub fn logs_are_short(&self) -> bool {
         let tuning = &self.setup.tuning;
         self.partitions().all(|partition| {
             let image =

@@ -63,6 +63,9 @@ struct Args {
     #[arg(long, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(3..=MACHINES_A_SITE_MAX.into()))]
     machines: Option<u32>,
+    /// Put all leaders on one machine, as in production; `--script all` tries both placements
+    #[arg(long)]
+    production_roles: bool,
     /// How many runs to do at once [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -119,21 +122,25 @@ fn run(args: &Args) -> Report {
         let names: Vec<_> = Script::all().map(|script| script.name).collect();
         return Report::new(&names, names.join("\n"), true);
     }
-    let scripts = match args.script.as_deref() {
-        None => vec![None],
-        Some("all") if args.seed.is_none() => Script::all().map(Some).collect(),
+    let plan = |script| Plan { script, production_roles: args.production_roles, ..Plan::default() };
+    let plans = match args.script.as_deref() {
+        None => vec![plan(None)],
+        Some("all") if args.seed.is_none() => Script::all()
+            .flat_map(Script::plans)
+            .filter(|plan| plan.production_roles || !args.production_roles)
+            .collect(),
         Some(name) => match Script::named(name) {
             None => {
                 let message =
                     format!("there is no script called {name:?}; `meridian-sim --list` names them");
                 return Report::error("could_not_run", &message);
             }
-            script => vec![script],
+            script => vec![plan(script)],
         },
     };
-    let plans: Vec<_> = scripts
+    let plans: Vec<_> = plans
         .into_iter()
-        .map(|script| Plan { script, removed: args.without, machines: args.machines })
+        .map(|plan| Plan { removed: args.without, machines: args.machines, ..plan })
         .collect();
     match args.seed {
         Some(seed) => replay(&plans[0], seed, args.verbose),

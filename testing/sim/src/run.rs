@@ -25,6 +25,9 @@ pub struct Plan {
     pub removed: Option<Rule>,
     /// How many machines each site has, for clusters larger than the seed would draw.
     pub machines: Option<u32>,
+    /// Whether the roles are placed as in production. Otherwise they rotate from partition to
+    /// partition in a script, and in half of the random runs.
+    pub production_roles: bool,
 }
 
 #[derive(Debug, Eq, PartialEq)]
@@ -44,6 +47,7 @@ impl Plan {
         if let Some(machines) = self.machines {
             setup = setup.enlarged(machines, &mut rng);
         }
+        setup.rotates_roles &= !self.production_roles;
         setup.tuning.replication.removed = self.removed;
         let mut world = World::new(setup, rng, &mut trace);
         say!(world, Events, "{:?}", world.setup);
@@ -79,8 +83,9 @@ impl Plan {
         let script = self.script.iter().map(|script| format!(" --script {}", script.name));
         let removed = self.removed.iter().map(|rule| format!(" --without {}", rule_name(*rule)));
         let machines = self.machines.iter().map(|machines| format!(" --machines {machines}"));
+        let roles = if self.production_roles { " --production-roles" } else { "" };
         format!(
-            "meridian-sim --seed {seed}{}",
+            "meridian-sim --seed {seed}{}{roles}",
             script.chain(removed).chain(machines).collect::<String>()
         )
     }

@@ -40,7 +40,7 @@ fn a_gateway_that_holds_no_replica_is_told_the_decision_on_a_transfer_sent_twice
         Script::named("one_transfer_at_two_gateways_at_once").expect("there is such a script");
     let mut summary = Summary::default();
     summary.soak(
-        &Plan { script: Some(script), machines: Some(5), removed: None },
+        &Plan { script: Some(script), machines: Some(5), ..Plan::default() },
         0..4,
         cores(),
         |_, _| {},
@@ -136,7 +136,7 @@ fn without_any_one_safety_rule_a_promise_is_seen_to_break() {
         let named = |name: &&str| Some(Script::named(name).expect("there is such a script"));
         let scripts: Vec<_> = scripts_that_need(rule).iter().map(named).collect();
         for script in if scripts.is_empty() { vec![None] } else { scripts } {
-            let plan = Plan { script, removed: Some(rule), machines: None };
+            let plan = Plan { script, removed: Some(rule), ..Plan::default() };
             let mut failures = (0..50).filter_map(|seed| plan.run(seed, Detail::Nothing).failure);
             assert!(failures.any(|failure| failure.kind == harm), "nothing goes wrong in {plan:?}");
         }

@@ -22,9 +22,6 @@ use crate::coverage::{Coverage, Seen};
 use crate::failure::check;
 use crate::rng::SimRng;
 
-/// The disk reports its progress at least once in this many bytes of an archive.
-const REPORT_LEN: u64 = 1000;
-
 /// A disk job that is in progress.
 pub enum Task {
     /// A write to the log, and how long it takes.
@@ -55,6 +52,8 @@ pub struct Disk {
     pub hung_until: Time,
     /// Until this time no write to an archive finishes. All other jobs do.
     pub archive_stalled_until: Time,
+    /// The disk reports its progress at least once in this many bytes of an archive.
+    pub report_len: u64,
     pub unreadable_percent: u32,
     /// Set when a batch from the node contradicts its confirmed archive. That stops the process.
     pub has_failed: bool,
@@ -69,6 +68,7 @@ impl Disk {
             sync,
             hung_until: Time::ZERO,
             archive_stalled_until: Time::ZERO,
+            report_len: u64::MAX,
             unreadable_percent: 0,
             has_failed: false,
             tasks: Vec::new(),
@@ -256,7 +256,7 @@ impl Disk {
             // The store may report many batches at once, so most of these are not reported.
             // Like the real one, it does report at regular distances.
             Task::Archive(partition, written) => {
-                let is_due = written.start.0 / REPORT_LEN < written.end.0 / REPORT_LEN;
+                let is_due = written.start.0 / self.report_len < written.end.0 / self.report_len;
                 let done = self.complete(Task::Archive(partition, written));
                 (rng.percent(10) || is_due).then_some(done)
             }

@@ -64,7 +64,8 @@ impl World<'_> {
                 &decisions,
                 ledgers[AuditLog::ADMIN_PARTITION.index()].audit_log(),
             );
-            self.trace.coverage.note_if(!decisions.is_empty(), Seen::BackupRestored);
+            let was_busy = references.iter().any(|it| it.has_decided_in(epoch));
+            self.trace.coverage.note_if(was_busy, Seen::BackupCutAmidTransfers);
         }
     }
 

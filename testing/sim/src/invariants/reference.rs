@@ -26,6 +26,8 @@ pub struct Reference {
     /// How many transfers have been logged, and how many of those stayed undecided.
     pub logged_transfers: u64,
     pub undecided_transfers: u64,
+    /// Whether a cut-off has been taken at the end of an epoch that has postings.
+    pub has_cut_off_a_busy_epoch: bool,
     /// For each ID that this log has decided, how many it had decided before.
     pub decision_places: HashMap<TransferId, usize>,
     /// The entries through this index were committed in an earlier ledger, where P1 was checked for
@@ -77,6 +79,7 @@ impl Reference {
             archive: Vec::new(),
             logged_transfers: 0,
             undecided_transfers: 0,
+            has_cut_off_a_busy_epoch: false,
             decision_places: HashMap::new(),
             inherited_commits: 0,
             log_cuts: Vec::new(),
@@ -209,6 +212,7 @@ impl Reference {
                         posting.cutoff > closed_cutoff,
                         "{posting:?} comes after its cut-off was complete"
                     );
+                    self.has_cut_off_a_busy_epoch |= self.ledger().closed_cutoff() > closed_cutoff;
                 }
                 Record::Index(_) | Record::Amended { .. } => {}
             }
@@ -218,6 +222,10 @@ impl Reference {
     /// The decision on an ID that belongs to this partition, and the epoch in which it was made.
     pub fn decision(&self, id: TransferId) -> Option<(Epoch, Decision)> {
         self.decisions.get(&id).copied()
+    }
+
+    pub fn has_decided_in(&self, epoch: Epoch) -> bool {
+        self.decisions.values().any(|&(decided_in, _)| decided_in == epoch)
     }
 
     /// The epoch in which the account was opened.

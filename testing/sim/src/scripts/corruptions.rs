@@ -9,6 +9,7 @@ use service::{Call, Caller};
 use super::helpers::{P0, P1, append};
 use super::scripts;
 use crate::failure::check;
+use crate::invariants::group;
 use crate::nodes::*;
 use crate::world::World;
 
@@ -35,8 +36,11 @@ fn leader_with_a_corrupt_balance_halts(world: &mut World) {
 fn replica_with_a_corrupt_dormant_balance_halts_at_its_next_checkpoint(world: &mut World) {
     world.quiesce();
     world.corrupt_balance(A2.id(), world.clients.workload.probe_account(P1));
-    for _ in 0..300 {
-        if world.running().has(A2.id()) {
+    // A checkpoint at a2 has fallen due by the time that b1 has taken two.
+    let checkpoint = |world: &World| world.disk(B1).checkpoint_index(group(P1));
+    for _ in 0..2 {
+        let before = checkpoint(world);
+        while world.running().has(A2.id()) && checkpoint(world) == before {
             world.pay_until_settled(B2);
         }
     }

@@ -224,10 +224,14 @@ fn returning_site_catches_up_within_its_rate_limit(world: &mut World) {
     world.run(ms(500));
     let sent = world.p0_replica(B1).last.index - before;
     check!(sent <= 60, "b1 was sent {sent} entries in 50 ticks");
-    // New entries do not count against the limit, so the load must not lengthen this time.
     let reference = world.invariants.reference(P0);
-    let missed = (before + sent + 1..).map_while(|index| reference.entry(index));
-    let bytes: u64 = missed.map(|entry| entry.data.len() as u64 + 64).sum();
+    let size = |index| reference.entry(index).map(|entry| entry.data.len() as u64 + 64);
+    let sent_bytes: u64 = (before + 1..=before + sent).filter_map(size).sum();
+    check!(sent_bytes <= 5000, "b1 was sent {sent_bytes} bytes in 50 ticks");
+    // New entries do not count against the limit, so the load must not lengthen this time. The size
+    // has a bound of its own, or a log that grew without need would be given more time.
+    let bytes: u64 = (before + sent + 1..).map_while(size).sum();
+    check!(bytes <= 70_000, "b1 has missed {bytes} bytes in the time of 200 transfers");
     let limit = ms(1000 * bytes / 6400 + 500);
     world.start_load();
     if !world.run_until(limit, |world| world.p0_replica(B1).last == world.p0_replica(A1).last) {

@@ -12,6 +12,7 @@ use crate::clock::ms;
 use crate::failure::check;
 use crate::faults::FOR_EVER;
 use crate::invariants::Reference;
+use crate::lifecycle::IDLE_BYTES_MAX;
 use crate::network::Envelope;
 use crate::nodes::*;
 use crate::world::World;
@@ -20,10 +21,11 @@ scripts![
     credit_answered_by_a_lost_leader_is_read,
     credit_answered_by_a_lost_leader_is_spent,
     credit_is_answered_after_commits_have_stalled,
-    deposed_leader_hears_the_commit_of_a_later_debit,
-    deposed_leader_hears_the_commit_of_a_debit_that_it_logged,
+    read_at_a_deposed_leader_after_a_later_debit,
+    read_at_a_deposed_leader_after_a_debit_that_it_logged,
     statement_follows_a_debit_answered_by_a_lost_leader,
     read_at_a_replica_that_is_one_epoch_behind,
+    read_arrives_while_an_earlier_barrier_is_on_its_way_back,
     rivals_for_an_id_are_answered_after_a_stall,
     transfers_drain_through_a_leader_whose_backlog_is_full,
     logs_stop_growing_while_one_is_stalled,
@@ -32,6 +34,7 @@ scripts![
     leader_cannot_read_the_entries_that_its_next_commit_needs,
     no_replica_can_read_the_entries_for_a_while,
     checkpoints_do_not_keep_an_idle_cluster_busy,
+    log_without_commands_stays_short,
     receipts_catch_up_although_entries_have_little_room,
     leaders_do_not_race_each_other_with_receipts,
     commands_are_logged_although_stability_always_trails_by_the_bound,
@@ -49,8 +52,8 @@ pub(super) fn answer_a_credit_and_lose_its_leader(
     transfer
 }
 
-/// The partition's leader hears no acknowledgement for `stall_ms`. It then answers the transfer at
-/// its own gateway, and dies before it has told anyone what has committed.
+/// No node hears the partition's acknowledgements for `stall_ms`. Only its leader then does. It answers
+/// the transfer at its own gateway, and dies before any other node has executed it.
 fn answer_and_lose_the_leader(
     world: &mut World,
     transfer: Transfer,
@@ -59,20 +62,20 @@ fn answer_and_lose_the_leader(
 ) {
     let leader = Nodes::from_iter(world.leader(partition));
     let acknowledgements = move |packet: &Envelope| {
-        packet.goes(ALL, leader)
-            && packet.partition() == Some(partition)
-            && packet.kind() == Some(PacketKind::Acknowledgement)
+        packet.partition() == Some(partition) && packet.kind() == Some(PacketKind::Acknowledgement)
     };
     world.hold(acknowledgements);
     let call = send(world, leader, transfer);
     world.wait(stall_ms..=stall_ms + 5);
-    world.hold(move |packet| packet.goes(leader, ALL));
-    world.release(acknowledgements);
+    world.hold(move |packet| packet.goes(leader, ALL) || acknowledgements(packet));
+    world.release(|packet| packet.goes(ALL, leader));
     world.reach("the leader answers", |world| world.is_answered(call));
     world.kill(leader);
     let (epoch, _) = world.decision(transfer.id).expect("it has been answered");
-    world.require("its epoch is not stable", world.invariants.stable() < epoch);
-    world.reach("another leads", |world| world.leader(partition).is_some());
+    let mut survivors = world.running().iter().filter_map(|node| world.executor(node, partition));
+    let lacks_it = survivors.all(|executor| executor.partition().epoch() < epoch);
+    world.require("no survivor has executed its epoch", lacks_it);
+    world.hold(move |packet| packet.goes(leader, ALL));
 }
 
 fn send(world: &mut World, gateway: Nodes, transfer: Transfer) -> CallId {
@@ -81,10 +84,12 @@ fn send(world: &mut World, gateway: Nodes, transfer: Transfer) -> CallId {
 
 fn credit_answered_by_a_lost_leader_is_read(world: &mut World) {
     answer_a_credit_and_lose_its_leader(world, P1, P0);
-    world.read(A2);
+    let first = world.read(A2);
     world.wait(300..=400);
-    world.read(A2);
-    world.wait(20..=30);
+    let second = world.read(A2);
+    world.expect("both reads are answered", |world| {
+        world.is_answered(first) && world.is_answered(second)
+    });
     world.resume();
 }
 
@@ -93,8 +98,8 @@ fn credit_answered_by_a_lost_leader_is_spent(world: &mut World) {
     let account = world.invariants.reference(P0).ledger().account(credit.credit);
     let balance = account.expect("it is open").balance;
     let all = world.clients.workload.spend_probe_account(P0, P0, balance.0 as u64);
-    send(world, A2, all);
-    world.wait(50..=100);
+    let call = send(world, A2, all);
+    world.expect("the debit is answered", |world| world.is_answered(call));
     world.resume();
 }
 
@@ -103,8 +108,8 @@ fn credit_is_answered_after_commits_have_stalled(world: &mut World) {
     world.quiesce();
     let transfer = world.clients.workload.probe_transfer_between(P1, P0);
     answer_and_lose_the_leader(world, transfer, P0, 250);
-    world.read(A2);
-    world.wait(50..=60);
+    let read = world.read(A2);
+    world.expect("the read is answered", |world| world.is_answered(read));
     world.resume();
 }
 
@@ -125,7 +130,7 @@ fn statement_follows_a_debit_answered_by_a_lost_leader(world: &mut World) {
     world.resume();
 }
 
-fn deposed_leader_hears_the_commit_of_a_later_debit(world: &mut World) {
+fn read_at_a_deposed_leader_after_a_later_debit(world: &mut World) {
     let new_leader = hide_the_next_election(world);
     elect(world, new_leader);
     let transfer = pay_from_p0_to_p1(world, new_leader);
@@ -133,7 +138,7 @@ fn deposed_leader_hears_the_commit_of_a_later_debit(world: &mut World) {
 }
 
 /// a1 logs the debit and never hears that the entry committed.
-fn deposed_leader_hears_the_commit_of_a_debit_that_it_logged(world: &mut World) {
+fn read_at_a_deposed_leader_after_a_debit_that_it_logged(world: &mut World) {
     let new_leader = hide_the_next_election(world);
     let transfer = pay_from_p0_to_p1(world, new_leader);
     world.wait(15..=20);
@@ -194,6 +199,30 @@ fn read_at_a_replica_that_is_one_epoch_behind(world: &mut World) {
         world.repair_links();
         world.expect("b3 answers", |world| world.is_answered(read));
     }
+    world.resume();
+}
+
+/// The barrier of b3's first read commits, and a1 then acknowledges a credit. b3 gets a second read
+/// before it hears of either, and then hears only of the barrier.
+fn read_arrives_while_an_earlier_barrier_is_on_its_way_back(world: &mut World) {
+    world.quiesce();
+    world.hold(|packet| packet.goes(ALL, B3) && packet.kind() != Some(PacketKind::Heartbeat));
+    world.read(B3);
+    world.wait(15..=20);
+    let ends: Vec<_> = world.invariants.references().iter().map(Reference::last_index).collect();
+    let payment = world.pay(A1);
+    world.reach("a1 answers", |world| world.is_answered(payment));
+    world.wait(1..=2);
+    let read = world.read(B3);
+    world.wait(1..=2);
+    world.release(|packet| {
+        let entry = packet.partition().zip(packet.last_entry());
+        entry.is_none_or(|(partition, last)| last.index <= ends[partition.index()])
+            && packet.kind().is_some()
+    });
+    world.wait(15..=20);
+    world.repair_links();
+    world.expect("b3 answers", |world| world.is_answered(read));
     world.resume();
 }
 
@@ -301,7 +330,13 @@ fn logs_stop_growing_while_one_is_stalled(world: &mut World) {
     let stalled = world.rng.pick(&[P0, P1]);
     stall(world, stalled);
     let latest = |world: &World| world.invariants.references().iter().map(Reference::logged).max();
-    world.run(ms(5000));
+    // The stalled log's leader starts epochs too, up to the bound on unstable ones, and the others
+    // follow it. The load alone may send it too few transfers to get that far in time.
+    for _ in 0..100 {
+        let transfer = world.clients.workload.probe_transfer(stalled);
+        send(world, A1, transfer);
+        world.run(ms(50));
+    }
     let halfway = latest(world);
     world.run(ms(5000));
     check!(latest(world) == halfway, "the logs grow from {halfway:?} to {:?}", latest(world));
@@ -344,6 +379,22 @@ fn checkpoints_do_not_keep_an_idle_cluster_busy(world: &mut World) {
     world.setup.tuning.checkpoint_after_bytes = 200;
     world.restart(ALL);
     world.expect_service();
+}
+
+/// The other logs follow partition 0's with entries that have no commands. Checkpoints must remove
+/// those too.
+fn log_without_commands_stays_short(world: &mut World) {
+    world.quiesce();
+    let mut next = world.invariants.reference(P1).last_index() + 1;
+    let mut logged = 0;
+    while logged < 2 * IDLE_BYTES_MAX {
+        world.pay_until_settled(A1);
+        while let Some(entry) = world.invariants.reference(P1).entry(next) {
+            (logged, next) = (logged + entry.data.len() as u64, next + 1);
+        }
+    }
+    world.wait_about_a_second();
+    check!(world.logs_are_short(), "a log keeps its entries without commands");
 }
 
 /// The leaders stop at the bound on unstable epochs, and can take commands again only if they log

@@ -44,7 +44,7 @@ fn new_calls_do_not_hold_up_a_transfer_that_is_logged(world: &mut World) {
     world.quiesce();
     let before = world.invariants.reference(P0).logged_transfers;
     let transfer = world.clients.workload.probe_transfer(P0);
-    world.call(B1.id(), Caller::Operator, Call::Transfer(transfer));
+    let call = world.call(B1.id(), Caller::Operator, Call::Transfer(transfer));
     world.hold(|packet| append(packet, ALL, ALL) && packet.partition() == Some(P1));
     world.reach("it is logged", |world| world.invariants.reference(P0).logged_transfers > before);
     world.require("it is not decided", world.decision(transfer.id).is_none());
@@ -56,7 +56,7 @@ fn new_calls_do_not_hold_up_a_transfer_that_is_logged(world: &mut World) {
         world.call(A1.id(), other_member, Call::Transfer(forbidden));
         world.run(us(20));
     }
-    if world.invariants.reference(P0).decision(transfer.id).is_none() {
-        fail!(Stuck, "the transfer is not decided");
+    if !world.is_answered(call) {
+        fail!(Stuck, "the transfer is not answered");
     }
 }

@@ -15,7 +15,7 @@ use crate::clock::ms;
 use crate::disk::Contents;
 use crate::failure::{check, fail};
 use crate::network::Envelope;
-use crate::nodes::{A1, DATA, Nodes, W};
+use crate::nodes::{A1, A2, A3, DATA, Nodes, W};
 use crate::trace::say;
 use crate::world::World;
 
@@ -114,6 +114,11 @@ impl World<'_> {
         self.replica(node.id(), P0).cloned().unwrap_or_default()
     }
 
+    /// A machine of site A that votes in some partitions, and does not lead partition 0.
+    pub(super) fn a_voter_of_site_a(&self) -> Nodes {
+        if self.setup.rotates_roles { A3 } else { A2 }
+    }
+
     pub(super) fn disk(&self, node: Nodes) -> &Contents {
         &self.machine(node.id()).disk.contents
     }
@@ -169,14 +174,29 @@ impl World<'_> {
                 ));
             }
         }
-        let served = |world: &Self, kind: usize| {
+        let served = |world: &Self, probes: &[(PartitionId, [CallId; 2])], kind: usize| {
             let serves =
                 |of| probes.iter().any(|(it, calls)| *it == of && world.is_answered(calls[kind]));
             world.partitions().filter(|&partition| serves(partition)).count()
         };
-        let all = self.partitions().count();
-        self.run_until(PROBE_WITHIN, |world| [served(world, 0), served(world, 1)] == [all; 2]);
-        let (settling, reading) = (served(self, 0), served(self, 1));
+        let (all, end) = (self.partitions().count(), self.now + PROBE_WITHIN);
+        let is_done =
+            |world: &Self, probes: &[_]| [0, 1].map(|it| served(world, probes, it)) == [all; 2];
+        let lost_its_id = |world: &Self, call| world.clients.reply(call) == Some(&Reply::Conflict);
+        // The load reuses IDs on purpose. A probe that loses its ID is replaced, and gets no more time.
+        while self.run_until(end.saturating_sub(self.now), |world| {
+            is_done(world, &probes) || probes.iter().any(|(_, calls)| lost_its_id(world, calls[0]))
+        }) && !is_done(self, &probes)
+        {
+            for (partition, [call, _]) in &mut probes {
+                if lost_its_id(self, *call) {
+                    let gateway = self.clients.calls[call.0 as usize].node;
+                    let transfer = self.clients.workload.probe_transfer(*partition);
+                    *call = self.call(gateway, Caller::Operator, Call::Transfer(transfer));
+                }
+            }
+        }
+        let [settling, reading] = [0, 1].map(|kind| served(self, &probes, kind));
         check!(
             settling <= partitions,
             "{settling} partitions settle transfers, and only {partitions} may"

@@ -31,7 +31,22 @@ mod recoveries;
 mod rollbacks;
 mod targeted_faults;
 
+use crate::Plan;
 use crate::world::World;
+
+/// The scripts whose situation needs different partitions to have different leaders or voters. All
+/// the others also run with the roles placed as in production.
+const NEED_ROTATING_ROLES: &[&str] = &[
+    "leader_that_takes_a_corrupt_verdict_halts",
+    "machine_that_a_partition_waits_for_is_not_replaced",
+    "replica_that_is_moving_away_has_the_third_copy",
+    "acknowledgement_from_an_earlier_membership_arrives_late",
+    "dead_machine_is_removed_while_the_other_site_serves_alone",
+    "recovery_without_the_witness_as_a_grant_opens_loses_nothing",
+    "recovery_drops_the_receipts_of_entries_that_another_log_has_lost",
+    "recovery_gives_up_a_checkpoint_between_the_stable_epoch_and_the_cut",
+    "recovery_does_not_trust_a_lookup_in_an_archive_that_it_gave_up",
+];
 
 #[derive(Debug)]
 pub struct Script {
@@ -72,6 +87,20 @@ impl Script {
         Self::all().find(|script| script.name == name)
     }
 
+    /// One plan for each placement of the roles that this script can run with.
+    pub fn plans(&'static self) -> impl Iterator<Item = Plan> {
+        [false, true]
+            .into_iter()
+            .filter(|&production_roles| {
+                !(production_roles && NEED_ROTATING_ROLES.contains(&self.name))
+            })
+            .map(|production_roles| Plan {
+                script: Some(self),
+                production_roles,
+                ..Plan::default()
+            })
+    }
+
     pub(crate) fn play(&self, world: &mut World) {
         world.prepare_for_script();
         (self.play)(world);
@@ -97,11 +126,9 @@ use scripts;
 
 #[cfg(test)]
 fn passes(name: &str) {
-    let (plan, mut summary) = (
-        crate::Plan { script: Script::named(name), ..Default::default() },
-        crate::Summary::default(),
-    );
-    let seeds = 0..2 + crate::cores().get() as u64 / 2;
-    summary.soak(&plan, seeds, std::num::NonZeroUsize::MIN, |_, _| {});
+    let (seeds, mut summary) = (0..2 + crate::cores().get() as u64 / 2, crate::Summary::default());
+    for plan in Script::named(name).expect("there is such a script").plans() {
+        summary.soak(&plan, seeds.clone(), std::num::NonZeroUsize::MIN, |_, _| {});
+    }
     assert_eq!(summary.failed, 0, "{summary}");
 }

@@ -13,8 +13,10 @@ use service::{Call, Caller};
 
 use super::helpers::{P0, P2, append};
 use super::machines::{A4, ask_until_answered, make_change};
+use super::races::depose_a1_and_wake_it_to_a_read;
 use super::scripts;
 use crate::failure::{check, fail};
+use crate::faults::FOR_EVER;
 use crate::invariants::group;
 use crate::network::Envelope;
 use crate::nodes::{A1, A2, A3, ALL, B, B1, B2, B3, Nodes, W};
@@ -25,6 +27,7 @@ scripts![
     replica_that_is_moving_away_has_the_third_copy,
     replica_returns_to_a_recovery_entry_from_its_earlier_membership,
     acknowledgement_from_an_earlier_membership_arrives_late,
+    barrier_from_an_earlier_membership_is_acknowledged_late,
     learner_dies_for_good_as_it_is_to_replace_a_voter,
     one_of_two_stopped_machines_is_removed,
     dead_machine_is_removed_while_the_other_site_serves_alone,
@@ -119,6 +122,33 @@ fn acknowledgement_from_an_earlier_membership_arrives_late(world: &mut World) {
     world.wait(1..=2);
     world.repair_links();
     world.expect("a2 has caught up", |world| world.view(A2.id()).has_caught_up());
+}
+
+/// a1 leads again when the late acknowledgements arrive. They must not release the reads that it
+/// receives afterwards.
+fn barrier_from_an_earlier_membership_is_acknowledged_late(world: &mut World) {
+    world.quiesce();
+    world.hold(|packet| packet.goes(ALL, A1) && is(packet, PacketKind::Acknowledgement, P0));
+    world.read(A1);
+    world.wait(100..=120);
+    world.hold(|_| false);
+    move_away(world, P0, A1, B2);
+    move_back(world, P0, A1);
+    world.reconnect(B2, ALL);
+    world.reach("a1 leads the usual voters again", |world| {
+        world.p0_replica(A1).leads
+            && world.voters(P0) == Some(world.usual_voters(P0))
+            && world.is_normal()
+    });
+    world.wait_about_a_second();
+    for voter in [A2, B1, B2] {
+        let late = world.release(|packet| packet.goes(voter, A1));
+        world.require(&format!("{voter}'s acknowledgement reaches a1"), late > 0);
+    }
+    world.wait(20..=30);
+    world.hold(|packet| packet.goes(ALL, A1));
+    world.pause(A1, FOR_EVER);
+    depose_a1_and_wake_it_to_a_read(world);
 }
 
 /// With the learner a3 dead, a1 must keep its vote, so its move cannot finish. That must not

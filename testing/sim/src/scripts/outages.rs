@@ -171,14 +171,14 @@ fn site_dies_while_the_other_sites_voters_lag(world: &mut World) {
 /// Some partitions are left with only one voter and the witness. The witness does not issue a grant
 /// that would help only the other partitions.
 fn site_and_another_machine_die_at_once(world: &mut World) {
-    world.kill(B | A3);
+    world.kill(B | world.a_voter_of_site_a());
     world.expect_refusal_at(A);
 }
 
 /// The grant must go to the site that has all its machines.
 fn link_is_cut_as_a_machine_dies(world: &mut World) {
     world.cut(A, B);
-    world.kill(A3);
+    world.kill(world.a_voter_of_site_a());
     world.expect_service_at(B);
 }
 

@@ -288,7 +288,7 @@ fn read_at_a_leader_that_slept(world: &mut World) {
     depose_a1_and_wake_it_to_a_read(world);
 }
 
-fn depose_a1_and_wake_it_to_a_read(world: &mut World) {
+pub fn depose_a1_and_wake_it_to_a_read(world: &mut World) {
     world.pay_until_settled(B1);
     world.require("a1 believes that it leads", world.p0_replica(A1).leads);
     world.read(A1);

@@ -4,6 +4,7 @@
 //! When a script ends, the lost machines are emptied and must rejoin.
 
 use ledger::AdminAction;
+use node::Message;
 use recovery::{Plan, Refusal};
 use replication::{GroupId, Site};
 use service::{BadCursor, Call, Caller, Cursor, FeedQuery, Reply};
@@ -49,7 +50,7 @@ scripts![
     lost_site_that_returns_with_its_disks_serves_nothing,
     lost_holder_that_restarts_serves_nothing,
     survivors_volume_from_before_the_recovery_does_not_start,
-    claim_from_the_old_ledger_has_no_effect,
+    transfer_from_the_old_ledger_has_no_effect,
     cursor_from_a_history_that_was_given_up_is_refused,
     read_after_a_lossy_recovery_shows_every_credit_that_it_has_acknowledged,
     replacement_that_only_lost_machines_knew_of_is_made_again,
@@ -76,9 +77,10 @@ fn recovery_without_two_voters_after_a_power_failure_loses_nothing(world: &mut W
 }
 
 fn recovery_without_a_site_and_another_machine_keeps_every_commit(world: &mut World) {
-    world.kill(B | A3);
+    let lost = B | world.a_voter_of_site_a();
+    world.kill(lost);
     world.expect_refusal_at(A);
-    recover_every_commit(world, B | A3);
+    recover_every_commit(world, lost);
 }
 
 fn recovery_without_a_site_and_the_witness_keeps_every_commit(world: &mut World) {
@@ -356,14 +358,14 @@ fn survivors_volume_from_before_the_recovery_does_not_start(world: &mut World) {
     world.expect_service();
 }
 
-/// The late claim says how far the archive was searched for its ID, but that offset refers to an
+/// The late request says how far the archive was searched for its ID, but that offset refers to an
 /// archive that no longer exists.
-fn claim_from_the_old_ledger_has_no_effect(world: &mut World) {
+fn transfer_from_the_old_ledger_has_no_effect(world: &mut World) {
     world.quiesce();
     cut_off_site_b(world);
     (0..150).for_each(|_| world.pay_until_settled(A1));
     world.wait(50..=60);
-    world.hold(|packet| packet.goes(A2, A1) && packet.kind().is_none());
+    world.hold(|packet| packet.goes(A2, A1) && matches!(packet.message, Message::Commands(..)));
     let call = world.pay(A2);
     world.wait(60..=70);
     lose_the_holder(world);
@@ -377,7 +379,7 @@ fn claim_from_the_old_ledger_has_no_effect(world: &mut World) {
     world.reach("a1 leads again", |world| world.p0_replica(A1).leads);
     world.wait(50..=60);
     let late = world.release(|_| true);
-    world.require("the old claim arrives", late > 0);
+    world.require("the old request arrives", late > 0);
 }
 
 /// The new history has a posting that the reader has not seen, but has fewer postings than the
@@ -402,8 +404,7 @@ fn cursor_from_a_history_that_was_given_up_is_refused(world: &mut World) {
     check!(reply == Reply::BadCursor(BadCursor::Lost), "the old cursor is told {reply:?}");
 }
 
-/// Site B has both votes of a transfer, but has lost the entry in which the credit's partition
-/// logged that it expects the credit.
+/// Site B has the entry of an acknowledged transfer, but lacks that epoch in the credit's log.
 fn read_after_a_lossy_recovery_shows_every_credit_that_it_has_acknowledged(world: &mut World) {
     world.quiesce();
     world.evict(Site::B);
