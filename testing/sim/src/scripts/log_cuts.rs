@@ -2,7 +2,7 @@
 //! must cut them and have some epochs executed again.
 
 use ledger::{DeclineReason, Epoch, Outcome, PartitionId, Transfer};
-use node::CallId;
+use node::{CallId, Time};
 use recovery::Plan;
 use replication::{LogCut, Site};
 use service::{Call, Caller};
@@ -11,6 +11,7 @@ use super::degraded::cut_off_site_b;
 use super::helpers::{P0, P1, P2, append};
 use super::recoveries::recover;
 use super::scripts;
+use crate::clock::ms;
 use crate::failure::check;
 use crate::faults::BadDisk;
 use crate::invariants::group;
@@ -20,6 +21,7 @@ use crate::world::World;
 
 scripts![
     recovery_does_not_reopen_an_epoch_that_a_log_skipped,
+    replica_that_lags_behind_a_leader_with_a_slow_clock_states_a_true_time,
     recovery_drops_a_lost_credit_from_every_replica,
     recovery_does_not_execute_an_epoch_that_another_log_has_on_one_disk,
     later_recoveries_keep_the_first_cut,
@@ -282,4 +284,27 @@ fn receipted(world: &World, node: Nodes, partition: PartitionId) -> Option<Epoch
 
 fn cut_of(plan: &Plan) -> LogCut {
     *plan.start.topology.log_cuts().last().expect("a recovery cuts the logs")
+}
+
+/// The leader allows a replica to lag by some hundreds of milliseconds on its own clock, which here
+/// are many seconds. A recovery would tell the members that nothing before the noted time is lost.
+fn replica_that_lags_behind_a_leader_with_a_slow_clock_states_a_true_time(world: &mut World) {
+    world.quiesce();
+    // The other nodes would otherwise replace a1, because its heartbeats become too rare.
+    world.setup.tuning.replication.heartbeat_interval = ms(5);
+    world.restart(ALL);
+    world.reach("a1 leads again", |world| world.is_normal() && world.p0_replica(A1).leads);
+    world.set_clock_rate(A1.id(), 5);
+    world.hold(|packet| append(packet, ALL, B3) && packet.partition() == Some(P0));
+    for _ in 0..45 {
+        world.pay_until_settled(B2);
+        world.run(ms(100));
+        let noted = world.machine(B3.id()).disk.contents.metadata.up_to_date.as_ref();
+        let at = Time::from_secs(noted.map_or(0, |note| note.at));
+        let (promised, last) =
+            (world.invariants.committed_before(P0, at), world.p0_replica(B3).last);
+        check!(promised <= Some(last), "b3 claims to have everything from before {at:?}");
+    }
+    world.set_clock_rate(A1.id(), 100);
+    world.resume();
 }

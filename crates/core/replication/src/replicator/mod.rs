@@ -233,8 +233,14 @@ impl Replicator {
             .replicas
             .iter()
             .filter(|replica| topology.group_config(replica.group).data().has(me));
-        let stored = own.map(|replica| (replica.group, replica.committed_and_durable())).collect();
-        Some(UpToDate { at, stored })
+        let stored = own.map(|replica| (replica.group, replica.committed_and_durable()));
+        let note = UpToDate { at, stored: stored.collect() };
+        // The leader judges by its own clock who has caught up. If that clock runs slowly, it allows
+        // a lag of seconds, and the note would promise entries that this disk lacks.
+        let has_all = |(&group, &index)| {
+            self.cluster.newest_leader(group).is_some_and(|(_, it)| it.committed.index <= index)
+        };
+        note.stored.iter().all(has_all).then_some(note)
     }
 
     /// Sets which nodes are drained and which site is evicted. This is not stored, so the caller
