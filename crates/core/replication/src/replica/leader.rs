@@ -215,7 +215,7 @@ impl Replica {
             let applies = status.is_some_and(|status| status.applied >= leader.horizons[0]);
             applies && follower.matched >= leader.horizons[0]
         };
-        let witness = (leader.gate.acknowledged > 0).then_some(self.group_config.witness);
+        let witness = leader.gate.has_position().then_some(self.group_config.witness);
         let keeping_up = leader.followers.iter().filter(keeps_up).map(|follower| follower.node);
         let caught_up =
             keeping_up.chain(witness).chain([self.me]).collect::<NodeSet>() & leader.listening;

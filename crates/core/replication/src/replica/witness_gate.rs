@@ -17,6 +17,7 @@ use std::time::Duration;
 use super::Replica;
 use crate::cluster_view::ClusterView;
 use crate::liveness::clock::Time;
+use crate::log_id::LogId;
 use crate::packet::Message;
 use crate::rules::Rule;
 use crate::topology::NodeId;
@@ -36,6 +37,12 @@ pub struct WitnessGate {
 }
 
 impl WitnessGate {
+    /// Whether the witness has stored the position of any entry. Until it has, its disk looks like an
+    /// empty one, and the group could not resume after a power loss without one of its members.
+    pub fn has_position(&self) -> bool {
+        self.acknowledged > LogId::ORIGIN.index
+    }
+
     pub fn acknowledge(&mut self, index: u64) {
         self.acknowledged = self.acknowledged.max(index);
     }
@@ -83,7 +90,7 @@ impl Replica {
         let relied_on = opening.filter(|&opening| opening <= max_index);
         let awaited =
             max_index > committed || relied_on.is_some_and(|opening| opening > gate.acknowledged);
-        let wait = if awaited || gate.acknowledged == 0 {
+        let wait = if awaited || !gate.has_position() {
             2 * cluster.answer_time(witness)
         } else {
             REFRESH_EVERY
