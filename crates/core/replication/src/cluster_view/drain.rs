@@ -67,8 +67,8 @@ impl ClusterView {
         // Just after a start, this node has not yet heard from the nodes that could take its
         // clients.
         let is_relieved =
-            self.now() < self.tuning.no_quorum_after || self.peers.alive().iter().any(relieves);
-        self.is_evicted(site) || !is_fit && is_relieved
+            || self.now() < self.tuning.no_quorum_after || self.peers.alive().iter().any(relieves);
+        self.is_evicted(site) || !is_fit && is_relieved()
     }
 
     /// Both sites, with the one that should preferably get a grant first.
