@@ -74,6 +74,21 @@ receipts for ever. We first meant to slow those entries down, which would have b
 does not move while the leader waits. The simulator's check changed in the same way, and allows as many unstable entries with commands as before. The script is
 `commands_are_logged_although_stability_always_trails_by_the_bound`.
 
+## The first 100,000 seeds of each size
+
+At `27c2a31`, 100,000 seeds with three machines a site and 100,000 with six had about 35 failures, from five causes. A few hundred seeds had shown none of them.
+
+| Seeds | What happened | The fix |
+|---|---|---|
+| About 30, such as 1406 and 44444 | The run did not finish. The seed had drawn a slow catch-up rate and rare checkpoints, so each replica that moved replayed the whole log, which had grown during the move before it. The two-phase commit had passed with these settings, because its logs grew more slowly under a light load | A checkpoint is due before the log since the last one would take four seconds to send. We first changed the simulator so that it drew no such settings. That made the seeds pass too, and we took it back, because the test had been right about the old design |
+| 6899 | **A wrong answer.** A feed cursor from a history that a recovery had given up got one more page before it was refused. Its partition had been asked again after the others had filled the page, took no postings, and so compared no checksum | The checksum is always compared |
+| 66609, six machines | **A false statement.** A dry run said that nothing before a certain time could be lost, and something was. The leader's clock ran at 5%, so it called a replica caught up that lagged by seconds | A replica notes that it is up to date only if it also has the leader's last reported commit |
+| 85141, six machines | A new cluster said `normal` while the witness had stored no position of one group. After a power loss its disk looked empty, so the group waited for an absent machine | The witness counts as caught up only once it has a position. This has no script, because scripts begin after the first commits |
+| 57019 | The simulator reported a fork that was none. It took an entry on a half-converted disk for an entry of the old ledger with the same index and term | The checks ignore such a disk |
+
+One of 96 seeds of `follower_that_takes_a_corrupt_verdict_halts` also failed, because the script had corrupted a message that the replica no longer needed.
+It now corrupts only one that the replica still awaits.
+
 ## Corrupt memory
 
 The scripts in `scripts/corruptions.rs` flip a bit in a balance, or reverse a verdict as it arrives, at a follower and at a leader. The node must

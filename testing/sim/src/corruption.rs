@@ -7,10 +7,11 @@
 use std::fmt::Display;
 
 use ledger::{AccountId, PartitionId};
-use node::Message;
+use node::{Delivery, Message};
 use replication::NodeId;
 
 use crate::failure::check;
+use crate::machine::Process;
 use crate::network::Envelope;
 use crate::nodes::name;
 use crate::trace::say;
@@ -44,14 +45,22 @@ impl World<'_> {
         self.machine(node).process.as_ref().is_some_and(|it| it.memory == Memory::Corrupt)
     }
 
-    /// Corrupts a packet as it arrives, if its receiver awaits a verdict and it holds one.
+    /// Corrupts a packet as it arrives, if that is due and it holds a verdict that the receiver will
+    /// use. A replica ignores one that it has taken already, for example from a receipt.
     pub fn corrupt_if_due(&mut self, envelope: &mut Envelope) {
+        let node = envelope.to;
+        let is_due = |process: &Process| process.memory == Memory::AwaitsVerdict;
+        let corrupt = |Delivery { stream, first, messages }: &mut Delivery| {
+            let awaited = self.executor(node, stream.to).and_then(|it| it.awaited(stream.from));
+            let taken = awaited.and_then(|it| it.0.checked_sub(first.0)).unwrap_or(u64::MAX);
+            messages.iter_mut().skip(taken as usize).any(|it| it.corrupt_verdict())
+        };
         if let Message::Deliveries(deliveries) = &mut envelope.message
-            && let Some(process) = &mut self.machine_mut(envelope.to).process
-            && process.memory == Memory::AwaitsVerdict
-            && deliveries.iter_mut().flat_map(|it| &mut it.messages).any(|it| it.corrupt_verdict())
+            && self.machine(node).process.as_ref().is_some_and(is_due)
+            && deliveries.iter_mut().any(corrupt)
         {
-            process.memory = Memory::Corrupt;
+            self.machine_mut(node).process.as_mut().expect("it is running").memory =
+                Memory::Corrupt;
         }
     }
 
