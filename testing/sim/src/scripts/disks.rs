@@ -36,6 +36,7 @@ scripts![
     unreadable_archive_doubles_nothing,
     leaders_gateway_serves_although_its_archive_is_unreadable,
     gateway_serves_although_its_archive_is_stalled,
+    lookups_pass_over_a_replica_that_is_copying,
 ];
 
 fn leader_has_a_bad_disk(world: &mut World) {
@@ -368,4 +369,25 @@ fn gateway_serves_although_its_archive_is_stalled(world: &mut World) {
     world.stall_archive(B3.id(), ms(8000));
     world.run(ms(4000));
     world.expect_service_at(B3);
+}
+
+/// The nearest other replica to b2 is b3, which has an empty disk. Its lookups are true, but are too
+/// old to show that an ID is new.
+fn lookups_pass_over_a_replica_that_is_copying(world: &mut World) {
+    world.setup.tuning.replication.retain_absent_bytes = 500;
+    world.setup.tuning.checkpoint_after_bytes = 500;
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.kill(B3);
+    world.wait(3000..=3100);
+    world.swap_disk(B3.id(), BadDisk::Empty);
+    world.start(B3);
+    let is_copying =
+        |world: &World| world.machine(B3.id()).disk.any(|task| matches!(task, Task::Fetch { .. }));
+    world.reach("b3 copies a partition", is_copying);
+    let ends = world.now + ms(4000);
+    world.machine_mut(B3.id()).disk.end_fetch_at(ends);
+    world.damage_disk(B2.id(), 100);
+    world.expect_service_at(B2);
+    world.require("b3 still copies", is_copying(world));
 }

@@ -131,8 +131,10 @@ impl Node {
     }
 }
 
-/// The working replica that comes after `me`, by distance from the gateway. The last has none, so a
-/// request that no replica can answer does not circle.
+/// The replica that comes after `me`, by distance from the gateway. The last has none, so a request
+/// that no replica can answer does not circle.
+///
+/// It must be caught up. The lookups of one that is far behind are too old to show that an ID is new.
 fn next_replica(
     replicator: &Replicator,
     partition: PartitionId,
@@ -141,5 +143,5 @@ fn next_replica(
 ) -> Option<NodeId> {
     let replicas = replicator.topology().replicas_by_distance(gateway, group(partition));
     let mut further = replicas.into_iter().skip_while(|&node| node != me).skip(1);
-    further.find(|&node| replicator.is_listening(node, group(partition)))
+    further.find(|&node| replicator.is_caught_up(node, group(partition)))
 }
