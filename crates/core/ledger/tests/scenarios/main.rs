@@ -13,6 +13,7 @@ mod receipts;
 mod replica;
 mod times;
 mod transfers;
+mod upgrades;
 
 use meridian_ledger::{
     ArchiveBatch, ArchiveOffset, Balance, CutoffNumber, OpeningResult, Placement, Posting, Record,
