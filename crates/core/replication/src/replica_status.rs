@@ -37,8 +37,7 @@ pub struct ReplicaStatus {
     /// The index of its newest checkpoint.
     pub checkpoint: u64,
     pub backlog: Backlog,
-    /// See [`crate::Replicator::set_execution_lags`].
-    pub execution_lags: bool,
+    pub execution: ExecutionHealth,
     /// If it is fetching a checkpoint, an index that the checkpoint will reach. Otherwise 0.
     pub fetching: u64,
     /// Whether it can acknowledge nothing until it has fetched a checkpoint.
@@ -89,6 +88,17 @@ impl PeerCommits {
         let site = group_config.site_of(node)?;
         Some((site as usize, group_config.ranked(site).iter().position(|&it| it == node)?))
     }
+}
+
+/// What the caller says about its execution of a replica's committed entries.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ExecutionHealth {
+    /// Whether it executes them much later than another replica does. Such a replica gives up its
+    /// leadership, and none is transferred to it.
+    pub lags: bool,
+    /// Whether it takes no more work until another replica confirms its results. If it leads, the
+    /// cluster is reported as unavailable. No decision depends on this.
+    pub unconfirmed: bool,
 }
 
 /// How much is committed and waits to be applied.

@@ -247,8 +247,8 @@ impl EventLoop {
                 Effect::Halt(partition, divergence) => {
                     return Err(divergence).with_context(|| {
                         format!(
-                            "stopping, as this node's replica of partition {} may be corrupt; a \
-                             restart executes its log again from the last checkpoint",
+                            "stopping, as this node's replica of partition {} may be corrupt; see \
+                             \"When a node halts\" in docs/runbook.md",
                             partition.0
                         )
                     });

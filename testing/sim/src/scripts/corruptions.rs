@@ -6,6 +6,8 @@
 
 use service::{Call, Caller};
 
+use super::degraded::lose_site_b_and_a3;
+use super::disks::expect_wait_for_a_confirmation;
 use super::helpers::{P0, P1, append};
 use super::scripts;
 use crate::failure::check;
@@ -20,6 +22,8 @@ scripts![
     follower_that_takes_a_corrupt_verdict_halts,
     leader_that_takes_a_corrupt_verdict_halts,
     corrupt_leader_that_hears_no_other_result_logs_no_receipt,
+    two_followers_with_the_same_wrong_result_halt_nobody_else,
+    last_two_replicas_decide_nothing_while_they_disagree,
 ];
 
 fn follower_with_a_corrupt_balance_halts(world: &mut World) {
@@ -74,6 +78,35 @@ fn corrupt_leader_that_hears_no_other_result_logs_no_receipt(world: &mut World) 
     world.require("a1 still leads", world.p0_replica(A1).leads);
     world.repair_links();
     expect_halt(world, A1);
+}
+
+/// Two replicas compute the same wrong result if they take their messages from one corrupt sender.
+/// Their reports reach the healthy replicas before any other does.
+fn two_followers_with_the_same_wrong_result_halt_nobody_else(world: &mut World) {
+    world.quiesce();
+    let (corrupt, account) = (B1 | B3, world.clients.workload.probe_account(P0));
+    corrupt.iter().for_each(|node| world.corrupt_balance(node, account));
+    world.hold(move |packet| {
+        packet.goes(DATA - corrupt, ALL) && matches!(packet.message, node::Message::Progress(..))
+    });
+    world.pay_until_settled(A2);
+    world.wait(30..=40);
+    world.repair_links();
+    world.expect("both have halted", |world| (world.running() & corrupt).is_empty());
+    world.resume();
+}
+
+/// Nothing shows which of the two is wrong, so every further answer could be a wrong one.
+fn last_two_replicas_decide_nothing_while_they_disagree(world: &mut World) {
+    lose_site_b_and_a3(world);
+    world.stop_load();
+    world.wait(300..=400);
+    world.corrupt_balance(A2.id(), world.clients.workload.probe_account(P0));
+    world.pay_until_settled(A1);
+    world.expect_refusal_at(A1);
+    expect_wait_for_a_confirmation(world, A2);
+    world.restart(A2);
+    world.resume();
 }
 
 /// The load is stopped, because the corrupt node would give its own clients wrong answers until it

@@ -44,7 +44,7 @@ pub fn lose_site_b(world: &mut World) {
     world.wait(50..=100);
 }
 
-fn lose_site_b_and_a3(world: &mut World) {
+pub fn lose_site_b_and_a3(world: &mut World) {
     lose_site_b(world);
     world.kill(A3);
     world.expect_voters(A1 | A2 | W);

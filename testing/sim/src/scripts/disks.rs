@@ -1,6 +1,8 @@
 //! Scripts with disks that are old, empty, slow or hung, and with interrupted state transfers.
 
-use super::degraded::{cut_off_site_b, lose_site_b};
+use service::Mode;
+
+use super::degraded::{cut_off_site_b, lose_site_b, lose_site_b_and_a3};
 use super::helpers::{P0, P1};
 use super::scripts;
 use crate::clock::ms;
@@ -32,6 +34,7 @@ scripts![
     leaders_leave_a_hung_disk,
     leader_has_a_stalled_archive,
     replica_with_a_stalled_archive_is_elected,
+    only_other_replica_has_a_stalled_archive,
     leader_is_copying_another_partition,
     unreadable_archive_doubles_nothing,
     leaders_gateway_serves_although_its_archive_is_unreadable,
@@ -284,6 +287,26 @@ fn replica_with_a_stalled_archive_is_elected(world: &mut World) {
     world.kill(A1);
     elect_in_p0(world, A2);
     world.expect_service_at(DATA - A1 - A2);
+}
+
+/// Every partition has a leader that can commit, but no receipt can be logged. An operator must be
+/// able to see that the ledger has stopped, and why.
+fn only_other_replica_has_a_stalled_archive(world: &mut World) {
+    let bounds = &mut world.setup.tuning.bounds;
+    (bounds.unarchived_bytes, bounds.unstable_epochs) = (2000, 64);
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    lose_site_b_and_a3(world);
+    world.stall_archive(A2.id(), ms(10_000));
+    expect_wait_for_a_confirmation(world, A2);
+}
+
+pub fn expect_wait_for_a_confirmation(world: &mut World, asked: Nodes) {
+    world.expect("the status says that a result is not confirmed", |world| {
+        let status = world.node(asked.id()).expect("it is running").status();
+        status.mode == Mode::Unavailable
+            && status.waiting_for.iter().any(|line| line.contains("to confirm"))
+    });
 }
 
 /// Stalls the node's archive for longer than the script lasts, and runs until its replica of partition

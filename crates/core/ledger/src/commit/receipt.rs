@@ -71,7 +71,7 @@ pub enum Divergence {
     Message,
     #[error("this replica's result for epoch {0} differs from the one in its log")]
     Receipt(Epoch),
-    #[error("this replica's result for epoch {0} differs from those of two other replicas")]
+    #[error("this replica's result for epoch {0} differs from those of most other replicas")]
     Outvoted(Epoch),
     #[error("the messages that the partitions received in epoch {0} are not those that were sent")]
     Traffic(Epoch),

@@ -3,6 +3,9 @@
 //! Invariant: a leader logs a receipt only once another replica has reported the same digest.
 //! Otherwise a leader with corrupt memory would make its result the truth, and every healthy replica
 //! would stop.
+//!
+//! Invariant: a leader logs nothing while another replica contradicts it and none confirms it. One
+//! of the two is giving its clients wrong answers, and would otherwise give more.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +23,8 @@ pub(super) struct Confirmations {
     early: BTreeMap<NodeId, (Epoch, ExecutionDigest, Time)>,
     /// For each replica, the latest epoch after which it had another digest.
     contradicted: BTreeMap<NodeId, Epoch>,
+    /// The time since which this replica has had a result that is not confirmed, and none has been.
+    unconfirmed_since: Option<Time>,
 }
 
 impl Confirmations {
@@ -41,10 +46,18 @@ impl Confirmations {
         self.early.values().map(|&(.., arrived)| arrived).min()
     }
 
-    /// Compares the reports for the epochs that have finished here. If two replicas contradict this
-    /// one and none agrees with it, it must stop, since it may be a leader that holds up the ledger.
-    pub fn compare(&mut self, executor: &Executor) -> Result<(), Divergence> {
-        let finished = executor.partition().epoch();
+    pub fn unconfirmed_since(&self) -> Option<Time> {
+        self.unconfirmed_since
+    }
+
+    /// Whether another replica had a different result, and none has had the same one.
+    pub fn is_contradicted(&self) -> bool {
+        !self.contradicted.is_empty()
+    }
+
+    /// Compares the reports for the epochs that have finished here.
+    pub fn compare(&mut self, executor: &Executor, now: Time) {
+        let (finished, before) = (executor.partition().epoch(), self.confirmed);
         for (peer, (epoch, digest, _)) in
             self.early.extract_if(.., |_, report| report.0 <= finished)
         {
@@ -55,10 +68,22 @@ impl Confirmations {
                 None => {}
             }
         }
-        self.contradicted.retain(|_, epoch| *epoch > self.confirmed.max(executor.receipted()));
+        let agreed = self.confirmed.max(executor.receipted());
+        self.contradicted.retain(|_, epoch| *epoch > agreed);
+        let since = self.unconfirmed_since.filter(|_| self.confirmed == before);
+        self.unconfirmed_since = (agreed < finished).then(|| since.unwrap_or(now));
+    }
+
+    /// Fails if most of the partition's `working` replicas contradict this one.
+    ///
+    /// Two are not always enough. They may both have taken a message from one corrupt sender, and
+    /// their reports may arrive before those of the healthy replicas.
+    pub fn check_majority(&self, working: impl FnOnce() -> usize) -> Result<(), Divergence> {
         match self.contradicted.values().nth(1) {
-            Some(&epoch) => Err(Divergence::Outvoted(epoch)),
-            None => Ok(()),
+            Some(&epoch) if 2 * self.contradicted.len() > working() => {
+                Err(Divergence::Outvoted(epoch))
+            }
+            _ => Ok(()),
         }
     }
 }

@@ -149,8 +149,14 @@ impl Replica {
         let has_receipts = leader.receipted < goals.stable.min(self.confirmations.confirmed())
             && leader.logged <= self.ledger().epoch();
         let doublings = (unexecuted_epochs(&self.executor) / 2).min(DOUBLINGS_MAX);
-        ((has_commands || has_receipts) && replicator.takes_proposals(group(self.id)))
+        ((has_commands || has_receipts) && self.may_log(replicator))
             .then(|| leader.logged_at + interval * (1 << doublings))
+    }
+
+    /// A log that stands still stops every partition, which is the aim while this replica's result is
+    /// in dispute: see `confirmations`.
+    fn may_log(&self, replicator: &Replicator) -> bool {
+        replicator.takes_proposals(group(self.id)) && !self.confirmations.is_contradicted()
     }
 
     /// The epoch of the last entry in the log, if this replica leads.
@@ -169,13 +175,13 @@ impl Replica {
         replicator: &mut Replicator,
         now: Time,
     ) -> bool {
+        if !self.may_log(replicator) {
+            return false;
+        }
         let Self { executor, bounds, backlog, confirmations, .. } = self;
         let Some(leader) = self.leader.as_mut().filter(|leader| leader.logged < epoch) else {
             return false;
         };
-        if !replicator.takes_proposals(group(self.id)) {
-            return false;
-        }
         let time = time();
         let admits = time.is_some() && leader.admits_commands(executor, bounds);
         let commands = if admits { backlog.take(bounds) } else { Vec::new() };

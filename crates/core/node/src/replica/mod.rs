@@ -20,7 +20,7 @@ use ledger::{
     Advance, AuditAction, Command, DecisionNotice, Divergence, Event, Executor, Partition,
     PartitionId, PassMessage, Step,
 };
-use replication::{NodeId, NodeSet, Replicator};
+use replication::{ExecutionHealth, NodeId, NodeSet, Replicator};
 
 use self::confirmations::Confirmations;
 use self::leader::{Backlog, Leader};
@@ -34,6 +34,8 @@ pub(crate) type Replicas = BTreeMap<PartitionId, Replica>;
 
 /// What an epoch counts for against the work of one poll, in addition to its transfers.
 const EPOCH_WEIGHT: usize = 4;
+/// A shorter wait for another replica to confirm a result is not reported to the operators.
+const CONFIRMATION_OVERDUE_AFTER: Time = Time::from_secs(1);
 
 #[derive(Debug)]
 pub(crate) struct Replica {
@@ -153,7 +155,15 @@ impl Replica {
             self.note_committed(index, &entry, payload.len(), replicator);
             self.executor.commit(entry)?;
         }
-        self.confirmations.compare(&self.executor)
+        self.confirmations.compare(&self.executor, outbox.now);
+        // A committed receipt shows whether a follower is right. A leader that is wrong would log none.
+        if self.leader.is_some() {
+            self.confirmations.check_majority(|| {
+                let replicas = replicator.topology().replicas(group(self.id)).into_iter();
+                replicas.filter(|&node| replicator.is_caught_up(node, group(self.id))).count()
+            })?;
+        }
+        Ok(())
     }
 
     fn has_enough_to_replay(&self) -> bool {
@@ -223,10 +233,20 @@ impl Replica {
         outbox.respond(origin, response);
     }
 
+    /// Whether the lack of a confirmation has stopped the ledger, if this replica leads. A
+    /// contradiction does that at once, and silence does once too many epochs have no receipt.
+    fn has_stopped_for_a_confirmation(&self, now: Time) -> bool {
+        let Self { confirmations, executor, bounds, .. } = self;
+        let unreceipted = executor.logged().since(executor.receipted());
+        confirmations.unconfirmed_since().is_some_and(|at| now >= at + CONFIRMATION_OVERDUE_AFTER)
+            && (confirmations.is_contradicted() || unreceipted >= bounds.unstable_epochs)
+    }
+
     pub fn tick(&mut self, replicator: &mut Replicator, tuning: &Tuning, outbox: &mut Outbox) {
         let is_long_ago = |since| outbox.now >= since + tuning.replication.failure_timeout;
         let lags = self.confirmations.behind_since().is_some_and(is_long_ago);
-        replicator.set_execution_lags(group(self.id), lags);
+        let unconfirmed = self.has_stopped_for_a_confirmation(outbox.now);
+        replicator.set_execution(group(self.id), ExecutionHealth { lags, unconfirmed });
         self.backlog.expire(outbox.now.saturating_sub(tuning.resend_after));
         self.expire_requests(outbox.now.saturating_sub(tuning.call_deadline));
         self.serve_waiting_requests(outbox);

@@ -71,7 +71,7 @@ impl Replica {
                 && cluster.status(node, self.group).is_some_and(|status| {
                     status.voters.incoming.has(node)
                         && status.backlog == Backlog::Small
-                        && !status.execution_lags
+                        && !status.execution.lags
                         && cluster.could_commit(self.group, node, status)
                 })
         };
@@ -100,7 +100,7 @@ impl Replica {
         // Only the leader logs receipts, and it admits no commands while its execution is behind, so
         // it would hold up the whole ledger. A new leader may lag only because the old one died, so
         // it first waits for a transferee that has followed it for a while.
-        if self.execution_lags {
+        if self.execution.lags {
             let steady = leader.caught_up_for(tuning.failure_timeout, cluster.now());
             if let Some(transferee) = first(transferees & steady) {
                 return Some((transferee, "this replica executes its log too slowly"));

@@ -47,7 +47,7 @@ use crate::failover::restart_recovery::RestartRecovery;
 use crate::log::Log;
 use crate::log::config::{Applied, LogConfig};
 use crate::log_id::LogId;
-use crate::replica_status::{Backlog, ReplicaStatus};
+use crate::replica_status::{Backlog, ExecutionHealth, ReplicaStatus};
 use crate::topology::group_config::GroupConfig;
 use crate::topology::{GroupId, NodeId, Site, Topology};
 use crate::writer::AfterSync;
@@ -69,8 +69,7 @@ pub struct Replica {
     /// The index of the last control entry that has taken effect since this replica started.
     last_control: u64,
     acks: Acks,
-    /// See [`crate::Replicator::set_execution_lags`].
-    pub execution_lags: bool,
+    pub execution: ExecutionHealth,
     /// For each node, the incarnation in its newest committed recovery entry, and that entry's
     /// position.
     recovery_entries: BTreeMap<NodeId, (u64, LogId)>,
@@ -113,7 +112,7 @@ impl Replica {
             log_config,
             last_control: 0,
             acks: Acks::default(),
-            execution_lags: false,
+            execution: ExecutionHealth::default(),
             recovery_entries: BTreeMap::new(),
             restart_recovery: RestartRecovery::begin(group),
             has_had_leader: false,
@@ -221,7 +220,7 @@ impl Replica {
             applied: self.log().applied().index,
             checkpoint: self.catch_up.checkpoint,
             backlog: self.backlog(cluster),
-            execution_lags: self.execution_lags,
+            execution: self.execution,
             fetching: self.catch_up.fetching.unwrap_or(0),
             needs_checkpoint: self.catch_up.needs.is_some(),
             voters: self.log_config.voters,

@@ -20,6 +20,7 @@ use crate::liveness::clock::Time;
 use crate::log::config::Applied;
 use crate::offline::UpToDate;
 use crate::replica::Replica;
+use crate::replica_status::ExecutionHealth;
 use crate::status::events::EventLogger;
 use crate::status::overview::{self, Overview};
 use crate::status::routes::{Route, Routes};
@@ -172,11 +173,10 @@ impl Replicator {
         self.replicas.get_mut(group)?.next_committed(&self.cluster)
     }
 
-    /// Says whether the caller executes the group's entries much later than another replica does. Such
-    /// a replica gives up its leadership, and none is transferred to it.
-    pub fn set_execution_lags(&mut self, group: GroupId, lags: bool) {
+    /// Says how well the caller's execution of the group's entries is going.
+    pub fn set_execution(&mut self, group: GroupId, health: ExecutionHealth) {
         if let Some(replica) = self.replicas.get_mut(group) {
-            replica.execution_lags = lags;
+            replica.execution = health;
         }
     }
 

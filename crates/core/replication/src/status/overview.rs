@@ -21,7 +21,7 @@ pub enum Mode {
     Degraded,
     /// One site holds the grant, and the other is on its way back.
     Recovering,
-    /// Some group has no leader that this node can use.
+    /// Some group has no leader that this node can use, or has one whose results nobody confirms.
     Unavailable,
 }
 
@@ -69,8 +69,11 @@ pub fn overview(cluster: &ClusterView) -> Overview {
         cluster.topology().nodes().map(|node| node_overview(cluster, node)).collect();
     let groups: Vec<_> =
         cluster.topology().groups().map(|group| group_overview(cluster, group)).collect();
-    let leaderless = groups.iter().any(|group| group.leader.is_none());
-    let mode = if leaderless { Mode::Unavailable } else { serving_mode(cluster) };
+    let is_stopped = |group: &GroupOverview| {
+        group.leader.is_none() || unconfirmed_leader(cluster, group.group).is_some()
+    };
+    let mode =
+        if groups.iter().any(is_stopped) { Mode::Unavailable } else { serving_mode(cluster) };
     let mut waiting_for = obstacles(cluster);
     waiting_for.extend(absentees(cluster, &nodes, mode));
     waiting_for.extend(cluster.site_to_evict().map(|site| eviction(cluster, site)));
@@ -149,11 +152,20 @@ fn group_overview(cluster: &ClusterView, group: GroupId) -> GroupOverview {
     }
 }
 
-/// Why the groups without a leader have none. Groups with the same reason share a line.
+/// The group's leader, if it could commit but waits for another replica to confirm its results.
+fn unconfirmed_leader(cluster: &ClusterView, group: GroupId) -> Option<NodeId> {
+    let (leader, status) = cluster.serving_leader(group)?;
+    status.execution.unconfirmed.then_some(leader)
+}
+
+/// Why the groups that do not serve have stopped. Groups with the same reason share a line.
 pub fn obstacles(cluster: &ClusterView) -> Vec<String> {
     let mut groups_by_reason = BTreeMap::<_, Vec<_>>::new();
-    let is_stopped =
-        |&group: &GroupId| is_shut_out(cluster, group) || cluster.serving_leader(group).is_none();
+    let is_stopped = |&group: &GroupId| {
+        is_shut_out(cluster, group)
+            || cluster.serving_leader(group).is_none()
+            || unconfirmed_leader(cluster, group).is_some()
+    };
     for group in cluster.topology().groups().filter(is_stopped) {
         groups_by_reason.entry(obstacle(cluster, group)).or_default().push(group.0.to_string());
     }
@@ -177,6 +189,9 @@ fn obstacle(cluster: &ClusterView, group: GroupId) -> String {
             "site {holder}, which holds the grant: {} cannot be reached",
             names(group_config.site(holder))
         );
+    }
+    if let Some(leader) = unconfirmed_leader(cluster, group) {
+        return format!("another replica to confirm {}'s results", cluster.topology().name(leader));
     }
     if cluster.data_statuses(group).next().is_none() {
         return format!("{} to make contact", names(group_config.data()));
