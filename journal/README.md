@@ -119,6 +119,7 @@ These ten decisions explain the system, and are best read in this order.
 - [97 A recovery keeps the requests that it cannot judge, even if that decides an ID anew](decisions/97-recovery-keeps-undecided-requests.md)
 - [101 A disaster recovery requires a witness, which may be empty](decisions/101-recovery-requires-a-witness.md)
 - [108 A disaster recovery cuts all logs at one epoch, and records the cut in the topology](decisions/108-recovery-cuts-the-logs-at-one-epoch.md)
+- [116 A recovery skips ahead in the topology's versions, and changes the operator's file last](decisions/116-recovery-skips-versions-and-records-last.md)
 
 ### Testing
 

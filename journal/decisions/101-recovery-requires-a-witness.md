@@ -1,6 +1,6 @@
 # 101 A disaster recovery requires a witness, which may be empty
 
-**Status:** Current. It supersedes "A lost witness does not block service" in [87](87-offline-recovery-with-a-new-ledger-id.md), and the 180 ms rule of [91](91-realistic-disks-in-the-simulator.md).
+**Status:** Current. It supersedes "A lost witness does not block service" in [87](87-offline-recovery-with-a-new-ledger-id.md), and the 180 ms rule of [91](91-realistic-disks-in-the-simulator.md). [116](116-recovery-skips-versions-and-records-last.md) changes how a new witness's `since` is chosen.
 
 - After a recovery without the witness, a site whose disks all went back to that time could serve a fork. It was the last known way to lose a transfer that a protocol can prevent.
 - `meridian recover` now refuses to run without a witness, and a restarted node always waits for one. The flag and the timeout that made the exception are deleted.

@@ -187,7 +187,7 @@ impl World<'_> {
         (name(node).to_owned(), self.topology.machine(node).expect("it is in the cluster").since)
     }
 
-    fn new_address(&mut self) -> Address {
+    pub fn new_address(&mut self) -> Address {
         let host = self.rng.nonce();
         Address { api: format!("{host:x}:1"), peer: format!("{host:x}:2") }
     }

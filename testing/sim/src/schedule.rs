@@ -140,8 +140,11 @@ pub fn random_faults(
             }
             world.connect_zombie(reachable);
         }
-        if recoveries {
-            world.check_dry_runs();
+        if recoveries
+            && let Some(lost) = world.check_dry_runs()
+            && world.rng.percent(50)
+        {
+            world.recover_at_once(lost);
         }
         if recoveries && world.rng.percent(recovery_percent) {
             let began = world.now;

@@ -4,6 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledger::Epoch;
 use replication::offline::{DiskSummary, Grant, GroupStart, LogSummary, NewStart, NodeSet};
@@ -35,6 +36,26 @@ pub struct Roster {
     pub machines: Vec<Machine>,
 }
 
+impl Roster {
+    /// Chooses the `since` of a witness that is installed for a recovery. The random part keeps two
+    /// choices apart if the clock is wrong.
+    pub fn since_of_new_witness(&self, unix_time: Duration, random: u64) -> u64 {
+        const RANDOM_RANGE: u64 = 1_000_000;
+        self.unused_version(unix_time) + random % RANDOM_RANGE
+    }
+
+    /// A version of the topology that is later than this file's, and than any that it has missed.
+    ///
+    /// A machine is identified by the version in which it joined, and the lost machines may have
+    /// used the next numbers already. Two witnesses with one identity could each give the grant to
+    /// a different site. So this skips ahead to the time in microseconds, which is below 2^53 and
+    /// therefore exact in JSON.
+    fn unused_version(&self, unix_time: Duration) -> u64 {
+        let listed = self.machines.iter().map(|machine| machine.since).fold(self.version, u64::max);
+        1 + listed.max(unix_time.as_micros() as u64)
+    }
+}
+
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum Refusal {
     #[error("no survivor has any data; restore a backup instead")]
@@ -44,6 +65,13 @@ pub enum Refusal {
          {name} as lost, and keep a copy of the directory, since it may hold transfers that were given up"
     )]
     OtherLedger { name: String, found: Uuid, ledger: Uuid },
+    #[error(
+        "the survivors were sealed for a recovery from ledger {found}, and none of them has the data of ledger \
+         {ledger}, which this cluster file names. Keep their data directories, and bring back a machine that has \
+         been converted. If none is left, run this command with the cluster file of ledger {found}, which gives up \
+         anything that ledger {ledger} has settled"
+    )]
+    NoneConverted { found: Uuid, ledger: Uuid },
     #[error(
         "{name} belongs to ledger {found}, which has replaced the one in this cluster file; get the current \
          cluster file, and try again"
@@ -90,6 +118,7 @@ impl Plan {
     /// `ledger` is the new ID, which must be later than any in `roster` and `folders`.
     pub fn new(roster: &Roster, folders: &Folders, ledger: Uuid) -> Result<Self, Refusal> {
         let old_ledger = roster.ledger;
+        check_some_are_converted(old_ledger, folders)?;
         check_ledgers(old_ledger, folders)?;
         let mut survivors = Survivors::new(roster, folders)?;
         let kept = survivors.choose_logs()?;
@@ -115,8 +144,8 @@ impl Plan {
             emptied: survivors.emptied(group),
         };
         let groups = survivors.topology.groups().zip(&kept.logs).map(start).collect();
-        let topology =
-            (&*survivors.topology, survivors.machines.clone(), 1 + version.max(roster.version));
+        let version = roster.unused_version(time_of(ledger)).max(1 + version);
+        let topology = (&*survivors.topology, survivors.machines.clone(), version);
         let risks = [Risk::assess(&survivors, &kept), untold_risk(folders, old_ledger)];
         let risk = risks.into_iter().flatten().min_by_key(|risk| risk.since);
         // This refusal comes last, so that nobody installs a witness only to be refused again.
@@ -139,6 +168,12 @@ impl Plan {
     }
 }
 
+/// The Unix time at which a ledger ID was made.
+fn time_of(ledger: Uuid) -> Duration {
+    let (seconds, nanoseconds) = ledger.get_timestamp().map_or((0, 0), |it| it.to_unix());
+    Duration::new(seconds, nanoseconds)
+}
+
 /// All the folders with data must be of `ledger`. Recovering an earlier ledger would give up,
 /// without any warning, all that its successor has settled. A later one may be serving, which the
 /// operator's file would not show.
@@ -150,6 +185,18 @@ pub(crate) fn check_ledgers(ledger: Uuid, folders: &Folders) -> Result<(), Refus
         Some((name, found)) if found > ledger => Err(Refusal::NewerLedger { name, found }),
         Some((name, found)) => Err(Refusal::OtherLedger { name, found, ledger }),
         None => Ok(()),
+    }
+}
+
+/// If only earlier ledgers' folders are left, sealed ones may be the survivors of an interrupted
+/// recovery. The advice of [`Refusal::OtherLedger`] would then give up the last copies of the data.
+fn check_some_are_converted(ledger: Uuid, folders: &Folders) -> Result<(), Refusal> {
+    let with_data = || folders.values().filter(|folder| !folder.is_blank());
+    match with_data().filter(|folder| folder.sealed).filter_map(|folder| folder.ledger).max() {
+        Some(found) if with_data().all(|folder| folder.ledger < Some(ledger)) => {
+            Err(Refusal::NoneConverted { found, ledger })
+        }
+        _ => Ok(()),
     }
 }
 
@@ -359,8 +406,8 @@ fn reconcile(topology: &Topology, roster: &Roster) -> Result<BTreeMap<NodeId, Ma
             Some(_) => return Err(Refusal::StaleClusterFile(known.name)),
             None => Machine { leaving: true, ..known.clone() },
         };
-        // A witness that was replaced for this recovery is in the file alone. The file's version
-        // may still be the lower one, because moves and earlier recoveries do not rewrite it.
+        // A witness that was replaced for this recovery is in the file alone, and has not raised the
+        // file's version.
         let is_new_witness = known.location == Location::Witness && machine.since > known.since;
         differences.extend((machine != known && !is_new_witness).then_some(known.name));
         machines.insert(node, machine);

@@ -1,7 +1,7 @@
 //! The order of a recovery's steps.
 //!
 //! ```text
-//!   inspect -> dry run -> confirm -> seal all -> plan -> adopt on all -> convert each -> start
+//!   inspect -> dry run -> confirm -> seal all -> plan -> adopt on all -> convert each -> record -> start
 //!                                                                        ^ the commit point
 //! ```
 //! Until one folder has stored the plan, the command can be run again with any list of lost
@@ -10,6 +10,10 @@
 //!
 //! Invariant: every survivor is sealed, and has the new ID in its cluster file, before any folder
 //! is converted. So no survivor serves the old ledger while the new one can serve.
+//!
+//! Invariant: the operator's cluster file gets the new ID only once that ledger can serve, or has
+//! run. Until then the few folders that have the plan may be lost, and the others must still be
+//! recovered as the old ledger.
 
 use replication::{GroupId, Location, Machine};
 use uuid::Uuid;
@@ -154,8 +158,8 @@ fn has_run(plan: &Plan, folders: &Folders) -> bool {
 
 /// Whether the plan's survivors are all converted, and one of them still has each log that it kept.
 ///
-/// A witness that has been replaced since the plan was made is not one of its survivors, although
-/// it has the same name. The plan's topology would shut it out, so only a second recovery helps.
+/// An earlier or a later witness than the plan's is not one of its survivors, although it has the
+/// same name. The plan's topology would shut it out, so only a second recovery helps.
 fn can_serve(plan: &Plan, roster: &Roster, folders: &Folders) -> bool {
     let topology = &plan.start.topology;
     let is_kept = |group| {
@@ -163,12 +167,12 @@ fn can_serve(plan: &Plan, roster: &Roster, folders: &Folders) -> bool {
         logs.any(|log| log.committed >= topology.group_config(group).changed_at)
     };
     let witness = topology.machine(topology.group_config(GroupId(0)).witness);
-    let is_later_witness = |listed: &Machine| {
-        witness.is_some_and(|planned| listed.name == planned.name && listed.since > planned.since)
+    let is_other_witness = |listed: &Machine| {
+        witness.is_some_and(|planned| listed.name == planned.name && listed.since != planned.since)
     };
     folders.keys().eq(plan.survivors.keys())
         && folders.values().all(|folder| folder.ledger == Some(plan.ledger) && !folder.sealed)
-        && !roster.machines.iter().any(is_later_witness)
+        && !roster.machines.iter().any(is_other_witness)
         && topology.groups().all(is_kept)
 }
 
@@ -211,8 +215,7 @@ fn convert<M: Machines>(
     is_stored: bool,
 ) -> Result<Folders, M::Error> {
     machines.perform(names, &Step::Adopt { plan: plan.clone().into(), is_stored })?;
-    let converted = machines.perform(names, &Step::Convert(plan.clone().into()))?;
-    machines.record(plan).map(|()| converted)
+    machines.perform(names, &Step::Convert(plan.clone().into()))
 }
 
 fn start<M: Machines>(
@@ -220,5 +223,6 @@ fn start<M: Machines>(
     plan: Box<Plan>,
     names: &[String],
 ) -> Result<Outcome, Stop<M::Error>> {
+    machines.record(&plan).map_err(Stop::Failed)?;
     machines.perform(names, &Step::Start).map(|_| Outcome::Recovered(plan)).map_err(Stop::Failed)
 }

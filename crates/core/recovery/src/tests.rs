@@ -2,6 +2,7 @@
 //! running nodes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledger::Epoch;
 use replication::offline::{DiskSummary, Grant, LogSummary, NodeSet, UpToDate, Voters};
@@ -219,6 +220,30 @@ fn a_witness_that_only_the_cluster_file_lists_is_taken_even_if_the_files_version
 }
 
 #[test]
+fn two_witnesses_that_are_installed_from_copies_of_one_cluster_file_are_told_apart() {
+    let since =
+        |seconds, random| roster().since_of_new_witness(Duration::from_secs(seconds), random);
+    let now = 1_800_000_000;
+    assert!(since(now, 999_999) < since(now + 1, 0) && since(now, u64::MAX) < 1 << 53);
+    assert_ne!(since(0, 41), since(0, 42));
+
+    let mut roster = roster();
+    roster.machines[6].since = since(now, 0);
+    assert!(roster.since_of_new_witness(Duration::ZERO, 0) > since(now, 0));
+    // A node ignores a peer until it has stored the version in which that peer joined.
+    let plan = Plan::new(&roster, &folders(nodes("b1 b2 b3"), Some(Site::A)), NEW).unwrap();
+    assert!(plan.start.topology.version() >= since(now, 0));
+}
+
+/// The lost machines may have made any number of changes that neither a survivor nor the file shows.
+#[test]
+fn a_new_ledger_does_not_count_through_the_versions_that_the_lost_machines_may_have_used() {
+    let id = uuid::Builder::from_unix_timestamp_millis(1_800_000_000_123, &[0; 10]).into_uuid();
+    let plan = Plan::new(&roster(), &folders(nodes("b1 b2 b3"), Some(Site::A)), id).unwrap();
+    assert_eq!(plan.start.topology.version(), 1_800_000_000_123_001);
+}
+
+#[test]
 fn a_grant_that_only_the_witness_knows_of_is_a_risk() {
     let mut folders = folders(nodes("b1 b2 b3 witness"), None);
     folders.get_mut("witness").unwrap().disk.grant =
@@ -414,6 +439,20 @@ fn folders_of_a_ledger_that_has_been_replaced_are_not_recovered() {
     assert_eq!(refusal, Err(Refusal::OtherLedger { name: "a1".into(), found: OLD, ledger: NEW }));
 }
 
+/// The operator's file has the new ID from a converted machine, which has been lost since.
+#[test]
+fn sealed_folders_are_not_called_given_up_unless_another_has_the_new_ledgers_data() {
+    let mut folders = folders(nodes("b1 b2 b3"), Some(Site::A));
+    folders.values_mut().for_each(|folder| folder.sealed = true);
+    let roster = Roster { ledger: NEW, ..roster() };
+    let refusal = |folders: &Folders| Plan::new(&roster, folders, Uuid::max()).unwrap_err();
+    assert_eq!(refusal(&folders), Refusal::NoneConverted { found: OLD, ledger: NEW });
+
+    folders.get_mut("b3").unwrap().ledger = Some(NEW);
+    let given_up = Refusal::OtherLedger { name: "b1".into(), found: OLD, ledger: NEW };
+    assert_eq!(refusal(&folders), given_up);
+}
+
 #[test]
 fn changes_of_machines_that_only_the_lost_nodes_knew_of_are_made_again() {
     let (folders, mut roster) = (folders(nodes("b1 b2 b3 witness"), Some(Site::A)), roster());
@@ -505,4 +544,23 @@ fn a_resumed_recovery_does_not_take_a_directory_that_has_heard_from_a_ledger_for
         assert_eq!(machines.0["b3"], b3);
         assert!(matches!(result, Err(Stop::Failed(StepRefused::NotTheSealedFolder))), "{result:?}");
     }
+}
+
+/// The operator's file lists the witness that the plan replaced, which would exit if it were started.
+#[test]
+fn a_resumed_recovery_does_not_start_an_earlier_witness_than_its_plan_lists() {
+    let mut folders = folders(nodes("b1 b2 b3"), Some(Site::A));
+    let mut with_new_witness = roster();
+    with_new_witness.machines[6].since = 5;
+    let plan = Plan::new(&with_new_witness, &folders, NEW).unwrap();
+    let end = plan.start.topology.group_config(GROUP).changed_at;
+    for folder in folders.values_mut() {
+        (folder.ledger, folder.plan) = (Some(NEW), Some(plan.clone().into()));
+        folder.disk.topology = Some(plan.start.topology.clone());
+        folder.disk.logs.values_mut().for_each(|log| (log.last, log.committed) = (end, end));
+    }
+    let names: Vec<_> = folders.keys().cloned().collect();
+    assert!(recover(&mut Sealing(folders.clone()), with_new_witness, &names).is_ok());
+    let result = recover(&mut Sealing(folders), roster(), &names);
+    assert!(matches!(result, Err(Stop::Refused(Refusal::StaleClusterFile(_)))), "{result:?}");
 }

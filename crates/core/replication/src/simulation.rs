@@ -15,7 +15,7 @@ use crate::replica_status::Backlog;
 use crate::replicator::Replicator;
 pub use crate::rules::Rule;
 use crate::topology::voters::NodeSet;
-use crate::topology::{GroupId, NodeId};
+use crate::topology::{GroupId, Machine, NodeId, Topology};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum PacketKind {
@@ -239,4 +239,13 @@ pub fn stored_ballot(state: Option<&[u8]>, of_witness: bool) -> (u64, Option<Nod
 /// The grant in a `LogWrite::node_state`.
 pub fn stored_grant(node_state: &[u8]) -> Grant {
     decode::<NodeState>(Some(node_state)).grant
+}
+
+impl Topology {
+    /// This topology as a machine sees it that has replaced `node` in its own cluster file alone.
+    pub fn with_replacement(mut self, node: NodeId, machine: Machine) -> Self {
+        self.version = self.version.max(machine.since);
+        self.machines.insert(node, machine);
+        self
+    }
 }

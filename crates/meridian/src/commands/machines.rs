@@ -1,5 +1,7 @@
 //! `meridian machines`
 
+use std::time::UNIX_EPOCH;
+
 use anyhow::Result;
 use client::machines::{self, MachinesError};
 use config::{Cluster, Node, NodePlan, Site};
@@ -181,9 +183,11 @@ fn replace_for_recovery(
     NewMachine { name, at, cluster }: NewMachine,
 ) -> Result<Report, MachinesError> {
     let mut cluster = cluster.load()?;
-    let earlier = cluster.file_of_earlier_topology(cluster.topology_version);
+    let earlier = cluster.file_of_earlier_topology(cluster.latest_version());
     let plan = NodePlan { name: name.clone(), site: Site::Witness, api: at.api, peer: at.peer };
-    cluster.replace_witness_offline(plan)?;
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+    let since = server::roster(&cluster).since_of_new_witness(now, rand::random());
+    cluster.replace_witness_offline(plan, since)?;
     let node = cluster.node(&name)?;
     let text = format!(
         "\

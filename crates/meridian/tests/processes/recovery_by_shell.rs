@@ -354,6 +354,73 @@ fn an_interrupted_recovery_whose_witness_is_then_lost_is_finished_with_a_new_one
     assert!(machines.is_running("witness"));
 }
 
+/// The operator puts back a file from before the second witness was installed, and installs a third.
+#[test]
+fn a_new_witness_from_an_out_of_date_cluster_file_is_never_taken_for_the_lost_one() {
+    let machines = Installation::serving();
+    assert_eq!(machines.pay(0)["outcome"], "settled");
+    let stale = machines.operators_file();
+    machines.systemctl("stop", &["witness", "a1", "a2", "a3"]);
+    machines.replace_the_witness(8);
+    machines.succeed(RECOVER);
+    let current = machines.operators_file();
+
+    machines.systemctl("stop", &SURVIVORS);
+    stale.save().unwrap();
+    machines.replace_the_witness(9);
+    let since = |file: &Cluster| file.node("witness").unwrap().since;
+    assert_ne!(since(&machines.operators_file()), since(&current));
+    machines.succeed(RECOVER);
+    assert_eq!(machines.pay(0)["replayed"], true);
+
+    // The second witness is emptied and told the new ID, and it learns that it has been replaced.
+    machines.empty("old");
+    let file = Cluster::load(&machines.path("old", "etc/meridian/cluster.json")).unwrap();
+    Cluster { id: machines.operators_file().id, ..file }.save().unwrap();
+    machines.systemctl("start", &["old"]);
+    until(|| !machines.is_running("old"));
+    assert!(fs::read_to_string(machines.path("old", "log")).unwrap().contains("has been replaced"));
+    assert_eq!(machines.pay(1)["outcome"], "settled");
+}
+
+/// If the file passed for a current one, the new ledger would list the a3 that has been replaced.
+#[test]
+fn new_witnesses_do_not_make_an_out_of_date_cluster_file_pass_for_a_current_one() {
+    let machines = Installation::serving();
+    let stale = machines.operators_file();
+    let (network, _) = stale.node("a3").unwrap().api.rsplit_once('.').unwrap();
+    machines.systemctl("stop", &["a3"]);
+    until(|| machines.run(&format!("machines replace a3 --at {network}.10")).0 == Some(0));
+    assert_eq!(machines.pay(0)["outcome"], "settled");
+    machines.systemctl("stop", &["witness", "a1", "a2"]);
+
+    stale.save().unwrap();
+    for host in [8, 9] {
+        machines.replace_the_witness(host);
+        let (status, report) = machines.run(&RECOVER.replace("--yes", "--dry-run"));
+        assert_eq!(status, Some(1), "{report}");
+        assert!(report["message"].as_str().unwrap().contains("out of date about a3"), "{report}");
+    }
+}
+
+/// The second run finishes the stored plan on the witness, and is then refused.
+#[test]
+fn the_survivors_are_recovered_after_the_loss_of_the_only_machine_that_stored_the_plan() {
+    let machines = Installation::serving();
+    assert_eq!(machines.pay(0)["outcome"], "settled");
+    machines.systemctl("stop", &SITE_A);
+    machines.systemctl("stop", &SURVIVORS);
+    for machine in SITE_B {
+        fs::write(machines.path(machine, "fail-before-Convert"), "").unwrap();
+    }
+    assert_eq!(machines.run(RECOVER).0, Some(2));
+    assert_eq!(machines.run(&RECOVER.replace("--lost a", "--lost a,b")).0, Some(1));
+
+    machines.empty("witness");
+    machines.succeed(RECOVER);
+    assert_eq!(machines.pay(0)["replayed"], true);
+}
+
 /// A concurrent recovery has written a greater ledger ID to one machine, and may go on to convert
 /// it.
 #[test]

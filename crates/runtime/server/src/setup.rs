@@ -80,13 +80,12 @@ pub(crate) fn topology(
     stored: Option<Topology>,
     host: &Host,
 ) -> Result<Topology> {
-    let listed = (cluster.topology_version == 0).then(|| initial_topology(cluster)).transpose()?;
+    let version = cluster.latest_version();
+    let listed = (version == 0).then(|| initial_topology(cluster)).transpose()?;
     ensure!(
         listed.iter().zip(&stored).all(|(listed, stored)| stored.version() > 0 || listed == stored),
         "the cluster file lists other nodes than this one's disk does, or in another order, and that cannot \
          change by hand; restore the file, and use `meridian machines`"
     );
-    Ok(stored
-        .or(listed)
-        .unwrap_or_else(|| Arc::unwrap_or_clone(host.ask_for_topology(cluster.topology_version))))
+    Ok(stored.or(listed).unwrap_or_else(|| Arc::unwrap_or_clone(host.ask_for_topology(version))))
 }

@@ -88,6 +88,12 @@ impl Cluster {
         self.file.with_extension(format!("{ledger}.json"))
     }
 
+    /// The earliest version of the topology that can have all of `nodes`. It exceeds
+    /// `topology_version` if the file lists a witness that was installed for a disaster recovery.
+    pub fn latest_version(&self) -> u64 {
+        self.nodes.iter().map(|node| node.since).fold(self.topology_version, u64::max)
+    }
+
     pub fn node(&self, name: &str) -> Result<&Node, Error> {
         self.nodes.iter().find(|node| node.name == name).ok_or_else(|| Error::UnknownNode {
             name: name.to_owned(),

@@ -69,20 +69,19 @@ impl Cluster {
     /// Gives the witness's name to a new machine in this file alone, issues its certificate, and
     /// saves the file. The cluster learns of the change from the next disaster recovery.
     ///
-    /// The machine gets a new `since`, as any replacement does. The old witness could otherwise be
-    /// given the new ledger's ID one day, and two witnesses could each grant to a different site.
-    pub fn replace_witness_offline(&mut self, plan: NodePlan) -> Result<(), Error> {
+    /// `since` must be one that no witness has had. The file's `topology_version` stays as it is,
+    /// because a higher one would hide from the recovery that the file has missed other changes.
+    pub fn replace_witness_offline(&mut self, plan: NodePlan, since: u64) -> Result<(), Error> {
         if self.node(&plan.name)?.site != Site::Witness {
             let why = format!("{} is not the witness; replace it after the recovery", plan.name);
             return Err(Error::Layout(why));
         }
         self.check_new_machine(&plan)?;
-        Self { file: self.file_of_earlier_topology(self.topology_version), ..self.clone() }
+        Self { file: self.file_of_earlier_topology(self.latest_version()), ..self.clone() }
             .save()?;
-        self.topology_version += 1;
         let NodePlan { name, api, peer, .. } = plan;
         let witness = self.nodes.iter_mut().find(|node| node.name == name).expect("it was found");
-        (witness.since, witness.api, witness.peer) = (self.topology_version, api, peer);
+        (witness.since, witness.api, witness.peer) = (since, api, peer);
         self.issue(&BTreeSet::from([Identity::Node(name)]), CERTIFICATE_DAYS)
     }
 

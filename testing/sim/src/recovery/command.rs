@@ -41,6 +41,9 @@ pub struct Attempt {
     pub lost: Nodes,
     /// Whether the operator installs no new witness, and just names the old one as lost.
     pub installs_no_witness: bool,
+    /// Whether a new witness gets an address and an identity of its own, as with `machines replace
+    /// --for-recovery`. Otherwise it takes over those of the lost one.
+    pub replaces_witness_in_file: bool,
     /// A stage and a count. The command is killed just before that stage, once it has completed the
     /// stage that many times.
     pub killed_at: Option<(Stage, usize)>,
@@ -107,13 +110,13 @@ impl World<'_> {
         mut attempt: Attempt,
         meanwhile: &mut dyn FnMut(&mut World),
     ) -> Result<Box<Plan>, Failed> {
-        let roster = attempt.file.take().unwrap_or_else(|| self.cluster_file());
-        let names = roster.machines.iter().map(|machine| machine.name.clone());
+        let mut roster = attempt.file.take().unwrap_or_else(|| self.cluster_file());
         let has_new_witness = attempt.lost.has(W.id()) && !attempt.installs_no_witness;
         let absent = if has_new_witness { attempt.lost - W } else { attempt.lost };
         if has_new_witness {
-            self.install_new_witness(roster.ledger);
+            self.install_new_witness(&mut roster, attempt.replaces_witness_in_file);
         }
+        let names = roster.machines.iter().map(|machine| machine.name.clone());
         let survivors: Vec<_> = names.filter(|name| !absent.has(node_named(name))).collect();
         let (ledger, version) = (roster.ledger.as_u128(), roster.version);
         say!(
@@ -153,6 +156,8 @@ impl World<'_> {
         self.ledgers.new_witness = None;
         self.trace.coverage.note(Seen::Recovered);
         self.trace.coverage.note_if(plan.risk.is_none(), Seen::RecoveredWithoutRisk);
+        let empties = plan.start.groups.iter().any(|group| !group.emptied.is_empty());
+        self.trace.coverage.note_if(empties, Seen::RecoveryGaveUpACopy);
         self.trace.coverage.note_if(!plan.old_ledger.is_nil(), Seen::RecoveredAgain);
     }
 
@@ -162,7 +167,11 @@ impl World<'_> {
             Failed::Killed => Seen::RecoveryKilled,
             Failed::Step(..) => Seen::RecoveryStepRefused,
             Failed::Refused(Refusal::NoData) => Seen::RecoveryRefusedForNoData,
-            Failed::Refused(Refusal::OtherLedger { .. }) => Seen::RecoveryRefusedForOtherLedger,
+            Failed::Refused(Refusal::OtherLedger { name, ledger, .. }) => {
+                self.check_is_given_up(name, &folders[name], *ledger);
+                Seen::RecoveryRefusedForOtherLedger
+            }
+            Failed::Refused(Refusal::NoneConverted { .. }) => Seen::RecoveryRefusedForOtherLedger,
             Failed::Refused(Refusal::StaleClusterFile(_) | Refusal::NewerLedger { .. }) => {
                 Seen::RecoveryRefusedForStaleFile
             }
@@ -202,9 +211,8 @@ impl Command<'_, '_> {
     fn reaches(&self, node: NodeId) -> bool {
         let listed = self.roster.machines.iter().find(|machine| machine.name == name(node));
         let new_witness = self.world.ledgers.new_witness.as_ref().filter(|_| self.is_new(node));
-        self.world.setup.nodes.has(node)
-            && listed.map(|it| it.since) == self.world.machine(node).since()
-            && new_witness.is_none_or(|it| it.since() == self.world.machine(node).since())
+        let machine = new_witness.unwrap_or(self.world.machine(node));
+        self.world.setup.nodes.has(node) && listed.map(|it| it.since) == machine.since()
     }
 
     /// Whether the name stands for a new witness that has not been started.
@@ -292,6 +300,9 @@ impl Machines for Command<'_, '_> {
     /// the machines differently is declined.
     fn confirm(&mut self, plan: &Plan) -> Result<bool, Failed> {
         self.begin(Stage::Confirm)?;
+        if self.is_new(W.id()) {
+            self.world.check_lists_the_new_witness(plan);
+        }
         Ok(plan.start.topology.nodes().all(|node| plan.start.topology.name(node) == name(node)))
     }
 

@@ -96,7 +96,8 @@ impl World<'_> {
                 // On an empty directory, one of the cluster's initial nodes starts with the initial
                 // topology. Any other node asks a peer for the topology.
                 if machine.topology.version() > 0 {
-                    machine.topology = (*plan.start.topology).clone();
+                    let own = machine.topology.machine(node).expect("it lists itself").clone();
+                    machine.topology = (*plan.start.topology).clone().with_replacement(node, own);
                 }
             }
             Step::Convert(plan) => {

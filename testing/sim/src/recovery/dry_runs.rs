@@ -19,7 +19,10 @@ use crate::world::World;
 const LISTS: usize = 24;
 
 impl World<'_> {
-    pub fn check_dry_runs(&mut self) {
+    /// Returns a list of lost machines for which the plan gives up a survivor's copy of a partition,
+    /// if it finds one. A random list seldom does that.
+    pub fn check_dry_runs(&mut self) -> Option<Nodes> {
+        let mut gives_up_a_copy = None;
         let machines = self.setup.nodes.those(|node| self.is_of_active(node));
         let folders: Vec<_> =
             machines.iter().map(|node| (node, self.inspect_directory(node))).collect();
@@ -34,18 +37,22 @@ impl World<'_> {
                 chosen.map(|(node, it)| (name(*node).to_owned(), it.clone())).collect();
             folders.entry(name(W.id()).to_owned()).or_default();
             match Plan::new(&roster, &folders, Uuid::max()) {
-                Ok(plan) => self.check_dry_run(&plan, survivors),
+                Ok(plan) => {
+                    self.check_dry_run(&plan, survivors);
+                    if plan.start.groups.iter().any(|group| !group.emptied.is_empty()) {
+                        gives_up_a_copy = Some(self.setup.nodes - survivors);
+                    }
+                }
                 Err(Refusal::WouldNotAddUp { behind, .. }) => {
                     self.check_refusal(PartitionId(behind), &folders)
                 }
                 Err(_) => {}
             }
         }
+        gives_up_a_copy
     }
 
     pub fn check_dry_run(&mut self, plan: &Plan, survivors: Nodes) {
-        let empties = plan.start.groups.iter().any(|group| !group.emptied.is_empty());
-        self.trace.coverage.note_if(empties, Seen::DryRunGaveUpACopy);
         let safe_before = match &plan.risk {
             Some(risk) => Time::from_secs(risk.since.unwrap_or(0)),
             None if survivors.iter().any(|node| self.is_rolled_back(node)) => return,

@@ -26,7 +26,8 @@ use crate::world::World;
 pub const FIRST_LEDGER: Uuid = Uuid::nil();
 
 pub struct Ledgers {
-    /// The newest ledger whose recovery plan has been stored on some machine.
+    /// The newest ledger whose recovery plan has been stored on some machine, unless
+    /// `forget_lost_plan` has gone back to an earlier one.
     pub current: Uuid,
     /// The ledger whose records are in the world's fields at this moment.
     pub active: Uuid,
@@ -45,8 +46,6 @@ pub struct Ledgers {
     pub(super) late_steps: Vec<(NodeId, Step)>,
     /// A witness that has been installed for a recovery, and has not been started yet.
     pub(super) new_witness: Option<Machine>,
-    /// New witnesses that the operator stopped using before any recovery had started them.
-    pub(super) unused_witnesses: Vec<Machine>,
     /// The witness that a new one most recently replaced.
     pub(super) lost_witness: Option<Machine>,
 }
@@ -77,7 +76,6 @@ impl Ledgers {
             converting: Nodes::default(),
             late_steps: Vec::new(),
             new_witness: None,
-            unused_witnesses: Vec::new(),
             lost_witness: None,
         }
     }
@@ -124,6 +122,27 @@ impl World<'_> {
         let belongs =
             |machine: &Machine| machine.ledger == self.ledgers.active && machine.can_start();
         self.setup.nodes.those(|node| !belongs(self.machine(node)))
+    }
+
+    /// Returns the machines that have stored the plan of the current ledger.
+    pub fn holders_of_the_plan(&self) -> Nodes {
+        self.setup.nodes.those(|node| self.stored_plan(node) == Some(self.ledgers.current))
+    }
+
+    /// Returns to the newest plan that a machine still has, if every copy of a later one has been
+    /// lost before its ledger had a leader. A real operator would never hear of that one again.
+    pub(super) fn forget_lost_plan(&mut self) {
+        let stored = self.setup.nodes.iter().filter_map(|node| self.stored_plan(node)).max();
+        if let Some(earlier) = stored.filter(|&stored| stored < self.ledgers.current)
+            && !self.invariants.any_leader_was_elected()
+        {
+            self.move_on_to(earlier);
+        }
+    }
+
+    /// Returns the ledger ID in the plan that this machine has stored.
+    fn stored_plan(&self, node: NodeId) -> Option<Uuid> {
+        self.machine(node).disk.contents.metadata.plan.as_ref().map(|plan| plan.ledger)
     }
 
     /// Returns the machines whose disks `may_lose_disk` does not allow to be lost, because its
@@ -184,7 +203,11 @@ impl World<'_> {
         self.kill(self.setup.nodes - listed);
         self.setup.nodes = listed;
         for node in topology.nodes() {
-            if self.machine(node).since() != topology.machine(node).map(|machine| machine.since) {
+            let since = topology.machine(node).map(|machine| machine.since);
+            let awaits_start = |new: &Machine| new.id == node && new.since() == since;
+            if self.machine(node).since() != since
+                && !self.ledgers.new_witness.as_ref().is_some_and(awaits_start)
+            {
                 self.swap_disk(node, BadDisk::Empty);
                 let (ledger, lost) =
                     (self.ledgers.current, mem::take(&mut self.machine_mut(node).lost));

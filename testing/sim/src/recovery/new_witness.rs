@@ -6,11 +6,12 @@
 
 use std::mem;
 
-use recovery::{Folder, Step};
-use uuid::Uuid;
+use recovery::{Folder, Plan, Roster, Step};
+use replication::Location;
 
 use super::command::{Failed, Stage};
 use crate::coverage::Seen;
+use crate::failure::check;
 use crate::faults::BadDisk;
 use crate::machine::Machine;
 use crate::nodes::W;
@@ -18,36 +19,48 @@ use crate::trace::say;
 use crate::world::World;
 
 impl World<'_> {
-    /// Does nothing if an earlier run of the command has left a new witness that is not started.
-    pub(super) fn install_new_witness(&mut self, ledger: Uuid) {
-        let listed = self.machine(W.id());
-        if self.ledgers.new_witness.as_ref().is_none_or(|it| it.since() != listed.since()) {
-            let machine = Machine::new(W.id(), &self.setup, listed.topology.clone(), false);
-            self.set_new_witness_aside();
-            self.ledgers.new_witness = Some(Machine { ledger, ..machine });
-            say!(self, Events, "a new witness is installed, and not started");
+    /// Installs a new witness, unless an earlier run of the command has left one that is not
+    /// started. If the witness has an identity of its own, `file` lists it afterwards.
+    pub(super) fn install_new_witness(&mut self, file: &mut Roster, replaces_in_file: bool) {
+        let (lost, place) = (self.machine(W.id()), place_of_witness(file));
+        let (lost_since, mut topology) = (lost.since(), lost.topology.clone());
+        if self.ledgers.new_witness.as_ref().is_none_or(|it| it.since() < lost_since) {
+            if replaces_in_file {
+                let is_old = Some(file.machines[place].since) != lost_since;
+                self.trace.coverage.note_if(is_old, Seen::WitnessReplacedInAnOldFile);
+                let since = file.since_of_new_witness(self.now, self.rng.nonce());
+                let address = Some(self.new_address());
+                let entry = replication::Machine { since, address, ..file.machines[place].clone() };
+                topology = topology.with_replacement(W.id(), entry);
+            }
+            let machine = Machine::new(W.id(), &self.setup, topology, false);
+            say!(self, Events, "a new witness is installed since {:?}", machine.since());
+            self.ledgers.new_witness = Some(Machine { ledger: file.ledger, ..machine });
+        }
+        let new = self.ledgers.new_witness.as_ref().expect("it has been installed");
+        if replaces_in_file || new.since() != lost_since {
+            file.machines[place] = new.topology.machine(W.id()).expect("it lists itself").clone();
         }
     }
 
-    /// The operator stops using the new witness. Its machine stays switched off, with its disk.
-    pub(super) fn set_new_witness_aside(&mut self) {
-        self.ledgers.unused_witnesses.extend(self.ledgers.new_witness.take());
+    /// Returns the newest cluster file from before the present witness was installed.
+    pub(super) fn file_with_an_earlier_witness(&self) -> Option<Roster> {
+        let present = self.machine(W.id()).since();
+        let is_earlier =
+            |file: &&Roster| Some(file.machines[place_of_witness(file)].since) < present;
+        self.ledgers.files.iter().rfind(is_earlier).cloned()
     }
 
-    /// If only a new witness has stored the current ledger's plan, makes the next run of the command
-    /// use that witness, and returns true. A run with any other witness knows nothing of the plan.
-    pub(super) fn return_to_the_witness_with_the_plan(&mut self) -> bool {
-        let current = self.ledgers.current;
-        let has_plan = |machine: &Machine| {
-            machine.disk.contents.metadata.plan.as_ref().is_some_and(|plan| plan.ledger == current)
-        };
-        if self.setup.nodes.iter().any(|node| has_plan(self.machine(node))) {
-            return false;
-        }
-        self.set_new_witness_aside();
-        let unused = &mut self.ledgers.unused_witnesses;
-        self.ledgers.new_witness = unused.iter().position(has_plan).map(|at| unused.remove(at));
-        self.ledgers.new_witness.is_some()
+    /// A plan that took the new witness for the lost one would keep the lost one's address, and
+    /// its ledger would accept both.
+    pub(super) fn check_lists_the_new_witness(&self, plan: &Plan) {
+        let new = self.ledgers.new_witness.as_ref().expect("it has been installed");
+        let [planned, installed] =
+            [&*plan.start.topology, &new.topology].map(|it| it.machine(W.id()));
+        check!(
+            planned == installed,
+            "the plan lists {planned:?}, and the witness is {installed:?}"
+        );
     }
 
     /// Like [`Self::perform_step`].
@@ -96,4 +109,9 @@ impl World<'_> {
         mem::swap(present, other);
         mem::swap(&mut present.lost, &mut other.lost);
     }
+}
+
+fn place_of_witness(file: &Roster) -> usize {
+    let place = file.machines.iter().position(|machine| machine.location == Location::Witness);
+    place.expect("every cluster file lists a witness")
 }

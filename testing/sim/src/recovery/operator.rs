@@ -42,7 +42,10 @@ impl World<'_> {
             (4 * u32::from(witness_may_return), Act::BringBackLostWitness),
         ]);
         match act {
-            Act::Recover => self.run_command_at_random(fault),
+            Act::Recover => {
+                let lost = self.choose_lost();
+                self.run_command_at_random(lost, fault);
+            }
             Act::DeliverLateStep => self.deliver_late_step(),
             Act::Rejoin => {
                 let some = Nodes(self.rng.nonce() | self.rng.nonce());
@@ -60,18 +63,20 @@ impl World<'_> {
 
     /// Finishes any interrupted recovery, following the advice in each refusal. Then empties the
     /// machines that are outside the ledger, and lets them rejoin it.
+    ///
+    /// A new witness that has not been started is lost, even if it has the only copy of a plan.
     pub fn finish_recoveries(&mut self) {
         self.ledgers.late_steps.clear();
-        let (mut failures, mut lost) = (Vec::new(), Nodes::default());
+        self.ledgers.new_witness = None;
+        let mut failures = Vec::new();
         while self.ledgers.is_unfinished {
             if failures.len() > 2 * self.setup.possible_nodes.count() {
                 fail!(Stuck, "the recovery cannot be finished: {failures:?}");
             }
             self.install_listed_machines();
-            let attempt = Attempt { lost, ..Attempt::default() };
-            let Err(failed) = self.attempt_recovery(attempt) else { break };
+            let Err(failed) = self.attempt_recovery(Attempt::default()) else { break };
             match &failed {
-                _ if lost.is_empty() && self.return_to_the_witness_with_the_plan() => lost = W,
+                Failed::Declined => self.forget_lost_plan(),
                 Failed::Refused(Refusal::OtherLedger { name, .. }) => {
                     self.rejoin(node_named(name).into())
                 }
@@ -86,8 +91,16 @@ impl World<'_> {
         self.start(ALL);
     }
 
-    fn run_command_at_random(&mut self, fault: &mut dyn FnMut(&mut World)) {
-        let lost = self.choose_lost();
+    /// Cuts the power, so that the disks stay as a dry run has just found them, and runs the command.
+    pub fn recover_at_once(&mut self, lost: Nodes) {
+        self.kill(ALL);
+        self.run_command_at_random(lost, &mut |_| {});
+    }
+
+    fn run_command_at_random(&mut self, lost: Nodes, fault: &mut dyn FnMut(&mut World)) {
+        // The worst moment for a file that lists an earlier witness is when the present one is lost.
+        let worst_file = self.file_with_an_earlier_witness().filter(|_| self.rng.percent(40));
+        let lost = if worst_file.is_some() { lost | W } else { lost };
         // The machines that are named as lost may be dead, paused, cut off, or still serving.
         match self.rng.within(0..6) {
             0..=2 => self.kill(lost),
@@ -102,13 +115,19 @@ impl World<'_> {
             Some((stage, self.rng.pick(&[0, 0, 1, 2, 3]))).filter(|_| self.rng.percent(55));
         let old_file = self.rng.within(0..self.ledgers.files.len());
         let file = self.rng.percent(15).then(|| self.ledgers.files[old_file].clone());
+        let file = worst_file.or(file);
         let (fault_percent, longest) = (self.rng.pick(&[0, 3, 15]), self.rng.pick(&[1, 10, 30]));
         if self.rng.percent(20) {
-            self.set_new_witness_aside();
+            self.ledgers.new_witness = None;
         }
-        let installs_no_witness = self.rng.percent(10);
-        let attempt =
-            Attempt { lost, installs_no_witness, killed_at, file, leaves_steps_behind: true };
+        let attempt = Attempt {
+            lost,
+            installs_no_witness: self.rng.percent(10),
+            replaces_witness_in_file: self.rng.percent(if file.is_some() { 90 } else { 40 }),
+            killed_at,
+            file,
+            leaves_steps_behind: true,
+        };
         let result = self.attempt_recovery_amid(attempt, &mut |world| {
             world.wait(0..=longest);
             if world.rng.percent(fault_percent) {
@@ -138,7 +157,13 @@ impl World<'_> {
             .setup
             .nodes
             .those(|node| self.node(node).is_none() && self.machine(node).can_start());
+        // The machines that have stored an interrupted plan may be the only ones that the operator
+        // reaches, or the very ones that are lost next.
+        let (with_plan, if_unfinished) =
+            (self.holders_of_the_plan(), u32::from(self.ledgers.is_unfinished));
         let lost = self.rng.weighted(&[
+            (2 * if_unfinished, ALL - with_plan),
+            (2 * if_unfinished, with_plan),
             (1, Nodes::default()),
             (2, one),
             (1, one | other),

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use checker::Fault;
 use ledger::PartitionId;
 use node::Time;
-use recovery::{Folders, Plan, Risk};
+use recovery::{Folder, Folders, Plan, Risk};
 use replication::offline::{GroupStart, LogSummary};
 use replication::{NodeId, Topology};
 use service::{Call, Reply};
@@ -191,6 +191,18 @@ impl World<'_> {
             !logs.any(|log| log.holds(last.unwrap_or_default())),
             "p{}: the recovery is refused, and yet a survivor has every commit",
             partition.0
+        );
+    }
+
+    /// Checks the advice to give up a directory. It is wrong if `ledger` has never had a leader, and
+    /// was planned from that very directory, which may then be the last copy of the data.
+    pub(super) fn check_is_given_up(&mut self, name: &str, folder: &Folder, ledger: Uuid) {
+        let planned = self.ledgers.origins[&ledger].plan.survivors.get(name);
+        let is_intact = folder.sealed && planned == Some(&folder.disk);
+        check!(
+            !is_intact || self.within(ledger, |world| world.invariants.any_leader_was_elected()),
+            "the operator is told to give up {name}, which is an intact survivor of ledger {}",
+            ledger.as_u128()
         );
     }
 

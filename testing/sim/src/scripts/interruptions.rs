@@ -28,6 +28,8 @@ scripts![
     site_and_witness_that_wake_before_the_plan_is_stored_lose_nothing,
     site_and_witness_that_wake_after_the_plan_is_stored_serve_within_the_stated_risk,
     plan_that_only_a_lost_machine_stored_never_takes_effect,
+    survivors_outlive_the_only_holder_of_a_plan_after_a_refused_run,
+    earlier_plan_is_finished_when_the_only_holder_of_a_later_one_is_lost,
     sealed_volume_that_returns_later_takes_nothing_back,
     sealed_volume_that_the_plan_was_not_made_from_is_not_converted,
     survivor_on_an_empty_directory_does_not_rejoin_the_old_ledger,
@@ -125,6 +127,37 @@ fn plan_that_only_a_lost_machine_stored_never_takes_effect(world: &mut World) {
         is_told || converted == W,
         "a recovery with the machine of the other ledger ends in {answer:?}"
     );
+}
+
+/// The second run names every other machine as lost. It converts the holder, and is then refused.
+fn survivors_outlive_the_only_holder_of_a_plan_after_a_refused_run(world: &mut World) {
+    world.quiesce();
+    world.kill(B3);
+    kill_recovery(world, B3, Stage::StorePlan, 1);
+    let holder = world.holders_of_the_plan();
+    let answer = world.attempt_recovery(Attempt {
+        lost: ALL - holder,
+        installs_no_witness: true,
+        ..Attempt::default()
+    });
+    check!(matches!(answer, Err(Failed::Refused(_))), "it ends in {answer:?}");
+    world.start_load();
+    recover_every_commit(world, B3 | holder);
+}
+
+/// The two plans are each on one machine, and the second was made without the holder of the first.
+fn earlier_plan_is_finished_when_the_only_holder_of_a_later_one_is_lost(world: &mut World) {
+    world.quiesce();
+    kill_recovery(world, Nodes::default(), Stage::StorePlan, 1);
+    let (first, holder) = (world.ledgers.current, world.holders_of_the_plan());
+    kill_recovery(world, holder, Stage::StorePlan, 1);
+    for node in world.holders_of_the_plan().iter() {
+        world.swap_disk(node, BadDisk::Empty);
+    }
+    world.finish_recoveries();
+    check!(world.ledgers.current == first, "the first plan has not been finished");
+    world.start_load();
+    world.expect_service();
 }
 
 /// The sealed machine is restarted on an empty directory, and the cluster returns to normal. The

@@ -121,6 +121,10 @@ fn checkpoint_arrives_after_the_log_has_passed_it(world: &mut World) {
         world.machine(B1.id()).disk.any(|task| matches!(task, Task::Fetch { .. }))
     });
     end_b1s_fetch_in(world, FOR_EVER);
+    // a2 needs a1's vote, which a1 gives only to a log that is as long as its own.
+    world.reach("a2 has all of a1's log", |world| {
+        world.p0_replica(A2).durable == world.p0_replica(A1).last
+    });
     // Only a1 and b1 are sent a2's first entry, so that entry can commit only with b1's
     // acknowledgement.
     world.hold(|packet| {

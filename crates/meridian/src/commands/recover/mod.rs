@@ -204,6 +204,8 @@ impl Machines for Operator<'_> {
             plan.ledger,
             self.verdict(plan)
         );
+        // From here on the nodes are expected to be of the plan's ledger, whatever the file says.
+        server::adopt(&mut self.cluster, plan);
         Ok(!std::mem::take(&mut self.second_follows) || self.args.yes || ask_for_confirmation())
     }
 
