@@ -97,7 +97,7 @@ taken the witness before a failover that needed it. The other three had two repl
 
 ## What we left
 
-- **One corrupt machine can still stop others.** With six machines in a site, a corrupt balance on one leader gave the other leader a wrong result in 12 of 12 runs, and such a node halts.
+- **One corrupt machine can still stop others.** With six machines in a site, a corrupt balance on one leader halted the other leader too in 24 of 24 runs, and the other ten machines took over.
   If a leader and one more replica take the same wrong message, the whole ledger stops until a disaster recovery. A unit test covers the plan of that recovery, and nothing runs it from end to end.
 - **The messages in a receipt are checked only when it is replayed.** If they are corrupted in the leader's memory, a later restart halts on them.
 - **The leader of a stalled log goes on starting epochs,** because it counts only its committed epochs as waiting. A stall of 0.6 s left about 640 epochs to execute, where the design page
