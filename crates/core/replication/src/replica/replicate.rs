@@ -203,8 +203,10 @@ impl Replica {
             term: self.raft.term,
             log,
             committed,
-            // No checkpoint can replace the entry while nothing commits, so try to read it again.
-            unreadable: self.catch_up.unreadable.filter(|_| !(starved && tick)),
+            // No checkpoint can replace the entry while nothing commits, so each tick tries to read
+            // it again. A leader that waited until its commits had stopped would hand over at the
+            // same moment, and so would each successor, for ever.
+            unreadable: self.catch_up.unreadable.filter(|_| !tick),
         };
         for follower in &mut leader.followers {
             if follower.next <= log.base().index || !leader.listening.has(follower.node) {
