@@ -182,8 +182,13 @@ func (c *Client) note(call *Call) {
 	must(c.record.WriteString(line))
 }
 
-// sendBatch makes one attempt to send a member's transfers as a batch, and records each transfer as a separate call.
 func (c *Client) sendBatch(transfers []Call, ordered bool, node string) (allFinal bool) {
+	return len(c.tryBatch(transfers, ordered, node)) == 0
+}
+
+// tryBatch makes one attempt to send a member's transfers as a batch, and records each transfer as a separate call. It
+// returns those that got no final answer.
+func (c *Client) tryBatch(transfers []Call, ordered bool, node string) (open []Call) {
 	batch := Call{Kind: "batch", Who: transfers[0].Who}
 	var bodies []string
 	for _, transfer := range transfers {
@@ -191,7 +196,7 @@ func (c *Client) sendBatch(transfers []Call, ordered bool, node string) (allFina
 		bodies = append(bodies, body)
 	}
 	batch.Ask.Body = fmt.Sprintf(`{"transfers":[%s],"ordered":%v}`, strings.Join(bodies, ","), ordered)
-	answer, allFinal := c.exchange(batch, node), true
+	answer := c.exchange(batch, node)
 	for i, transfer := range transfers {
 		transfer.Label, transfer.Node, transfer.Sent, transfer.Answered = "batch", node, answer.Sent, answer.Answered
 		transfer.Named, transfer.Ledger = answer.Named, answer.Ledger
@@ -207,10 +212,11 @@ func (c *Client) sendBatch(transfers []Call, ordered bool, node string) (allFina
 			}
 			transfer.HTTP = append(statuses[transfer.Got.Outcome], 500)[0]
 		}
-		c.note(&transfer)
-		allFinal = allFinal && transfer.final()
+		if c.note(&transfer); !transfer.final() {
+			open = append(open, transfers[i])
+		}
 	}
-	return allFinal
+	return open
 }
 
 // exchange makes one attempt, and does not record it. Unless the call names a ledger itself, the request names the one

@@ -137,6 +137,11 @@ func (d *Driver) startTraffic() {
 	}
 	suspects := nearLimits(4, 3, suspendedMember, banks[0])
 	d.repeat(1500*time.Millisecond, func() { d.suspend(suspects[0], rich) })
+	for range 2 {
+		d.repeat(150*time.Millisecond, d.payInOrder())
+	}
+	d.repeat(10*time.Second, d.payFullPayroll(true))
+	d.repeat(10*time.Second, d.payFullPayroll(false))
 	d.repeat(50*time.Millisecond, d.reconcile)
 }
 

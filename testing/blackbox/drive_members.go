@@ -211,7 +211,11 @@ func (d *Driver) nearOverflow() func() {
 		together(pour(whale, math.MaxInt64-rand.Int64N(8), &huge), pour(spring, 3, &first), pour(spring, 4, &second))
 		d.tryOnce(read(cup), d.anyNode())
 		if huge > 0 {
-			d.pay(cup, whale, huge)
+			// The debit makes room for the same credit, which is sent to the other site at once.
+			emptied := d.pay(cup, whale, huge)
+			if d.order(d.payment(whale, cup, huge), d.across(emptied.Node)).Got.Outcome == "settled" {
+				d.pay(cup, whale, huge)
+			}
 		}
 		if first+second > 0 {
 			d.pay(cup, spring, first+second)

@@ -81,6 +81,8 @@ func judgeQuickly(calls []*Call, cuts []Cut) *Verdict {
 	v.judgeLookups()
 	v.judgeStatements()
 	v.judgeTimes()
+	v.judgeBatches()
+	v.judgeService(cuts)
 	v.judgeCutoffs()
 	v.judgeChanges()
 	v.judgeAuditLog()
@@ -99,6 +101,8 @@ func (v *Verdict) require(holds bool, rule string, evidence ...any) bool {
 	}
 	return holds
 }
+
+func (v *Verdict) noteHighest(name string, value int) { v.counts[name] = max(v.counts[name], value) }
 
 // with merges in another verdict, which must be about different rules.
 func (v *Verdict) with(other *Verdict) *Verdict {
@@ -173,7 +177,7 @@ func (v *Verdict) judgeIDs(cuts []Cut) {
 		}
 	}
 	for i, cut := range cuts {
-		if cut.Out != "" {
+		if cut.Site == "" {
 			continue
 		}
 		served := map[string]int{}

@@ -15,12 +15,11 @@ type Book struct {
 	member  int
 	opening int64
 	opened  *Fate
-	// The account's credits (in) and debits (out), by the time when each was first sent, acknowledged, or seen in a
-	// feed.
-	inSent, inAcked, outSent, outAcked, outSeen Series
-	limit                                       Timeline[int64]
-	status                                      Timeline[string]
-	postings                                    []Posting // as the first reader of the feed received them
+	// The account's credits (in) and debits (out), by the time when each was first sent or acknowledged.
+	inSent, inAcked, outSent, outAcked Series
+	limit                              Timeline[int64]
+	status                             Timeline[string]
+	postings                           []Posting // as the first reader of the feed received them
 }
 
 // Series sums amounts by time. All amounts must be added before the first call of `before`.
@@ -128,13 +127,7 @@ func (v *Verdict) judgeTransfers() {
 		case "account_closed":
 			reasonIsTrue = either("closed")
 		case "overflow":
-			// A debit counts against overflow only once it is posted, which is a moment after its answer. So only the
-			// debits that a feed had already shown are subtracted.
-			room := math.MaxInt64 - f.Ask.Amount
-			reasonIsTrue = credit != nil && !atMost(credit.balance(credit.inSent.before(f.acked), credit.outSeen.before(f.sent)), room)
-			if reasonIsTrue && atMost(credit.highest(f.sent, f.acked), room) {
-				v.counts["overflows that an acknowledged debit would have averted"]++
-			}
+			reasonIsTrue = credit != nil && !atMost(credit.highest(f.sent, f.acked), math.MaxInt64-f.Ask.Amount)
 		}
 		v.require(reasonIsTrue, "API: a decline's reason is justified", f)
 	}

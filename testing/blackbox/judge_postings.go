@@ -38,7 +38,7 @@ func (v *Verdict) judgeFeeds() {
 	slices.SortStableFunc(readers, func(a, b reader) int { return isOther(a) - isOther(b) })
 	followed := map[int]bool{}
 	for _, it := range readers {
-		got := v.judgeFeed(pages[it], !followed[it.member])
+		got := v.judgeFeed(pages[it])
 		for number, book := range v.books {
 			if book.member != it.member {
 				continue
@@ -58,7 +58,7 @@ func (v *Verdict) judgeFeeds() {
 }
 
 // judgeFeed checks one reader's pages, which must be in order, and returns the postings of each account.
-func (v *Verdict) judgeFeed(pages []*Call, isFirstReader bool) map[uint64][]Posting {
+func (v *Verdict) judgeFeed(pages []*Call) map[uint64][]Posting {
 	got, seen, complete := map[uint64][]Posting{}, map[leg]bool{}, 0
 	for _, page := range pages {
 		v.require(len(page.Got.Postings) <= page.Ask.PageSize, "API: an answer has its status and its fields", page)
@@ -76,9 +76,6 @@ func (v *Verdict) judgeFeed(pages []*Call, isFirstReader bool) map[uint64][]Post
 			v.require(plus(big.NewInt(before), p.Amount).Cmp(big.NewInt(p.Balance)) == 0, "feed: the running balances are right", before, p)
 			v.require(p.Balance >= -book.highestLimit(), "P3: no account exceeds its overdraft limit", p)
 			seen[leg{p.Transfer, p.Account}], got[p.Account] = true, append(got[p.Account], p)
-			if isFirstReader && p.Amount < 0 {
-				book.outSeen.add(page.Answered, -p.Amount)
-			}
 		}
 		complete = max(complete, page.Got.CompleteThrough)
 	}

@@ -328,6 +328,7 @@ func (v *Verdict) judgeEndedLedger(calls []*Call, cuts []Cut) {
 	ended.judgeReads()
 	ended.judgeLookups()
 	ended.judgeTimes()
+	ended.judgeBatches()
 	ended.judgeChanges()
 	ended.judgeLinearizability()
 	for rule := range ended.judged {

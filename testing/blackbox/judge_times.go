@@ -1,6 +1,6 @@
 package main
 
-// The rules on settlement times. The times are compared only with each other, never with the driver's clock.
+// The rules on settlement times. Only the rule on their accuracy compares them with the driver's clock.
 
 import (
 	"cmp"
@@ -13,11 +13,20 @@ const (
 	hasOneTime        = "time: an answer, a replay, a lookup and both legs show the same"
 	timeNeverGoesBack = "time: it is not before that of a transfer acknowledged earlier"
 	postingsAreInTime = "time: an account's postings never go back"
+	timeIsAccurate    = "time: it is close to the true time, unless several clocks are wrong"
+	timeIsRestored    = "restore: a settlement time stays the same"
+
+	// One wrong clock may put a time 200 ms ahead. The rest allows for the skew between the driver and the right clocks.
+	millisAheadMax = 300
+	// The documents give no figure for this. The bound is there to catch a time that stands still.
+	millisBehindMax = 5000
 )
 
-// millis returns a time in Unix milliseconds, or a negative number if the text is not in the format of RFC 3339.
+const timeLayout = "2006-01-02T15:04:05.000Z"
+
+// millis returns a time in Unix milliseconds, or a negative number if the text is not in UTC with milliseconds.
 func millis(text string) int64 {
-	parsed, _ := time.Parse(time.RFC3339, text)
+	parsed, _ := time.Parse(timeLayout, text)
 	return parsed.UnixMilli()
 }
 
@@ -46,6 +55,38 @@ func (v *Verdict) judgeTimes() {
 		}
 	}
 	v.judgeOrderOfTimes(times)
+	v.judgeRestoredTimes(times)
+	if !*wrongClocks {
+		v.judgeAccuracyOfTimes(times)
+	}
+}
+
+func (v *Verdict) judgeAccuracyOfTimes(times map[key]string) {
+	for id, text := range times {
+		if f := v.fates[id]; f != nil && f.acked != never {
+			ahead, behind := int(millis(text)-f.acked/1e6), int(f.sent/1e6-millis(text))
+			v.noteHighest("most ms by which a time was after its first answer", ahead)
+			v.noteHighest("most ms by which a time was before its first request", behind)
+			v.require(ahead <= millisAheadMax && behind <= millisBehindMax, timeIsAccurate, text, f)
+		}
+	}
+}
+
+// judgeRestoredTimes compares the postings of each restored cluster, and its replays of the transfers that it had, with
+// the times that the original cluster gave.
+func (v *Verdict) judgeRestoredTimes(times map[key]string) {
+	for _, c := range v.byKind["restored feed"] {
+		for _, p := range c.Got.Postings {
+			if original := times[key{!p.Funding, p.Transfer}]; original != "" {
+				v.require(p.Time == original, timeIsRestored, p, original)
+			}
+		}
+	}
+	for _, c := range v.byKind["restored transfer"] {
+		if f := v.fates[key{true, c.Ask.ID}]; c.HTTP == 200 && f.acked < v.backup(c.Backup).Sent {
+			v.require(c.Got.Time == f.Got.Time, timeIsRestored, c, f)
+		}
+	}
 }
 
 // judgeOrderOfTimes goes through the transfers and fundings from the latest time to the earliest. None may have been

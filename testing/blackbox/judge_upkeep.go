@@ -1,11 +1,35 @@
 package main
 
-// Drains, evictions, machines that have gone, and `meridian verify`.
+// Drains, evictions, machines that have gone or stay down, and `meridian verify`.
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 )
+
+const resumesByItself = "P7: service resumes although a machine or the link stays down"
+
+// judgeService requires that each period in which service is promised saw a new transfer settle, and a balance read.
+func (v *Verdict) judgeService(cuts []Cut) {
+	for i, cut := range cuts {
+		if cut.MustServe == "" {
+			continue
+		}
+		firstSettled := int64(never)
+		for _, f := range v.fates {
+			if f.Got.Outcome == "settled" && f.sent > cut.From {
+				firstSettled = min(firstSettled, f.acked)
+			}
+		}
+		wasRead := slices.ContainsFunc(v.byKind["read"], func(c *Call) bool {
+			return c.HTTP == 200 && c.Sent > cut.From && c.Answered < cut.To
+		})
+		if v.require(firstSettled < cut.To && wasRead, resumesByItself, cut) {
+			v.counts[fmt.Sprintf("period %d, %s: ms until a new transfer settled", i+1, cut.MustServe)] = int((firstSettled - cut.From) / 1e6)
+		}
+	}
+}
 
 func (v *Verdict) judgeUpkeep(cuts []Cut) {
 	for _, c := range slices.Concat(v.byKind["transfer"], v.byKind["read"]) {

@@ -52,7 +52,7 @@ func startLab(dir, accounts string) *Lab {
 	csv := filepath.Join(dir, "accounts.csv")
 	check(os.WriteFile(csv, []byte(accountsHeader+accounts), 0o644))
 	cleanUp = func() { meridian("lab", "down", "--dir", lab.dir) }
-	lab.do("up", "--accounts", csv)
+	lab.do("up", "--accounts", csv, "--machines", fmt.Sprint(*machines))
 	return lab
 }
 

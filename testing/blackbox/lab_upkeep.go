@@ -3,6 +3,7 @@ package main
 // Planned maintenance on a lab, with faults in the middle of it.
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"time"
@@ -112,11 +113,11 @@ func (l *Lab) forgetAReplacement(forgetful, replaced string) {
 	l.startReplacedMachine(replaced)
 }
 
-// addAndRemove adds a fourth machine to a site, and then removes an older one. It injects faults during both sets of
+// addAndRemove adds a machine to a site, and then removes an older one. It injects faults during both sets of
 // replica moves.
 func (l *Lab) addAndRemove(node string) {
 	l.newcomers++
-	l.do("add", siteOf(node)+string(rune('3'+l.newcomers)))
+	l.do("add", fmt.Sprint(siteOf(node), *machines+l.newcomers))
 	l.accident()
 	l.leader()
 	l.briefly("wipe", "start", l.nodeIn(otherSite(node)))

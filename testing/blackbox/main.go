@@ -17,12 +17,13 @@ import (
 const usage = `Usage: audit COMMAND [OPTIONS]
 
 These commands start a lab on this machine:
-  run        run the next five commands, and then plant
+  run        run the next six commands, and then plant
   attack     attack a lab as a member, as an outsider, and through its disks
   accidents  send traffic while nodes are killed, paused, cut off, wiped and rolled back; then restore
              some backups, and check the record
   upkeep     the same, while nodes are stopped, drained, evicted, replaced, added and removed
   disks      the same, while two nodes at a time restart with empty disks or earlier copies of their disks
+  outages    the same, while everything loses power and one machine stays down
   disasters  the same, while machines are lost for good, the ledger is recovered, and the old machines return
 
 These commands are single steps, which also work on a real cluster:
@@ -41,18 +42,20 @@ Options:
 `
 
 var (
-	dir      = flag.String("dir", "", "the directory for the record, which is never deleted (default: a new temporary one)")
-	program  = flag.String("meridian", "../../target/release/meridian", "the program under test")
-	seed     = flag.Uint64("seed", uint64(time.Now().Unix()), "the random seed that chooses the faults")
-	load     = flag.Int("load", 1000, "transfers a second that `meridian bench` adds to a lab, or 0")
-	seconds  = flag.Int("seconds", 180, "how long the traffic lasts")
-	restores = flag.Int("restores", 4, "how many of the backups are restored")
-	damages  = flag.Int("damages", 30, "for attack: how many times a node is started on a damaged disk")
-	cluster  = flag.String("cluster", "", "for drive, recovered and restore: the cluster file, with members 201 to 207; 207 is revoked for good")
-	earlier  = flag.String("earlier", "", "for recovered: the cluster file from before the recovery")
-	lost     = flag.String("lost", "", "for recovered: the machines that were given up as lost and are running again, such as a1,a2,a3")
-	wasCut   = flag.Bool("cut", false, "for recovered: both sites served until the link was cut, and then the lost site served alone")
-	cleanUp  = func() {}
+	dir         = flag.String("dir", "", "the directory for the record, which is never deleted (default: a new temporary one)")
+	program     = flag.String("meridian", "../../target/release/meridian", "the program under test")
+	seed        = flag.Uint64("seed", uint64(time.Now().Unix()), "the random seed that chooses the faults")
+	load        = flag.Int("load", 1000, "transfers a second that `meridian bench` adds to a lab, or 0")
+	seconds     = flag.Int("seconds", 180, "how long the traffic lasts")
+	restores    = flag.Int("restores", 4, "how many of the backups are restored")
+	damages     = flag.Int("damages", 30, "for attack: how many times a node is started on a damaged disk")
+	cluster     = flag.String("cluster", "", "for drive, recovered and restore: the cluster file, with members 201 to 207; 207 is revoked for good")
+	earlier     = flag.String("earlier", "", "for recovered: the cluster file from before the recovery")
+	lost        = flag.String("lost", "", "for recovered: the machines that were given up as lost and are running again, such as a1,a2,a3")
+	wasCut      = flag.Bool("cut", false, "for recovered: both sites served until the link was cut, and then the lost site served alone")
+	machines    = flag.Int("machines", 3, "how many machines a lab has in each site; attack needs 3")
+	wrongClocks = flag.Bool("wrong-clocks", false, "for check: several nodes' clocks were wrong, so the settlement times need not be accurate")
+	cleanUp     = func() {}
 )
 
 func main() {
@@ -66,6 +69,7 @@ func main() {
 		"accidents": func() bool { return runWithFaults(*dir, (*Lab).accidents) },
 		"upkeep":    func() bool { return runWithFaults(*dir, (*Lab).plannedWork) },
 		"disks":     func() bool { return runWithFaults(*dir, (*Lab).badDisks) },
+		"outages":   func() bool { return runWithFaults(*dir, (*Lab).outages) },
 		"disasters": func() bool { return runWithFaults(*dir, (*Lab).disasters) },
 		"recovered": func() bool { recordRecoveryByHand(); return true },
 		"drive":     func() bool { drive(*cluster, *dir, length(), func() {}); return true },
@@ -98,6 +102,7 @@ func run() bool {
 		runWithFaults(filepath.Join(*dir, "accidents"), (*Lab).accidents) &&
 		runWithFaults(upkeep, (*Lab).plannedWork) &&
 		runWithFaults(filepath.Join(*dir, "disks"), (*Lab).badDisks) &&
+		runWithFaults(filepath.Join(*dir, "outages"), (*Lab).outages) &&
 		runWithFaults(disasters, (*Lab).disasters) &&
 		plant(readRecord(upkeep)) &&
 		plant(readRecord(disasters))

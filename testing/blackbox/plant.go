@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 )
 
 // EditedRecord is a copy of a record in which to plant an error, with the verdict on the original.
@@ -49,11 +50,68 @@ func (p *EditedRecord) rule(kind string, fits func(*Call) bool, outcome, reason 
 
 const longAgo = "2001-01-01T00:00:00.000Z"
 
-// backdate gives a declined transfer an early time wherever it is shown, so that only the order of times is wrong.
-func (p *EditedRecord) backdate(id string) {
+// redate gives a declined transfer another time wherever it is shown, so that its answers still agree.
+func (p *EditedRecord) redate(id, text string) {
 	for i, c := range p.calls {
 		if c.Ask.ID == id && c.Got.Time != "" {
-			p.own(i).Got.Time = longAgo
+			p.own(i).Got.Time = text
+		}
+	}
+}
+
+// shiftAllTimes moves the time in every transfer's answer and lookup, so that their order stays right.
+func (p *EditedRecord) shiftAllTimes(by time.Duration) {
+	for i, c := range p.calls {
+		if c.Got.Time != "" {
+			p.own(i).Got.Time = time.UnixMilli(millis(c.Got.Time)).Add(by).UTC().Format(timeLayout)
+		}
+	}
+}
+
+// spreadAPayroll gives each transfer in the answer to a payroll a time of its own.
+func (p *EditedRecord) spreadAPayroll() {
+	decided := map[int64]int{}
+	for _, c := range p.clean.byKind["transfer"] {
+		if c.Label == "batch" && c.HTTP == 200 && !c.Got.Replayed {
+			decided[c.Sent]++
+		}
+	}
+	sent := p.edit("transfer", func(c *Call) bool { return decided[c.Sent] == batchMax }).Sent
+	for i, c := range p.calls {
+		if c.Sent == sent {
+			p.own(i).Got.Time = time.UnixMilli(millis(c.Got.Time) + int64(i)).UTC().Format(timeLayout)
+		}
+	}
+}
+
+// swapOrderedPostings exchanges the IDs of two successive salaries of an ordered payroll, so the balances stay right.
+func (p *EditedRecord) swapOrderedPostings() {
+	pair := func(c *Call) (first, second int) {
+		last := map[Posting]int{}
+		for i, it := range c.Got.Postings {
+			like := Posting{Account: it.Account, Amount: it.Amount, Counterparty: it.Counterparty}
+			if before, has := last[like]; has && isInSequence(it.Transfer) {
+				return before, i
+			}
+			last[like] = i
+		}
+		return 0, 0
+	}
+	page := p.edit("feed", func(c *Call) bool { _, second := pair(c); return isLive(c) && second > 0 })
+	first, second := pair(page)
+	postings := page.Got.Postings
+	postings[first].Transfer, postings[second].Transfer = postings[second].Transfer, postings[first].Transfer
+}
+
+// stallService promises service for two seconds around a settlement, and takes away that period's answers of one kind.
+func (p *EditedRecord) stallService(kind string) {
+	middle := p.edit("transfer", func(c *Call) bool { return isRingPayment(c) && !c.Got.Replayed }).Sent
+	period := Cut{From: middle - int64(time.Second), To: middle + int64(time.Second), MustServe: "planted"}
+	p.cuts = []Cut{period}
+	for i, c := range p.calls {
+		if c.Kind == kind && c.Sent > period.From && c.Answered < period.To {
+			c = p.own(i)
+			c.HTTP, c.Got = 0, Got{}
 		}
 	}
 }
@@ -142,6 +200,10 @@ func says(text string) func(*Call) bool {
 	}
 }
 
+func isOrdered(fits func(*Call) bool) func(*Call) bool {
+	return func(c *Call) bool { return isInSequence(c.Ask.ID) && fits(c) }
+}
+
 func isAny(*Call) bool           { return true }
 func isRingPayment(c *Call) bool { return c.Got.Outcome == "settled" && c.Ask.Amount == ringAmount }
 func isLive(c *Call) bool        { return c.Label == "live" && c.HTTP == 200 }
@@ -163,6 +225,15 @@ func (p *EditedRecord) isRepeat(c *Call) bool {
 // isPassedOn reports whether the call paid an account in a ring, which then paid the same money to the next account.
 func (p *EditedRecord) isPassedOn(c *Call) bool {
 	return isRingPayment(c) && p.clean.books[c.Ask.Credit].opening == 0
+}
+
+// refillsAtOnce reports whether a huge credit was sent within a millisecond of the answer to the debit that made room for it.
+func (p *EditedRecord) refillsAtOnce(c *Call) bool {
+	if c.Got.Outcome != "settled" || c.Ask.Amount < 1<<62 || p.clean.books[c.Ask.Credit].opening != 0 {
+		return false
+	}
+	f, credit := p.fate(c), p.clean.books[c.Ask.Credit]
+	return !atMost(credit.highest(f.sent-1e6, f.sent), 1<<62) && atMost(credit.highest(f.sent, f.sent), 1<<62)
 }
 
 func (p *EditedRecord) isInARing(c *Call) bool {

@@ -5,6 +5,7 @@ package main
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 type Planting struct {
@@ -17,6 +18,7 @@ var plantings = []Planting{
 	{"API: a malformed transfer is invalid", func(p *EditedRecord) { p.edit("transfer", status(400)).HTTP = 200 }},
 	{"API: a decline's reason is justified", func(p *EditedRecord) { p.rule("transfer", isRingPayment, "declined", "account_blocked") }},
 	{"API: a decline's reason is justified", func(p *EditedRecord) { p.rule("transfer", isRingPayment, "declined", "overflow") }},
+	{"API: a decline's reason is justified", func(p *EditedRecord) { p.rule("transfer", p.refillsAtOnce, "declined", "overflow") }},
 	{"P1: an acknowledged request is never executed again", func(p *EditedRecord) {
 		p.edit("transfer", func(c *Call) bool { return p.isRepeat(c) && isRingPayment(c) }).Got.Replayed = false
 	}},
@@ -47,7 +49,16 @@ var plantings = []Planting{
 	{hasOneTime, func(p *EditedRecord) { p.edit("lookup", status(200)).Got.Time = longAgo }},
 	{hasOneTime, func(p *EditedRecord) { p.ringPosting().Time = longAgo }},
 	{postingsAreInTime, func(p *EditedRecord) { p.ringPosting().Time = longAgo }},
-	{timeNeverGoesBack, func(p *EditedRecord) { p.backdate(p.edit("transfer", says("declined")).Ask.ID) }},
+	{timeNeverGoesBack, func(p *EditedRecord) { p.redate(p.edit("transfer", says("declined")).Ask.ID, longAgo) }},
+	{hasATime, func(p *EditedRecord) { p.redate(p.edit("transfer", says("declined")).Ask.ID, "2001-01-01T00:00:00Z") }},
+	{timeIsAccurate, func(p *EditedRecord) { p.shiftAllTimes(500 * time.Millisecond) }},
+	{timeIsAccurate, func(p *EditedRecord) { p.shiftAllTimes(-6 * time.Second) }},
+	{timeIsRestored, func(p *EditedRecord) { p.edit("restored transfer", p.isBackedUp).Got.Time = longAgo }},
+	{timeIsRestored, func(p *EditedRecord) {
+		p.edit("restored feed", func(c *Call) bool { return len(c.Got.Postings) > 0 }).Got.Postings[0].Time = longAgo
+	}},
+	{resumesByItself, func(p *EditedRecord) { p.stallService("transfer") }},
+	{resumesByItself, func(p *EditedRecord) { p.stallService("read") }},
 	{"access: anyone but the owner is forbidden", func(p *EditedRecord) { p.edit("transfer", status(403)).HTTP = 200 }},
 	{"access: anyone but the owner is forbidden", func(p *EditedRecord) { p.edit("lookup", status(403)).HTTP = 200 }},
 	{"access: an owner is served", func(p *EditedRecord) { p.edit("transfer", p.isRepeat).HTTP = 403 }},
@@ -115,6 +126,20 @@ var plantings = []Planting{
 	{"batch: ordered debits of one account keep their order", func(p *EditedRecord) {
 		p.rule("transfer", func(c *Call) bool { return c.Ask.Amount == fundedSalary && c.HTTP == 200 }, "declined", "insufficient_funds")
 	}},
+	{actsOneAfterAnother, func(p *EditedRecord) {
+		p.rule("transfer", isOrdered(says("settled")), "declined", "insufficient_funds")
+	}},
+	{actsOneAfterAnother, func(p *EditedRecord) { p.rule("transfer", isOrdered(says("insufficient_funds")), "settled", "") }},
+	{isPostedInOrder, (*EditedRecord).swapOrderedPostings},
+	{firstUseOfAnIDWins, func(p *EditedRecord) {
+		id := p.edit("transfer", isOrdered(status(409))).Ask.ID
+		for i, c := range p.calls {
+			if c.kind() == "transfer" && c.Ask.ID == id {
+				p.own(i).Ask.Amount ^= 1 // The two requests exchange their amounts.
+			}
+		}
+	}},
+	{isDecidedTogether, (*EditedRecord).spreadAPayroll},
 	{linearizable, func(p *EditedRecord) { p.edit("read", p.overlapsRingPayment).Got.Balance = ringAmount / 2 }},
 	{"upkeep: a drained or evicted node serves no calls", func(p *EditedRecord) { p.cuts = []Cut{{To: never, Out: "b"}} }},
 	{"machines: a replaced or removed machine serves nobody", func(p *EditedRecord) { p.edit("read", status(200)).Node += gone }},

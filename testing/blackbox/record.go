@@ -141,10 +141,11 @@ func riskBegins(loss, resendSince string) int64 {
 }
 
 // Cut is a period in which the link between the sites was certainly cut. Site is then the only site that may serve, or
-// "any". If Out is set instead, it is a period in which that node or site was certainly drained or evicted.
+// "any". If Out is set instead, it is a period in which that node or site was certainly drained or evicted. If
+// MustServe is set, it names a fault that lasted for the whole period, and despite which service is promised.
 type Cut struct {
-	From, To  int64
-	Site, Out string
+	From, To             int64
+	Site, Out, MustServe string
 }
 
 // The HTTP statuses that are allowed with each outcome of a transfer.
@@ -190,7 +191,7 @@ func readRecord(dir string) (calls []*Call, cuts []Cut) {
 	if _, err := os.Stat(filepath.Join(dir, recoveriesFile)); err == nil {
 		calls = append(calls, readCalls(filepath.Join(dir, recoveriesFile), math.MaxInt)...)
 	}
-	// Each line has a time and an event. Only the events "is-cut SITE", "is-out NAME" and "will-heal" affect the check.
+	// Each line has a time and an event. Only the events below affect the check.
 	faults, _ := os.ReadFile(filepath.Join(dir, faultsFile))
 	for line := range strings.Lines(string(faults)) {
 		var at int64
@@ -201,6 +202,8 @@ func readRecord(dir string) (calls []*Call, cuts []Cut) {
 			cuts = append(cuts, Cut{From: at, To: at, Site: site})
 		case "is-out":
 			cuts = append(cuts, Cut{From: at, To: at, Out: site})
+		case "must-serve":
+			cuts = append(cuts, Cut{From: at, To: at, MustServe: site})
 		case "will-heal":
 			cuts[len(cuts)-1].To = at
 		}
