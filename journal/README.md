@@ -178,6 +178,7 @@ These ten decisions explain the system, and are best read in this order.
 - [83 A review of the grant and of `declare-lost`](reports/83-review-of-the-grant-and-unsafe-recovery.md)
 - [84 A review of the store after `declare-lost`: two bugs](reports/84-review-of-storage-after-unsafe-recovery.md)
 - [85 A review and a model of early acknowledgement](reports/85-review-of-early-acknowledgement.md)
+- [117 A review of the tests that the epoch commit replaced](reports/117-review-of-the-replaced-tests.md)
 - [115 Attacks on the epoch commit: four faults, and what held](reports/115-attacks-on-the-epoch-commit.md)
 
 ## How to read an entry
