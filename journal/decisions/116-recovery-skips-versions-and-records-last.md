@@ -66,9 +66,9 @@ plan, the operator now carries it out half of the time.
 |---|---|---|
 | Three new tests on real processes | All fail | All pass |
 | The script `survivors_outlive_the_only_holder_of_a_plan_after_a_refused_run` | 50 of 50 seeds fail | 200 pass |
-| Random runs, whose operator now names as lost the holders of a plan, or everyone else | 2 of 1,000 give the wrong advice | 4,000 pass |
+| Random runs, whose operator now names as lost the holders of a plan, or everyone else | 2 of 1,000 give the wrong advice | 16,000 pass |
 | Random runs, whose operator now replaces the witness in an old file | 10 of 2,000 fail, with the next number planted as the `since` | The same runs pass |
-| Finished recoveries that give up a copy | None in 900 seeds | 31 in 6,000 |
+| Finished recoveries that give up a copy | None in 900 seeds | 93 in 12,000 |
 | The setup of `checkpoint_arrives_after_the_log_has_passed_it` | It fails in 2 of 1,000 seeds | 2,000 pass. Its planted bug still fails 20 of 20 |
 
 That script now waits until a2 has all of a1's log before a2 campaigns. The other script of report 105, `witness_gets_back_an_unheard_grant_before_the_voters_shrink`,
