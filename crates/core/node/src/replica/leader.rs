@@ -19,6 +19,9 @@ use crate::{Bounds, Time, entry, group};
 
 /// The interval between epochs doubles at most this often while execution is behind.
 const DOUBLINGS_MAX: u64 = 6;
+/// The interval also doubles with each this many epochs that have not committed. That is more than
+/// a healthy log has in flight.
+const UNCOMMITTED_PER_DOUBLING: u64 = 16;
 
 #[derive(Debug)]
 pub(super) struct Leader {
@@ -133,8 +136,9 @@ impl Replica {
 
     /// When this replica should start a new epoch, if it leads and has a reason to.
     ///
-    /// The interval grows while execution is behind. Epochs then become fewer and larger, which is
-    /// cheaper, and a slow exchange of messages cannot build an endless queue of them.
+    /// The interval grows while commits or execution are behind. Epochs then become fewer and larger,
+    /// which is cheaper. A slow exchange of messages cannot build an endless queue of them, and a
+    /// stalled log does not leave hundreds that must be executed before service resumes.
     pub fn epoch_due(
         &self,
         goals: EpochGoals,
@@ -148,7 +152,9 @@ impl Replica {
         // than they execute them, they could need receipts faster than they log them.
         let has_receipts = leader.receipted < goals.stable.min(self.confirmations.confirmed())
             && leader.logged <= self.ledger().epoch();
-        let doublings = (unexecuted_epochs(&self.executor) / 2).min(DOUBLINGS_MAX);
+        let uncommitted = leader.logged.since(self.executor.logged());
+        let behind = unexecuted_epochs(&self.executor) / 2 + uncommitted / UNCOMMITTED_PER_DOUBLING;
+        let doublings = behind.min(DOUBLINGS_MAX);
         ((has_commands || has_receipts) && self.may_log(replicator))
             .then(|| leader.logged_at + interval * (1 << doublings))
     }
