@@ -7,7 +7,9 @@ use replication::LogCut;
 const VERSION: u8 = 5;
 
 pub fn encode(entry: &Entry) -> Bytes {
-    postcard::to_extend(entry, vec![VERSION]).expect("a vector takes any entry").into()
+    let mut payload = vec![VERSION];
+    ledger::append_encoded(entry, &mut payload);
+    payload.into()
 }
 
 /// Reads an entry of this term, without the parts that disaster recoveries have since cut off.

@@ -107,7 +107,7 @@ impl Link {
         if self.outgoing.len() < UNSENT_BYTES_MAX {
             let start = self.outgoing.len() + 4;
             self.outgoing.resize(start, 0);
-            postcard::to_io(message, &mut self.outgoing).expect("a vector takes any message");
+            ledger::append_encoded(message, &mut self.outgoing);
             let len = (self.outgoing.len() - start) as u32;
             self.outgoing[start - 4..start].copy_from_slice(&len.to_le_bytes());
         }

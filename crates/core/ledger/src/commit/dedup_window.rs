@@ -72,7 +72,7 @@ impl DedupWindow {
     }
 
     /// Adds a new decision, which was made in `epoch` and lies at `position` in the archive.
-    pub fn push(&mut self, ruling: DecisionNotice, epoch: Epoch, position: ArchiveOffset) {
+    pub fn push(&mut self, notice: DecisionNotice, epoch: Epoch, position: ArchiveOffset) {
         if self.newer.index.len() >= self.generation_len {
             self.dropped = self.older.decisions.last;
             mem::swap(&mut self.newer, &mut self.older);
@@ -80,7 +80,7 @@ impl DedupWindow {
             self.newer.index.clear();
         }
         self.newer.decisions.last = epoch;
-        self.newer.push(ruling, self.generation_len);
+        self.newer.push(notice, self.generation_len);
     }
 }
 
@@ -99,12 +99,23 @@ struct Decisions {
     since: ArchiveOffset,
     /// The epoch of the last decision.
     last: Epoch,
-    pages: Vec<Arc<Vec<DecisionNotice>>>,
+    full_pages: Vec<Arc<Vec<DecisionNotice>>>,
+    /// It is not shared, so that adding a decision takes no atomic operation.
+    last_page: Vec<DecisionNotice>,
 }
 
 impl Decisions {
     fn at(&self, place: u32) -> &DecisionNotice {
-        &self.pages[place as usize / PAGE_LEN][place as usize % PAGE_LEN]
+        let page = self.full_pages.get(place as usize / PAGE_LEN);
+        &page.map_or(&self.last_page, |page| page)[place as usize % PAGE_LEN]
+    }
+
+    fn push(&mut self, notice: DecisionNotice) {
+        self.last_page.push(notice);
+        if self.last_page.len() == PAGE_LEN {
+            let full = mem::replace(&mut self.last_page, Vec::with_capacity(PAGE_LEN));
+            self.full_pages.push(Arc::new(full));
+        }
     }
 }
 
@@ -114,13 +125,10 @@ impl Generation {
         self.index.find(self.hasher.hash_one(id), is_it).map(|&place| *self.decisions.at(place))
     }
 
-    fn push(&mut self, ruling: DecisionNotice, final_len: usize) {
+    fn push(&mut self, notice: DecisionNotice, final_len: usize) {
         let Self { decisions, index, hasher } = self;
         let place = index.len();
-        if place.is_multiple_of(PAGE_LEN) {
-            decisions.pages.push(Arc::new(Vec::with_capacity(PAGE_LEN)));
-        }
-        Arc::make_mut(&mut decisions.pages[place / PAGE_LEN]).push(ruling);
+        decisions.push(notice);
         let hash_of = |&place: &u32| hasher.hash_one(decisions.at(place).decision.transfer.id);
         index.reserve(final_len.saturating_sub(place), hash_of);
         index.insert_unique(hash_of(&(place as u32)), place as u32, hash_of);
@@ -128,11 +136,12 @@ impl Generation {
 }
 
 impl From<Decisions> for Generation {
-    fn from(Decisions { since, last, pages }: Decisions) -> Self {
-        let mut generation =
-            Self { decisions: Decisions { since, last, pages: Vec::new() }, ..Self::default() };
-        let len = pages.iter().map(|page| page.len()).sum();
-        pages.iter().flat_map(|page| page.iter()).for_each(|&ruling| generation.push(ruling, len));
+    fn from(Decisions { since, last, full_pages, last_page }: Decisions) -> Self {
+        let decisions = Decisions { since, last, ..Decisions::default() };
+        let mut generation = Self { decisions, ..Self::default() };
+        let notices = || full_pages.iter().flat_map(|page| page.iter()).chain(&last_page);
+        let len = notices().count();
+        notices().for_each(|&notice| generation.push(notice, len));
         generation
     }
 }

@@ -14,7 +14,7 @@ use crate::commit::passes::{self, Route};
 use crate::commit::receipt::{Consumed, EpochChecksums};
 use crate::{
     AuditLog, Command, Divergence, Entry, Epoch, Event, ExecutionDigest, Partition, PartitionId,
-    PassMessage, Receipt, Timestamp,
+    PassMessage, Receipt, Timestamp, append_encoded,
 };
 
 #[derive(Debug)]
@@ -266,7 +266,8 @@ impl Executor {
     /// The receipt to log for this epoch, under the same condition.
     pub fn receipt(&self, epoch: Epoch) -> Option<Receipt> {
         let FinishedEpoch { checksums, consumed, .. } = self.finished(epoch)?;
-        let messages = postcard::to_stdvec(consumed).expect("a vector takes any message");
+        let mut messages = Vec::new();
+        append_encoded(consumed, &mut messages);
         Some(Receipt { epoch, checksums: *checksums, messages })
     }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::query::feed::FAN_OUT;
 use crate::{
     AccountId, AccountStatus, Balance, CutoffNumber, Decision, FeedChecksum, MemberId, Opening,
-    OverdraftLimit, Timestamp, TransferId,
+    OverdraftLimit, Timestamp, TransferId, append_encoded,
 };
 
 /// An offset in bytes from the start of a partition's archive.
@@ -128,14 +128,14 @@ impl ArchiveBatch {
     }
 
     pub fn push(&mut self, record: &Record) -> ArchiveOffset {
-        let at = self.end();
-        let mut frame = [0; Record::LEN_MAX - CHECKSUM_LEN];
-        let body_len =
-            postcard::to_slice(record, &mut frame[1..]).expect("every record fits").len();
-        frame[0] = body_len as u8;
-        let framed = &frame[..=body_len];
-        self.bytes.extend_from_slice(framed);
-        self.bytes.extend_from_slice(&checksum(framed, at));
+        let (at, start) = (self.end(), self.bytes.len());
+        self.bytes.push(0);
+        append_encoded(record, &mut self.bytes);
+        let framed = &mut self.bytes[start..];
+        assert!(framed.len() + CHECKSUM_LEN <= Record::LEN_MAX, "every record fits in a frame");
+        framed[0] = (framed.len() - 1) as u8;
+        let checksum = checksum(framed, at);
+        self.bytes.extend_from_slice(&checksum);
         if let Record::Decided(decision) = record {
             self.decisions.push((decision.transfer.id, at));
         }
