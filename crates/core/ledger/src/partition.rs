@@ -135,7 +135,7 @@ impl Partition {
     /// Warms the CPU's cache with these accounts. Fetching them in one tight loop lets the cache
     /// misses overlap.
     pub fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId>) {
-        self.accounts.prefetch(accounts);
+        self.accounts.find_all(accounts);
     }
 
     pub fn account_count(&self) -> usize {

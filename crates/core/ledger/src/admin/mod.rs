@@ -140,7 +140,7 @@ impl Partition {
     }
 
     fn open_all(&mut self, openings: &[Opening], attribution: Attribution) -> Vec<OpeningResult> {
-        self.accounts.prefetch(openings.iter().map(|opening| opening.account));
+        self.accounts.find_all(openings.iter().map(|opening| opening.account));
         let results: Vec<_> = openings.iter().map(|&terms| self.open(terms)).collect();
         let opened = openings.iter().zip(&results).filter(|it| *it.1 == OpeningResult::Opened);
         let opened = opened.map(|(opening, _)| opening.account);

@@ -11,11 +11,14 @@
 //! would stop it again at each restart. A message that contradicts this replica's own state can only
 //! come from corruption, and is reported as a [`Divergence`].
 
+use std::vec::IntoIter;
+
 use foldhash::fast::RandomState;
 use hashbrown::HashSet;
 
 use crate::commit::message::{CreditVote, Requests, Verdicts, Votes};
 use crate::commit::receipt::ReceiptChecksums;
+use crate::model::account_table::RowNumber;
 use crate::model::booking::{PostingSource, book};
 use crate::{
     AuditLog, Command, Decision, DecisionNotice, DeclineReason, Divergence, Entry, Event, Outcome,
@@ -57,10 +60,6 @@ impl Partition {
         entry: &Entry,
         requests: &[Requests],
     ) -> Result<Vec<Votes>, Divergence> {
-        let debits = entry.commands.iter().filter_map(Command::request).map(|it| it.transfer.debit);
-        let credits = requests.iter().flat_map(|it| &it.credits).map(|transfer| transfer.credit);
-        self.accounts.prefetch(debits.chain(credits));
-
         let mut votes: Vec<_> = requests.iter().map(|_| Votes::default()).collect();
         self.vote_on_ids(requests, &mut votes);
         self.vote_on_credits(requests, &mut votes);
@@ -99,9 +98,9 @@ impl Partition {
     fn vote_on_credits(&self, requests: &[Requests], votes: &mut [Votes]) {
         let total: i128 =
             requests.iter().flat_map(|it| &it.credits).map(|it| it.amount.wide()).sum();
-        let mut contested = Vec::new();
+        let (mut rows, mut contested) = (self.credit_rows(requests), Vec::new());
         for (sender, requests) in requests.iter().enumerate() {
-            let vote = |(place, transfer): (usize, &Transfer)| match self.room_for(transfer) {
+            let vote = |((place, transfer), row)| match self.room_for(transfer, row) {
                 Ok(room) => {
                     if room < total {
                         contested.push((transfer.credit, transfer.amount, sender, place, room));
@@ -110,7 +109,8 @@ impl Partition {
                 }
                 Err(reason) => CreditVote::Decline(reason),
             };
-            votes[sender].credits = requests.credits.iter().enumerate().map(vote).collect();
+            let credits = requests.credits.iter().enumerate().zip(&mut rows);
+            votes[sender].credits = credits.map(vote).collect();
         }
         contested.sort_unstable();
         for credits_to_one_account in contested.chunk_by(|one, other| one.0 == other.0) {
@@ -124,9 +124,16 @@ impl Partition {
         }
     }
 
+    /// The row of each credit's account, in the order of the requests.
+    fn credit_rows(&self, requests: &[Requests]) -> IntoIter<Option<RowNumber>> {
+        let credits = requests.iter().flat_map(|it| &it.credits);
+        self.accounts.find_all(credits.map(|transfer| transfer.credit)).into_iter()
+    }
+
     /// How much the credit account can receive, provided that it can receive this transfer.
-    fn room_for(&self, transfer: &Transfer) -> Result<i128, DeclineReason> {
-        let account = self.account(transfer.credit).ok_or(DeclineReason::UnknownAccount)?;
+    fn room_for(&self, transfer: &Transfer, row: Option<RowNumber>) -> Result<i128, DeclineReason> {
+        let row = self.accounts.row(row.ok_or(DeclineReason::UnknownAccount)?);
+        let account = row.account(&self.state.suspended);
         account.status.refusal().map_or(Ok(()), Err)?;
         account.balance.credit(transfer.amount).ok_or(DeclineReason::Overflow)?;
         Ok(account.balance.room())
@@ -148,16 +155,19 @@ impl Partition {
         let transfers = entry.commands.iter().filter_map(|command| {
             Some((command.request()?, matches!(command, Command::Chained(_))))
         });
+        let rows = self.accounts.find_all(transfers.clone().map(|(it, _)| it.transfer.debit));
         let time = self.time();
         let mut previous_is_decided = true;
-        for ((&Request { transfer, origin, .. }, is_chained), route) in transfers.zip(routes) {
+        for ((&Request { transfer, origin, .. }, is_chained), (route, row)) in
+            transfers.zip(routes.iter().zip(rows))
+        {
             let (id, credit) = (route.id.index(), route.credit.index());
             let is_new = votes[id].ids.get(verdicts[id].ids.len());
             let credit_vote = votes[credit].credits.get(verdicts[credit].credits.len());
             let (&is_new, &credit_vote) = is_new.zip(credit_vote).ok_or(Divergence::Message)?;
 
             let may_run = is_new && (previous_is_decided || !is_chained);
-            let outcome = if may_run { self.debit(transfer, credit_vote) } else { None };
+            let outcome = if may_run { self.debit(transfer, row, credit_vote) } else { None };
             previous_is_decided = outcome.is_some();
             verdicts[id].ids.push(outcome);
             verdicts[credit].credits.push(outcome == Some(Outcome::Settled));
@@ -171,9 +181,14 @@ impl Partition {
 
     /// Decides a transfer whose ID is new, and posts its debit if it settles. The epoch's own
     /// credits do not count as funds. Returns `None` if the credit is postponed.
-    fn debit(&mut self, transfer: Transfer, credit_vote: CreditVote) -> Option<Outcome> {
+    fn debit(
+        &mut self,
+        transfer: Transfer,
+        row: Option<RowNumber>,
+        credit_vote: CreditVote,
+    ) -> Option<Outcome> {
         let decline = |reason| Some(Outcome::Declined(reason));
-        let Some(row) = self.accounts.get_mut(transfer.debit) else {
+        let Some(row) = row.map(|row| self.accounts.row_mut(row)) else {
             return decline(DeclineReason::UnknownAccount);
         };
         if let Some(reason) = row.account(&self.state.suspended).status.refusal() {
@@ -200,15 +215,16 @@ impl Partition {
         requests: &[Requests],
         verdicts: &[Verdicts],
     ) -> Result<(), Divergence> {
+        let mut rows = self.credit_rows(requests);
         for (requests, verdicts) in requests.iter().zip(verdicts) {
             if (requests.ids.len(), requests.credits.len())
                 != (verdicts.ids.len(), verdicts.credits.len())
             {
                 return Err(Divergence::Message);
             }
-            for (&transfer, _) in requests.credits.iter().zip(&verdicts.credits).filter(|it| *it.1)
-            {
-                self.credit(transfer).ok_or(Divergence::Message)?;
+            let credits = requests.credits.iter().zip(&mut rows).zip(&verdicts.credits);
+            for ((&transfer, row), _) in credits.filter(|(_, is_settled)| **is_settled) {
+                self.credit(transfer, row).ok_or(Divergence::Message)?;
             }
             for (request, &outcome) in requests.ids.iter().zip(&verdicts.ids) {
                 outcome.into_iter().for_each(|outcome| self.store_decision(request, outcome));
@@ -217,8 +233,8 @@ impl Partition {
         Ok(())
     }
 
-    fn credit(&mut self, transfer: Transfer) -> Option<()> {
-        let row = self.accounts.get_mut(transfer.credit)?;
+    fn credit(&mut self, transfer: Transfer, row: Option<RowNumber>) -> Option<()> {
+        let row = self.accounts.row_mut(row?);
         let balance = row.balance.credit(transfer.amount)?;
         let source = PostingSource::Transfer(transfer.id, transfer.debit);
         book(row, source, balance, &mut self.state, &mut self.records);

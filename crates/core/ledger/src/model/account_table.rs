@@ -25,6 +25,9 @@ use crate::{
 
 const PAGE_ROWS: usize = 1024;
 const SHARDS: usize = 256;
+/// How many accounts are looked up together. Their cache lines and TLB entries must all fit in the
+/// CPU at once.
+const LOOKUPS_TOGETHER: usize = 64;
 
 pub(crate) type Page = Arc<Vec<Row>>;
 
@@ -137,6 +140,10 @@ impl From<Vec<Page>> for Rows {
     }
 }
 
+/// Where an account's row is in its table. Rows never move.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RowNumber(u32);
+
 pub(crate) struct AccountTable {
     pages: Vec<Page>,
     /// The rows that changed while their page was shared, by row number. A row here overrides the
@@ -170,8 +177,12 @@ impl AccountTable {
     }
 
     pub fn get(&self, id: AccountId) -> Option<&Row> {
-        self.find(id)
-            .map(|number| self.overlay.get(&number).unwrap_or_else(|| row(&self.pages, number)))
+        self.find(id).map(|number| self.row(number))
+    }
+
+    pub fn row(&self, RowNumber(number): RowNumber) -> &Row {
+        let number = number as usize;
+        self.overlay.get(&number).unwrap_or_else(|| row(&self.pages, number))
     }
 
     /// Returns the row for a change that writes no posting, and marks it as `amended`.
@@ -181,16 +192,20 @@ impl AccountTable {
         Some(row)
     }
 
+    pub fn get_mut(&mut self, id: AccountId) -> Option<&mut Row> {
+        self.find(id).map(|number| self.row_mut(number))
+    }
+
     /// Returns the row for a change. The caller must advance `last_record` if it changes the row,
     /// or the next incremental checkpoint would miss the change.
-    pub fn get_mut(&mut self, id: AccountId) -> Option<&mut Row> {
-        let number = self.find(id)?;
+    pub fn row_mut(&mut self, RowNumber(number): RowNumber) -> &mut Row {
+        let number = number as usize;
         self.merge_one_overlay_row();
         let stored = *row(&self.pages, number);
-        Some(match Arc::get_mut(&mut self.pages[number / PAGE_ROWS]) {
+        match Arc::get_mut(&mut self.pages[number / PAGE_ROWS]) {
             Some(page) if !self.overlay.contains_key(&number) => &mut page[number % PAGE_ROWS],
             _ => self.overlay.entry(number).or_insert(stored),
-        })
+        }
     }
 
     fn merge_one_overlay_row(&mut self) {
@@ -202,16 +217,31 @@ impl AccountTable {
         }
     }
 
-    /// Warms the CPU's cache. Finding a row takes a chain of cache misses, so this does each step
-    /// for all the accounts before the next step, which lets the misses overlap.
-    pub fn prefetch(&self, ids: impl Iterator<Item = AccountId>) {
-        let hashes: Vec<_> = ids.map(|id| self.hasher.hash_one(id)).collect();
-        let likely = |&hash: &u64| self.shards[shard(hash)].find(hash, |_| true);
-        let numbers: Vec<&u32> = hashes.iter().filter_map(likely).collect();
-        let numbers: Vec<u32> = numbers.into_iter().copied().collect();
-        let rows: Vec<_> =
-            numbers.iter().map(|&number| row(&self.pages, number as usize)).collect();
-        rows.iter().for_each(|row| _ = black_box((row.id, row.balance, row.status)));
+    /// Finds many accounts, several times faster than one by one, and leaves their rows in the CPU's
+    /// cache.
+    pub fn find_all(&self, ids: impl Iterator<Item = AccountId>) -> Vec<Option<RowNumber>> {
+        let ids: Vec<_> = ids.collect();
+        let mut numbers = Vec::with_capacity(ids.len());
+        for ids in ids.chunks(LOOKUPS_TOGETHER) {
+            self.prefetch(ids);
+            numbers.extend(ids.iter().map(|&id| self.find(id)));
+        }
+        numbers
+    }
+
+    /// Finding a row takes a chain of cache misses. This does each step for all the accounts before
+    /// the next step, which lets the misses overlap.
+    fn prefetch(&self, ids: &[AccountId]) {
+        let mut slots = [&0; LOOKUPS_TOGETHER];
+        for (slot, id) in slots.iter_mut().zip(ids) {
+            let hash = self.hasher.hash_one(id);
+            *slot = self.shards[shard(hash)].find(hash, |_| true).unwrap_or(&0);
+        }
+        let numbers = slots.map(|&number| number as usize);
+        for &number in &numbers[..ids.len().min(self.len())] {
+            let row = row(&self.pages, number);
+            black_box((row.id, row.balance, row.status));
+        }
     }
 
     /// Adds a row. The account must not be in the table already.
@@ -224,11 +254,11 @@ impl AccountTable {
         self.index(number);
     }
 
-    fn find(&self, id: AccountId) -> Option<usize> {
+    fn find(&self, id: AccountId) -> Option<RowNumber> {
         let hash = self.hasher.hash_one(id);
         let found = self.shards[shard(hash)]
             .find(hash, |&number| row(&self.pages, number as usize).id == id);
-        found.map(|&number| number as usize)
+        found.copied().map(RowNumber)
     }
 
     fn index(&mut self, number: usize) {
