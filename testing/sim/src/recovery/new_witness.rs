@@ -89,6 +89,7 @@ impl World<'_> {
             say!(self, Events, "the lost witness returns");
             self.trace.coverage.note(Seen::LostWitnessReturned);
             lost.disk.contents.metadata.is_earlier_copy = true;
+            self.note_second_witness(lost.ledger);
             self.switch_witness_to(lost);
             self.start(W);
         }

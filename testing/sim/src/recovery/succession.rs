@@ -103,6 +103,15 @@ impl World<'_> {
         }
     }
 
+    /// Call this when a witness of `ledger` returns that an operator had given up. If a resumed
+    /// recovery put a new one in its place, the ledger has two. Converting one of them to a later
+    /// ledger then no longer stops the machines that were given up from serving.
+    pub(super) fn note_second_witness(&mut self, ledger: Uuid) {
+        for origin in self.ledgers.origins.values_mut().filter(|it| it.plan.old_ledger == ledger) {
+            (origin.has_parents_witness, origin.has_fenced_parent) = (false, false);
+        }
+    }
+
     /// Checks the active ledger against the recoveries that have replaced it.
     pub fn check_old_ledger(&mut self) {
         let (ledger, is_down) =
