@@ -12,7 +12,9 @@ use service::{Call, OPENINGS_MAX, Reply};
 
 use crate::{CallError, Client, LedgerChanged, NoAnswer};
 
-const BATCHES_IN_FLIGHT: usize = 12;
+/// This keeps the nodes busy. More batches would only queue in the connections between the nodes,
+/// where they delay transfers and heartbeats.
+const BATCHES_IN_FLIGHT: usize = 4;
 /// A long import should survive a failover, even if the client's deadline for transfers is shorter.
 const BATCH_DEADLINE_MIN: Duration = Duration::from_secs(60);
 const CONFLICTS_NAMED_MAX: usize = 100;
