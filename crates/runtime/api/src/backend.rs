@@ -11,7 +11,8 @@ use config::{Certificate, Identity, Serial};
 use ledger::{ArchiveOffset, Attribution, BackupCut, CutTag, OperatorName, PartitionId};
 use service::{Call, Caller, OtherVerification, Reply, RetryReason, Verification, VerifyRequest};
 use telemetry::Timer;
-use tokio::sync::mpsc::{self, UnboundedSender};
+use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::oneshot;
 
 use crate::admission::{Allowance, Kind, Permit};
 use crate::callers::ConnectionSlot;
@@ -51,7 +52,24 @@ pub struct Responder {
     timer: Timer,
     /// The number of transfers that were admitted, if the call is a chain.
     chain_len: Option<usize>,
-    reply_to: Option<(UnboundedSender<Answer>, Permit)>,
+    reply_to: Option<(ReplyTo, Permit)>,
+}
+
+#[derive(Debug)]
+enum ReplyTo {
+    Many(UnboundedSender<Answer>),
+    /// A channel for many answers allocates kilobytes, which is too much for every HTTP request.
+    One(oneshot::Sender<Answer>),
+}
+
+impl ReplyTo {
+    /// Drops the answer if the client has disconnected, in which case the client will retry.
+    fn send(self, answer: Answer) {
+        match self {
+            Self::Many(answers) => drop(answers.send(answer)),
+            Self::One(waiter) => drop(waiter.send(answer)),
+        }
+    }
 }
 
 impl Responder {
@@ -60,7 +78,7 @@ impl Responder {
     }
 
     fn answer(&mut self, reply: Reply) {
-        if let Some((answers, mut permit)) = self.reply_to.take() {
+        if let Some((reply_to, mut permit)) = self.reply_to.take() {
             permit.answered();
             self.timer.stop(&reply);
             // The caller must be able to tell how much of its chain was admitted.
@@ -68,8 +86,7 @@ impl Responder {
                 (reply @ Reply::Batch(_), _) | (reply, None) => reply,
                 (reply, Some(len)) => Reply::Batch(vec![reply; len]),
             };
-            // The send fails if the client has disconnected, in which case the client will retry.
-            let _ = answers.send(Answer { tag: self.tag, reply, _permit: Some(permit) });
+            reply_to.send(Answer { tag: self.tag, reply, _permit: Some(permit) });
         }
     }
 }
@@ -80,6 +97,7 @@ impl Drop for Responder {
     }
 }
 
+#[derive(Debug)]
 pub(crate) struct Answer {
     pub tag: u64,
     pub reply: Reply,
@@ -130,8 +148,12 @@ impl Session {
         calls: impl Iterator<Item = (u64, Call)>,
         answers: &UnboundedSender<Answer>,
     ) {
-        let (mut admitted, now) = (Vec::new(), Instant::now());
-        for (tag, mut call) in calls {
+        self.start(calls.map(|(tag, call)| (tag, call, ReplyTo::Many(answers.clone()))));
+    }
+
+    fn start(&self, calls: impl Iterator<Item = (u64, Call, ReplyTo)>) {
+        let (mut admitted, now) = (Vec::with_capacity(calls.size_hint().0), Instant::now());
+        for (tag, mut call, reply_to) in calls {
             if let Some(attribution) = call.attribution_mut() {
                 *attribution = self.attribution();
             }
@@ -139,13 +161,13 @@ impl Session {
             let timer = Timer::start(&call, now);
             match permit {
                 Ok(permit) => {
-                    let reply_to = Some((answers.clone(), permit));
+                    let reply_to = Some((reply_to, permit));
                     let chain_len = matches!(call, Call::Chain(_)).then(|| call.transfers().len());
                     admitted.push((call, Responder { tag, timer, chain_len, reply_to }));
                 }
                 Err(reply) => {
                     timer.stop(&reply);
-                    let _ = answers.send(Answer { tag, reply, _permit: None });
+                    reply_to.send(Answer { tag, reply, _permit: None });
                 }
             }
         }
@@ -155,9 +177,9 @@ impl Session {
     }
 
     pub async fn call(&self, call: Call) -> Reply {
-        let (sender, mut answers) = mpsc::unbounded_channel();
-        self.submit([(0, call)].into_iter(), &sender);
-        let answer = tokio::time::timeout(REPLY_TIMEOUT, answers.recv()).await.ok().flatten();
+        let (sender, answer) = oneshot::channel();
+        self.start([(0, call, ReplyTo::One(sender))].into_iter());
+        let answer = tokio::time::timeout(REPLY_TIMEOUT, answer).await.ok().and_then(Result::ok);
         answer.map_or(Reply::Retry(RetryReason::OutcomeUnknown), |answer| answer.reply)
     }
 

@@ -10,6 +10,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
 use config::{Certificate, PolicyFile};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use service::Caller;
 use tracing::info;
 use wire::{Class, Problem};
@@ -108,11 +110,19 @@ impl ConnectionSlot {
         let Certificate { identity, serial, expires } = &self.certificate;
         let lifetime =
             SystemTime::from(*expires).duration_since(SystemTime::now()).unwrap_or_default();
+        let invalid = async {
+            tokio::select! {
+                () = self.callers.policy.revocation_of(*serial) => "was revoked",
+                () = tokio::time::sleep(lifetime) => "has expired",
+            }
+        };
+        // The set polls `invalid` only when it has been woken itself. Otherwise every read and write
+        // of every connection would take the policy's lock.
+        let mut invalid = FuturesUnordered::from_iter([invalid]);
         let why = tokio::select! {
-        () = connection => return,
-                   () = self.callers.policy.revocation_of(*serial) => "was revoked",
-                   () = tokio::time::sleep(lifetime) => "has expired",
-               };
+            () = connection => return,
+            Some(why) = invalid.next() => why,
+        };
         info!(%identity, %serial, "closed a connection whose certificate {why}");
     }
 }

@@ -28,7 +28,9 @@ use crate::backend::Session;
 use crate::fair_executor::FairExecutor;
 use crate::{ServedLedger, grpc, http};
 
-const REQUESTS_MAX: u32 = 128;
+/// The most concurrent requests on one HTTP/2 connection. A transfer takes about 10 ms, so this
+/// limits the connection to about 100,000 a second.
+const REQUESTS_MAX: u32 = 1_024;
 /// The size limit for a request's line and headers together.
 const HEAD_BYTES_MAX: usize = 64 * 1024;
 /// After this long, an idle HTTP/1.1 connection is closed, and an idle HTTP/2 one must answer a

@@ -3,6 +3,7 @@
 //! An unknown or repeated field is refused. The sender meant something by it, and ignoring it could
 //! move money in a way that the sender did not intend.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use axum::extract::Request;
@@ -175,7 +176,10 @@ pub(super) fn string<T>(
 ) -> Result<T, Problem> {
     let field =
         field.ok_or_else(|| Problem::invalid("missing_field", format!("{name} is missing")))?;
-    let text: String = serde_json::from_str(field.get()).map_err(|_| {
+    /// It borrows the text, unless that has an escape.
+    #[derive(Deserialize)]
+    struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+    let Text(text) = serde_json::from_str(field.get()).map_err(|_| {
         Problem::invalid(
             "not_a_string",
             format!("{name} must be a string, since JSON numbers lose digits"),

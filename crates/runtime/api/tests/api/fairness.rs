@@ -87,3 +87,16 @@ async fn a_member_that_leaks_connections_is_told_so_and_shuts_out_nobody_else() 
     leaked.pop();
     until(async || probe(member(7)).await.0 == 200).await;
 }
+
+#[tokio::test]
+async fn one_http2_connection_can_have_a_thousand_transfers_in_flight() {
+    let world = World::start();
+    world.nodes[0].behave(Behaviour::Hold);
+    let bank = Connection::open(&world, member(7)).await;
+    let payments = (1..=1_000).map(|id| bank.post("/v1/transfers", order(id, 1, 2, 1)));
+    let (answers, ()) = tokio::join!(futures_util::future::join_all(payments), async {
+        until(async || world.nodes[0].received() == 1_000).await;
+        world.nodes[0].behave(Behaviour::Serve);
+    });
+    assert!(answers.iter().all(|(status, _)| *status == 200));
+}
