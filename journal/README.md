@@ -136,6 +136,7 @@ These ten decisions explain the system, and are best read in this order.
 - [99 The simulator is a separate program, so the shipped one cannot switch a safety rule off](decisions/99-simulator-is-a-separate-program.md)
 - [106 The simulator checks the epoch commit against reference executors](decisions/106-simulate-epochs-against-reference-executors.md)
 - [109 Test the executors against a naive ledger, and check a checkpoint's accounts against running sums](decisions/109-test-the-executors-against-a-naive-ledger.md)
+- [121 Test with fourteen unlike days of traffic, over gRPC and HTTP](decisions/121-fourteen-days-of-traffic.md)
 
 ## Reports
 
