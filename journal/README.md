@@ -153,6 +153,7 @@ These ten decisions explain the system, and are best read in this order.
 - [94 The disaster recovery drill](reports/94-recovery-drill.md)
 - [100 Speed before and after the safety work](reports/100-speed-after-the-safety-work.md)
 - [104 The benchmarks run by run, from the baseline to `c75a2ae`](reports/104-performance-run-by-run.md)
+- [118 Drills and benchmarks of the epoch commit](reports/118-drills-and-benchmarks-of-the-epoch-commit.md)
 - [119 The old and the new commit on separate machines](reports/119-old-and-new-commit-on-separate-machines.md)
 
 ### Independent audits
