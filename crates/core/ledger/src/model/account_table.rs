@@ -156,10 +156,12 @@ pub(crate) struct AccountTable {
 
 impl AccountTable {
     pub fn from_pages(pages: Vec<Page>) -> Self {
-        let capacity = pages.len() * PAGE_ROWS / SHARDS;
-        let shards = (0..SHARDS).map(|_| HashTable::with_capacity(capacity)).collect();
-        let mut table =
-            Self { pages, overlay: Map::default(), shards, hasher: RandomState::default() };
+        let (hasher, mut lens) = (RandomState::default(), [0; SHARDS]);
+        for row in pages.iter().flat_map(|page| page.iter()) {
+            lens[shard(hasher.hash_one(row.id))] += 1;
+        }
+        let shards = lens.map(HashTable::with_capacity).into();
+        let mut table = Self { pages, overlay: Map::default(), shards, hasher };
         (0..table.len()).for_each(|number| table.index(number));
         table
     }
@@ -274,12 +276,30 @@ fn row(pages: &[Page], number: usize) -> &Row {
 }
 
 /// A shard uses the lowest and the highest bits of the hash, so choose it by the middle ones.
+///
+/// The shards' shares rise steadily, and the last gets twice as many accounts as the first. Equal
+/// shards would all be full at the same moment, and growing them would stall an import.
 fn shard(hash: u64) -> usize {
-    (hash >> 32) as usize % SHARDS
+    const ONE: u64 = 1 << 16;
+    let uniform = (hash >> 32) % ONE;
+    let skewed = uniform * (4 * ONE - uniform) / (3 * ONE);
+    (skewed * SHARDS as u64 / ONE) as usize
 }
 
 impl fmt::Debug for AccountTable {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} accounts", self.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_shards_get_twice_as_many_accounts_as_the_first() {
+        let mut lens = [0; SHARDS];
+        (0..1 << 16).for_each(|bits| lens[shard(bits << 32)] += 1);
+        assert!(lens[0] <= 194 && lens[SHARDS - 1] >= 380, "{lens:?}");
     }
 }
