@@ -3,7 +3,7 @@
 use service::Mode;
 
 use super::degraded::{cut_off_site_b, lose_site_b, lose_site_b_and_a3};
-use super::helpers::{P0, P1};
+use super::helpers::{P0, P1, append};
 use super::scripts;
 use crate::clock::ms;
 use crate::coverage::Seen;
@@ -354,7 +354,12 @@ fn leader_is_copying_another_partition(world: &mut World) {
     world.reach("the cluster is back to normal", World::is_normal);
     world.kill(A1);
     world.wait(2000..=2100);
+    // A node copies one partition at a time, so partition 0 must not have to wait for partition 1.
+    world.hold(|packet| append(packet, ALL, A1) && packet.partition() == Some(P1));
+    let behind = world.p0_replica(A2).last;
     world.start(A1);
+    world.reach("a1 catches up in partition 0", |world| world.p0_replica(A1).last >= behind);
+    world.repair_links();
     let is_copying = |world: &World| {
         world.machine(A1.id()).disk.any(|task| matches!(task, Task::Fetch { partition: P1, .. }))
     };

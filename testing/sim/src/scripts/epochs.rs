@@ -65,7 +65,10 @@ fn answer_and_lose_the_leader(
         packet.partition() == Some(partition) && packet.kind() == Some(PacketKind::Acknowledgement)
     };
     world.hold(acknowledgements);
-    let call = send(world, leader, transfer);
+    let last = |world: &World| world.replica(leader.id(), partition).map(|it| it.last);
+    let (before, call) = (last(world), send(world, leader, transfer));
+    // The lookup of the transfer's ID may be slow.
+    world.reach("the leader logs the epoch", |world| last(world) > before);
     world.wait(stall_ms..=stall_ms + 5);
     world.hold(move |packet| packet.goes(leader, ALL) || acknowledgements(packet));
     world.release(|packet| packet.goes(ALL, leader));

@@ -243,7 +243,7 @@ fn lose_site_a(world: &mut World) {
     world.reconnect(A, B);
 }
 
-fn stop_checkpoints(world: &mut World) {
+pub(super) fn stop_checkpoints(world: &mut World) {
     world.setup.tuning.checkpoint_after_bytes = node::Tuning::default().checkpoint_after_bytes;
     world.restart(ALL);
     world.reach("the cluster is back to normal", World::is_normal);

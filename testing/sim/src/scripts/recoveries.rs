@@ -406,7 +406,8 @@ fn cursor_from_a_history_that_was_given_up_is_refused(world: &mut World) {
 
 /// Site B has the entry of an acknowledged transfer, but lacks that epoch in the credit's log.
 fn read_after_a_lossy_recovery_shows_every_credit_that_it_has_acknowledged(world: &mut World) {
-    world.quiesce();
+    // A recovery must refuse if every survivor has a checkpoint that depends on the lost entries.
+    super::log_cuts::stop_checkpoints(world);
     world.evict(Site::B);
     world.expect_voters(A);
     world.wait_about_a_second();
