@@ -96,7 +96,10 @@ impl World<'_> {
                 // On an empty directory, one of the cluster's initial nodes starts with the initial
                 // topology. Any other node asks a peer for the topology.
                 if machine.topology.version() > 0 {
-                    let own = machine.topology.machine(node).expect("it lists itself").clone();
+                    let own = machine.topology.machine(node).expect("it lists itself");
+                    // Its own entry may be out of date, for example if it has since begun to leave.
+                    let listed = plan.start.topology.machine(node);
+                    let own = listed.filter(|it| it.since == own.since).unwrap_or(own).clone();
                     machine.topology = (*plan.start.topology).clone().with_replacement(node, own);
                 }
             }
