@@ -31,7 +31,8 @@ These ten decisions explain the system, and are best read in this order.
 - [03 A restarted node does not vote until it has learnt what it may have forgotten](decisions/03-restarted-node-votes-only-after-recovery.md) (one rule superseded by 89)
 - [09 Use raft-rs, unmodified](decisions/09-raft-rs-unmodified.md)
 - [15 Drive raft-rs below `RawNode`, and send the appends ourselves](decisions/15-drive-raft-rs-below-rawnode.md)
-- [16 Detect a failure after 180 ms without a round trip, and throttle catch-up](decisions/16-failure-detection-and-throttled-catch-up.md)
+- [16 Detect a failure after 180 ms without a round trip, and throttle catch-up](decisions/16-failure-detection-and-throttled-catch-up.md) (its timeout superseded by 122)
+- [122 Fail over at once when a connection is refused, and otherwise after 120 ms](decisions/122-fail-over-on-a-refusal-or-after-120-ms.md)
 - [19 After a site fails, shrink the voters to the surviving site](decisions/19-shrink-voters-to-the-surviving-site.md)
 - [89 Heartbeats carry the peers' incarnations, so that no quorum counts a forgotten answer](decisions/89-heartbeats-carry-incarnations.md)
 - [112 After a power loss, a group resumes without one member unless a disk is seen to be old](decisions/112-resume-after-a-power-loss-without-one-member.md)
@@ -91,7 +92,7 @@ These ten decisions explain the system, and are best read in this order.
 
 - [08 Clients use a gRPC stream, and a user-space relay simulates the link](decisions/08-grpc-stream-and-delay-relay.md)
 - [23 Order a batch only where its transfers conflict, and let HTTP/2 slow a slow reader](decisions/23-batch-ordering-and-stream-backpressure.md) (its default order is superseded by 111)
-- [24 The client pings a quiet stream, and fails over to the other site first](decisions/24-client-pings-and-fails-over.md) (one section superseded by 87)
+- [24 The client pings a quiet stream, and fails over to the other site first](decisions/24-client-pings-and-fails-over.md) (partly superseded by 87 and 122)
 - [55 Certificate revocations are a grow-only set that spreads by gossip](decisions/55-revocations-spread-by-gossip.md)
 - [57 The Java and Python clients return an unknown outcome as a value](decisions/57-clients-return-unknown-as-a-value.md)
 - [88 Every answer carries an ordered ledger ID, and a client stops when it changes](decisions/88-ordered-ledger-id-in-every-answer.md)
