@@ -210,6 +210,11 @@ fn recovery_gives_up_a_checkpoint_between_the_stable_epoch_and_the_cut(world: &m
 /// Cuts site B off while it leads partition 1. It logs hundreds of epochs that never commit, and
 /// site A goes on from where they began. Returns the first of site B's transfers.
 fn fork_the_log_of_p1(world: &mut World) -> Transfer {
+    // A leader that cannot commit keeps doubling its interval, and would log too few epochs.
+    let interval = std::mem::take(&mut world.setup.tuning.epoch_interval);
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.quiesce();
     let leader = world.leader(P1).filter(|&it| B.has(it)).unwrap_or(B3.id());
     if world.leader(P1) != Some(leader) {
         world.campaign(leader.into(), P1);
@@ -219,7 +224,7 @@ fn fork_the_log_of_p1(world: &mut World) -> Transfer {
     let transfers: Vec<_> = (0..400).map(|_| world.clients.workload.probe_transfer(P1)).collect();
     for &transfer in &transfers {
         send(world, leader.into(), transfer);
-        world.run(world.setup.tuning.epoch_interval);
+        world.run(interval);
     }
     cut_off_site_b(world);
     world.reconnect(B, W);
