@@ -62,7 +62,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             heartbeat_interval: Duration::from_millis(20),
-            failure_timeout: Duration::from_millis(120),
+            failure_timeout: Duration::from_millis(140),
             lag_limit: Duration::from_millis(180),
             replace_after: Duration::from_millis(300),
             stable_after: Duration::from_secs(1),
