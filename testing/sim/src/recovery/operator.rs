@@ -68,6 +68,14 @@ impl World<'_> {
     pub fn finish_recoveries(&mut self) {
         self.ledgers.late_steps.clear();
         self.ledgers.new_witness = None;
+        // A late step of a killed command can seal a survivor again. It may have the only complete log,
+        // so the operator does as its error message says, and does not empty it.
+        let is_sealed_again = |node| {
+            let metadata = &self.machine(node).disk.contents.metadata;
+            metadata.sealed && metadata.ledger == Some(self.ledgers.current)
+        };
+        self.ledgers.is_unfinished |= self.setup.nodes.iter().any(is_sealed_again)
+            && !self.invariants.every_partition_has_had_a_leader();
         let mut failures = Vec::new();
         while self.ledgers.is_unfinished {
             if failures.len() > 2 * self.setup.possible_nodes.count() {
