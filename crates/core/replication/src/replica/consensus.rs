@@ -153,7 +153,8 @@ impl Replica {
         self.last_control = position.index;
         // Write the commit index now. Otherwise an idle group would restart after a power loss and
         // still wait for its former voters.
-        self.storage.commit_matters |= matches!(control, Control::ConfChangeDone);
+        self.storage.commit_matters |=
+            matches!(control, Control::Voters(_) | Control::ConfChangeDone);
         self.has_news = true;
         match control {
             Control::RecoveryEntry { node, incarnation } => {

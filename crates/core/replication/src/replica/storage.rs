@@ -51,7 +51,7 @@ pub struct Storage {
     unwritten_from: Option<u64>,
     clear: bool,
     /// Whether the state needs a write of its own, for restart recovery to use. Either a
-    /// `ConfChangeDone` entry has committed, which says which voters to poll, or `peer_commits` has
+    /// change of voters has committed, which says which voters to poll, or `peer_commits` has
     /// gone unwritten for too long.
     pub commit_matters: bool,
     pub peer_commits: PeerCommits,
