@@ -14,7 +14,7 @@ use crate::{CallError, Client, LedgerChanged, NoAnswer};
 
 /// This keeps the nodes busy. More batches would only queue in the connections between the nodes,
 /// where they delay transfers and heartbeats.
-const BATCHES_IN_FLIGHT: usize = 4;
+const BATCHES_IN_FLIGHT: usize = 8;
 /// A long import should survive a failover, even if the client's deadline for transfers is shorter.
 const BATCH_DEADLINE_MIN: Duration = Duration::from_secs(60);
 const CONFLICTS_NAMED_MAX: usize = 100;
