@@ -1,10 +1,13 @@
 # 119 The old and the new commit on separate machines
 
 **Status:** A report on the two-phase commit at `7078005` ("old") and the [commit in epochs](../decisions/113-deterministic-commit-in-epochs.md) at `27c2a31` ("new").
+[A second race](#the-second-race) measured the new commit again at `157f494`.
 
 - The new commit **won** on p99 and p99.9 in every pair of runs with a slow disk, and in two of three steady pairs. It narrowly lost the other.
 - It **lost** all three pairs in which the leader was paused. The outage is about as long, but every transfer waits for it.
-- A shorter failure timeout then won on p99.9 in that condition, but not on p99. No run broke a promise.
+- In the second race, after four improvements, it won all six pairs with a pause on the median, p99.9 and the maximum. **It still lost five of the six on p99.**
+  We had asked for a win on both p99 and p99.9, so it has not met that condition when the leader is paused.
+- No run broke a promise. A bulk import takes nearly three times as long as the old commit's, and still causes needless elections.
 
 | Condition | Pairs won by the new commit: p99 | p99.9 | Winner |
 |---|---|---|---|
@@ -13,6 +16,8 @@
 | A follower's disk is slow | 3 of 3 | 3 of 3 | New |
 | The leader is paused | 0 of 3 | 0 of 3 | **Old** |
 | The leader is paused, and the new commit detects it after 120 ms | 1 of 3 | 3 of 3 | Old on p99, and new on p99.9 |
+| Second race: the leader is paused, and later its disk is slow | 0 of 3 | 3 of 3 | Old on p99, and new on p99.9 |
+| Second race: the leader is paused | 1 of 3 | 3 of 3 | Old on p99, and new on p99.9 |
 
 ## The problem
 
@@ -163,4 +168,68 @@ All of these are open.
 ## Not measured
 
 Two trial runs of 15 s, on different sets of machines, served only to set the timetable. The old commit had a p99 of 26.6 ms on the first set, and the new one had 45.4 ms on
-the second. We did not measure longer runs, a real network, a disk that hangs, or the slow disks with the shorter timeout.
+the second. We did not measure longer runs, a real network, a disk that hangs, or a follower's slow disk with the shorter timeout.
+
+## The second race
+
+We repeated the race with the new commit at `157f494`, which had four changes that bear on it. It detects a silent peer after 120 ms, executes large epochs faster,
+starts fewer epochs while a log is stalled, and keeps four batches of an import in flight instead of twelve. The old commit was unchanged, with its timeout of 180 ms.
+
+We fixed two conditions, and three alternating pairs of each, before the first run. The tables list all twelve runs in order of time, and we repeated none.
+**No run had a violation or an unanswered request.** Each condition had its own set of fresh machines, and both ran at once. The method and the sizes of the data nodes
+and generators were as above. Neither build printed the outage. The hosts were noisy again.
+
+One trial of the new commit on each set, with 2 s of load and no fault, showed that its import now took 53 to 54 s. So we began its load 80 s after its nodes started,
+instead of 62 s. The trials' p99 was 50.0 and 31.0 ms.
+
+### The leader is paused, and later its disk is slow
+
+This is the condition as we had first worded it, with both faults in one run. Each run lasted 45 s. We paused a1 for 5 s, about 9 s into the load. About 26 s into the load
+we capped its disk for 10 s. In every run a1 had taken its leaderships back by then, and its log syncs slowed to between 50 and 110 ms.
+
+| Run | p50 | p99 | p99.9 | Max | p99 of each 10 s | Reads: p50, p99, p99.9 | Answered/s | Steal | Import: seconds, elections |
+|---|---|---|---|---|---|---|---|---|---|
+| Old | 23.5 | 48.9 | 232.9 | 369 | 149, 46, 49, 40, 36 | 17.6, 56.7, 223.5 | 40,011 | 1.18 | 18, 0 |
+| New | 20.0 | 51.2 | 156.3 | 262 | 102, 59, 37, 37, 28 | 19.9, 50.2, 152.4 | 39,955 | 1.05 | 44, 12 |
+| Old | 18.4 | 31.7 | 170.2 | 268 | 51, 29, 38, 31, 27 | 13.8, 36.1, 178.9 | 40,045 | 0.59 | 14, 0 |
+| New | 15.3 | 36.5 | 128.2 | 230 | 74, 27, 37, 38, 27 | 15.2, 36.4, 127.8 | 39,976 | 0.76 | 40, 0 |
+| Old | 18.4 | 32.8 | 203.2 | 338 | 81, 29, 56, 30, 28 | 14.3, 35.9, 225.9 | 40,043 | 0.49 | 14, 0 |
+| New | 19.4 | 41.9 | 135.4 | 250 | 80, 48, 39, 38, 28 | 19.3, 42.3, 139.2 | 40,006 | 1.02 | 42, 24 |
+
+The new commit lost on p99 by 2.3, 4.8 and 9.1 ms. It won on p99.9 by 77, 42 and 68 ms. In the third pair it had twice the old commit's steal. When the disk
+became slow, the old commit's slowest transfers took about 200 to 240 ms, and the new commit's took 65 to 100 ms.
+
+### The leader is paused, and nothing else fails
+
+These runs lasted 30 s, with the same pause as in the first race.
+
+| Run | p50 | p99 | p99.9 | Max | p99 of each 10 s | Reads: p50, p99, p99.9 | Answered/s | Steal | Import: seconds, elections |
+|---|---|---|---|---|---|---|---|---|---|
+| Old | 22.0 | 41.1 | 226.5 | 326 | 109, 41, 38 | 16.7, 44.1, 218.5 | 39,933 | 0.82 | 16, 0 |
+| New | 20.3 | 72.9 | 151.7 | 239 | 82, 81, 42 | 20.1, 69.9, 147.3 | 39,972 | 1.88 | 47, 21 |
+| Old | 26.2 | 66.6 | 208.3 | 292 | 77, 68, 65 | 21.0, 72.0, 211.2 | 39,997 | 1.89 | 19, 0 |
+| New | 15.6 | 50.9 | 149.2 | 255 | 79, 58, 32 | 15.5, 50.4, 146.4 | 39,953 | 1.53 | 44, 12 |
+| Old | 20.7 | 37.5 | 205.8 | 304 | 71, 36, 37 | 16.5, 38.9, 211.9 | 39,948 | 1.09 | 15, 0 |
+| New | 14.7 | 46.8 | 184.5 | 292 | 101, 48, 24 | 14.6, 46.8, 181.9 | 40,017 | 0.52 | 44, 12 |
+
+The new commit's only win on p99 came in the pair in which the old commit had the most steal, and was slow throughout its run. The new commit had over twice the
+steal in the first pair. But it had half the steal in the third, and lost that too, so noise alone does not explain the result. Its p99 is no better than that of
+the earlier build with the 120 ms timeout, though that ran on other machines.
+
+### What keeps p99 high
+
+- **Every transfer still waits for the failover.** The slowest transfer now takes 230 to 290 ms, against the old commit's 270 to 370. But the pause delays the transfers of every
+  partition, so they fill much of the slowest 1%.
+- **Some transfers are slow again when a1 resumes.** In five of the new commit's six runs, the slowest transfer of each 100 ms took about 55 to 130 ms for 2 to 3 s, while the median
+  moved much less. The old commit had a similar period in some runs, usually for under a second. We suspect that clients return to a1 while it is still catching up, but
+  we did not test that. It cannot be the whole cause, because the one run without such a period also lost.
+- **The new leader's connection to one follower stalled again,** in the last run with the pause alone. a2 and a3 lost contact about 120 ms after a2 was elected, and regained it
+  only when they replaced the connection 2 s later. a3 refused calls for the second of those seconds. That run had twice the usual retries, and the new commit's worst p99.9.
+
+### A wrong guess: fewer batches in flight would stop the import's elections
+
+They did not. The import caused elections in five of the new commit's six runs, and in none of the old commit's. The tables count each group's election, including those that
+returned leadership to a1. No grant was given in those twelve runs. But one of the two trials had 51 elections, and site B held the grant for 9 s. Every cluster was
+back to normal before its load began.
+
+The import took 40 to 47 s, against the old commit's 14 to 19 s. With twelve batches in flight it had taken 29 to 40 s, on other machines. Both problems remain open.
