@@ -5,7 +5,7 @@
 
 - The new commit **won** on p99 and p99.9 in every pair of runs with a slow disk, and in two of three steady pairs. It narrowly lost the other.
 - It **lost** all three pairs in which the leader was paused. The outage is about as long, but every transfer waits for it.
-- In the second race, after four improvements, it won all six pairs with a pause on the median, p99.9 and the maximum. **It still lost five of the six on p99.**
+- In the second race, after four improvements, it won all six pairs with a pause on p99.9 and the maximum, and five on the median. **It still lost five of the six on p99.**
   We had asked for a win on both p99 and p99.9, so it has not met that condition when the leader is paused.
 - No run broke a promise. A bulk import takes nearly three times as long as the old commit's, and still causes needless elections.
 
