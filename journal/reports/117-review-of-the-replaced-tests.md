@@ -86,7 +86,7 @@ clock, because settlement times never go back. The naive ledger is told of the r
 
 ## Three scripts that failed through faults of their own
 
-We wrote these repairs, so they still need another reader.
+We wrote these repairs, and [a second reader](#a-second-review-of-the-later-changes) has checked them.
 
 | Script | The failure | The repair |
 |---|---|---|
@@ -98,5 +98,54 @@ We wrote these repairs, so they still need another reader.
 
 - Afterwards, at `a433210`, all scripts passed with two seeds and both placements, and so did 3,000 random runs. We did not run the Go audit, the drills, or the check of the safety branches.
 - Random runs now reach a recovery that is refused for catching up 3 times in 1,000, where they did 7 times. The first 1,000 seeds of that build never did, so the test
-  of the rare paths would fail on a machine with five cores or fewer, which runs only those.
+  of the rare paths would fail on a machine with five cores or fewer, which runs only those. That has since been repaired, as the next section says.
 - The Go audit and the drills aim faults at a partition's leader. In a healthy cluster that is now always a1.
+
+## A second review, of the later changes
+
+Another reviewer, who wrote none of them, read the changes to existing tests from `27c2a31` to `63972ac`. One had lost a limit, which is restored. One demands less than before, and rightly so.
+
+| Change | Verdict |
+|---|---|
+| The invariant on unstable epochs counts from the last entry with commands | It allows as many unstable entries with commands as before. We raised the product's bound by one, and then removed it. The invariant or its script caught each in 6 of 6 seeds |
+| `disks_of` leaves out half-converted disks | It is stricter, because its callers only look for disks that justify a commit |
+| Only a verdict that the replica awaits is corrupted | It is as strict. A verdict that is ignored corrupts nothing, and the scripts still require that one is corrupted |
+| `expect_served` replaces a probe that has lost its ID | It is as strict. The deadline is the same, and the history checker still rejects a conflict that has no rival |
+| `logs_stop_growing_while_one_is_stalled` | It is as strict. Both of its plants fail 6 of 6 seeds, even now that a stalled log starts fewer epochs |
+| `replica_with_a_corrupt_dormant_balance_halts_at_its_next_checkpoint` | **It had lost its limit.** If no checkpoint ever fell due, it paid for ever. It now fails after 600 transfers |
+| The last operator, with `forget_lost_plan` and with a survivor that was sealed again | It does only what a real operator could do, and must still end with a ledger that serves. It forgets a plan only if no copy is left and that ledger never had a leader |
+| The wait in `checkpoint_arrives_after_the_log_has_passed_it`, and the new setups of the scripts about a lost leader, a copying leader, a lossy recovery and a forked log | Only setups changed |
+| The Go audit's rules on `overflow` and on the format of a time | Both are stricter. The rule for P5 still judges every cut, and the traffic has only gained requests. We read these, and did not run them |
+| No fence is expected from a witness of which there is a second | **It demands less,** as explained below |
+
+### Two machines with one witness's identity
+
+In seed 49299, the operator gave a blank second machine the witness's identity, and a resumed recovery converted it. A later recovery took that machine to a
+new ledger. The first one then came back, and the site that had been given up served with it.
+
+The command cannot prevent this. A blank machine with the same certificate and `since` looks exactly like the witness with an emptied disk, which it must accept.
+The runbook avoids it, because `machines replace --for-recovery` gives a new machine its own identity. So it is a case of the second way to lose a transfer in
+[docs/failures.md](../../docs/failures.md#how-an-acknowledged-transfer-can-be-lost). But that page did not state this condition until the commit that changed the
+check, so the promise became narrower too. The exception applied in none of 1,000 random runs, in which a lost witness returned 7 times. It does not excuse a wrong verdict.
+
+### The product changes of decision 116
+
+We found no fault in them. On real processes we recovered a ledger, replaced the witness and a3, recovered it again, and ran `verify` after each recovery. Versions such as
+1799133832005003 came through JavaScript's and Python's JSON exactly, and stay below 2^53 until the year 2255. Neither the console nor the gRPC interface
+uses them. We only read the paths of an interrupted recovery, which have their own tests on real processes.
+
+### Scripts that failed in their own setup
+
+We wrote these repairs and the limit of 600 above, so they need another reader. No check has changed.
+
+| Script | The cause | The repair |
+|---|---|---|
+| `recovery_does_not_trust_a_lookup_in_an_archive_that_it_gave_up` | A lookup of 20 ms put the first transfer dozens of epochs into the forked log, and not at its start. Nobody had acknowledged it, and the verdict covered its rival, so the ID was rightly unused | The others wait until it is logged. The plant still fails 19 of 20 seeds |
+| `recovery_gives_up_a_checkpoint_between_the_stable_epoch_and_the_cut` | Either the leader noticed the cut before the fork was long enough, or 100 transfers made no checkpoint due | The fork's transfers come twice as fast, and the script pays until there is a checkpoint |
+| `removal_finishes_after_a_recovery_as_the_end_of_a_move_is_logged` | Another partition's move raised the topology's version | It requires that this move has not ended |
+| `witness_keeps_an_unheard_grant_to_itself_until_it_is_admitted` | a2 happened to lead every partition, and admitted the witness | It waits until a1 leads |
+
+We could not reproduce a reported failure in the setup of `checkpoint_arrives_after_the_log_has_passed_it`, in 400 seeds with production's placement.
+
+The test of the rare paths now goes on while a path is missing, up to the 6,400 seeds that a machine with 32 cores runs anyway. We first had the operator run every
+recovery that a dry run refuses. That took the refusal for catching up from 3 to 152 in 1,000 runs, but three other paths were still taken only 4 to 6 times, so we dropped it.

@@ -42,9 +42,11 @@ fn replica_with_a_corrupt_dormant_balance_halts_at_its_next_checkpoint(world: &m
     world.corrupt_balance(A2.id(), world.clients.workload.probe_account(P1));
     // A checkpoint at a2 has fallen due by the time that b1 has taken two.
     let checkpoint = |world: &World| world.disk(B1).checkpoint_index(group(P1));
+    let mut payments = 0..600;
     for _ in 0..2 {
         let before = checkpoint(world);
         while world.running().has(A2.id()) && checkpoint(world) == before {
+            check!(payments.next().is_some(), "a2 still runs, and no checkpoint has fallen due");
             world.pay_until_settled(B2);
         }
     }

@@ -189,7 +189,11 @@ fn recovery_gives_up_a_checkpoint_between_the_stable_epoch_and_the_cut(world: &m
     fork_the_log_of_p1(world);
     let forked = world.invariants.reference(P0).logged();
     reconnect_all_but_p1(world, B2);
-    for _ in 0..100 {
+    let earlier = world.disk(B2).checkpoint_index(group(P0));
+    for sent in 0..250 {
+        if sent >= 100 && world.disk(B2).checkpoint_index(group(P0)) > earlier {
+            break;
+        }
         let transfer = world.clients.workload.probe_transfer_between(P1, P0);
         settle(world, transfer);
     }
@@ -222,9 +226,15 @@ fn fork_the_log_of_p1(world: &mut World) -> Transfer {
     world.reach("site B leads", |world| world.replicator(leader).takes_proposals(group(P1)));
     world.cut(B, A | W);
     let transfers: Vec<_> = (0..400).map(|_| world.clients.workload.probe_transfer(P1)).collect();
-    for &transfer in &transfers {
+    // The lookup of an ID may be slow, and the first transfer must come before the others in the log.
+    let last = |world: &World| world.replica(leader, P1).map(|it| it.last);
+    let before = last(world);
+    send(world, leader.into(), transfers[0]);
+    world.reach("the first transfer is logged", |world| last(world) > before);
+    // The leader stops logging once it has noticed the cut.
+    for &transfer in &transfers[1..] {
         send(world, leader.into(), transfer);
-        world.run(interval);
+        world.run(interval / 2);
     }
     cut_off_site_b(world);
     world.reconnect(B, W);

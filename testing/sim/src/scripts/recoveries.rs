@@ -468,14 +468,15 @@ fn removal_finishes_after_a_recovery_as_the_end_of_a_move_is_logged(world: &mut 
         world.partitions().skip(1).find(|&it| world.topology.moving(group(it)).is_some())
     };
     world.reach("another partition than the first is to move", |world| moving(world).is_some());
-    let (partition, version) = (moving(world).expect("it is"), world.topology.version());
+    let partition = moving(world).expect("it is");
     world.hold(|packet| append(packet, A, B | W) && packet.partition() == Some(P0));
     let leaver = world.topology.moving(group(partition)).expect("it is").from;
     world.reach("it no longer votes", |world| {
         world.voters(partition).is_some_and(|it| !it.has(leaver))
     });
     world.wait(100..=120);
-    world.require("the move has not ended", world.topology.version() == version);
+    let mover = world.topology.moving(group(partition)).map(|it| it.from);
+    world.require("the move has not ended", mover == Some(leaver));
     lose_b_and_the_witness(world);
 }
 
