@@ -222,7 +222,7 @@ async def test_a_node_that_wrongly_points_to_the_other_site_does_not_hide_its_ow
         return retry("OTHER_SITE_SERVES") if node is asked[0] else SETTLED
 
     home.script, other.script = lambda call: answer(home), lambda call: answer(other)
-    assert await client.transfer(PAYMENT) == Settled(False)
+    assert await client.transfer(PAYMENT) == Settled(False, NO_TIME)
 
 
 async def test_a_node_that_is_slow_to_answer_is_pinged(client, home):
