@@ -15,6 +15,8 @@ pub struct Tuning {
     pub failure_timeout: Duration,
     /// How far a replica may fall behind, and how long commits may stop, before the leader acts.
     pub lag_limit: Duration,
+    /// A node that lacks this many entries of a log sends its clients elsewhere until it has caught up.
+    pub far_behind_entries: u64,
     /// A voter that has not been caught up for this long is replaced by the learner in its site.
     pub replace_after: Duration,
     /// A replica must have been caught up for this long before it gets its usual role back.
@@ -64,6 +66,7 @@ impl Default for Tuning {
             heartbeat_interval: Duration::from_millis(20),
             failure_timeout: Duration::from_millis(140),
             lag_limit: Duration::from_millis(180),
+            far_behind_entries: 1000,
             replace_after: Duration::from_millis(300),
             stable_after: Duration::from_secs(1),
             hold_down: Duration::from_secs(2),

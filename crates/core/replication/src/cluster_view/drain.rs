@@ -15,7 +15,17 @@ impl ClusterView {
     }
 
     pub fn note_if_caught_up(&mut self) {
-        self.has_caught_up = self.has_caught_up || self.is_ready(self.me);
+        self.has_caught_up = self.is_ready(self.me) || self.has_caught_up && !self.is_far_behind();
+    }
+
+    /// Whether this node has as much to catch up on as after a restart, for example because it was
+    /// frozen. Its clients' calls would then wait behind that work.
+    fn is_far_behind(&self) -> bool {
+        let entries_behind = |group| {
+            let ((_, leader), own) = (self.newest_leader(group)?, self.status(self.me, group)?);
+            Some(leader.committed.index.saturating_sub(own.durable.index))
+        };
+        self.lagging(self.me).any(|it| entries_behind(it) > Some(self.tuning.far_behind_entries))
     }
 
     /// The site that an operator has asked to evict, whether or not that has taken effect.
@@ -49,7 +59,7 @@ impl ClusterView {
     }
 
     /// Whether clients should be sent to another node. A node that is drained, or is catching up
-    /// after a start, still serves them while no other node can.
+    /// after a start or a long lag, still serves them while no other node can.
     pub fn is_draining(&self) -> bool {
         if self.own_drain_state >= DrainState::Stopping {
             return true;
