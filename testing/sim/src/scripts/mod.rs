@@ -129,8 +129,10 @@ use scripts;
 #[cfg(test)]
 fn passes(name: &str) {
     let (seeds, mut summary) = (0..2 + crate::cores().get() as u64 / 2, crate::Summary::default());
+    // On one thread, the longest scripts would still be running minutes after all the others.
+    let threads = std::num::NonZeroUsize::MIN.saturating_add(crate::cores().get() / 4);
     for plan in Script::named(name).expect("there is such a script").plans() {
-        summary.soak(&plan, seeds.clone(), std::num::NonZeroUsize::MIN, |_, _| {});
+        summary.soak(&plan, seeds.clone(), threads, |_, _| {});
     }
     assert_eq!(summary.failed, 0, "{summary}");
 }
