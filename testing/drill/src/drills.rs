@@ -36,6 +36,8 @@ pub enum Drill {
     LeaderPause,
     /// Kill a whole site. At most 500 ms without service, then the other carries the load alone
     SiteLoss,
+    /// Freeze a whole site, which then closes no connections. At most 500 ms without service
+    SitePause,
     /// Cut the link between the sites. At most 500 ms without service, and only one side accepts
     LinkCut,
     /// Kill the witness. At most 100 ms without service
@@ -139,7 +141,8 @@ impl Drill {
         match self {
             Self::LeaderKill => lose_leader(run, Run::kill),
             Self::LeaderPause => lose_leader(run, Run::pause),
-            Self::SiteLoss => lose_site(run, options.site),
+            Self::SiteLoss => lose_site(run, options.site, Run::kill),
+            Self::SitePause => lose_site(run, options.site, Run::pause),
             Self::LinkCut => cut_link(run),
             Self::WitnessLoss => lose_witness(run),
             Self::RetryStorm => wait_out_storm(run),
@@ -161,7 +164,7 @@ impl Drill {
         let (outage_max, recovered_max) = match self {
             Self::ReplaceMachine => (Some(350), None),
             Self::LeaderKill | Self::LeaderPause => (Some(350), Some(3_000)),
-            Self::SiteLoss | Self::LinkCut => (Some(500), Some(3_000)),
+            Self::SiteLoss | Self::SitePause | Self::LinkCut => (Some(500), Some(3_000)),
             Self::WitnessLoss | Self::AddAndRemove => (Some(100), None),
             Self::RollingRestart => (Some(50), None),
             _ => (None, None),
@@ -205,11 +208,15 @@ fn lose_leader(run: &mut Run, inject: fn(&mut Run, Target) -> Result<()>) -> Res
     heal_and_await_normal(run, format!("brought {leader} back"))
 }
 
-fn lose_site(run: &mut Run, site: Target) -> Result<()> {
-    run.kill(site)?;
+fn lose_site(
+    run: &mut Run,
+    site: Target,
+    inject: fn(&mut Run, Target) -> Result<()>,
+) -> Result<()> {
+    inject(run, site)?;
     let taken_over = |status: &Status| is_degraded(status) && status.grant != Some(site.name());
     hold(run, "the other site serving alone", taken_over)?;
-    heal_and_await_normal(run, format!("started {site}"))
+    heal_and_await_normal(run, format!("brought {site} back"))
 }
 
 fn cut_link(run: &mut Run) -> Result<()> {

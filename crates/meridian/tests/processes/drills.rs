@@ -28,6 +28,11 @@ fn one_site_serves_alone_when_the_other_is_lost() {
 }
 
 #[test]
+fn a_site_that_wakes_from_a_pause_gives_no_stale_answer() {
+    assert_ne!(drill("site-pause --site a --seconds 1")["grants"], 0);
+}
+
+#[test]
 fn only_one_site_accepts_transfers_during_a_cut() {
     assert_ne!(drill("link-cut --seconds 1")["verdict"]["checked"]["answers_in_cuts"], 0);
 }
