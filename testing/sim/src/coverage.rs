@@ -73,6 +73,8 @@ pub enum Seen {
     CrashDuringCheckpoint,
     CrashDuringFetch,
     CrashDuringChangeOfVoters,
+    TrueRefusal,
+    FalseRefusal,
     Stopped,
     RetryDraining,
     BadDisk,

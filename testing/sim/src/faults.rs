@@ -63,6 +63,24 @@ impl World<'_> {
         }
     }
 
+    /// Like `kill`, but the machines stay up and refuse connections, so their peers soon know.
+    pub fn crash(&mut self, nodes: Nodes) {
+        let nodes = nodes & self.running();
+        self.kill(nodes);
+        self.refuse(nodes, ALL, Duration::ZERO);
+    }
+
+    /// Ends these processes in any of the ways that their peers can tell apart: silently, with
+    /// prompt refusals, or with refusals that may arrive after the next start.
+    pub fn kill_or_crash(&mut self, nodes: Nodes) {
+        let nodes = nodes & self.running();
+        self.kill(nodes);
+        let (some, late) =
+            (Nodes(self.rng.nonce()), self.rng.weighted(&[(3, ms(0)), (1, ms(300))]));
+        let told = self.rng.weighted(&[(3, Nodes::default()), (2, ALL), (1, some)]);
+        self.refuse(nodes, told, late);
+    }
+
     /// Starts those of the nodes that are down, unless the store would refuse their data
     /// directories.
     pub fn start(&mut self, nodes: Nodes) {
@@ -225,6 +243,25 @@ impl World<'_> {
     pub fn reconnect(&mut self, one: Nodes, other: Nodes) {
         say!(self, Events, "RECONNECT {} and {}", one & self.setup.nodes, other & self.setup.nodes);
         self.change_both_ways(one, other, |link| link.cut = false);
+    }
+
+    /// Tells the `diallers` that the `peers` have refused a connection, whether or not they are
+    /// running. Each hears of it up to `late` later than it could.
+    pub fn refuse(&mut self, peers: Nodes, diallers: Nodes, late: Duration) {
+        let (peers, diallers) = (peers & self.setup.nodes, diallers & self.running());
+        if !peers.is_empty() && !diallers.is_empty() {
+            say!(
+                self,
+                Events,
+                "REFUSE connections to {peers} from {diallers}, up to {late:?} late"
+            );
+        }
+        for peer in peers.iter() {
+            for dialler in (diallers - peer.into()).iter() {
+                let late = self.rng.up_to(late);
+                self.network.refuse(self.now, (peer, dialler), late, &mut self.rng);
+            }
+        }
     }
 
     /// Gives these links the loss, delay and duplication of `like`.

@@ -1,6 +1,8 @@
 //! The simulated links between machines. A healthy link delivers its packets in order, as TCP
 //! would. A faulty one may lose, duplicate, delay or reorder them, and a cut one delivers nothing.
 //! A script can also hold back chosen packets and release them later.
+//!
+//! Connections are not simulated, but the news that a peer has refused one is.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -94,6 +96,8 @@ pub struct Network {
     /// For each packet in flight: when it arrives, its sequence number, and its key in `in_flight`.
     arrivals: BinaryHeap<Reverse<(Time, u64, usize)>>,
     in_flight: Slab<Envelope>,
+    /// For each refused connection: when the dialler finds out, the peer, and the dialler.
+    refusals: BinaryHeap<Reverse<(Time, NodeId, NodeId)>>,
     count: u64,
     last_straggler: Time,
     pub hold: Option<Filter>,
@@ -109,6 +113,7 @@ impl Network {
             links: vec![vec![Default::default(); machines]; machines],
             arrivals: BinaryHeap::new(),
             in_flight: Slab::new(),
+            refusals: BinaryHeap::new(),
             count: 0,
             last_straggler: Time::ZERO,
             hold: None,
@@ -147,6 +152,32 @@ impl Network {
         let Reverse((.., place)) = self.arrivals.pop()?;
         Some(self.in_flight.remove(place))
             .filter(|envelope| !self.link(envelope.from, envelope.to).cut)
+    }
+
+    /// Tells `dialler` that `peer` has refused a connection. That takes three crossings of their
+    /// link, for the end of the old connection, the new one and its refusal, and then `late` more.
+    pub fn refuse(
+        &mut self,
+        now: Time,
+        (peer, dialler): (NodeId, NodeId),
+        late: Duration,
+        rng: &mut SimRng,
+    ) {
+        let link = self.link(peer, dialler);
+        if self.connects(peer, dialler) && !rng.percent(link.loss_percent) {
+            let arrives = now + 3 * self.delay(peer, dialler) + rng.up_to(JITTER + link.lag) + late;
+            self.last_straggler = self.last_straggler.max(arrives);
+            self.refusals.push(Reverse((arrives, peer, dialler)));
+        }
+    }
+
+    pub fn refusal_due(&self) -> Time {
+        self.refusals.peek().map_or(Time::MAX, |&Reverse((arrives, ..))| arrives)
+    }
+
+    /// Takes the next refusal to arrive, as the peer and the dialler.
+    pub fn take_refusal(&mut self) -> Option<(NodeId, NodeId)> {
+        self.refusals.pop().map(|Reverse((_, peer, dialler))| (peer, dialler))
     }
 
     /// Holds back the packets that match and are already on their way.

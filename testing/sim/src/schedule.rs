@@ -27,6 +27,7 @@ enum FaultKind {
     KillSite,
     KillAll,
     LosePowerAndOneNode,
+    CrashOneByOne,
     Restart,
     Stop,
     Drain,
@@ -53,6 +54,7 @@ enum FaultKind {
     CutNodeFromNode,
     CutSiteFromWitness,
     CutSiteFromAll,
+    RefuseFalsely,
     Flap,
     Lag,
     Loss,
@@ -171,7 +173,7 @@ pub fn random_faults(
 fn lose_a_site_after_healing(world: &mut World) {
     return_to_normal(world);
     let site = world.rng.pick(&[A, B]);
-    world.kill(site);
+    world.kill_or_crash(site);
     let serves_alone =
         |world: &World, node| world.view(node).grant.holder().is_some() && world.serves(node);
     world.await_that("the other site serves", |world| {
@@ -228,12 +230,16 @@ fn inject(
     let (one, healthy) = (Nodes::from(node), Link::default());
     let some = world.rng.pick(&[one, site, ALL]);
     match kind {
-        FaultKind::KillNode => world.kill(one),
-        FaultKind::KillLeader => world.kill(world.leader(partition).into_iter().collect()),
-        FaultKind::KillSite => world.kill(site),
-        FaultKind::KillAll => world.kill(ALL),
+        FaultKind::KillNode => world.kill_or_crash(one),
+        FaultKind::KillLeader => world.kill_or_crash(world.leader(partition).into_iter().collect()),
+        FaultKind::KillSite => world.kill_or_crash(site),
+        FaultKind::KillAll => world.kill_or_crash(ALL),
         FaultKind::LosePowerAndOneNode => lose_power_and_one_node(world, one, other.into()),
-        FaultKind::Restart => world.restart(some),
+        FaultKind::CrashOneByOne => crash_one_by_one(world, some, span / 10),
+        FaultKind::Restart => {
+            world.kill_or_crash(some);
+            world.start(some);
+        }
         FaultKind::Stop => {
             let nodes = world.rng.pick(&[one, some]);
             world.stop(nodes);
@@ -281,6 +287,7 @@ fn inject(
         FaultKind::CutNodeFromNode => world.cut(one, other.into()),
         FaultKind::CutSiteFromWitness => world.cut(site, W),
         FaultKind::CutSiteFromAll => world.cut(site, ALL - site),
+        FaultKind::RefuseFalsely => refuse_falsely(world, some, other.into(), span),
         FaultKind::Flap => flap(world, site, span),
         FaultKind::Lag => world.disturb(some, ALL, Link { lag: span / 2, ..healthy }),
         FaultKind::Loss => world.disturb(
@@ -350,6 +357,29 @@ fn hold(world: &mut World, from: Nodes) {
     kinds.extend(world.rng.percent(25).then_some(Some(Heartbeat)));
     say!(world, Events, "HOLD {kinds:?} from {} to {to}", from & world.setup.nodes);
     world.hold(move |packet| packet.goes(from, to) && kinds.contains(&packet.kind()));
+}
+
+fn crash_one_by_one(world: &mut World, nodes: Nodes, gap: Duration) {
+    let mut left: Vec<_> = (nodes & world.running()).iter().collect();
+    while !left.is_empty() {
+        let node = left.swap_remove(world.rng.within(0..left.len()));
+        world.crash(node.into());
+        let gap = world.rng.up_to(gap);
+        world.run(gap);
+    }
+}
+
+/// A firewall refuses some connections to running nodes, once or several times within `span`.
+fn refuse_falsely(world: &mut World, peers: Nodes, other: Nodes, span: Duration) {
+    let some = Nodes(world.rng.nonce());
+    let diallers = world.rng.pick(&[other, some, ALL - peers, ALL]);
+    let is_mutual = world.rng.percent(50);
+    for late in [Duration::ZERO, span, span, span].into_iter().take(world.rng.pick(&[1, 4])) {
+        world.refuse(peers, diallers, late);
+        if is_mutual {
+            world.refuse(diallers, peers, late);
+        }
+    }
 }
 
 fn flap(world: &mut World, site: Nodes, span: Duration) {

@@ -231,7 +231,7 @@ impl World<'_> {
         match fault {
             TriggeredFault::Restart => self.restart(one),
             TriggeredFault::BadDisk => self.restart_on_any_disk(one),
-            TriggeredFault::Kill => self.kill(one),
+            TriggeredFault::Kill => self.kill_or_crash(one),
             TriggeredFault::HangDisk => self.hang_disk(target, span),
             TriggeredFault::Pause => self.pause(one, span),
             TriggeredFault::HoldOutgoing => {

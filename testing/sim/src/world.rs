@@ -59,6 +59,7 @@ pub struct World<'run> {
 #[derive(Clone, Copy)]
 enum Next {
     Packet,
+    Refusal,
     Client,
     Disk(NodeId),
     Iteration(NodeId),
@@ -101,6 +102,7 @@ impl<'run> World<'run> {
             self.now = self.now.max(due);
             match next {
                 Next::Packet => self.deliver(),
+                Next::Refusal => self.deliver_refusal(),
                 Next::Client => self.clients_act(),
                 Next::Disk(node) => {
                     self.within(self.ledger_of(node), |world| world.finish_disk_task(node))
@@ -157,6 +159,7 @@ impl<'run> World<'run> {
                 first = (due, next);
             }
         };
+        consider(self.network.refusal_due(), Next::Refusal);
         consider(self.clients.due(), Next::Client);
         consider(self.zombie.as_ref().map_or(Time::MAX, Zombie::due), Next::Zombie);
         for machine in &self.machines {
@@ -178,6 +181,16 @@ impl<'run> World<'run> {
             }
             say!(self, Everything, "{} hears from {}: {message:?}", name(to), name(from));
             self.give(to, Input::Message(from, message));
+        }
+    }
+
+    fn deliver_refusal(&mut self) {
+        let Some((peer, dialler)) = self.network.take_refusal() else { return };
+        if self.node(dialler).is_some() {
+            say!(self, Calls, "{} finds that {} refuses connections", name(dialler), name(peer));
+            let is_false = self.node(peer).is_some();
+            self.trace.coverage.note(if is_false { Seen::FalseRefusal } else { Seen::TrueRefusal });
+            self.give(dialler, Input::ConnectionRefused(peer));
         }
     }
 

@@ -29,6 +29,8 @@ pub struct ReplicaStatus {
     /// Whether it leads, and has applied all earlier terms' entries.
     pub serves: bool,
 
+    /// The last entry of its log, which is what a voter compares with a candidate's.
+    pub last: LogId,
     /// The last entry that it has fsynced.
     pub durable: LogId,
     pub committed: LogId,

@@ -1,13 +1,18 @@
 //! Outgoing connections: links to peers, state transfers, gossip, and a new machine's request for
 //! the topology.
+//!
+//! When a link breaks, both ends dial at once. If the peer's process has ended, its machine refuses
+//! the connection, and the node need not wait for a timeout. The break alone is not reported,
+//! because a firewall or a relay may reset the connections between two healthy nodes.
 
 use std::io;
 use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use node::Input;
 use replication::{NodeId, Topology};
 use rustls::{ClientConnection, StreamOwned};
 
@@ -31,9 +36,10 @@ impl Host {
                 sleep(DIAL_EVERY);
                 continue;
             };
-            let (alive, dropped) = mpsc::channel();
+            let ((alive, dropped), began) = (mpsc::channel(), Instant::now());
             let link = self
                 .dial(&route, Purpose::Messages)
+                .inspect_err(|error| self.report_if_refused(peer, error))
                 .and_then(|(it, guard)| Link::new(it.sock, it.conn.into(), guard, alive));
             match link {
                 Ok(link) => {
@@ -46,7 +52,24 @@ impl Host {
                 }
                 Err(_) => {}
             }
-            sleep(DIAL_EVERY);
+            sleep(DIAL_EVERY.saturating_sub(began.elapsed()));
+        }
+    }
+
+    /// Finds out whether a peer still runs, after the end of a link that the peer had dialled.
+    pub(crate) fn probe(&self, peer: NodeId) {
+        if let Err(error) = self.tell_policy(peer) {
+            self.report_if_refused(peer, &error);
+        }
+    }
+
+    /// A relay accepts a connection before it dials the peer, so through a relay a refusal looks
+    /// like a connection that ends during the handshake.
+    fn report_if_refused(&self, peer: NodeId, error: &io::Error) {
+        use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
+        if matches!(error.kind(), ConnectionRefused | ConnectionReset | BrokenPipe | UnexpectedEof)
+        {
+            self.inbox.push(Arrival::Input(Input::ConnectionRefused(peer)));
         }
     }
 

@@ -10,7 +10,7 @@ use std::io::{self, Read, Write};
 use service::{RELEASE, Versions};
 
 /// The version of everything that passes between nodes, including the log entries.
-const PROTOCOL: Versions = Versions::only(10);
+const PROTOCOL: Versions = Versions::only(11);
 
 /// The first thing that a node sends. Its format never changes, so that any two releases can report
 /// why they are incompatible: three bytes of versions, the name's length, and the name.

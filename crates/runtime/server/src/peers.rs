@@ -166,6 +166,7 @@ impl Host {
                 Link::new(stream.sock, stream.conn.into(), guard, alive)?,
                 &dropped,
             );
+            self.probe(peer);
         }
         Ok(())
     }

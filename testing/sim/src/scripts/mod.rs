@@ -14,6 +14,7 @@ mod corruptions;
 mod degraded;
 mod disks;
 mod epochs;
+mod failover_times;
 mod gateways;
 mod grants;
 mod helpers;
@@ -58,6 +59,7 @@ impl Script {
     pub fn all() -> impl Iterator<Item = &'static Self> {
         [
             outages::SCRIPTS,
+            failover_times::SCRIPTS,
             power_losses::SCRIPTS,
             degraded::SCRIPTS,
             disks::SCRIPTS,

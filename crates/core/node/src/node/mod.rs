@@ -30,6 +30,8 @@ use crate::{CallId, Config, Message, Time, Tuning, group};
 pub enum Input {
     Call(CallId, Caller, Call),
     Message(NodeId, Message),
+    /// This peer's address has refused a connection. See [`Replicator::connection_refused`].
+    ConnectionRefused(NodeId),
     Disk(Done),
     /// Asks for a backup cut. The request may be lost, so check whether the admin partition has
     /// recorded a cut with this tag.
@@ -121,6 +123,7 @@ impl Node {
         match input {
             Input::Call(id, caller, call) => self.call(id, caller, call),
             Input::Message(from, message) => self.receive(from, message),
+            Input::ConnectionRefused(peer) => self.replicator.connection_refused(peer),
             Input::Cut(tag) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Cut(tag)),
             Input::Verify(id) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Verify(id)),
             Input::Disk(done) => self.disk_done(done),

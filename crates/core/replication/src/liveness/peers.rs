@@ -2,7 +2,8 @@
 //! alive, and its last heartbeat.
 //!
 //! A peer is alive only while heartbeats complete round trips, so a link that works in one
-//! direction looks broken from both ends.
+//! direction looks broken from both ends. A peer that refuses a connection counts as down at once.
+//! Either verdict may be wrong, and the next round trip reverses it.
 //!
 //! Invariant: the accepted incarnation is only ever replaced by a later one. Otherwise a delayed
 //! packet could revive an old incarnation, along with votes and acknowledgements that the peer has
@@ -72,6 +73,11 @@ impl Peers {
             running.those(answered).with(self.me)
         };
         (self.alive, self.fresh) = (within(timeout), within(timeout / 2));
+    }
+
+    /// Makes a peer count as down until it completes another round trip.
+    pub fn suspect(&mut self, node: NodeId) {
+        self.get_mut(node).echoed_at = None;
     }
 
     /// Returns the stamp for the heartbeats that this node is about to send.

@@ -99,13 +99,22 @@ impl Replica {
         if able().any(leads) || !self.restart_recovery.allows_vote_for(own.durable) {
             return None;
         }
+        // A peer that still heard the lost leader when it last reported may have more entries by
+        // now, so it goes first until it reports again. Otherwise, just after a crash, each
+        // candidate would find its own log the longest, and they would split the vote.
+        let lost_leaders = (self.group_config.data() - cluster.peers.alive()).those(|node| {
+            cluster.status(node, self.group).is_some_and(|it| it.leads && it.term >= own.term)
+        });
+        let may_be_longer = |status: &ReplicaStatus| !(status.fresh & lost_leaders).is_empty();
         // Learners and replicas in the site without the grant come last. They are not left out,
         // because one of them may hold the only complete log.
         let claims = || {
             able().filter(|(_, status)| status.backlog == Backlog::Small).map(|(node, status)| {
                 let proper = status.voters.all().has(node) && !cluster.is_excluded(node);
                 let rank = self.group_config.succession().position(|other| other == node);
-                (node, (proper, status.durable, Reverse((cluster.drain_state(node), rank))))
+                let is_slow = cluster.disk_of(node).sync_time > cluster.tuning().slow_disk;
+                let drawbacks = (is_slow, cluster.drain_state(node), rank);
+                (node, (proper, may_be_longer(status), status.last, Reverse(drawbacks)))
             })
         };
         let (_, mine) = claims().find(|&(node, _)| node == self.me)?;

@@ -214,6 +214,7 @@ impl Replica {
             term: self.raft.term,
             leads: self.raft.state == StateRole::Leader,
             serves: self.leading().is_some(),
+            last: self.log().last(),
             durable: self.storage.durable,
             committed: self.committed_position(),
             peer_commits: self.storage.peer_commits,

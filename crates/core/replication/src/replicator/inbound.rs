@@ -82,6 +82,14 @@ impl Replicator {
         }
     }
 
+    /// Reports that a peer's address has refused a connection, which usually means that its process
+    /// has ended. This does only what the failure timeout would do later, so a report that is false
+    /// or late costs time and nothing else.
+    pub fn connection_refused(&mut self, peer: NodeId) {
+        self.should_reconcile |= self.is_alive(peer);
+        self.cluster.peers.suspect(peer);
+    }
+
     /// Whether the packet is from the sender's newest incarnation.
     ///
     /// On meeting a new incarnation, every group stops counting the old one's votes and
