@@ -171,7 +171,8 @@ fn replication_tuning(rng: &mut SimRng, percent: u32) -> replication::Tuning {
     let large_backlog_bytes = bound(rng, percent, &[100, 400, 1500], usual.large_backlog_bytes);
     replication::Tuning {
         heartbeat_interval: rng.pick(&[usual.heartbeat_interval, ms(30)]),
-        failure_timeout: rng.pick(&[ms(130), usual.failure_timeout]),
+        failure_timeout: rng.pick(&[usual.failure_timeout, ms(180)]),
+        lag_limit: rng.pick(&[ms(130), usual.lag_limit]),
         replace_after: rng.pick(&[ms(20), ms(100), usual.replace_after]),
         stable_after: rng.pick(&[ms(20), ms(100), ms(300)]),
         hold_down: rng.pick(&[ms(5), ms(30), ms(150)]),

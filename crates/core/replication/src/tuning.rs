@@ -13,6 +13,8 @@ pub struct Tuning {
     /// A peer that completes no round trip for this long is considered down. Most of a failover is
     /// this wait, and a stall that outlasts it causes a needless failover.
     pub failure_timeout: Duration,
+    /// How far a replica may fall behind, and how long commits may stop, before the leader acts.
+    pub lag_limit: Duration,
     /// A voter that has not been caught up for this long is replaced by the learner in its site.
     pub replace_after: Duration,
     /// A replica must have been caught up for this long before it gets its usual role back.
@@ -37,7 +39,7 @@ pub struct Tuning {
     /// For each group: how much log is kept for a peer that is down.
     pub retain_absent_bytes: u64,
     /// For each group: how much log is kept for a peer that is up and catching up. A leader keeps
-    /// more if it has committed more within the failure timeout.
+    /// more if it has committed more within `lag_limit`.
     pub retain_bytes_max: u64,
     /// For each follower: how much faster than the log grows it may catch up.
     pub catch_up_bytes_per_s: u64,
@@ -60,7 +62,8 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             heartbeat_interval: Duration::from_millis(20),
-            failure_timeout: Duration::from_millis(180),
+            failure_timeout: Duration::from_millis(120),
+            lag_limit: Duration::from_millis(180),
             replace_after: Duration::from_millis(300),
             stable_after: Duration::from_secs(1),
             hold_down: Duration::from_secs(2),

@@ -11,6 +11,7 @@ use super::scripts;
 use crate::clock::ms;
 use crate::coverage::Seen;
 use crate::failure::{check, fail};
+use crate::faults::FOR_EVER;
 use crate::nodes::*;
 use crate::trace::say;
 use crate::world::World;
@@ -25,6 +26,10 @@ scripts![
     every_node_is_falsely_refused_by_the_leader,
     every_connection_between_the_sites_is_falsely_refused,
     refusals_arrive_after_the_restart,
+    frozen_leader_is_replaced_soon_after_the_timeout,
+    silent_site_is_replaced_soon_after_the_timeout,
+    cut_link_is_given_up_soon_after_the_timeout,
+    short_stalls_cause_no_election,
 ];
 
 /// Too short for the failure timeout, and for the second attempt after a split vote.
@@ -117,6 +122,38 @@ fn refusals_arrive_after_the_restart(world: &mut World) {
     world.wait(1500..=1600);
     world.expect_service();
     world.expect("the cluster is back to normal", World::is_normal);
+}
+
+fn frozen_leader_is_replaced_soon_after_the_timeout(world: &mut World) {
+    world.get_busy();
+    world.pause(A1, FOR_EVER);
+    world.expect_answers_within(ms(145), DATA - A1);
+}
+
+fn silent_site_is_replaced_soon_after_the_timeout(world: &mut World) {
+    let site = world.rng.pick(&[A, B]);
+    world.get_busy();
+    world.kill(site);
+    world.expect_answers_within(ms(190), DATA - site);
+}
+
+fn cut_link_is_given_up_soon_after_the_timeout(world: &mut World) {
+    world.get_busy();
+    world.cut(A, B);
+    world.expect_answers_within(ms(190), A);
+}
+
+/// The hosts of virtual machines stall them for up to 65 ms. `pause` adds up to 10 ms to that.
+fn short_stalls_cause_no_election(world: &mut World) {
+    let elections = world.elections();
+    for _ in 0..20 {
+        let some = Nodes(world.rng.nonce());
+        let stalled = world.rng.pick(&[A1, A, B, some]);
+        world.pause(stalled, ms(65));
+        world.wait(150..=200);
+    }
+    check!(world.elections() == elections, "a short stall has caused an election");
+    check!(world.grant(W).number == 0, "a short stall has caused a grant");
 }
 
 impl World<'_> {

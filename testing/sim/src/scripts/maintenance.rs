@@ -41,7 +41,7 @@ scripts![
     each_site_believes_the_other_evicted,
 ];
 
-/// Much shorter than the failure detector's timeout. A transfer that is answered within this time
+/// Shorter than the failure detector's timeout. A transfer that is answered within this time
 /// has not waited for a failure to be detected.
 const UNNOTICED: Duration = ms(100);
 

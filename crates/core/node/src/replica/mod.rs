@@ -243,7 +243,7 @@ impl Replica {
     }
 
     pub fn tick(&mut self, replicator: &mut Replicator, tuning: &Tuning, outbox: &mut Outbox) {
-        let is_long_ago = |since| outbox.now >= since + tuning.replication.failure_timeout;
+        let is_long_ago = |since| outbox.now >= since + tuning.replication.lag_limit;
         let lags = self.confirmations.behind_since().is_some_and(is_long_ago);
         let unconfirmed = self.has_stopped_for_a_confirmation(outbox.now);
         replicator.set_execution(group(self.id), ExecutionHealth { lags, unconfirmed });

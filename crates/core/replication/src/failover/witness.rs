@@ -26,10 +26,10 @@ use crate::rules::Rule;
 use crate::topology::{GroupId, NodeId, Site};
 use crate::writer::AfterSync;
 
-/// How many failure timeouts the witness waits after it has rejoined, before it issues a grant.
+/// How long the witness waits after it has rejoined, before it issues a grant.
 /// After a power loss the nodes start one by one, and a grant to the first complete site would be a
 /// needless failover.
-const DETECTIONS_BEFORE_FIRST_GRANT: u32 = 3;
+const WAIT_BEFORE_FIRST_GRANT: Time = Time::from_millis(540);
 
 pub struct Witness {
     pub replicas: Vec<WitnessReplica>,
@@ -83,9 +83,7 @@ impl Witness {
             }
         }
         let rejoined_for = cluster.now() - *self.rejoined_at.get_or_insert(cluster.now());
-        if rejoined_for >= DETECTIONS_BEFORE_FIRST_GRANT * cluster.tuning().failure_timeout
-            && cluster.tuning().keeps(Rule::Grant)
-        {
+        if rejoined_for >= WAIT_BEFORE_FIRST_GRANT && cluster.tuning().keeps(Rule::Grant) {
             let flapping = self
                 .last_held_at
                 .is_some_and(|at| cluster.now() < at + cluster.tuning().forget_flaps_after);

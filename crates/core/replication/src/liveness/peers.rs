@@ -25,6 +25,7 @@ pub struct Peers {
     peers: Vec<Peer>,
     alive: NodeSet,
     fresh: NodeSet,
+    next_timeout: Option<Time>,
     /// The stamp of the last heartbeat that this node sent.
     stamp: Stamp,
     incarnations_accepted: u64,
@@ -35,7 +36,15 @@ impl Peers {
         let mut peers: Vec<_> = (0..NODES_MAX).map(|_| Peer::default()).collect();
         peers[usize::from(me.0) - 1].incarnation = incarnation;
         let alone = NodeSet::EMPTY.with(me);
-        Self { me, peers, alive: alone, fresh: alone, stamp: Stamp::ZERO, incarnations_accepted: 0 }
+        Self {
+            me,
+            peers,
+            alive: alone,
+            fresh: alone,
+            next_timeout: None,
+            stamp: Stamp::ZERO,
+            incarnations_accepted: 0,
+        }
     }
 
     pub fn get(&self, node: NodeId) -> &Peer {
@@ -66,6 +75,11 @@ impl Peers {
         self.fresh
     }
 
+    /// When the next peer will count as down, unless it completes a round trip first.
+    pub fn next_timeout(&self) -> Option<Time> {
+        self.next_timeout
+    }
+
     /// Recomputes `alive` and `fresh`. Any peer that is not among `running` counts as down.
     pub fn detect_failures(&mut self, running: NodeSet, timeout: Duration, now: Time) {
         let within = |wait| {
@@ -73,6 +87,8 @@ impl Peers {
             running.those(answered).with(self.me)
         };
         (self.alive, self.fresh) = (within(timeout), within(timeout / 2));
+        let oldest = self.alive.iter().filter_map(|node| self.get(node).echoed_at).min();
+        self.next_timeout = oldest.map(|at| at + timeout);
     }
 
     /// Makes a peer count as down until it completes another round trip.

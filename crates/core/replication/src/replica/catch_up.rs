@@ -5,7 +5,7 @@
 //! fetched, the entries after it are then still there when the fetch ends.
 //!
 //! Invariant: beyond what its own checkpoint needs, a replica keeps at most `retain_bytes_max`. A
-//! leader keeps what it has committed within twice the failure timeout, if that is more.
+//! leader keeps what it has committed within twice `Tuning::lag_limit`, if that is more.
 //!
 //! See "State transfer" in docs/design/storage.md.
 
@@ -136,7 +136,7 @@ impl Replica {
 
     pub fn fetch_failed(&mut self, cluster: &ClusterView) {
         self.catch_up.fetching = None;
-        self.catch_up.retry_at = cluster.now() + cluster.tuning().failure_timeout;
+        self.catch_up.retry_at = cluster.now() + cluster.tuning().lag_limit;
     }
 
     /// Returns whether the checkpoint replaces the log. It does not if the log has meanwhile

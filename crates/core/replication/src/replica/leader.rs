@@ -23,7 +23,7 @@ pub struct Leader {
     /// One for each peer in the group, including this replica and the witness.
     lags: Vec<PeerLag>,
     pub listening: NodeSet,
-    /// The commit index at two recent moments, sampled once in each failure timeout. A follower is
+    /// The commit index at two recent moments, sampled once in each `Tuning::lag_limit`. A follower is
     /// caught up if it has reached the older one.
     horizons: [u64; 2],
     horizon_at: Time,
@@ -129,10 +129,9 @@ impl Leader {
         self.those(|lag| now < lag.last_caught_up + time)
     }
 
-    /// Whether entries have been waiting for a failure timeout, and none has committed.
+    /// Whether entries have been waiting for `Tuning::lag_limit`, and none has committed.
     pub fn is_starved(&self, cluster: &ClusterView) -> bool {
-        let timeout = cluster.tuning().failure_timeout;
-        self.stalled_since.is_some_and(|since| cluster.now() >= since + timeout)
+        self.stalled_since.is_some_and(|since| cluster.now() >= since + cluster.tuning().lag_limit)
     }
 
     fn those(&self, test: impl Fn(&PeerLag) -> bool) -> NodeSet {
@@ -203,7 +202,7 @@ impl Replica {
 
     fn update_lags(&mut self, cluster: &ClusterView) {
         let Some(leader) = &mut self.leader else { return };
-        if cluster.now() >= leader.horizon_at + cluster.tuning().failure_timeout {
+        if cluster.now() >= leader.horizon_at + cluster.tuning().lag_limit {
             leader.horizons = [leader.horizons[1], self.raft.raft_log.committed];
             leader.horizon_at = cluster.now();
         }

@@ -101,7 +101,7 @@ impl Replica {
         // it would hold up the whole ledger. A new leader may lag only because the old one died, so
         // it first waits for a transferee that has followed it for a while.
         if self.execution.lags {
-            let steady = leader.caught_up_for(tuning.failure_timeout, cluster.now());
+            let steady = leader.caught_up_for(tuning.lag_limit, cluster.now());
             if let Some(transferee) = first(transferees & steady) {
                 return Some((transferee, "this replica executes its log too slowly"));
             }

@@ -25,6 +25,7 @@ impl Replicator {
             self.next_tick = now + TICK;
         }
         let news = self.replicas.iter_mut().fold(false, |news, replica| news | replica.take_news());
+        self.should_reconcile |= self.cluster.peers.next_timeout().is_some_and(|at| now >= at);
         if take(&mut self.should_reconcile) || self.should_heartbeat || news || tick {
             self.reconcile();
         }
@@ -37,7 +38,8 @@ impl Replicator {
 
     /// When `poll` is next due if nothing else happens.
     pub fn wake_at(&self) -> Time {
-        self.cluster.clock.outside(self.next_tick)
+        let timeout = self.cluster.peers.next_timeout().unwrap_or(Time::MAX);
+        self.cluster.clock.outside(self.next_tick.min(timeout))
     }
 
     /// Answers `Effect::WriteLog`, once the write has been fsynced.
