@@ -40,6 +40,8 @@ pub enum Drill {
     SitePause,
     /// Cut the link between the sites. At most 200 ms without service, and only one side accepts
     LinkCut,
+    /// Close every connection between nodes, as a firewall may. No election and no grant
+    ConnectionReset,
     /// Kill the witness. At most 100 ms without service
     WitnessLoss,
     /// For 5 s, resubmit as many transfers as are new. Each gets its first outcome, and new
@@ -144,6 +146,7 @@ impl Drill {
             Self::SiteLoss => lose_site(run, options.site, Run::kill),
             Self::SitePause => lose_site(run, options.site, Run::pause),
             Self::LinkCut => cut_link(run),
+            Self::ConnectionReset => reset_connections(run),
             Self::WitnessLoss => lose_witness(run),
             Self::RetryStorm => wait_out_storm(run),
             Self::Overload => overload::wait_out_surge(run),
@@ -176,6 +179,9 @@ impl Drill {
             recovered_max.filter(|&limit| fault.recovered_ms.is_none_or(|time| time > limit))
         {
             missed.push(format!("p99 was not back under 20 ms within {limit} ms"));
+        }
+        if self == Self::ConnectionReset && figures.elections + figures.grants > 0 {
+            missed.push("the reset caused a failover".to_owned());
         }
         if self == Self::RollingRestart && figures.p99_ms.is_none_or(|p99| p99 >= ms(LATENCY_LIMIT))
         {
@@ -227,6 +233,13 @@ fn cut_link(run: &mut Run) -> Result<()> {
         "the site without the grant never sent a caller to the other site"
     );
     heal_and_await_normal(run, "healed the link")
+}
+
+fn reset_connections(run: &mut Run) -> Result<()> {
+    run.mark("closed every connection between nodes");
+    run.lab()?.reset_connections()?;
+    run.wait(DETECTION_TIME);
+    run.await_and_mark_normal()
 }
 
 fn lose_witness(run: &mut Run) -> Result<()> {

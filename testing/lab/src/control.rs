@@ -170,6 +170,12 @@ impl Lab {
         })
     }
 
+    /// Closes every connection between machines, as a firewall does when it loses its state. New
+    /// connections are accepted as before.
+    pub fn reset_connections(&self) -> Result<()> {
+        self.rewire(|state| state.resets += 1)
+    }
+
     /// Ends every process, the relay last. The disks stay.
     pub fn down(&self) -> Result<()> {
         self.change(|state| {

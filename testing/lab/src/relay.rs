@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
+use std::mem::replace;
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::sync::{Arc, PoisonError, RwLock};
@@ -35,7 +36,12 @@ pub fn run_relay(directory: &Path) -> Result<()> {
         (listen(State::load(directory)?.ports.relay_control())?, Links::new());
     follow_state(&state, &mut links)?;
     for mut caller in control.incoming().flatten() {
-        *state.write().unwrap_or_else(PoisonError::into_inner) = State::load(directory)?;
+        let next = State::load(directory)?;
+        let resets = next.resets;
+        let before = replace(&mut *state.write().unwrap_or_else(PoisonError::into_inner), next);
+        if before.resets != resets {
+            links.values().for_each(|link| link.reset());
+        }
         follow_state(&state, &mut links)?;
         let _ = caller.write_all(&std::process::id().to_le_bytes());
     }

@@ -52,6 +52,9 @@ pub(crate) struct State {
     pub delays: Delays,
     /// Senders and receivers between which nothing passes.
     pub cuts: BTreeSet<(Machine, Machine)>,
+    /// How often the relay has been asked to close every connection.
+    #[serde(default)]
+    pub resets: u64,
     /// `None` while the lab is down.
     pub relay: Option<Process>,
     /// The last process started on each machine, running or not.
@@ -66,6 +69,7 @@ impl State {
             replacements: [].into(),
             delays: Delays::default(),
             cuts: [].into(),
+            resets: 0,
             relay: None,
             processes: [].into(),
         }

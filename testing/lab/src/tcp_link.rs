@@ -7,9 +7,9 @@
 //! opening, closing and refusal of a connection.
 
 use std::io;
-use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::Arc;
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::thread;
 use std::time::Duration;
 
@@ -24,12 +24,27 @@ pub(crate) const HEAL_CHECK: Duration = Duration::from_millis(5);
 pub(crate) struct OneWayLink {
     delay_ns: AtomicU64,
     cut: AtomicBool,
+    /// The sockets from which this link's bytes come.
+    sources: Mutex<Vec<Weak<TcpStream>>>,
 }
 
 impl OneWayLink {
     pub fn set(&self, delay: Duration, cut: bool) {
         self.delay_ns.store(delay.as_nanos() as u64, SeqCst);
         self.cut.store(cut, SeqCst);
+    }
+
+    /// Closes the connections that use this link.
+    pub fn reset(&self) {
+        for socket in self.sources().iter().filter_map(Weak::upgrade) {
+            let _ = socket.shutdown(Shutdown::Both);
+        }
+    }
+
+    fn sources(&self) -> MutexGuard<'_, Vec<Weak<TcpStream>>> {
+        let mut sources = self.sources.lock().unwrap_or_else(PoisonError::into_inner);
+        sources.retain(|socket| socket.strong_count() > 0);
+        sources
     }
 
     pub fn delay(&self) -> Duration {
@@ -74,7 +89,8 @@ fn join(
         }
     }
     let [near, far] = [near, TcpStream::connect(destination)?].map(Arc::new);
-    for socket in [&near, &far] {
+    for (socket, link) in [(&near, &out), (&far, &back)] {
+        link.sources().push(Arc::downgrade(socket));
         socket.set_nodelay(true)?;
         socket.set_nonblocking(true)?;
     }
@@ -90,7 +106,6 @@ fn wait(socket: &TcpStream, event: PollFlags, limit: Duration) -> bool {
 #[cfg(test)]
 mod tests {
     use std::io::Write;
-    use std::net::Shutdown;
     use std::time::Instant;
 
     use super::*;
@@ -138,6 +153,21 @@ mod tests {
         say_and_hang_up(&caller, "hello");
         callee.peek(&mut [0]).unwrap();
         assert!(sent.elapsed() >= A_WHILE);
+    }
+
+    #[test]
+    fn a_reset_ends_the_open_connections_and_admits_new_ones() {
+        let bench = Bench::new();
+        let (mut caller, callee) = bench.connect();
+        caller.write_all(b"x").unwrap();
+        callee.peek(&mut [0]).unwrap();
+        bench.out.reset();
+        assert_eq!(io::read_to_string(&caller).unwrap(), "");
+        assert_eq!(io::read_to_string(&callee).unwrap(), "x");
+
+        let (caller, callee) = bench.connect();
+        say_and_hang_up(&caller, "again");
+        assert_eq!(io::read_to_string(&callee).unwrap(), "again");
     }
 
     #[test]

@@ -38,6 +38,11 @@ fn only_one_site_accepts_transfers_during_a_cut() {
 }
 
 #[test]
+fn nodes_reconnect_when_every_connection_is_reset() {
+    drill("connection-reset --seconds 1");
+}
+
+#[test]
 fn both_sites_serve_without_the_witness() {
     drill("witness-loss --seconds 1");
 }
