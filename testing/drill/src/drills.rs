@@ -30,7 +30,7 @@ const REJOIN_DISK_BYTES_MAX: u64 = 60_000_000_000;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, clap::ValueEnum)]
 pub enum Drill {
-    /// Kill a node that leads a partition. At most 150 ms without service
+    /// Kill a node that leads a partition. At most 50 ms without service
     LeaderKill,
     /// Freeze a leader, and wake it once it has been replaced. At most 150 ms without service
     LeaderPause,
@@ -166,7 +166,8 @@ impl Drill {
         let (Some(fault), missed) = (&mut figures.fault, &mut figures.missed) else { return };
         let (outage_max, recovered_max) = match self {
             Self::ReplaceMachine => (Some(150), None),
-            Self::LeaderKill | Self::LeaderPause => (Some(150), Some(3_000)),
+            Self::LeaderKill => (Some(50), Some(3_000)),
+            Self::LeaderPause => (Some(150), Some(3_000)),
             Self::SiteLoss | Self::SitePause | Self::LinkCut => (Some(200), Some(3_000)),
             Self::WitnessLoss | Self::AddAndRemove => (Some(100), None),
             Self::RollingRestart => (Some(50), None),

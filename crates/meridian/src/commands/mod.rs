@@ -72,6 +72,9 @@ pub enum Command {
     Check(check::Args),
     Node(node::NodeArgs),
     Witness(node::WitnessArgs),
+    /// Close a node's sockets as soon as it dies. The node starts this itself
+    #[command(hide = true, after_help = "Example:\n  meridian sentinel")]
+    Sentinel,
     Completions(completions::Args),
 }
 
@@ -110,6 +113,7 @@ impl Command {
             Self::Check(args) => check::run(args),
             Self::Node(args) => node::run_node(args),
             Self::Witness(args) => node::run_witness(args),
+            Self::Sentinel => node::run_sentinel(),
             Self::Completions(args) => completions::run(args),
         }
     }

@@ -76,6 +76,11 @@ pub fn run_witness(args: WitnessArgs) -> Result<Report> {
     run(args.name, true, args.common)
 }
 
+pub fn run_sentinel() -> Result<Report> {
+    server::run_sentinel()?;
+    Ok(Report::new(&(), ""))
+}
+
 fn run(name: Option<String>, as_witness: bool, common: Common) -> Result<Report> {
     let Common { cluster, data, listen, via, via_if_present, log_json } = common;
     let cluster = cluster.load()?;

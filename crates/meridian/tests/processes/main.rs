@@ -24,5 +24,6 @@ mod queries;
 mod recovery;
 mod recovery_by_shell;
 mod scale;
+mod sentinel;
 mod verify;
 mod workloads;

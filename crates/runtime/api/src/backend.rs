@@ -4,6 +4,7 @@
 //! from admission control. The permits also bound the length of the channels in this module.
 
 use std::ops::Range;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -28,6 +29,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns how many calls the node can hold at once. The API shares that capacity among the
     /// callers.
     fn calls_max(&self) -> usize;
+
+    /// Tells the node of a caller's connection. The result is dropped when that connection ends.
+    fn connection_opened(&self, _socket: BorrowedFd) -> Box<dyn Send> {
+        Box::new(())
+    }
 
     /// Starts the verification if it is new, and returns its progress. This must not block.
     fn verify(&self, request: VerifyRequest) -> Result<Verification, OtherVerification>;

@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,8 +59,9 @@ pub async fn serve(
             Some(finished) = handshakes.join_next() => {
                 let Ok(Ok(Some((slot, stream)))) = finished else { continue };
                 let (session, executor) = (Session::new(&slot, backend.clone()), executors.next_for(slot.caller));
+                let opened = backend.connection_opened(stream.get_ref().0.as_fd());
                 let serving = connection::serve(stream, session, router.clone(), executor.clone(), ledger.clone());
-                executor.execute(slot.run_while_valid(serving));
+                executor.execute(slot.run_while_valid(serving).map(|()| drop(opened)));
             }
             _ = amendments.changed() => callers.apply_policy(),
         }

@@ -2,6 +2,7 @@
 //! goes to threads of its own.
 
 use std::ops::Range;
+use std::os::fd::BorrowedFd;
 use std::sync::{Arc, mpsc};
 
 use api::Responder;
@@ -11,17 +12,23 @@ use service::{Call, Caller, OtherVerification, Verification, VerifyRequest};
 use store::Store;
 
 use crate::inbox::{Arrival, Inbox};
+use crate::sentinel::{Kind, Sentinel};
 use crate::verifier::Verifier;
 
 pub(crate) struct Backend {
     pub inbox: Arc<Inbox>,
     pub store: Arc<Store>,
     pub verifier: Verifier,
+    pub sentinel: Arc<Sentinel>,
 }
 
 impl api::Backend for Backend {
     fn calls_max(&self) -> usize {
         node::Tuning::default().calls_max
+    }
+
+    fn connection_opened(&self, socket: BorrowedFd) -> Box<dyn Send> {
+        Box::new(self.sentinel.hold(Kind::Client, socket))
     }
 
     fn submit(&self, caller: Caller, calls: Vec<(Call, Responder)>) {

@@ -20,6 +20,7 @@ use crate::handshake::Purpose;
 use crate::inbox::Arrival;
 use crate::link::{Link, RevocationGuard};
 use crate::peers::{HANDSHAKE_TIMEOUT, Host, set_timeout};
+use crate::sentinel::Kind;
 
 const DIAL_EVERY: Duration = Duration::from_millis(50);
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -75,6 +76,7 @@ impl Host {
 
     /// Gives a link to the event loop, and returns once the event loop has dropped it.
     pub(crate) fn hand_over(&self, peer: NodeId, link: Link, dropped: &mpsc::Receiver<()>) {
+        let _held = self.sentinel.hold(Kind::Peer, link.socket());
         self.links.fetch_add(1, Ordering::Relaxed);
         self.inbox.push(Arrival::Link(peer, Box::new(link)));
         let _ = dropped.recv();

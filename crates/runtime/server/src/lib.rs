@@ -25,6 +25,7 @@ mod peer_directory;
 mod peers;
 mod releases;
 mod restore_target;
+mod sentinel;
 mod setup;
 mod signals;
 mod survivor;
@@ -50,6 +51,8 @@ use crate::inbox::{Arrival, Inbox};
 use crate::peer_directory::PeerDirectory;
 use crate::peers::Peers;
 pub use crate::restore_target::RestoreTarget;
+pub use crate::sentinel::run_sentinel;
+use crate::sentinel::{Kind, Sentinel};
 use crate::setup::ClusterIdentity;
 pub use crate::survivor::{Service, Survivor, adopt, roster};
 use crate::verifier::Verifier;
@@ -78,6 +81,7 @@ pub fn bootstrap(cluster: &Cluster) -> Result<()> {
 /// or if it cannot go on. Either way the caller must exit, as the other threads are left running.
 pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     allow_all_open_files();
+    let sentinel = Arc::new(Sentinel::start());
     let me = cluster.node(&options.name)?;
     let cluster_identity = ClusterIdentity::new(cluster, me)?;
     let policy = PolicyFile::open(options.data.as_ref().unwrap_or(&me.data));
@@ -92,6 +96,7 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
         cluster_identity.handshake(),
         policy.clone(),
         inbox.clone(),
+        sentinel.clone(),
     )?;
     let has_started = signals::watch(inbox.clone())?;
 
@@ -119,9 +124,15 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     // another node.
     let api_port = listen(&me.api, options.listen, "members")?;
     let peer_port = listen(&me.peer, options.listen, "peers")?;
+    // The sentinel must keep the ports after this function has returned, until the process ends.
+    std::mem::forget([&peer_port, &api_port].map(|port| sentinel.hold(Kind::Port, port)));
     let verifier = Verifier::start(store.clone());
-    let backend =
-        Backend { inbox: inbox.clone(), store: store.clone(), verifier: verifier.clone() };
+    let backend = Backend {
+        inbox: inbox.clone(),
+        store: store.clone(),
+        verifier: verifier.clone(),
+        sentinel,
+    };
     let (_workers, replies) =
         api_workers::start(api_port, api_tls, policy, api::ServedLedger::of(cluster), backend)?;
     peers.follow(id, topology.clone().into());

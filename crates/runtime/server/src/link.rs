@@ -63,6 +63,10 @@ impl Link {
         })
     }
 
+    pub fn socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
     pub fn interest(&self) -> PollFd<'_> {
         let writing = if self.tls.wants_write() { PollFlags::OUT } else { PollFlags::empty() };
         PollFd::new(&self.socket, PollFlags::IN | writing)

@@ -25,6 +25,7 @@ use crate::inbox::{Arrival, Inbox};
 use crate::link::Link;
 use crate::peer_directory::{Introduction, PeerDirectory, PeerRejected};
 use crate::releases::Releases;
+use crate::sentinel::Sentinel;
 use crate::spawn;
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -46,6 +47,7 @@ pub(crate) struct Host {
     pub gossip: Gossip,
     pub releases: Releases,
     pub inbox: Arc<Inbox>,
+    pub sentinel: Arc<Sentinel>,
     /// How many links the event loop has.
     pub links: AtomicUsize,
     pub client_tls: Arc<ClientConfig>,
@@ -62,12 +64,14 @@ impl Peers {
         handshake: Handshake,
         policy: Arc<PolicyFile>,
         inbox: Arc<Inbox>,
+        sentinel: Arc<Sentinel>,
     ) -> Result<Self> {
         Ok(Self(Arc::new(Host {
             handshake,
             gossip: Gossip::start(policy)?,
             releases: Releases::default(),
             inbox,
+            sentinel,
             links: 0.into(),
             server_tls: cluster.peer_server_tls(&directory.me)?,
             client_tls: cluster.peer_client_tls(&directory.me)?,
