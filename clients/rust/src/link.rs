@@ -21,8 +21,8 @@ use crate::{AttemptError, Endpoint, NotSent};
 /// Silence is measured in ticks instead of elapsed time, so that a pause of this process is not
 /// mistaken for a failure of the node.
 const TICK: Duration = Duration::from_millis(25);
-const PING_TICKS: u32 = 3;
-const SILENT_TICKS: u32 = 9;
+const PING_TICKS: u32 = 2;
+const SILENT_TICKS: u32 = 5;
 const DISCONNECT_TICKS: u32 = 200;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(200);
 const QUEUE_MAX: usize = 65_536;

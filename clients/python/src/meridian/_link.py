@@ -23,8 +23,8 @@ from meridian.v1.ledger_pb2_grpc import LedgerStub
 # Silence is measured in ticks instead of elapsed time, so that a pause of this process is not mistaken for a
 # failure of the node.
 TICK_SECONDS = 0.025
-PING_TICKS = 3
-SILENT_TICKS = 9
+PING_TICKS = 2
+SILENT_TICKS = 5
 DISCONNECT_TICKS = 200
 RECONNECT_SECONDS = 0.2
 LINGER_SECONDS = 0.05

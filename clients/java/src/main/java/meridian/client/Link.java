@@ -49,8 +49,8 @@ final class Link {
    */
   static final long TICK_MILLIS = 25;
 
-  private static final int PING_TICKS = 3;
-  private static final int SILENT_TICKS = 9;
+  private static final int PING_TICKS = 2;
+  private static final int SILENT_TICKS = 5;
   private static final int DISCONNECT_TICKS = 200;
   private static final long RECONNECT_MILLIS = 200;
   static final int BATCH_MAX = 1_000;
