@@ -30,14 +30,18 @@ const REJOIN_DISK_BYTES_MAX: u64 = 60_000_000_000;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, clap::ValueEnum)]
 pub enum Drill {
-    /// Kill a node that leads a partition. At most 350 ms without service
+    /// Kill a node that leads a partition. At most 50 ms without service
     LeaderKill,
-    /// Freeze a leader, and wake it once it has been replaced. At most 350 ms without service
+    /// Freeze a leader, and wake it once it has been replaced. At most 150 ms without service
     LeaderPause,
-    /// Kill a whole site. At most 500 ms without service, then the other carries the load alone
+    /// Kill a whole site. At most 200 ms without service, then the other carries the load alone
     SiteLoss,
-    /// Cut the link between the sites. At most 500 ms without service, and only one side accepts
+    /// Freeze a whole site, which then closes no connections. At most 200 ms without service
+    SitePause,
+    /// Cut the link between the sites. At most 200 ms without service, and only one side accepts
     LinkCut,
+    /// Close every connection between nodes, as a firewall may. No election and no grant
+    ConnectionReset,
     /// Kill the witness. At most 100 ms without service
     WitnessLoss,
     /// For 5 s, resubmit as many transfers as are new. Each gets its first outcome, and new
@@ -62,7 +66,7 @@ pub enum Drill {
     /// Lose machines that the cluster must wait for, and run `meridian recover`. Service within 60
     /// s of the command
     Recover,
-    /// Kill a leader and then the witness, and replace each at a new address. At most 350 ms
+    /// Kill a leader and then the witness, and replace each at a new address. At most 150 ms
     /// without service
     ReplaceMachine,
     /// Add a machine to --site, and remove another once partitions have moved. At most 100 ms
@@ -139,8 +143,10 @@ impl Drill {
         match self {
             Self::LeaderKill => lose_leader(run, Run::kill),
             Self::LeaderPause => lose_leader(run, Run::pause),
-            Self::SiteLoss => lose_site(run, options.site),
+            Self::SiteLoss => lose_site(run, options.site, Run::kill),
+            Self::SitePause => lose_site(run, options.site, Run::pause),
             Self::LinkCut => cut_link(run),
+            Self::ConnectionReset => reset_connections(run),
             Self::WitnessLoss => lose_witness(run),
             Self::RetryStorm => wait_out_storm(run),
             Self::Overload => overload::wait_out_surge(run),
@@ -159,9 +165,10 @@ impl Drill {
     fn judge(self, figures: &mut Figures) {
         let (Some(fault), missed) = (&mut figures.fault, &mut figures.missed) else { return };
         let (outage_max, recovered_max) = match self {
-            Self::ReplaceMachine => (Some(350), None),
-            Self::LeaderKill | Self::LeaderPause => (Some(350), Some(3_000)),
-            Self::SiteLoss | Self::LinkCut => (Some(500), Some(3_000)),
+            Self::ReplaceMachine => (Some(150), None),
+            Self::LeaderKill => (Some(50), Some(3_000)),
+            Self::LeaderPause => (Some(150), Some(3_000)),
+            Self::SiteLoss | Self::SitePause | Self::LinkCut => (Some(200), Some(3_000)),
             Self::WitnessLoss | Self::AddAndRemove => (Some(100), None),
             Self::RollingRestart => (Some(50), None),
             _ => (None, None),
@@ -173,6 +180,9 @@ impl Drill {
             recovered_max.filter(|&limit| fault.recovered_ms.is_none_or(|time| time > limit))
         {
             missed.push(format!("p99 was not back under 20 ms within {limit} ms"));
+        }
+        if self == Self::ConnectionReset && figures.elections + figures.grants > 0 {
+            missed.push("the reset caused a failover".to_owned());
         }
         if self == Self::RollingRestart && figures.p99_ms.is_none_or(|p99| p99 >= ms(LATENCY_LIMIT))
         {
@@ -205,11 +215,15 @@ fn lose_leader(run: &mut Run, inject: fn(&mut Run, Target) -> Result<()>) -> Res
     heal_and_await_normal(run, format!("brought {leader} back"))
 }
 
-fn lose_site(run: &mut Run, site: Target) -> Result<()> {
-    run.kill(site)?;
+fn lose_site(
+    run: &mut Run,
+    site: Target,
+    inject: fn(&mut Run, Target) -> Result<()>,
+) -> Result<()> {
+    inject(run, site)?;
     let taken_over = |status: &Status| is_degraded(status) && status.grant != Some(site.name());
     hold(run, "the other site serving alone", taken_over)?;
-    heal_and_await_normal(run, format!("started {site}"))
+    heal_and_await_normal(run, format!("brought {site} back"))
 }
 
 fn cut_link(run: &mut Run) -> Result<()> {
@@ -220,6 +234,13 @@ fn cut_link(run: &mut Run) -> Result<()> {
         "the site without the grant never sent a caller to the other site"
     );
     heal_and_await_normal(run, "healed the link")
+}
+
+fn reset_connections(run: &mut Run) -> Result<()> {
+    run.mark("closed every connection between nodes");
+    run.lab()?.reset_connections()?;
+    run.wait(DETECTION_TIME);
+    run.await_and_mark_normal()
 }
 
 fn lose_witness(run: &mut Run) -> Result<()> {
