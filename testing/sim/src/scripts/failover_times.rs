@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use service::{Call, Caller, Reply};
 
+use super::helpers::append;
 use super::scripts;
 use crate::clock::ms;
 use crate::coverage::Seen;
@@ -30,6 +31,7 @@ scripts![
     silent_site_is_replaced_soon_after_the_timeout,
     cut_link_is_given_up_soon_after_the_timeout,
     short_stalls_cause_no_election,
+    node_that_is_far_behind_sends_its_clients_elsewhere,
 ];
 
 /// Too short for the failure timeout, and for the second attempt after a split vote.
@@ -154,6 +156,20 @@ fn short_stalls_cause_no_election(world: &mut World) {
     }
     check!(world.elections() == elections, "a short stall has caused an election");
     check!(world.grant(W).number == 0, "a short stall has caused a grant");
+}
+
+/// The node has not restarted. Its clients' calls would wait behind its replay.
+fn node_that_is_far_behind_sends_its_clients_elsewhere(world: &mut World) {
+    world.setup.tuning.replication.far_behind_entries = 20;
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    let is_draining = |world: &World| world.replicator(B3.id()).is_draining();
+    world.require("b3 serves", !is_draining(world));
+    world.hold(|packet| append(packet, ALL, B3));
+    world.expect("b3 is draining", is_draining);
+    world.repair_links();
+    world.expect("b3 is no longer draining", |world| !is_draining(world));
+    world.expect_service_at(B3);
 }
 
 impl World<'_> {
