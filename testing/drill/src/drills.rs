@@ -32,13 +32,13 @@ const REJOIN_DISK_BYTES_MAX: u64 = 60_000_000_000;
 pub enum Drill {
     /// Kill a node that leads a partition. At most 50 ms without service
     LeaderKill,
-    /// Freeze a leader, and wake it once it has been replaced. At most 200 ms without service
+    /// Freeze a leader, and wake it once it has been replaced. At most 150 ms without service
     LeaderPause,
     /// Kill a whole site. At most 200 ms without service, then the other carries the load alone
     SiteLoss,
-    /// Freeze a whole site, which then closes no connections. At most 250 ms without service
+    /// Freeze a whole site, which then closes no connections. At most 200 ms without service
     SitePause,
-    /// Cut the link between the sites. At most 250 ms without service, and only one side accepts
+    /// Cut the link between the sites. At most 200 ms without service, and only one side accepts
     LinkCut,
     /// Close every connection between nodes, as a firewall may. No election and no grant
     ConnectionReset,
@@ -66,7 +66,7 @@ pub enum Drill {
     /// Lose machines that the cluster must wait for, and run `meridian recover`. Service within 60
     /// s of the command
     Recover,
-    /// Kill a leader and then the witness, and replace each at a new address. At most 200 ms
+    /// Kill a leader and then the witness, and replace each at a new address. At most 150 ms
     /// without service
     ReplaceMachine,
     /// Add a machine to --site, and remove another once partitions have moved. At most 100 ms
@@ -165,11 +165,10 @@ impl Drill {
     fn judge(self, figures: &mut Figures) {
         let (Some(fault), missed) = (&mut figures.fault, &mut figures.missed) else { return };
         let (outage_max, recovered_max) = match self {
-            Self::ReplaceMachine => (Some(200), None),
+            Self::ReplaceMachine => (Some(150), None),
             Self::LeaderKill => (Some(50), Some(3_000)),
-            Self::LeaderPause => (Some(200), Some(3_000)),
-            Self::SiteLoss => (Some(200), Some(3_000)),
-            Self::SitePause | Self::LinkCut => (Some(250), Some(3_000)),
+            Self::LeaderPause => (Some(150), Some(3_000)),
+            Self::SiteLoss | Self::SitePause | Self::LinkCut => (Some(200), Some(3_000)),
             Self::WitnessLoss | Self::AddAndRemove => (Some(100), None),
             Self::RollingRestart => (Some(50), None),
             _ => (None, None),

@@ -63,8 +63,8 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            heartbeat_interval: Duration::from_millis(20),
-            failure_timeout: Duration::from_millis(140),
+            heartbeat_interval: Duration::from_millis(10),
+            failure_timeout: Duration::from_millis(130),
             lag_limit: Duration::from_millis(180),
             far_behind_entries: 1000,
             replace_after: Duration::from_millis(300),

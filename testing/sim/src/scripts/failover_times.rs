@@ -129,20 +129,20 @@ fn refusals_arrive_after_the_restart(world: &mut World) {
 fn frozen_leader_is_replaced_soon_after_the_timeout(world: &mut World) {
     world.get_busy();
     world.pause(A1, FOR_EVER);
-    world.expect_answers_within(ms(165), DATA - A1);
+    world.expect_answers_within(ms(145), DATA - A1);
 }
 
 fn silent_site_is_replaced_soon_after_the_timeout(world: &mut World) {
     let site = world.rng.pick(&[A, B]);
     world.get_busy();
     world.kill(site);
-    world.expect_answers_within(ms(210), DATA - site);
+    world.expect_answers_within(ms(190), DATA - site);
 }
 
 fn cut_link_is_given_up_soon_after_the_timeout(world: &mut World) {
     world.get_busy();
     world.cut(A, B);
-    world.expect_answers_within(ms(210), A);
+    world.expect_answers_within(ms(190), A);
 }
 
 /// The hosts of virtual machines stall them for up to 65 ms. `pause` adds up to 10 ms to that.
