@@ -3,6 +3,8 @@
 //! With honest disks the others must resume without it. Each script with old disks would lose a
 //! transfer, or elect two leaders in one term, without one of the conditions for doing so.
 
+use replication::simulation::PacketKind;
+
 use super::degraded::lose_site_b;
 use super::helpers::{P0, append, raft};
 use super::scripts;
@@ -130,9 +132,14 @@ fn machine_with_the_longest_log_returns_for_a_moment(world: &mut World) {
 }
 
 /// The transfer commits on a1, b1 and a3, through the witness. b1 and the witness then lose it.
+/// b1's heartbeats are held back, because a peer that had recorded b1's commit would see that its
+/// disk is old, and the cluster would rightly wait for a1.
 fn learner_has_the_last_copy_after_a_power_failure(world: &mut World) {
     world.quiesce();
-    world.hold(|packet| append(packet, ALL, A2 | B2 | B3) && packet.partition() == Some(P0));
+    world.hold(|packet| {
+        append(packet, ALL, A2 | B2 | B3) && packet.partition() == Some(P0)
+            || packet.goes(B1, ALL) && packet.kind() == Some(PacketKind::Heartbeat)
+    });
     world.pay_until_settled(A1);
     lose_power(world, ALL, B1 | W);
     world.repair_links();
