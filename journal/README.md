@@ -166,6 +166,7 @@ These ten decisions explain the system, and are best read in this order.
 - [95 The fifth audit: disaster recovery under load](reports/95-fifth-audit.md)
 - [103 The audits run by run, and every bug that they found](reports/103-audit-run-by-run.md)
 - [105 The audit after a recovery began to require a witness](reports/105-audit-after-the-witness-rule.md)
+- [120 The audit of the commit in epochs](reports/120-audit-of-the-epoch-commit.md)
 
 ### Simulator runs
 
