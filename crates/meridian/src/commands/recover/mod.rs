@@ -6,6 +6,7 @@ mod access;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -24,6 +25,9 @@ use crate::progress::Progress;
 use crate::report::Report;
 use crate::runtime::block_on;
 
+/// A run that was killed can leave its lock held for a moment, by a child process that had not yet
+/// started its program. Without this wait, the next run could be refused for no reason.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the nodes' answers must stay the same before they are believed. A single status is not
 /// enough: a node reports that it serves until it misses a dead machine's heartbeats, and reports
@@ -78,7 +82,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Report> {
     let cluster = args.cluster.load()?;
-    let _lock = (!args.dry_run).then(|| lock(&cluster)).transpose()?;
+    let _lock = (!args.dry_run).then(|| lock(&cluster.file)).transpose()?;
     let (lost, survivors) = split(&cluster, &args.lost)?;
     let access = Access::new(&cluster, args.shell.clone())?;
 
@@ -111,8 +115,15 @@ pub fn run(args: Args) -> Result<Report> {
 
 /// Takes a lock, because two concurrent runs could each convert some of the survivors to a
 /// different ledger.
-fn lock(cluster: &Cluster) -> Result<File> {
-    let lock = File::create(cluster.file.with_extension("recovery.lock"))?;
+fn lock(cluster_file: &Path) -> Result<File> {
+    let lock = File::create(cluster_file.with_extension("recovery.lock"))?;
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    while Instant::now() < deadline {
+        if lock.try_lock().is_ok() {
+            return Ok(lock);
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
     lock.try_lock().context("another `meridian recover` is running with this cluster file")?;
     Ok(lock)
 }
@@ -465,4 +476,22 @@ fn resend_since(risk: Option<&Risk>) -> Option<String> {
 fn ask_for_confirmation() -> bool {
     eprint!("Type \"recover\" to go on: ");
     io::stdin().lines().next().is_some_and(|line| line.is_ok_and(|line| line.trim() == "recover"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_recovery_waits_for_a_lock_that_outlives_a_killed_run_but_never_shares_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let cluster_file = directory.path().join("cluster.json");
+        let killed_run = lock(&cluster_file).unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(Duration::from_millis(100));
+            drop(killed_run);
+        });
+        let _next_run = lock(&cluster_file).unwrap();
+        assert!(lock(&cluster_file).is_err());
+    }
 }
