@@ -32,7 +32,7 @@ These ten decisions explain the system, and are best read in this order.
 - [09 Use raft-rs, unmodified](decisions/09-raft-rs-unmodified.md)
 - [15 Drive raft-rs below `RawNode`, and send the appends ourselves](decisions/15-drive-raft-rs-below-rawnode.md)
 - [16 Detect a failure after 180 ms without a round trip, and throttle catch-up](decisions/16-failure-detection-and-throttled-catch-up.md) (its timeout superseded by 122)
-- [122 Fail over at once when a connection is refused, and otherwise after 140 ms](decisions/122-fail-over-on-a-refusal-or-after-140-ms.md)
+- [122 Fail over at once when a connection is refused, and otherwise after 130 ms](decisions/122-fail-over-on-a-refusal-or-after-130-ms.md)
 - [19 After a site fails, shrink the voters to the surviving site](decisions/19-shrink-voters-to-the-surviving-site.md)
 - [89 Heartbeats carry the peers' incarnations, so that no quorum counts a forgotten answer](decisions/89-heartbeats-carry-incarnations.md)
 - [112 After a power loss, a group resumes without one member unless a disk is seen to be old](decisions/112-resume-after-a-power-loss-without-one-member.md)

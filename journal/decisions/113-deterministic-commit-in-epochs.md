@@ -57,9 +57,21 @@ On one quiet machine, with 30 million accounts, in alternating runs of 120 s ([r
 | CPU time for a transfer, µs | 270, 255, 261 | 222, 226, 227 |
 | Bytes written for a transfer, on all nodes | about 4,000 | about 3,550 |
 
-The disk stalled under both designs, and the floor shows in which runs. RACE2
+The disk stalled under both designs, and the floor shows in which runs. A second race, of a later build, had the same pattern. Over both, epochs won five of six pairs on p99, and **only four on p99.9.**
+The median run was better on both in each race. In five of the six pairs, the loser on p99.9 had a much slower floor. In the only calm pair, epochs won by 11.1 against 14.3 ms.
 
-SIXMACHINES
+On six separate machines we needed three races ([report 119](../reports/119-old-and-new-commit-on-separate-machines.md)). The table counts the pairs of runs that epochs won.
+
+| Condition | p99 | p99.9 |
+|---|---|---|
+| No fault | 2 of 3 | 2 of 3 |
+| The leader's disk is slow, or a follower's | 6 of 6 | 6 of 6 |
+| The leader is paused | **0 of 3** | **0 of 3** |
+| The same, after [a shorter failure timeout](122-fail-over-on-a-refusal-or-after-130-ms.md) and a faster executor | **1 of 6** | 6 of 6 |
+| The same, after a node that is far behind had learned to send its clients elsewhere | 5 of 5 | 5 of 5 |
+
+We switched on these results. The win with a paused leader is narrow, and the old commit kept its longer timeout, so that condition shows no advantage of the design itself.
+We had also wanted every drill to pass first. Each has passed at some size except `overload`, which the old commit failed too, but several missed a target of time in some run ([report 118](../reports/118-drills-and-benchmarks-of-the-epoch-commit.md)).
 
 ## What it costs
 
@@ -73,9 +85,9 @@ SIXMACHINES
 
 ## The size of the code
 
-Without tests, comments and blank lines, the crates `ledger` and `node` went from 7,090 lines to LINES. Reservations, claims, channels between partitions, the
+Without tests, comments and blank lines, the crates `ledger` and `node` went from 7,090 lines to 6,515. Reservations, claims, channels between partitions, the
 coordinator, early acknowledgement, its barriers, ReadIndex and the worker threads are gone. That is less of a saving than we expected, because receipts, the exchange of messages between
-machines and the settlement time are new. `replication` grew from 5,237 lines to REPL.
+machines and the settlement time are new. `replication` grew from 5,237 lines to 5,563.
 
 ## Where we left the design
 
@@ -94,4 +106,6 @@ machines and the settlement time are new. `replication` grew from 5,237 lines to
 - The models of the design checked safety, and the built code had few faults of that kind. It had eight that stopped service or wasted work, most of them because logging receipts needs epochs, and
   epochs need receipts ([106](106-simulate-epochs-against-reference-executors.md)).
 - We took the outage as the measure of a failover. The outages of the two designs were equal, but the new one held twice as many transfers during it, and then had to work them off.
+- We expected that cheaper encoding would raise the throughput. It gained 2 to 17% in noisy runs. Finding each pass's accounts together, so that their cache misses overlap, mattered more: at 200,000 a second
+  the median fell from 155 to 32 ms, in one run each.
 - The prototype carried 250,000 transfers a second under 20 ms. The product does not yet, because it writes postings on the executor's thread, and the prototype had other threads for that.

@@ -1,6 +1,6 @@
 # 24 The client pings a quiet stream, and fails over to the other site first
 
-**Status:** Current, except for the section on `declare-lost`, which [87](87-offline-recovery-with-a-new-ledger-id.md) has deleted, and for the times, which [122](122-fail-over-on-a-refusal-or-after-140-ms.md) has shortened.
+**Status:** Current, except for the section on `declare-lost`, which [87](87-offline-recovery-with-a-new-ledger-id.md) has deleted, and for the times, which [122](122-fail-over-on-a-refusal-or-after-130-ms.md) has shortened.
 
 - A paused node looks like a slow one, so the client sends a heartbeat on its stream after 75 ms of quiet, and also tries another node if that goes unanswered.
 - After a failure it tries the other site first. With its own site paused, it had a final answer from a fake ledger in about 207 ms.

@@ -40,7 +40,7 @@ and only the runs marked so have been repeated with it. [The journal](86-drills-
 On the EPYC every run of ours beat every run of the baseline's. But the host withheld 18 to 419 s of core time from those, and 2 to 30 from ours.
 In an earlier series, at `6739bcb`, our p99.9 was 17, 88 and 71 against the baseline's 70, 57 and 42.
 
-![Latency against rate, for the baseline and now](../../docs/latency.svg)
+![Latency against rate, for the baseline and now](latency.svg)
 
 *`meridian bench --rate N --seconds 15`, alternating likewise, at the earlier commit `6e26038`. A line is the median of three runs, and its band their range.*
 
@@ -91,7 +91,7 @@ One run each of `85905f3`, in that same hour:
 A credit reached its feed 36 ms after the payer's answer at p99, and the slower cut-off took 39 ms.
 
 ## Failures
-![Latency and rate while a site is killed, and comes back](../../docs/failover.svg)
+![Latency and rate while a site is killed, and comes back](failover.svg)
 
 *`meridian drill site-loss --site a --seconds 15 --plot failover.svg`. One site alone is faster than two: it has no link to cross.*
 

@@ -1,6 +1,6 @@
 # 118 Drills and benchmarks of the epoch commit
 
-**Status:** A report on commits `9ecd066` and `832a109`, against the two-phase commit `7078005`. [119](119-old-and-new-commit-on-separate-machines.md) compares the two designs on separate machines.
+**Status:** A report on commits `9ecd066`, `832a109` and `c4b641b`, against the two-phase commit `7078005`. [119](119-old-and-new-commit-on-separate-machines.md) compares the two designs on separate machines.
 
 - At 40,000 transfers a second, the epoch commit cut the median from 9.5 to 6.1 ms, and p99 from 12-20 to 8-9 ms. No run broke a promise.
 - Its p99.9 was 11 ms in two runs, but 45 ms in the third, which misses the target. The rejoin and four full-size drills also missed targets of speed.
@@ -52,6 +52,28 @@ These are alternating runs of `meridian bench --seconds 120` with 30 million acc
 The epoch commit won on p50 and p99 in every pair, and on p99.9 in two of three. Its bad run had one slow window of 10 s, and the floor was slow in that
 run too. That points to the disk, but we have no trace, and cannot say whether the host or our own writes slowed it. The old design's first two runs also
 had a disturbed floor, so the third pair is the fairest. One cost is clear: opening 30 million accounts takes 2.4 times as long.
+
+### The same race again
+
+We repeated the race at `c4b641b`, which has the faster failover and a faster executor. The old design was unchanged.
+
+| | Two-phase commit, `7078005` | Epoch commit, `c4b641b` |
+|---|---|---|
+| p50 | 9.69, 9.37, 9.55 | 6.18, 6.48, 6.41 |
+| p99 | **718**, 16.51, 18.24 | 9.02, **18.14**, 9.65 |
+| p99.9 | **2,006**, 24.29, 32.92 | 12.01, **47.13**, 12.53 |
+| Maximum | 2,669, 61.4, 107.1 | 25.8, 74.7, 21.5 |
+| p99 of the worst 10 s | 2,063, 25.2, 37.0 | 11.0, **32.3**, 11.8 |
+| The floor, p50 | 3.20, 3.14, 3.19 | 3.06, 3.12, 3.11 |
+| The floor, p99.9 | 295, 12.8, 22.9 | 5.9, 34.4, 6.4 |
+| Reads, p99 | 329, 16.0, 17.7 | 9.0, 18.0, 9.6 |
+| CPU time for a transfer, µs | 273, 255, 258 | 226, 220, 228 |
+| Opening the accounts, s | 16.2, 11.8, 12.2 | **33.0, 31.3, 31.3** |
+| CPU wait, s | 18.9, 2.0, 2.9 | 2.0, 3.4, 5.3 |
+
+The epoch commit lost the second pair on both p99 and p99.9, and that run also misses the target for p99, with 5.8 floors. The old design's first run had a stall that
+the floor saw too, so it is no evidence against that design. Over both races, the epoch commit won five of six pairs on p99, and four on p99.9. In five of the pairs the
+loser on p99.9 had a much slower floor, so on one shared disk that percentile mostly measures the disk.
 
 ## Ten drills at full size
 
@@ -118,8 +140,31 @@ mean little. The rejoin was 300,000 behind, and `overload` had `--highest 4000`.
 On that machine and commit we also read each node's CPU time over three idle spans of 30 s, with 1.2 million accounts. A node used 3.9 to 4.6% of a core in a
 cluster of six, and 5.7 to 6.7% in a cluster of twelve.
 
+## Full size on a quiet host
+
+These runs of `c4b641b` had 30 million accounts and `--seconds 20`, except for the rejoin. That build had [the faster failover](../decisions/122-fail-over-on-a-refusal-or-after-130-ms.md), with a timeout of 140 ms.
+The table lists every run. The table at the top of this report is from before them.
+
+| Run | Outage, ms | p99, ms | Floor p99.9, ms | Other figures |
+|---|---|---|---|---|
+| `rejoin` | 37 | **26.5** | 18 | It caught up in **120.8 s.** The slow phase coincided with slow writes on the shared disk |
+| `leader-kill` | **66**, 22, 36 | 30.8, 16.6, 11.8 | 45, 13, 7 | The first run failed its limit of 50 ms, 30 s after the kill, while the node caught up |
+| `leader-pause` | **164** | 35.3 | 7 | It passed only because its limit had been raised to 200 ms. The limit is 150 again |
+| `site-loss --site a` | 87, 69, 70 | 57.6, 9.8, 22.5 | 80, 9, 18 | |
+| `site-loss --site b` | 46 | 19.4 | 12 | |
+| `site-pause` | 179 | 52.2 | 26 | |
+| `link-cut` | 189, 186, 187 | 48, 60, 47 | 9, 22, 13 | p99 was 45 to 57 ms in the 10 s after the link returned |
+| `connection-reset` | 130 | 29.9 | 270 | There was no election. The outage came 16 s after the reset |
+| `restore` | 28,319 | 9.4 during the backups | 13 | |
+| `bench --payrolls ordered` | | 14.5 | 8 | A payroll took 1.97 times one transfer's wait |
+| `bench --payrolls independent` | | 11.2 | 7 | A payroll took 2.08 times one transfer's wait |
+| `bench --rate 150000` | | **34.1** | 8 | 76 µs of CPU time for a transfer |
+
+On our development machine, `dbf7b8c` passed `retry-storm` at full size, and **failed `witness-loss`** with an outage of 160 ms against a limit of 100. That came at the end of the run,
+and the floor's p99.9 was 298 ms.
+
 ## What is still to be measured
 
-- The rejoin, `recover`, `restore`, `leader-kill` and `link-cut` at full size on a quiet host, beside the old design.
-- The seven shortened drills, three runs of each outage, and the payrolls, all with 30 million accounts.
+- The rejoin and `recover` at full size on a quiet host, beside the old design, and why the rejoin and `recover` are slower than they were.
+- Three runs of the rejoin, the payrolls and each outage, and the drills that have run only in the shortened form.
 - Twelve nodes at full size, on enough machines.

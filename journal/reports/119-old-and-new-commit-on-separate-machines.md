@@ -1,13 +1,13 @@
 # 119 The old and the new commit on separate machines
 
 **Status:** A report on the two-phase commit at `7078005` ("old") and the [commit in epochs](../decisions/113-deterministic-commit-in-epochs.md) at `27c2a31` ("new").
-[A second race](#the-second-race) measured the new commit again at `157f494`.
+[A second race](#the-second-race) measured the new commit again at `157f494`, and [a third](#the-third-race) at `dbf7b8c`.
 
 - The new commit **won** on p99 and p99.9 in every pair of runs with a slow disk, and in two of three steady pairs. It narrowly lost the other.
 - It **lost** all three pairs in which the leader was paused. The outage is about as long, but every transfer waits for it.
 - In the second race, after four improvements, it won all six pairs with a pause on p99.9 and the maximum, and five on the median. **It still lost five of the six on p99.**
-  We had asked for a win on both p99 and p99.9, so it has not met that condition when the leader is paused.
-- No run broke a promise. A bulk import takes nearly three times as long as the old commit's, and still causes needless elections.
+- In the third race, after we had fixed what happens when the leader resumes, it won all five complete pairs with a pause on both p99 and p99.9.
+- No run broke a promise. A bulk import takes nearly three times as long as the old commit's.
 
 | Condition | Pairs won by the new commit: p99 | p99.9 | Winner |
 |---|---|---|---|
@@ -18,6 +18,8 @@
 | The leader is paused, and the new commit detects it after 120 ms | 1 of 3 | 3 of 3 | Old on p99, and new on p99.9 |
 | Second race: the leader is paused, and later its disk is slow | 0 of 3 | 3 of 3 | Old on p99, and new on p99.9 |
 | Second race: the leader is paused | 1 of 3 | 3 of 3 | Old on p99, and new on p99.9 |
+| Third race: the leader is paused, and later its disk is slow | 2 of 2 | 2 of 2 | New |
+| Third race: the leader is paused | 3 of 3 | 3 of 3 | New |
 
 ## The problem
 
@@ -155,7 +157,7 @@ A gateway runs at most 1,280 calls at a time after a stall, so we suspected that
 
 ## What else we found
 
-All of these are open.
+All of these were open after the first race.
 
 - **A bulk import is about 2.5 times slower.** Opening 30 million accounts took 29 to 40 s, against 11 to 21 s. The leading machine sends every append: in one
   pair under the contract load it sent 32 MB/s, where an old node sent 14.
@@ -232,4 +234,38 @@ They did not. The import caused elections in five of the new commit's six runs, 
 returned leadership to a1. No grant was given in those twelve runs. But one of the two trials had 51 elections, and site B held the grant for 9 s. Every cluster was
 back to normal before its load began.
 
-The import took 40 to 47 s, against the old commit's 14 to 19 s. With twelve batches in flight it had taken 29 to 40 s, on other machines. Both problems remain open.
+The import took 40 to 47 s, against the old commit's 14 to 19 s. With twelve batches in flight it had taken 29 to 40 s, on other machines.
+
+## The third race
+
+Two changes followed the second race.
+
+- **A node that is far behind sends its clients elsewhere.** A resumed a1 had indeed taken calls while it was still catching up. It now answers `retry` while it lacks 1,000 entries of a log.
+- **The shards of the accounts' index grow at different times.** They had all doubled in the same epoch of an import, which stalled the event loop for up to 137 ms. The longest epoch now takes 24 ms.
+
+The failure timeout was 140 ms, against the old commit's 180. The conditions were those of the second race, on fresh machines, except that the disk was capped for the last 9 s or so of the load.
+We ran this race once, and the tables list all twelve runs in order of time. No run with a result had a violation or an unanswered request.
+
+| The leader is paused, and later its disk is slow | p50 | p99 | p99.9 | Max | Steal | Import, s |
+|---|---|---|---|---|---|---|
+| Old | no result | | | | 1.98 | |
+| New | 23.9 | 55.3 | 212.8 | 317 | 1.90 | 42 |
+| Old | 29.5 | 70.5 | 198.2 | 291 | 1.53 | 18 |
+| New | 19.5 | 42.4 | 177.5 | 268 | 1.55 | 42 |
+| Old | 21.8 | 54.0 | 196.4 | 312 | 1.07 | 16 |
+| New | 18.2 | 46.9 | 174.5 | 271 | 1.03 | 42 |
+
+The first run has no result, because our timetable stopped it while the checker was still reading the accounts. Its p99 was at least 55 ms in every second, and 557 ms in the second of the pause.
+The first run of the new commit had a higher p99.9 than either complete run of the old one, on a busier host.
+
+| The leader is paused, and nothing else fails | p50 | p99 | p99.9 | Max | Steal | Import, s |
+|---|---|---|---|---|---|---|
+| Old | 26.8 | 47.5 | 214.1 | 312 | 1.00 | 20 |
+| New | 18.6 | 43.2 | 170.0 | 266 | 1.85 | 45 |
+| Old | 21.0 | 40.4 | 199.9 | 293 | 0.90 | 15 |
+| New | 15.4 | 30.9 | 166.8 | 247 | 0.77 | 44 |
+| Old | 22.9 | 48.8 | 210.7 | 295 | 1.00 | 14 |
+| New | 17.2 | 37.2 | 167.0 | 270 | 1.20 | 46 |
+
+Read this win with care. It came at the third attempt, and its margin on p99 is no larger than the noise between runs. Part of it is the shorter timeout, which the old commit could also have had.
+Of two short trials with this fix before the race, the new commit won one on p99 and lost the other.

@@ -132,8 +132,8 @@ fn machine_with_the_longest_log_returns_for_a_moment(world: &mut World) {
 }
 
 /// The transfer commits on a1, b1 and a3, through the witness. b1 and the witness then lose it.
-/// b1's heartbeats are held back, because a peer that had recorded b1's commit would see that its
-/// disk is old, and the cluster would rightly wait for a1.
+/// b1's heartbeats are held back, because a peer that had recorded b1's commit in any partition
+/// would see that its disk is old, and the cluster would rightly wait for a1.
 fn learner_has_the_last_copy_after_a_power_failure(world: &mut World) {
     world.quiesce();
     world.hold(|packet| {

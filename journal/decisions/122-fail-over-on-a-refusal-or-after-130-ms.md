@@ -1,10 +1,10 @@
-# 122 Fail over at once when a connection is refused, and otherwise after 140 ms
+# 122 Fail over at once when a connection is refused, and otherwise after 130 ms
 
 **Status:** Current. It supersedes the timeout of [16](16-failure-detection-and-throttled-catch-up.md), and the clients' of [24](24-client-pings-and-fails-over.md).
 
-- A killed leader now costs about 25 ms instead of 190. A silent failure costs 40 ms less than before.
+- A killed leader now costs about 25 ms instead of 190. A silent failure costs about 45 ms less than before.
 - A crash is noticed by a refused connection. That needed a second process, because Linux frees a dead process's memory before it closes its sockets.
-- The aims for silence need a timeout of 120 ms. We built that, and **gave up 20 ms of it,** because a stall of 120 ms must still cause no election.
+- We first built a timeout of 120 ms, but a stall of 120 ms must still cause no election. We therefore wait 130 ms and send twice the heartbeats, so **an idle node now misses its aim of 5% of a core.**
 
 ## The problem
 
@@ -13,7 +13,7 @@ silent site or link, with no election in thirty quiet minutes.
 
 ## Results
 
-**These figures are for a timeout of 120 ms,** so a frozen machine or a cut link now costs 20 ms more. They are `outage_ms`, in three runs each. No run broke a promise. *One machine* is a drill on a virtual machine with 8 cores, at 10,000 transfers a second, because the
+**These figures are for a timeout of 120 ms,** so a frozen machine or a cut link now costs about 10 to 15 ms more. They are `outage_ms`, in three runs each. No run broke a promise. *One machine* is a drill on a virtual machine with 8 cores, at 10,000 transfers a second, because the
 whole lab saturates it at 40,000. *Separate machines* are six nodes of 4 cores at 40,000 a second, with round trips of 2 ms between the sites and about 10 ms to the witness. There we signalled
 the processes from a script, after the storm of `drill retry-storm --cluster`, which reports the longest gap. There are 3 million accounts unless the row says otherwise.
 
@@ -100,8 +100,12 @@ to luck: the machine that stalled most was b1. Had it been the leader, there wou
 | Timeout, and interval between heartbeats | A stall of 120 ms | Verdict |
 |---|---|---|
 | 120 ms, 20 ms | Causes an election | Rejected. A bulk import on separate machines also caused elections in 7 of 11 runs, against 3 of 13 with 180 ms |
-| 130 ms, 10 ms | Is survived | Rejected. Twice the heartbeats took an idle node from 4.0% to 5.2% of a core, which is over its limit |
-| **140 ms, 20 ms** | Is survived | Chosen. A frozen leader may now cost a little more than the aim of 150 ms, and a frozen site more than 200 |
+| **130 ms, 10 ms** | Is survived | Chosen. Twice the heartbeats took an idle node from 4.0% to 5.2% of a core, which is over its aim |
+| 140 ms, 20 ms | Is survived | Rejected, after we had used it for a while (`fcf1922`). It is too slow for the scripts that limit the time of a failover |
+
+More frequent heartbeats have one side effect. Peers record each other's commits sooner, so after [a power loss without one machine](112-resume-after-a-power-loss-without-one-member.md) they more often
+notice a disk that has lost its last writes, and wait. `learner_has_the_last_copy_after_a_power_failure` needs such a loss to go unnoticed, and began to fail in 34 of 300 seeds, where it had failed in one.
+The script was wrong to demand service there, and now holds those heartbeats back. A reviewer confirmed that it is as strict as before.
 
 The clients left a silent node after 225 ms, which would now be the longer wait. They ping after 50 ms and leave after 125. We did not time them again. The load generator's own clients still wait 200 ms, so
 the slowest transfer in a freeze is about 220 ms.
@@ -128,6 +132,8 @@ both through a fault in the simulator's model of a survivor with an empty disk. 
 
 ## What we got wrong
 
+- When we moved to 140 ms, we raised the limits of four drills and three scripts to match, some of them above the aims. Those tests were not wrong. A reviewer objected, so we restored
+  every limit and changed the system instead.
 - We suspected the freeing of memory from the start, and our first experiment seemed to acquit it: 0.4 ms for 2 GB. We do not know why. On the machines of the drills it showed the delay every time. A drill with few accounts would have hidden most of it.
 - The first script for the order of the candidates passed faster *without* the new rule, because a2's head start settled every election. It took a script without that head start to show the split vote.
 - The first scripts for false refusals sent their transfers before the refusal had arrived, and so could not fail.
