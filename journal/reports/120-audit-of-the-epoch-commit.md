@@ -92,6 +92,16 @@ the larger cluster's. We tried to synchronize the drivers for the last pass, but
 **A restart replays the log, even under a light load.** In a lab at a few thousand transfers a second, the time from the restart to the first new transfer grew from under 1 s to
 5.9 s in three minutes. In the run of 480 s it reached 8.0 s, and then fell to 2 s, presumably after a checkpoint. The documents give no limit for the replay.
 
+## Two more passes, after later fixes
+
+**At `9c8c42b`, which changed the heartbeats and the failure timeout, another reviewer found a defect.** A `meridian recover` that had been killed could not be run again at once, because a child that it had just forked still held its lock.
+That happened in 17 of 3,184 kills under load, for up to 12.5 ms, and earlier builds had it too. The command now waits up to 2 s for the lock. The other ten lab runs broke no rule. Nor did a run on separate machines, with seven
+true power losses and 20,000 transfers a second.
+
+**At `da0d629`, which has that fix, we repeated the eleven lab runs ourselves, with the same checker and seed.** Ten broke no rule, including the one that had failed. `outages` with three machines a site failed the rule that service
+resumes, in the last of its 17 periods, and we did not run it again. That period began about 184 s into a run of 180 s, and the record has no read at all in it, so the rule could not have passed. The logs show that service resumed
+5.3 s into the period, and the driver's own read of a balance then succeeded. So the driver is wrong to begin an outage that late. That is still to be fixed, and no reviewer has checked this diagnosis.
+
 ## What we got wrong
 
 - **The sequential model first demanded `unknown_account`** where the funds were lacking too, and flagged 132 declines in a trial run. No document says which of two true
