@@ -71,7 +71,7 @@ On six separate machines we needed three races ([report 119](../reports/119-old-
 | The same, after a node that is far behind had learned to send its clients elsewhere | 5 of 5 | 5 of 5 |
 
 We switched on these results. The win with a paused leader is narrow, and the old commit kept its longer timeout, so that condition shows no advantage of the design itself.
-We had also wanted every drill to pass first. Each has passed at some size except `overload`, which the old commit failed too, but several missed a target of time in some run ([report 118](../reports/118-drills-and-benchmarks-of-the-epoch-commit.md)).
+We had also wanted every drill to pass first. Each has passed at some size except `overload`, which the old commit failed too, but several missed a target of time in some run, and `rolling-restart` and `replace-machine` missed theirs in their only runs at full size ([report 118](../reports/118-drills-and-benchmarks-of-the-epoch-commit.md)).
 
 ## What it costs
 

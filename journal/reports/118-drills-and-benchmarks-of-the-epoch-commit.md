@@ -163,8 +163,19 @@ The table lists every run. The table at the top of this report is from before th
 On our development machine, `dbf7b8c` passed `retry-storm` at full size, and **failed `witness-loss`** with an outage of 160 ms against a limit of 100. That came at the end of the run,
 and the floor's p99.9 was 298 ms.
 
+We then ran nine drills there once each on `da0d629`, which has the final timeout of 130 ms and the restored limits. No run had a violation.
+
+| `meridian drill` | Outage, ms | p99, ms | Floor p99.9, ms | Verdict |
+|---|---|---|---|---|
+| `leader-kill`, `witness-loss`, `power-loss` | 20, 7, 10,347 | | | Passed |
+| `leader-pause`, `site-pause`, `link-cut` | 141, 169, 168 | 9.0, 10.5, 19.0 | 5, 5, 7 | Passed |
+| `old-disk` | 94 | 45.6 | 133 | Passed |
+| `rolling-restart` | **171** | **118** | 177 | **Failed** |
+| `replace-machine` | **209** | **3,569** | 370 | **Failed** |
+
 ## What is still to be measured
 
+- Why `rolling-restart` and `replace-machine` fail at full size. The floor stalled in both, perhaps because of the returning node's own writes to the shared disk.
 - The rejoin and `recover` at full size on a quiet host, beside the old design, and why the rejoin and `recover` are slower than they were.
 - Three runs of the rejoin, the payrolls and each outage, and the drills that have run only in the shortened form.
 - Twelve nodes at full size, on enough machines.
