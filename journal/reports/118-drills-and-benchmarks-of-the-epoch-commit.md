@@ -173,6 +173,8 @@ We then ran nine drills there once each on `da0d629`, which has the final timeou
 | `rolling-restart` | **171** | **118** | 177 | **Failed** |
 | `replace-machine` | **209** | **3,569** | 370 | **Failed** |
 
+The two-phase commit did no better on that machine, in one run of each. `rolling-restart` failed with an outage of 180 ms and a p99 of 499 ms. `replace-machine` had 230 ms and 6,652 ms, which its looser limit allowed.
+
 ## What is still to be measured
 
 - Why `rolling-restart` and `replace-machine` fail at full size. The floor stalled in both, perhaps because of the returning node's own writes to the shared disk.
