@@ -208,6 +208,7 @@ impl State {
                 (behaviour, Call::Status) => responder.send(self.status(behaviour)),
                 (Behaviour::Refuse(reason), _) => responder.send(Reply::Retry(reason)),
                 (_, Call::Feed(_)) => responder.send(self.empty_page()),
+                (_, Call::Statement(query)) => responder.send(full_page(&query)),
                 (Behaviour::LoseReplies, call) => {
                     drop(self.book.lock().unwrap().answer(caller, call))
                 }
@@ -247,6 +248,22 @@ impl State {
             partitions: Vec::new(),
         }))
     }
+}
+
+/// As many postings as the query allows.
+fn full_page(query: &service::StatementQuery) -> Reply {
+    let posting = ledger::Movement {
+        transfer: TransferId(1),
+        account: query.account,
+        counterparty: None,
+        change: i64::MAX,
+        balance: Balance(i64::MAX),
+        cutoff: ledger::CutoffNumber(1),
+        time: TIME,
+    };
+    let (postings, rest) =
+        (vec![posting; query.limit.into()], ledger::Rest::OpeningBalance(Balance(0)));
+    Reply::Statement(Box::new(service::StatementPage { postings, rest }))
 }
 
 #[derive(Default)]

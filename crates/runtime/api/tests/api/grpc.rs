@@ -3,12 +3,12 @@ use std::time::Duration;
 use axum::body::Body;
 use futures_util::stream;
 use futures_util::{Stream, StreamExt, TryStreamExt};
-use service::Call;
+use service::{Call, Caller};
 use tonic::{Code, Streaming};
 use wire::proto::ledger_client::LedgerClient;
 use wire::proto::{self, call, reply};
 
-use crate::fake::{TIME, World, account, member, transfer, until};
+use crate::fake::{Behaviour, TIME, World, account, member, transfer, until};
 use crate::{Connection, order};
 
 /// The generated client, as a bank would use it.
@@ -134,4 +134,27 @@ async fn a_client_that_stops_reading_is_held_back_and_harms_nobody() {
     .await;
     let other = Connection::open(&world, member(7)).await;
     assert_eq!(other.post("/v1/transfers", order(1, 1, 2, 5)).await.1["outcome"], "settled");
+}
+
+#[tokio::test]
+async fn large_replies_that_are_ready_together_fit_the_default_limit_of_a_client() {
+    let world = World::start();
+    let node = &world.nodes[0];
+    node.behave(Behaviour::Hold);
+    let statement = |tag| {
+        let query = proto::StatementQuery { account: 1, ..Default::default() };
+        proto::Call { tag, kind: Some(call::Kind::Statement(query)) }
+    };
+    let operator = Connection::open(&world, Caller::Operator).await;
+    let replies = exchange(&operator, stream::iter([(0..150).map(statement).collect()])).await;
+    until(async || node.received() == 150).await;
+    let pause = node.pause();
+    node.behave(Behaviour::Serve);
+    drop(pause);
+    let messages: Vec<_> = replies.try_collect().await.unwrap();
+    let replies = messages.into_iter().flat_map(|message| message.replies);
+    let pages = replies.filter(|reply| matches!(reply.kind, Some(reply::Kind::Statement(_))));
+    let mut tags: Vec<_> = pages.map(|page| page.tag).collect();
+    tags.sort();
+    assert!(tags.into_iter().eq(0..150));
 }
