@@ -2,6 +2,7 @@
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, RawQuery, Request};
+use axum::http::Uri;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use ledger::{AdminAction, AdminOp, AdminOpId, Change};
@@ -42,7 +43,8 @@ async fn take_cutoff(session: Caller, request: Request) -> Response {
     show_cutoff(session.call(Call::AdminOp(AdminOp::new(id, AdminAction::CutOff).into())).await)
 }
 
-async fn cutoff(session: Caller, path: Result<Path<String>, PathRejection>) -> Response {
+async fn cutoff(session: Caller, path: Result<Path<String>, PathRejection>, uri: Uri) -> Response {
+    request::no_parameters(&uri)?;
     let number = text::cutoff_or_latest(path.as_ref().map_or("", |path| path.as_str()))?;
     show_cutoff(session.call(Call::Cutoff(number)).await)
 }

@@ -19,8 +19,8 @@ use std::sync::Arc;
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Request};
-use axum::http::Method;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
@@ -109,12 +109,9 @@ async fn transfer(session: Caller, request: Request) -> TransferResult {
     }
 }
 
-/// A batch fails as a whole only if it is malformed, or if the caller's rate limit refused every
-/// transfer that was tried.
-async fn transfers(
-    session: Caller,
-    request: Request,
-) -> Result<Json<BatchResults>, TransferResult> {
+/// A batch fails as a whole if it is malformed, or if every well-formed transfer got `retry`. Callers
+/// and proxies go by the status when they decide to wait, or to try another node.
+async fn transfers(session: Caller, request: Request) -> Result<BatchResults, TransferResult> {
     let batch =
         request::body(request, BATCH_BYTES_MAX).await.and_then(|body| request::batch(&body));
     let Batch { transfers, ordered } =
@@ -122,23 +119,38 @@ async fn transfers(
     let (ids, items): (Vec<_>, _) = transfers.into_iter().map(|it| (it.id, it.transfer)).unzip();
     let results = batch::run(&session, items, ordered, batch::START_WITHIN).await;
 
-    let [limited, not_started] =
-        [RetryReason::RateLimited, RetryReason::NotStarted].map(Reply::Retry);
-    let mut tried = results.iter().flatten().filter(|reply| **reply != not_started).peekable();
-    if tried.peek().is_some() && tried.all(|reply| *reply == limited) {
-        return Err(TransferResult::new(None, limited));
-    }
+    let refusal = match common_refusal(results.iter().flatten()) {
+        Some(limited @ RetryReason::RateLimited) => {
+            return Err(TransferResult::new(None, Reply::Retry(limited)));
+        }
+        other => other.map(|reason| TransferResult::new(None, Reply::Retry(reason))),
+    };
     let result = |(id, result)| match result {
         Ok(reply) => TransferResult::new(id, reply),
         Err(problem) => TransferResult::refused(id, problem),
     };
-    Ok(Json(BatchResults { results: ids.into_iter().zip(results).map(result).collect() }))
+    Ok(BatchResults { refusal, results: ids.into_iter().zip(results).map(result).collect() })
+}
+
+/// If every reply is `retry`, returns the reason that best describes them all.
+fn common_refusal<'a>(replies: impl Iterator<Item = &'a Reply>) -> Option<RetryReason> {
+    let reason =
+        |reply: &Reply| if let Reply::Retry(reason) = *reply { Some(reason) } else { None };
+    let reasons: Vec<_> = replies.map(reason).collect::<Option<_>>()?;
+    reasons.into_iter().min_by_key(|reason| match reason {
+        RetryReason::OutcomeUnknown => 0,
+        RetryReason::RateLimited => 2,
+        RetryReason::NotStarted => 3,
+        _ => 1,
+    })
 }
 
 async fn account(
     session: Caller,
     path: Result<Path<String>, PathRejection>,
+    uri: Uri,
 ) -> Result<impl IntoResponse, ErrorResponse> {
+    request::no_parameters(&uri)?;
     let account = text::account(&path.map_err(|_| Invalid::Account)?)?;
     match session.call(Call::Balance(account)).await {
         Reply::Account(account) => Ok(Json(AccountJson::from(account))),

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use axum::extract::Request;
+use axum::http::Uri;
 use axum::http::header::{CONTENT_TYPE, ORIGIN};
 use futures_util::StreamExt;
 use ledger::{Opening, Transfer};
@@ -37,6 +38,8 @@ impl ParsedTransfer {
 
 pub(super) async fn body(request: Request, bytes_max: usize) -> Result<Vec<u8>, Problem> {
     check_content_type(&request)?;
+    // No route that has a body takes parameters too.
+    let parameters = no_parameters(request.uri());
     let mut chunks = request.into_body().into_data_stream();
     let (mut body, mut length) = (Vec::new(), 0_usize);
     // An oversized body is still read to the end and discarded, because most clients do not read
@@ -52,6 +55,7 @@ pub(super) async fn body(request: Request, bytes_max: usize) -> Result<Vec<u8>, 
         Some(())
     };
     let whole = tokio::time::timeout(BODY_TIMEOUT, read).await;
+    parameters?;
     if length > bytes_max {
         return Err(Problem::invalid(
             "body_too_large",
@@ -68,6 +72,16 @@ pub(super) async fn body(request: Request, bytes_max: usize) -> Result<Vec<u8>, 
             "body_too_slow",
             "the body did not arrive in time; send it again",
         )),
+    }
+}
+
+/// Refuses a query string. If it were ignored, `?ordered=true` would run a batch in any order.
+pub(super) fn no_parameters(uri: &Uri) -> Result<(), Problem> {
+    match uri.query() {
+        None | Some("") => Ok(()),
+        Some(_) => {
+            Err(Problem::invalid("invalid_parameter", "this path takes no query parameters"))
+        }
     }
 }
 

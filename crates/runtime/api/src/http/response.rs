@@ -76,6 +76,9 @@ fn decline_reason(reason: DeclineReason) -> &'static str {
 
 #[derive(Serialize)]
 pub(super) struct BatchResults {
+    /// Set if the batch achieved nothing.
+    #[serde(flatten)]
+    pub refusal: Option<TransferResult>,
     pub results: Vec<TransferResult>,
 }
 
@@ -156,6 +159,12 @@ impl IntoResponse for ErrorResponse {
 impl IntoResponse for TransferResult {
     fn into_response(self) -> Response {
         respond(self.status, self)
+    }
+}
+
+impl IntoResponse for BatchResults {
+    fn into_response(self) -> Response {
+        respond(self.refusal.as_ref().map_or(StatusCode::OK, |refusal| refusal.status), self)
     }
 }
 

@@ -10,11 +10,13 @@ async fn submit(world: &World, transfers: &[Value]) -> Vec<String> {
     let (status, body) = operator
         .post("/v1/transfers/batch", json!({ "transfers": transfers, "ordered": true }))
         .await;
-    assert_eq!(status, 200);
+    let results = body["results"].as_array().unwrap();
+    let is_refused = !results.is_empty() && results.iter().all(|it| it["outcome"] == "retry");
+    assert_eq!(status, if is_refused { 503 } else { 200 });
     let gist = |result: &Value| {
         result["reason"].as_str().or(result["outcome"].as_str()).unwrap().to_owned()
     };
-    body["results"].as_array().unwrap().iter().map(gist).collect()
+    results.iter().map(gist).collect()
 }
 
 #[tokio::test]
@@ -127,6 +129,20 @@ async fn what_depends_on_a_retry_is_not_started() {
         ["no_quorum", "not_started", "not_started", "no_quorum"]
     );
     assert_eq!(world.nodes[0].received(), 2);
+}
+
+#[tokio::test]
+async fn a_batch_that_achieves_nothing_gets_503_so_that_its_sender_tries_another_node() {
+    let world = World::start();
+    world.nodes[0].behave(Behaviour::Refuse(RetryReason::NoQuorum));
+    let bank = Connection::open(&world, member(7)).await;
+    let batch = json!({ "transfers": ["nonsense", order(1, 1, 2, 5), order(2, 1, 3, 5)] });
+    let (status, body) = bank.post("/v1/transfers/batch", &batch).await;
+    assert_eq!(
+        (status, &body["outcome"], &body["reason"]),
+        (503, &json!("retry"), &json!("no_quorum"))
+    );
+    assert_eq!(body["results"][0]["outcome"], "invalid");
 }
 
 #[tokio::test]

@@ -285,3 +285,22 @@ fn plain_curl_settles_a_transfer() {
     }
     assert_eq!(world.balance(2), 10);
 }
+
+#[tokio::test]
+async fn a_query_parameter_is_refused_by_a_route_that_would_ignore_it() {
+    let world = World::start();
+    let operator = Connection::open(&world, Caller::Operator).await;
+    let batch = json!({ "transfers": [order(1, 1, 2, 5)] });
+    for (status, body) in [
+        operator.post("/v1/transfers/batch?ordered=true", batch).await,
+        operator.post("/v1/transfers?dry_run=true", order(1, 1, 2, 5)).await,
+        operator.post("/v1/cutoffs?id=00000000-0000-0000-0000-000000000001", "").await,
+        operator.get("/v1/accounts/1?cutoff=3").await,
+        operator.get("/v1/transfers/00000000-0000-0000-0000-000000000001?wait=1").await,
+        operator.get("/v1/cutoffs/1?member=7").await,
+    ] {
+        assert_eq!((status, &body["reason"]), (400, &json!("invalid_parameter")));
+    }
+    assert_eq!(world.nodes[0].received(), 0);
+    assert_eq!(operator.get("/v1/accounts/1?").await.0, 200);
+}
