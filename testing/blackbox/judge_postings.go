@@ -97,7 +97,12 @@ func (v *Verdict) isTrue(p Posting, seenAt int64) bool {
 }
 
 func (v *Verdict) judgeStatements() {
-	first := map[*Book][]*Call{}
+	first, taken := map[*Book][]*Call{}, map[int]*Fate{}
+	for _, f := range v.fates {
+		if f.Kind == "cutoff" && f.acked != never {
+			taken[f.Got.Cutoff] = f
+		}
+	}
 	for _, c := range v.byKind["statement"] {
 		book := v.books[c.Ask.Account]
 		switch {
@@ -106,6 +111,13 @@ func (v *Verdict) judgeStatements() {
 			first[book] = append(first[book], c)
 		default:
 			opening, due := book.period(c.Ask.After, c.Ask.Through)
+			// An account that was opened after the cut-off held nothing. One that was opened during it may be on either side.
+			if cutoff := taken[c.Ask.Through]; cutoff != nil && book.opened.sent > cutoff.acked {
+				opening = 0
+			} else if (cutoff == nil || book.opened.acked >= cutoff.sent) && c.Got.Opening == 0 &&
+				(len(book.postings) == 0 || book.postings[0].Cutoff > c.Ask.Through) {
+				opening = 0
+			}
 			v.require(c.Got.Opening == opening && slices.Equal(c.Got.Postings, due), "statement: a period between cut-offs matches the feed exactly", c, opening, due)
 		}
 	}

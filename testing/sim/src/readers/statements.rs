@@ -86,6 +86,9 @@ fn statement(
     account: AccountId,
     period: Period,
 ) -> (Balance, Vec<Movement>) {
+    if period.through.is_some_and(|last| last < reference.first_cutoffs[&account]) {
+        return (Balance(0), Vec::new());
+    }
     let opened = |(_, record)| match record {
         Record::Opened(opening) if opening.account == account => Some(opening.balance.0),
         _ => None,

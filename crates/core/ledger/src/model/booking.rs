@@ -22,7 +22,8 @@ impl Partition {
             }
             Some(_) => OpeningResult::Conflict,
             None => {
-                self.records.push(&Record::Opened(opening));
+                let at = self.records.push(&Record::Opened(opening));
+                self.state.first_openings.note(self.state.positions.open_cutoff(), at);
                 self.accounts.push(row);
                 self.state.row_checksum.add(&row);
                 self.state.positions.open(row.member, row.balance.0);

@@ -1,7 +1,8 @@
 //! A statement: one account's postings between two cut-offs, newest first. Each posting points to
 //! the one before it, and `skip_links` lead past the postings of later cut-offs.
 //!
-//! Invariant: the opening balance plus the postings shown equals the closing balance.
+//! Invariant: the opening balance plus the postings shown equals the closing balance. At a cut-off,
+//! the closing balances of a member's accounts add up to its position.
 
 use serde::{Deserialize, Serialize};
 
@@ -48,11 +49,31 @@ pub enum Rest<Place> {
     OpeningBalance(Balance),
 }
 
+/// For each cut-off in whose period accounts were opened, where the first of those openings is in
+/// the archive. An opening's own record does not say which cut-off it belongs to.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct FirstOpenings(Vec<(CutoffNumber, ArchiveOffset)>);
+
+impl FirstOpenings {
+    pub fn note(&mut self, cutoff: CutoffNumber, at: ArchiveOffset) {
+        if self.0.last().is_none_or(|&(last, _)| last < cutoff) {
+            self.0.push((cutoff, at));
+        }
+    }
+
+    /// The first opening that this cut-off does not include, if there is one.
+    fn after(&self, cutoff: CutoffNumber) -> Option<ArchiveOffset> {
+        self.0.get(self.0.partition_point(|&(it, _)| it <= cutoff)).map(|&(_, at)| at)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct StatementScan {
     pub(crate) member: MemberId,
     request: StatementRequest,
     place: StatementCursor,
+    /// The openings from here on came after the period.
+    later_openings: Option<ArchiveOffset>,
 }
 
 impl Partition {
@@ -62,7 +83,8 @@ impl Partition {
         let Row { member, last_record: at, .. } = *self.accounts.get(request.account)?;
         let place = request.from.unwrap_or(StatementCursor(at));
         let is_complete = after.max(through.unwrap_or_default()) <= self.closed_cutoff();
-        is_complete.then_some(StatementScan { member, request, place })
+        let later_openings = through.and_then(|through| self.state.first_openings.after(through));
+        is_complete.then_some(StatementScan { member, request, place, later_openings })
     }
 }
 
@@ -78,7 +100,11 @@ impl StatementScan {
         };
         for _ in 0..STEPS_MAX {
             let posting = match record_at(at)? {
-                Record::Opened(it) if it.account == account => return end(movements, it.balance),
+                Record::Opened(it) if it.account == account => {
+                    // An account held nothing at a cut-off that was taken before it was opened.
+                    let is_later = self.later_openings.is_some_and(|first| at >= first);
+                    return end(movements, if is_later { Balance(0) } else { it.balance });
+                }
                 Record::Posted(posting) if posting.account == account => posting,
                 _ => return None,
             };

@@ -4,11 +4,11 @@ use std::mem;
 
 use meridian_ledger::{
     AdminAction, AdminOp, ArchiveOffset, Balance, CallRef, Command, CutTag, CutoffNumber,
-    FeedCursor, FeedRequest, Movement, Opening, Partition, PartitionId, Period, Placement, Rebuild,
-    Record, Request, Rest, Scan, ScanResult, StatementRequest, TransferId,
+    FeedCursor, FeedRequest, Movement, Partition, PartitionId, Period, Placement, Rebuild, Record,
+    Request, Rest, Scan, ScanResult, StatementRequest, TransferId,
 };
 
-use crate::bank::transfer;
+use crate::bank::{opening, transfer};
 use crate::replica::execute_alone;
 
 /// A ledger of one partition, in which member n has account n.
@@ -20,14 +20,9 @@ struct Ledger {
 impl Ledger {
     fn new() -> Self {
         let placement = Placement { key: [1; 16], partitions: 1.try_into().unwrap() };
-        let opening = |number: u64| {
-            let (account, member) = (number.try_into().unwrap(), number.try_into().unwrap());
-            Opening::new(account, member, Balance(1 << 40), Default::default()).unwrap()
-        };
-        let open = Command::Open(CallRef(0), (1..=3).map(opening).collect(), Default::default());
         let mut ledger =
             Self { partition: Partition::new(PartitionId(0), placement), archive: Vec::new() };
-        ledger.execute(vec![open]);
+        ledger.execute((1..=3).map(|number| opening(number, 1 << 40, 0)).collect());
         ledger
     }
 
@@ -236,4 +231,34 @@ fn a_statement_runs_back_from_the_newest_posting_to_the_opening_balance() {
         ledger.pay([100 + pages.len() as u128], 1, 2);
     };
     assert_eq!((pages, opening), (vec![vec![4, 3], vec![2, 1], vec![0]], Balance(1 << 40)));
+}
+
+#[test]
+fn a_statement_through_a_cutoff_shows_no_money_in_an_account_that_was_opened_later() {
+    let mut ledger = Ledger::new();
+    ledger.cut_off(1);
+    ledger.execute(vec![opening(4, 500, 0)]);
+    ledger.pay([1], 4, 1);
+    ledger.cut_off(2);
+    ledger.cut_off(3);
+    ledger.execute(vec![opening(5, 70, 0)]);
+    for ledger in [ledger.restored(), ledger] {
+        let closing_balance = |account: u64, through: Option<u64>| {
+            let period = Period { after: CutoffNumber(0), through: through.map(CutoffNumber) };
+            let request = StatementRequest {
+                account: account.try_into().unwrap(),
+                period,
+                from: None,
+                limit: 9,
+            };
+            let reading = Scan::Statement(ledger.partition.plan_statement(request).unwrap());
+            let (ScanResult::Statement(page), _) = ledger.run(reading) else { panic!() };
+            let Rest::OpeningBalance(Balance(opening)) = page.rest else { panic!() };
+            opening + page.movements.iter().map(|it| it.change).sum::<i64>()
+        };
+        let periods = [Some(1), Some(2), Some(3), None];
+        assert_eq!(periods.map(|through| closing_balance(3, through)), [1 << 40; 4]);
+        assert_eq!(periods.map(|through| closing_balance(4, through)), [0, 499, 499, 499]);
+        assert_eq!(periods.map(|through| closing_balance(5, through)), [0, 0, 0, 70]);
+    }
 }
