@@ -206,6 +206,7 @@ pub fn open_accounts(
             summary.conflicts
         );
     }
+    ensure!(summary.member_suspended == 0, "some accounts belong to a member that is suspended");
     ensure!(summary.done() == len, "the list of accounts changed while it was being opened");
     Ok(())
 }

@@ -81,6 +81,11 @@ impl AdminWorkload {
         (Caller::Operator, call)
     }
 
+    /// Whether an operator has ever asked for this member to be suspended.
+    pub fn has_suspended(&self, member: MemberId) -> bool {
+        self.operations.iter().any(|&(_, it)| it == AdminAction::Change(Change::Suspend(member)))
+    }
+
     fn operation_with_id(&mut self, id: AdminOpId, action: AdminAction) -> Call {
         self.operations.push((id, action));
         AdminRequest::Operation(id, action).into()

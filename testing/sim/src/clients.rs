@@ -300,7 +300,17 @@ impl World<'_> {
                 let opened =
                     results.len() == openings.len() && !results.contains(&OpeningResult::Conflict);
                 check!(opened, "new accounts were answered with {results:?}");
-                openings.iter().for_each(|opening| self.check_opening(opening.account));
+                for (opening, result) in openings.iter().zip(results) {
+                    if *result == OpeningResult::MemberSuspended {
+                        let suspended = self.clients.workload.admin.has_suspended(opening.member);
+                        check!(
+                            suspended,
+                            "{opening:?} was refused, but nobody suspended its member"
+                        );
+                    } else {
+                        self.check_opening(opening.account);
+                    }
+                }
             }
             (Call::Balance(_), Reply::Account(_) | Reply::UnknownAccount)
             | (Call::Lookup(_), Reply::UnknownTransfer) => self.check_read(node, sent),

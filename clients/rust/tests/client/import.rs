@@ -40,7 +40,8 @@ async fn an_import_outlasts_failing_nodes_and_is_safe_to_repeat() {
             opened: 0,
             already_open: 65_000,
             conflicts: 1,
-            conflicting: vec![account(1)]
+            conflicting: vec![account(1)],
+            member_suspended: 0,
         }
     );
 }

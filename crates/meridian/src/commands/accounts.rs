@@ -35,7 +35,8 @@ enum Action {
     ///
     /// Every row is checked before any account is opened. The import is safe to run again after an
     /// interruption, because it never changes an account that is already open. The exit status is 1
-    /// if an account was already open with a different member, opening balance or overdraft limit.
+    /// if an account was already open with a different member, opening balance or overdraft limit,
+    /// or if an account with a balance was refused because its member is suspended.
     #[command(after_help = EXAMPLE)]
     Import {
         /// A CSV file with the header account,member,opening_balance,overdraft_limit
@@ -164,7 +165,7 @@ fn open(
 }
 
 fn report(
-    ImportSummary { opened, already_open, conflicts, conflicting }: &ImportSummary,
+    ImportSummary { opened, already_open, conflicts, conflicting, member_suspended }: &ImportSummary,
 ) -> Report {
     let conflicting: Vec<_> = conflicting.iter().map(ToString::to_string).collect();
     let mut text =
@@ -176,8 +177,15 @@ fn report(
             conflicting.join(" ")
         );
     }
+    if *member_suspended > 0 {
+        text += &format!(
+            "\n{member_suspended} not opened, because they have a balance and their member is \
+             suspended; reinstate the member, and run this again"
+        );
+    }
     let json = json!({
         "opened": opened, "already_open": already_open, "conflicts": conflicts, "conflicting": conflicting,
+        "member_suspended": member_suspended,
     });
-    Report::new(&json, text).answer(*conflicts == 0)
+    Report::new(&json, text).answer(*conflicts == 0 && *member_suspended == 0)
 }

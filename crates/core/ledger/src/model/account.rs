@@ -115,4 +115,7 @@ pub enum OpeningResult {
     AlreadyOpen,
     /// It was opened earlier on other terms, and is unchanged.
     Conflict,
+    /// It was not opened, because its balance would move money to or from a suspended member. The
+    /// refusal is not stored, so the same opening succeeds once the member is reinstated.
+    MemberSuspended,
 }

@@ -21,6 +21,9 @@ impl Partition {
                 OpeningResult::AlreadyOpen
             }
             Some(_) => OpeningResult::Conflict,
+            None if row.balance != Balance(0) && self.state.suspended.contains(&row.member) => {
+                OpeningResult::MemberSuspended
+            }
             None => {
                 let at = self.records.push(&Record::Opened(opening));
                 self.state.first_openings.note(self.state.positions.open_cutoff(), at);

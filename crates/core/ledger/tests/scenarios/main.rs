@@ -16,8 +16,8 @@ mod transfers;
 mod upgrades;
 
 use meridian_ledger::{
-    ArchiveBatch, ArchiveOffset, Balance, CutoffNumber, OpeningResult, Placement, Posting, Record,
-    Timestamp, TransferId,
+    ArchiveBatch, ArchiveOffset, Balance, Change, CutoffNumber, OpeningResult, Placement, Posting,
+    Record, Timestamp, TransferId,
 };
 
 use crate::bank::{Bank, transfer};
@@ -30,6 +30,23 @@ fn opening_an_account_again_changes_nothing_and_tells_whether_the_terms_differ()
     assert_eq!(bank.open(1, 70, 5), OpeningResult::Conflict);
     assert_eq!(bank.open(1, 100, 6), OpeningResult::Conflict);
     assert_eq!(bank.balance(1), 70);
+}
+
+#[test]
+fn an_opening_balance_moves_no_money_to_or_from_a_suspended_member() {
+    let mut bank = Bank::with(&[(100, 0)]);
+    for member in [2_u64, 3] {
+        bank.change(member.into(), Change::Suspend(member.try_into().unwrap()));
+    }
+    assert_eq!(bank.open(2, 500, 0), OpeningResult::MemberSuspended);
+    assert_eq!(bank.open(2, -5, 10), OpeningResult::MemberSuspended);
+    assert_eq!(bank.open(3, 0, 10), OpeningResult::Opened);
+
+    bank.change(4, Change::Reinstate(2.try_into().unwrap()));
+    assert_eq!(bank.open(2, 500, 0), OpeningResult::Opened);
+    // A retry of an opening that took effect must not say that it was refused.
+    bank.change(5, Change::Suspend(2.try_into().unwrap()));
+    assert_eq!(bank.open(2, 500, 0), OpeningResult::AlreadyOpen);
 }
 
 #[test]

@@ -108,6 +108,7 @@ pub(super) fn opened(results: Vec<OpeningResult>) -> Value {
         OpeningResult::Opened => "opened",
         OpeningResult::AlreadyOpen => "already_open",
         OpeningResult::Conflict => "conflict",
+        OpeningResult::MemberSuspended => "member_suspended",
     };
     json!({ "results": results.into_iter().map(name).collect::<Vec<_>>() })
 }

@@ -170,6 +170,9 @@ impl NaiveLedger {
         match self.openings.get(&id) {
             Some(first) if *first == opening => OpeningResult::AlreadyOpen,
             Some(_) => OpeningResult::Conflict,
+            None if balance.0 != 0 && self.suspended.contains(&member) => {
+                OpeningResult::MemberSuspended
+            }
             None => {
                 self.openings.insert(id, opening);
                 self.accounts.insert(id, Account { id, member, balance, limit, status: Open });
