@@ -98,8 +98,8 @@ impl From<BadCursor> for Problem {
                  unchanged",
             ),
             BadCursor::Lost => {
-                let message = "a recovery or a restore has lost the postings at this cursor's \
-                    position; go back to an earlier cursor, and reconcile";
+                let message = "a recovery or a restore has lost a posting or a cut-off that came \
+                    before this cursor; go back to an earlier cursor, and reconcile";
                 Self::new(Class::Conflict, "cursor_lost", message)
             }
         }

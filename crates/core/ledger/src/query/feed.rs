@@ -74,6 +74,8 @@ impl FeedChecksum {
 pub struct FeedRequest {
     pub member: MemberId,
     pub after: FeedCursor,
+    /// The latest cut-off of which the reader has been told that it has every posting.
+    pub completed: CutoffNumber,
     pub room: u16,
     pub share: u16,
 }
@@ -92,6 +94,7 @@ pub struct FeedScan {
     pub(crate) member: MemberId,
     /// The number after the last posting to be read.
     end: u64,
+    completed: CutoffNumber,
     /// What is still to be read, the oldest last.
     trees: Vec<Tree>,
     excerpt: FeedScanResult,
@@ -133,8 +136,11 @@ impl Partition {
     /// because it is behind or because the cursor is from a discarded history.
     pub fn plan_feed(
         &self,
-        FeedRequest { member, after, room, share }: FeedRequest,
+        FeedRequest { member, after, completed, room, share }: FeedRequest,
     ) -> Option<FeedScan> {
+        if self.closed_cutoff() < completed {
+            return None;
+        }
         let index = self.state.feeds.0.get(&member);
         let end =
             index.map(|&Index { count, mark, .. }| FeedCursor { count, mark }).unwrap_or_default();
@@ -149,7 +155,8 @@ impl Partition {
             movements: Vec::new(),
             complete_through: (taken == left).then(|| self.closed_cutoff()),
         };
-        Some(FeedScan { member, end: after.count + taken, trees: trees.collect(), excerpt })
+        let end = after.count + taken;
+        Some(FeedScan { member, end, completed, trees: trees.collect(), excerpt })
     }
 }
 
@@ -167,7 +174,7 @@ impl FeedScan {
         self,
         record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
     ) -> Option<ScanResult> {
-        let Self { member, end, mut trees, mut excerpt } = self;
+        let Self { member, end, completed, mut trees, mut excerpt } = self;
         let after = excerpt.after;
         // The scan starts one posting before the cursor, to compare that posting's checksum with
         // the cursor's.
@@ -185,6 +192,11 @@ impl FeedScan {
                 }
                 Record::Posted(posting) if len == 1 && posting.member == member => {
                     if first >= after.count {
+                        // A recovery or a restore has lost that cut-off, and its number was reused.
+                        // The reader would take the day for finished without this posting.
+                        if posting.cutoff <= completed {
+                            return Some(ScanResult::CursorLost);
+                        }
                         excerpt.movements.push(posting.into());
                     } else if posting.mark != after.mark {
                         return Some(ScanResult::CursorLost);

@@ -48,7 +48,7 @@ pub enum Scan {
 pub enum ScanResult {
     Feed(FeedScanResult),
     /// The cursor is not in this history, because a disaster recovery or a restore discarded
-    /// postings that the reader had seen.
+    /// postings that the reader had seen, or a cut-off that it had read to the end.
     CursorLost,
     Statement(StatementScanResult),
 }

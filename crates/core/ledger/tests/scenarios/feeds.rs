@@ -67,7 +67,11 @@ impl Ledger {
 
     /// As a replica answers.
     fn feed(&self, member: u64, after: FeedCursor, room: u16) -> (ScanResult, usize) {
-        let request = FeedRequest { member: member.try_into().unwrap(), after, room, share: room };
+        let (member, completed) = (member.try_into().unwrap(), CutoffNumber(0));
+        self.answer(FeedRequest { member, after, completed, room, share: room })
+    }
+
+    fn answer(&self, request: FeedRequest) -> (ScanResult, usize) {
         self.partition
             .plan_feed(request)
             .map_or((ScanResult::CursorLost, 0), |plan| self.run(Scan::Feed(plan)))
@@ -261,4 +265,23 @@ fn a_statement_through_a_cutoff_shows_no_money_in_an_account_that_was_opened_lat
         assert_eq!(periods.map(|through| closing_balance(4, through)), [0, 499, 499, 499]);
         assert_eq!(periods.map(|through| closing_balance(5, through)), [0, 0, 0, 70]);
     }
+}
+
+#[test]
+fn a_reader_that_completed_a_cutoff_which_was_then_lost_is_told_so() {
+    let (mut original, mut after) = (Ledger::new(), FeedCursor::default());
+    original.pay([1], 1, 2);
+    let mut restored = original.restored();
+    original.cut_off(1);
+    original.turn_page(2, &mut after, 10);
+    let (member, completed) = (2.try_into().unwrap(), CutoffNumber(1));
+    let request = FeedRequest { member, after, completed, room: 10, share: 10 };
+    let is_lost = |ledger: &Ledger| matches!(ledger.answer(request).0, ScanResult::CursorLost);
+
+    original.pay([2], 1, 2);
+    assert!(!is_lost(&original));
+    assert!(is_lost(&restored), "cut-off 1 is open again");
+    restored.pay([3], 1, 2);
+    restored.cut_off(2);
+    assert!(is_lost(&restored), "the new cut-off 1 has a posting that the reader lacks");
 }

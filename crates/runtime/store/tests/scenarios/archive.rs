@@ -168,6 +168,7 @@ fn a_feed_stops_at_a_damaged_posting_until_a_peer_repairs_it() {
         let request = FeedRequest {
             member: 1.try_into().unwrap(),
             after: Default::default(),
+            completed: Default::default(),
             room: 1_000,
             share: 1,
         };

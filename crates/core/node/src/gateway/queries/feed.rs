@@ -22,6 +22,8 @@ pub(in crate::gateway) struct Feed {
     codec: CursorCodec,
     /// The reader's cursor in each partition.
     places: Vec<FeedCursor>,
+    /// The highest `complete_through` that the reader has been given, which its cursor holds too.
+    completed: CutoffNumber,
     stages: Vec<Stage>,
     postings: Vec<Movement>,
     /// How many more postings fit in the page.
@@ -41,14 +43,15 @@ impl Feed {
         if !caller.acts_for(member) {
             return Err(Reply::Forbidden);
         }
-        let codec = CursorCodec::new(placement, "feed 1", member);
+        let codec = CursorCodec::new(placement, "feed 2", member);
         let partitions = placement.all().count();
-        let mut places: Vec<_> = codec.decode(&after)?.unwrap_or_default();
+        let (completed, mut places): (_, Vec<_>) = codec.decode(&after)?.unwrap_or_default();
         places.resize(partitions, FeedCursor::default());
         Ok(Self {
             member,
             codec,
             places,
+            completed,
             stages: vec![Stage::Asked; partitions],
             postings: Vec::new(),
             room: limit,
@@ -92,11 +95,11 @@ impl HistoryQuery for Feed {
         let asked = || {
             (0..).map(PartitionId).zip(&self.stages).filter(|&(_, &stage)| stage == Stage::Asked)
         };
-        let (member, room) = (self.member, self.room);
+        let Self { member, completed, room, .. } = *self;
         let share = room.div_ceil(asked().count() as u16);
         for (partition, _) in asked() {
-            let request =
-                FeedRequest { member, after: self.places[partition.index()], room, share };
+            let after = self.places[partition.index()];
+            let request = FeedRequest { member, after, completed, room, share };
             outbox.ask(partition, origin, Query::Feed(request));
         }
     }
@@ -127,11 +130,56 @@ impl HistoryQuery for Feed {
             self.start(origin, outbox);
             return None;
         }
+        let completed = self.completed.max(complete_through.unwrap_or_default());
         Some(Reply::Feed(Box::new(FeedPage {
             postings: mem::take(&mut self.postings),
-            next: self.codec.encode(&self.places),
+            next: self.codec.encode(&(completed, &self.places)),
             more: complete_through.is_none(),
             complete_through: complete_through.unwrap_or_default(),
         })))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use replication::NodeId;
+    use service::Cursor;
+
+    use super::*;
+    use crate::Time;
+    use crate::message::{Message, Request};
+
+    #[test]
+    fn a_cursor_carries_the_highest_cutoff_that_its_reader_has_completed() {
+        let placement = Placement { key: [1; 16], partitions: 1.try_into().unwrap() };
+        let mut outbox = Outbox::new(NodeId(1), 1, 1, Time::ZERO);
+        outbox.nearest[0] = Some(outbox.me);
+        let (mut cursor, mut asked_with) = (Cursor::default(), Vec::new());
+        for complete_through in [Some(3), None, Some(4), Some(4)] {
+            let query = FeedQuery { member: 7.try_into().unwrap(), after: cursor, limit: 1 };
+            let mut feed = Feed::new(query, Caller::Operator, placement).unwrap();
+            feed.start(CallRef(0), &mut outbox);
+            let Some(Message::Request(partition, Request { query: Query::Feed(request), .. })) =
+                outbox.local.pop_front()
+            else {
+                panic!("the replica is asked")
+            };
+            asked_with.push(request.completed.0);
+            // A full page, which may have more behind it.
+            feed.room = 0;
+            let scanned = FeedScanResult {
+                partition,
+                after: request.after,
+                movements: Vec::new(),
+                complete_through: complete_through.map(CutoffNumber),
+            };
+            let response = Response::Scanned(ScanResult::Feed(scanned).into());
+            let Some(Reply::Feed(page)) = feed.on_response(response, CallRef(0), &mut outbox)
+            else {
+                panic!("the page is complete")
+            };
+            cursor = page.next;
+        }
+        assert_eq!(asked_with, [0, 3, 3, 4]);
     }
 }
