@@ -38,15 +38,40 @@ async fn each_transfer_sees_those_before_it_and_none_after() {
 }
 
 #[tokio::test]
-async fn transfers_that_share_nothing_run_side_by_side() {
+async fn a_transfer_waits_even_for_an_earlier_one_with_which_it_shares_nothing() {
     let world = World::start();
     world.nodes[0].behave(Behaviour::Hold);
     let transfers = [order(1, 1, 2, 5), order(2, 3, 4, 5), order(3, 5, 2, 5), order(4, 6, 7, 5)];
     tokio::join!(submit(&world, &transfers), async {
         until(async || world.nodes[0].received() > 0).await;
-        assert_eq!(world.nodes[0].received(), 3);
+        assert_eq!(world.nodes[0].received(), 1);
         world.nodes[0].behave(Behaviour::Serve);
     });
+    assert_eq!(world.nodes[0].rounds(), 4);
+}
+
+/// A batch may start transfers only for a limited time. If its decided part took a round for each
+/// transfer, resending it whole might never reach the rest.
+#[tokio::test]
+async fn a_resent_batch_passes_over_its_decided_part_in_a_few_rounds() {
+    let world = World::start();
+    let back_and_forth = |id: u128| order(id, 1 + id as u64 % 2, 2 - id as u64 % 2, 1_000);
+    let transfers: Vec<_> = (0..210).map(back_and_forth).collect();
+    assert_eq!(submit(&world, &transfers[..200]).await, ["settled"; 200]);
+    let before = world.nodes[0].rounds();
+    assert_eq!(submit(&world, &transfers).await, ["settled"; 210]);
+    // The first transfer, the lookups, the other replays with the first new one, and the other nine.
+    assert_eq!(world.nodes[0].rounds() - before, 3 + 9);
+}
+
+#[tokio::test]
+async fn the_new_transfers_between_decided_ones_keep_their_order() {
+    let world = World::start();
+    let decided = |id: u128| order(1_000 + id, 3 + id as u64 % 2, 9, 1);
+    submit(&world, &Vec::from_iter((0..50).map(decided))).await;
+    let new = |id: u128| order(id, 1 + id as u64 % 2, 2 - id as u64 % 2, 1_000);
+    let transfers: Vec<_> = (0..50).flat_map(|id| [decided(id), new(id)]).collect();
+    assert_eq!(submit(&world, &transfers).await, ["insufficient_funds", "settled"].repeat(50));
 }
 
 #[tokio::test]
@@ -66,17 +91,17 @@ async fn an_independent_payroll_runs_all_at_once_but_for_a_repeated_id() {
 }
 
 #[tokio::test]
-async fn an_ordered_payroll_is_one_call_whatever_malformed_or_unrelated_items_it_contains() {
+async fn an_ordered_payroll_is_one_call_whatever_malformed_items_it_contains() {
     let world = World::start();
     world.nodes[0].behave(Behaviour::Hold);
     let mut transfers: Vec<_> = (0..1_000).map(|id| order(id, 1, 2 + id as u64 % 2, 2)).collect();
     transfers[100] = json!("nonsense");
-    transfers[200] = order(200, 5, 6, 1);
+    transfers[200] = order(200, 5, 5, 1);
     let (results, ()) = tokio::join!(submit(&world, &transfers), async {
         until(async || world.nodes[0].received() > 0).await;
         world.nodes[0].behave(Behaviour::Serve);
     });
-    assert_eq!(world.nodes[0].received(), 2);
+    assert_eq!(world.nodes[0].received(), 1);
     assert_eq!(results[100], "malformed_json");
     assert_eq!(results[201..502], ["settled"; 301]);
     assert_eq!(results[502..], ["insufficient_funds"; 498]);
@@ -126,9 +151,9 @@ async fn what_depends_on_a_retry_is_not_started() {
     let transfers = [order(1, 1, 2, 5), order(2, 2, 3, 5), order(3, 3, 4, 5), order(4, 5, 6, 5)];
     assert_eq!(
         submit(&world, &transfers).await,
-        ["no_quorum", "not_started", "not_started", "no_quorum"]
+        ["no_quorum", "not_started", "not_started", "not_started"]
     );
-    assert_eq!(world.nodes[0].received(), 2);
+    assert_eq!(world.nodes[0].received(), 1);
 }
 
 #[tokio::test]

@@ -118,6 +118,7 @@ struct Desk {
     behaviour: Behaviour,
     held: Vec<(Caller, Call, Responder)>,
     received: usize,
+    rounds: usize,
 }
 
 impl FakeNode {
@@ -127,7 +128,8 @@ impl FakeNode {
         port: TcpListener,
         book: &Arc<Mutex<Book>>,
     ) -> Self {
-        let desk = Desk { behaviour: Behaviour::Serve, held: Vec::new(), received: 0 }.into();
+        let desk =
+            Desk { behaviour: Behaviour::Serve, held: Vec::new(), received: 0, rounds: 0 }.into();
         let state = Arc::new(State { name: node.name.clone(), book: book.clone(), desk });
         let (tls, backend) = (cluster.api_server_tls(node).unwrap(), state.clone());
         let policy = Arc::new(PolicyFile::open(&node.data).unwrap());
@@ -151,6 +153,11 @@ impl FakeNode {
     /// How many calls have reached the backend.
     pub fn received(&self) -> usize {
         self.state.desk.lock().unwrap().received
+    }
+
+    /// How many times the backend has been given calls.
+    pub fn rounds(&self) -> usize {
+        self.state.desk.lock().unwrap().rounds
     }
 
     /// Pauses the node until the result is dropped.
@@ -193,6 +200,7 @@ impl Backend for State {
     fn submit(&self, caller: Caller, calls: Vec<(Call, Responder)>) {
         let mut desk = self.desk.lock().unwrap();
         desk.received += calls.len();
+        desk.rounds += 1;
         desk.held.extend(calls.into_iter().map(|(call, responder)| (caller, call, responder)));
         self.work(&mut desk);
     }
@@ -284,6 +292,10 @@ impl Book {
                 Some(_) => Reply::Forbidden,
                 None => Reply::UnknownAccount,
             },
+            Call::Lookup(id) => self
+                .decisions
+                .get(&id)
+                .map_or(Reply::UnknownTransfer, |&it| Reply::Decision(it.into())),
             Call::OpenAccounts(openings, _) => {
                 Reply::Opened(openings.into_iter().map(|new| self.open(new)).collect())
             }
