@@ -94,6 +94,19 @@ fn a_missing_index_is_rebuilt() {
 }
 
 #[test]
+fn an_index_that_is_deleted_under_a_running_node_is_rebuilt() {
+    let (machine, mut books, mut decisions) = Machine::with_history(MANY);
+    wait_for_a_run(&machine);
+    fs::rename(machine.path("index"), machine.path("deleted")).unwrap();
+    decisions.extend(machine.settle(&mut books, MANY));
+    wait_until("the index has a run again", || {
+        machine.expect_no_failure();
+        machine.path("index/0").exists() && !runs(&machine).is_empty()
+    });
+    machine.expect_to_recall(&sample(&decisions, 101));
+}
+
+#[test]
 fn no_flipped_bit_in_the_index_makes_an_id_absent() {
     let (mut machine, mut books, mut decisions) = Machine::with_history(MANY);
     wait_for_a_run(&machine);
