@@ -11,7 +11,7 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-PARTS=(rust python java guide alerts console audit)
+PARTS=(rust python java guide alerts console faultdisk audit)
 TOOLS=$PWD/target/tools
 
 # The Python tools are pinned in requirements.txt, beside the end-to-end tests.
@@ -90,6 +90,18 @@ test_console() {
   prepare_lab
   prepare_chromium
   python -m pytest testing/e2e/test_console.py
+}
+
+needs_faultdisk() {
+  needs_lab
+  need "a C compiler (Debian: gcc)" cc --version
+}
+
+# Real processes on disks that fail, and that drop or tear what was not fsynced. This is a short run;
+# testing/faultdisk/README.md describes the long one.
+test_faultdisk() {
+  prepare_lab
+  python -m pytest testing/faultdisk
 }
 
 needs_audit() {

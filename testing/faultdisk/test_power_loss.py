@@ -1,0 +1,54 @@
+"""A power loss drops or tears whatever was not fsynced. It must cost no answer, and look like no damage."""
+
+import os
+import random
+
+import pytest
+from disk import FREEZE, IGNORE
+from faultlab import ALL, DATA_NODES, SITE_A, SITE_B, Books, BrokenPromise, wait_until
+
+# The calls just before which the power is cut.
+POINTS = [
+    ("fsync", "/log/*.raftlog"),
+    ("write", "/log/*.raftlog"),
+    ("fsync", "/archive/*"),
+    ("write", "/archive/*"),
+]
+CUTS, SEED = int(os.environ.get("FAULTDISK_CUTS", "4")), int(os.environ.get("FAULTDISK_SEED", "1"))
+
+
+def cut_the_power_under_load(lab, cuts):
+    """The first cut takes every machine, and drops all that it may. Later ones keep a random part."""
+    rng, books = random.Random(SEED), Books(lab)
+    with books.load():
+        for cut in range(cuts):
+            books.settle(books.new(100))
+            victim = rng.choice(DATA_NODES)
+            names = (
+                ALL
+                if cut < len(POINTS)
+                else rng.choice([[victim], SITE_A if victim in SITE_A else SITE_B, ALL])
+            )
+            disk = lab.disks[victim]
+            disk.inject(*POINTS[cut % len(POINTS)], FREEZE)
+            wait_until("the node reaches the call", disk.fired, gap=0.001)
+            print("cut", names, "and undid", lab.cut_power(names, rng, keep=None if cut else 0))
+            lab.each("start", names)
+            lab.wait_until_whole()
+    books.audit()
+
+
+def test_a_power_loss_costs_no_acknowledged_transfer(lab):
+    lab.up(partitions=2)
+    cut_the_power_under_load(lab, CUTS)
+
+
+def test_the_same_run_catches_a_log_that_is_not_fsynced(lab):
+    lab.up(partitions=2)
+    # The nodes stop together, so that their disks go back to one moment and they see no old disk.
+    lab.each("kill", ALL)
+    for disk in lab.disks.values():
+        disk.inject("fsync", "/log/*", IGNORE, count=2**30, slot=1)
+    lab.each("start", ALL)
+    with pytest.raises(BrokenPromise):
+        cut_the_power_under_load(lab, 1)
