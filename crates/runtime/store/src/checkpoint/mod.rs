@@ -23,7 +23,7 @@ use replication::Applied;
 use crate::archive::Archive;
 use crate::control::Pacer;
 use crate::error::damage;
-use crate::files::{Reaper, create_dir, sync_dir};
+use crate::files::{Reaper, create_dir, existing, sync_dir};
 pub use file::{CheckpointFile, Draft, Header};
 
 /// A whole image is written again after this many sets of changes, or once they waste half its
@@ -113,7 +113,7 @@ pub fn path(dir: &Path, partition: PartitionId, place: usize) -> PathBuf {
 /// Deletes the files of a partition's stack from this place upwards.
 pub fn remove_files(dir: &Path, partition: PartitionId, first: usize) -> io::Result<()> {
     let paths = (first..=LAYERS_MAX as usize).map(|place| path(dir, partition, place));
-    let dead: Vec<_> = paths.filter(|path| path.exists()).collect();
+    let dead = existing(paths)?;
     dead.iter().try_for_each(fs_err::remove_file)?;
     if dead.is_empty() { Ok(()) } else { sync_dir(dir) }
 }

@@ -30,6 +30,18 @@ fn damage_to_the_body_of_any_file_of_a_checkpoint_is_found() {
     }
 }
 
+/// A link to itself stands for a file whose metadata cannot be read at the moment.
+#[test]
+fn a_log_that_cannot_be_examined_is_not_read_as_an_empty_one() {
+    for name in ["log", "log/0000000000000001.raftlog"] {
+        let mut machine = Machine::founder(&[]);
+        machine.crash();
+        std::fs::rename(machine.path(name), machine.path("elsewhere")).unwrap();
+        std::os::unix::fs::symlink(machine.path(name), machine.path(name)).unwrap();
+        assert!(matches!(offline::read(&machine.path("")), Err(Error::Disk { .. })), "{name}");
+    }
+}
+
 #[test]
 fn a_missing_segment_of_the_archive_is_found() {
     let (mut machine, ..) = Machine::with_history(10);

@@ -1,0 +1,84 @@
+"""A disk error stops its node. Once the error has passed, the node has all that it had before."""
+
+import errno
+import itertools
+import random
+import subprocess
+from pathlib import Path
+from subprocess import PIPE, STDOUT
+
+from disk import EVICT
+from faultlab import Books, wait_until
+
+
+def fail_an_fsync(lab, books, path):
+    """Fails one fsync of the learner a3, which then stops. The pages stay in the cache."""
+    disk = lab.disks["a3"]
+    disk.inject("large-fsync", path, errno.EIO)
+    wait_until("the fsync fails", lambda: books.settle(books.new(1000)) or disk.fired())
+    wait_until("the node stops", lambda: not lab.is_running("a3"))
+    lab.lab("kill", "a3")
+    assert disk.lost_pages()
+
+
+def test_a_restart_after_a_failed_fsync_leaves_no_hole_in_the_log(lab):
+    lab.up(partitions=1)
+    books = Books(lab)
+    fail_an_fsync(lab, books, "/log/*.raftlog")
+    # The start can read the lost pages only through the first descriptor that it opens.
+    lab.disks["a3"].inject("open", "/log/*.raftlog", EVICT, skip=1)
+    lab.lab("start", "a3")
+    books.settle(books.new(1000))
+    lab.wait_until_whole()
+
+    lab.cut_power(["a3"], random.Random(1), keep=0)
+    lab.lab("start", "a3")
+    lab.wait_until_whole()
+    books.audit()
+
+
+def test_a_restart_after_a_failed_fsync_leaves_no_hole_in_the_archive(lab):
+    lab.up(partitions=1)
+    fail_an_fsync(lab, Books(lab), "/archive/*.segment")
+    lab.lab("start", "a3")
+    lab.wait_until_whole()
+    lab.lab("kill", "a3")
+    assert lab.disks["a3"].lost_pages() == 0, "a checkpoint would now cover records that are not on the disk"
+
+
+def test_no_passing_error_during_a_start_is_taken_for_damage(lab):
+    lab.up(partitions=1)
+    books, disk = Books(lab), lab.disks["a3"]
+    command = Path(f"/proc/{lab.pid('a3')}/cmdline").read_text().split("\0")[:-1]
+    books.settle(books.new(20_000))  # Enough that the log takes several reads.
+    lab.wait_until_whole()
+    lab.lab("kill", "all")
+    [log_file] = disk.data.glob("log/*.raftlog")
+    logged = log_file.read_bytes().rstrip(b"\0")[:-4096]
+
+    def try_to_start():
+        """Runs the node itself, because `meridian lab start` takes a second to notice a failure."""
+        with subprocess.Popen(command, cwd=lab.dir, env=lab.env, stdout=PIPE, stderr=STDOUT) as node:
+            any(b'"started"' in line for line in node.stdout)
+            node.kill()
+
+    # A refused thread stays refused, as under a low limit. The other errors happen once.
+    errors = [
+        ("read", "/log*", errno.EIO, 1),
+        ("stat", "/log*", errno.ENOMEM, 1),
+        ("thread", "*", errno.EAGAIN, 1000),
+    ]
+    for op, path, error, count in errors:
+        # The threads after these are started once the log has been read.
+        for skip in range(12) if op == "thread" else itertools.count():
+            disk.inject(op, path, error, skip=skip, count=count)
+            try_to_start()
+            assert not disk.set_aside(), f"{op} number {skip + 1}"
+            assert log_file.read_bytes().startswith(logged), f"{op} number {skip + 1}"
+            if not disk.fired():
+                assert skip, f"no {op} was seen"
+                break
+    disk.heal()
+    lab.lab("start", "all")
+    lab.wait_until_whole()
+    books.audit()
