@@ -16,6 +16,8 @@ use serde_json::value::RawValue;
 use service::Call;
 use wire::{BATCH_MAX, Class, Problem, text};
 
+use crate::memory;
+
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The result of parsing one submitted transfer.
@@ -46,13 +48,13 @@ pub(super) async fn body(request: Request, bytes_max: usize) -> Result<Vec<u8>, 
     // the response until they have sent the whole request.
     let read = async {
         while let Some(chunk) = chunks.next().await {
-            let chunk = chunk.ok()?;
+            let chunk = chunk?;
             length = length.saturating_add(chunk.len());
             if length <= bytes_max {
                 body.extend_from_slice(&chunk);
             }
         }
-        Some(())
+        Ok(())
     };
     let whole = tokio::time::timeout(BODY_TIMEOUT, read).await;
     parameters?;
@@ -63,8 +65,9 @@ pub(super) async fn body(request: Request, bytes_max: usize) -> Result<Vec<u8>, 
         ));
     }
     match whole {
-        Ok(Some(())) => Ok(body),
-        Ok(None) => Err(Problem::invalid("incomplete_body", "the request body was incomplete")),
+        Ok(Ok(())) => Ok(body),
+        Ok(Err(error)) if memory::is_refusal(&error) => Err(memory::too_much_memory()),
+        Ok(Err(_)) => Err(Problem::invalid("incomplete_body", "the request body was incomplete")),
         // The answer is `retry`, because a slow network does not make the request invalid, and a
         // final answer could make a bank abandon the transfer.
         Err(_) => Err(Problem::new(

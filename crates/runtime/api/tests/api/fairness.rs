@@ -8,7 +8,7 @@ use wire::proto::{self, reply, retry};
 
 use crate::fake::{Behaviour, CALLS_MAX, World, member, until};
 use crate::grpc::{exchange, reads};
-use crate::{Connection, order, request};
+use crate::{Connection, allow_many_files, order, request};
 
 #[tokio::test]
 async fn a_flood_is_told_to_wait_on_all_its_connections_and_others_are_served() {
@@ -71,9 +71,7 @@ async fn an_operators_limit_binds_an_open_connection_of_that_member_alone_until_
 
 #[tokio::test]
 async fn a_member_that_leaks_connections_is_told_so_and_shuts_out_nobody_else() {
-    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-    let limit = rustix::process::Rlimit { current: limit.maximum, ..limit };
-    rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
+    allow_many_files();
     let world = World::start();
     let mut leaked = Vec::new();
     for _ in 0..1_024 {

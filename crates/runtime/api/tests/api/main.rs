@@ -6,6 +6,7 @@ mod fake;
 mod grpc;
 mod http;
 mod ledger_id;
+mod memory;
 
 use std::sync::Arc;
 
@@ -68,6 +69,12 @@ async fn secure(world: &World, caller: Caller, protocol: &[u8]) -> TokioIo<TlsSt
     TokioIo::new(
         TlsConnector::from(Arc::new(tls)).connect(node.server_name(), socket).await.unwrap(),
     )
+}
+
+fn allow_many_files() {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    let limit = rustix::process::Rlimit { current: limit.maximum, ..limit };
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
 }
 
 fn request(method: &str, path: &str) -> hyper::http::request::Builder {

@@ -1,0 +1,106 @@
+//! How much memory each member may hold in the API, and all of them together.
+//!
+//! Most members hold a few kilobytes, and a few need a thousand times that, so the budgets are not
+//! equal shares. A member may hold as much as the pool has free, between a floor and a ceiling. The
+//! ceiling is low enough that one member at its limit leaves nearly a whole budget to any other.
+//!
+//! Invariant: no member's connections may grow once all members together hold `TOTAL_BYTES_MAX`,
+//! however many members there are. Only the replies to the calls that are already in the node can
+//! come on top, and admission control bounds those.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+const POOL_BYTES: usize = 768 << 20;
+const CEILING_BYTES: usize = 256 << 20;
+/// When the pool is empty, a member may still hold this much, out of a reserve.
+const FLOOR_BYTES: usize = 1 << 20;
+const TOTAL_BYTES_MAX: usize = POOL_BYTES + (256 << 20);
+/// The most that a member may hold beyond its budget. Refusals need memory too, and so do the replies
+/// to calls that were admitted earlier.
+const GRACE_BYTES_MAX: usize = 64 << 20;
+
+/// What all members hold.
+pub(crate) type Pool = Arc<AtomicUsize>;
+
+/// What one member holds, over all its connections.
+#[derive(Debug)]
+pub(crate) struct Budget {
+    pool: Pool,
+    held: AtomicUsize,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) enum Standing {
+    Within,
+    /// The member's new requests and calls are refused.
+    Over,
+    /// Refusals have not stopped the member, so a connection that takes more is closed.
+    FarOver,
+}
+
+impl Budget {
+    pub fn new(pool: Pool) -> Arc<Self> {
+        Arc::new(Self { pool, held: 0.into() })
+    }
+
+    pub(super) fn take(&self, bytes: usize) {
+        self.held.fetch_add(bytes, Relaxed);
+        self.pool.fetch_add(bytes, Relaxed);
+    }
+
+    pub(super) fn give_back(&self, bytes: usize) {
+        self.held.fetch_sub(bytes, Relaxed);
+        self.pool.fetch_sub(bytes, Relaxed);
+    }
+
+    pub(super) fn standing(&self) -> Standing {
+        let (held, total) = (self.held.load(Relaxed), self.pool.load(Relaxed));
+        let budget = POOL_BYTES.saturating_sub(total).clamp(FLOOR_BYTES, CEILING_BYTES);
+        if total > TOTAL_BYTES_MAX || held > budget + budget.min(GRACE_BYTES_MAX) {
+            Standing::FarOver
+        } else if held > budget {
+            Standing::Over
+        } else {
+            Standing::Within
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: usize = 64 << 10;
+
+    /// A new member takes memory until it has this standing. Returns how much it got.
+    fn grow_until(pool: &Pool, standing: Standing) -> usize {
+        let budget = Budget::new(pool.clone());
+        while budget.standing() != standing {
+            budget.take(STEP);
+        }
+        budget.held.load(Relaxed)
+    }
+
+    #[test]
+    fn a_member_that_takes_all_it_can_leaves_another_nearly_a_whole_budget() {
+        let pool = Pool::default();
+        grow_until(&pool, Standing::FarOver);
+        assert!(grow_until(&pool, Standing::Over) >= 220 << 20);
+    }
+
+    #[test]
+    fn a_hundred_greedy_members_leave_room_for_a_modest_one() {
+        let pool = Pool::default();
+        (0..100).for_each(|_| _ = grow_until(&pool, Standing::FarOver));
+        assert!(grow_until(&pool, Standing::Over) >= FLOOR_BYTES);
+    }
+
+    #[test]
+    fn the_budgets_of_any_number_of_members_fit_in_a_gibibyte() {
+        let pool = Pool::default();
+        (0..u16::MAX).for_each(|_| _ = grow_until(&pool, Standing::FarOver));
+        assert!(pool.load(Relaxed) <= (1 << 30) + STEP);
+    }
+}

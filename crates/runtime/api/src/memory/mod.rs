@@ -1,0 +1,171 @@
+//! Counts the memory that a member's requests and unread replies hold, and keeps it within the
+//! member's `budget`.
+//!
+//! Admission control counts only the calls that are in the node. A member could otherwise fill the
+//! node's memory with bodies that never end, or with replies that it never reads. `bodies` counts
+//! what passes through the routes, and `buffers` what waits inside the HTTP/2 library.
+//!
+//! A member that is over its budget is told to retry. If it takes still more, its connections are
+//! closed, which to a client also means `retry`. Operators have no budget, because a backup's
+//! snapshot may have any size.
+
+mod bodies;
+mod budget;
+mod buffers;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use service::Reply;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+use wire::{Class, Problem};
+
+pub(crate) use self::bodies::{is_refusal, meter_response};
+use self::budget::Standing;
+pub(crate) use self::budget::{Budget, Pool};
+use self::buffers::Buffers;
+pub(crate) use self::buffers::CountedStream;
+use crate::listener::SEND_TIMEOUT;
+
+const CHECKS_PER_TIMEOUT: u32 = 12;
+/// About what a reply takes while it waits for its connection, apart from any list in it.
+const REPLY_BYTES: usize = 192;
+/// About what a status takes for each of its nodes and partitions.
+const STATUS_ROW_BYTES: usize = 1 << 10;
+
+/// What one connection holds.
+#[derive(Debug, Default)]
+pub(crate) struct Memory {
+    budget: Option<Arc<Budget>>,
+    overdrawn: Notify,
+    buffers: Buffers,
+    /// How many pieces of responses have been made, and how many of those have been sent or dropped.
+    queued: AtomicUsize,
+    sent: AtomicUsize,
+}
+
+/// Counts against a member's budget until it is dropped.
+#[derive(Debug)]
+pub(crate) struct Charge {
+    memory: Arc<Memory>,
+    bytes: AtomicUsize,
+}
+
+/// The refusal that a member gets while it is over its budget.
+pub(crate) fn too_much_memory() -> Problem {
+    let message = "your unfinished requests and unread replies hold too much of this node's \
+                   memory; read your replies, and then send the same request again";
+    Problem::new(Class::RateLimited, "too_much_memory", message)
+}
+
+impl Memory {
+    pub fn new(budget: Option<Arc<Budget>>) -> Arc<Self> {
+        Arc::new(Self { budget, ..Self::default() })
+    }
+
+    /// Whether the caller may start something that needs more memory.
+    pub fn has_room(&self) -> bool {
+        self.budget.as_ref().is_none_or(|budget| budget.standing() == Standing::Within)
+    }
+
+    pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
+        let charge = Charge { memory: self.clone(), bytes: 0.into() };
+        charge.add(bytes);
+        charge
+    }
+
+    pub fn charge_for_reply(self: &Arc<Self>, reply: &Reply) -> Charge {
+        let lists = match reply {
+            Reply::Feed(page) => size_of_val(&page.postings[..]) + page.next.0.len(),
+            Reply::Statement(page) => size_of_val(&page.postings[..]),
+            Reply::Batch(replies) => size_of_val(&replies[..]),
+            Reply::Status(it) => (it.nodes.len() + it.partitions.len()) * STATUS_ROW_BYTES,
+            _ => 0,
+        };
+        self.charge(REPLY_BYTES + lists)
+    }
+
+    /// Returns once the connection must be closed, with the reason.
+    ///
+    /// TCP's own timeout does not notice a client that holds its replies back by HTTP/2 flow control.
+    pub async fn abused(&self) -> &'static str {
+        let mut stall = Stall::default();
+        while timeout(SEND_TIMEOUT / CHECKS_PER_TIMEOUT, self.overdrawn.notified()).await.is_err() {
+            if stall.has_lasted(self) {
+                return "it takes no replies";
+            }
+        }
+        "its member holds too much memory"
+    }
+}
+
+/// For how many checks in a row a connection has had something to send, and has sent nothing.
+#[derive(Default)]
+struct Stall {
+    sent: usize,
+    checks: u32,
+}
+
+impl Stall {
+    fn has_lasted(&mut self, memory: &Memory) -> bool {
+        let before = std::mem::replace(&mut self.sent, memory.sent.load(Relaxed));
+        let is_stalled = self.sent == before && self.sent < memory.queued.load(Relaxed);
+        self.checks = if is_stalled { self.checks + 1 } else { 0 };
+        self.checks > CHECKS_PER_TIMEOUT
+    }
+}
+
+impl Charge {
+    fn add(&self, bytes: usize) {
+        let Some(budget) = self.memory.budget.as_ref().filter(|_| bytes > 0) else { return };
+        self.bytes.fetch_add(bytes, Relaxed);
+        budget.take(bytes);
+        if budget.standing() == Standing::FarOver {
+            self.memory.overdrawn.notify_one();
+        }
+    }
+
+    fn set(&self, bytes: usize) {
+        let before = self.bytes.load(Relaxed);
+        if let Some(budget) = self.memory.budget.as_ref().filter(|_| bytes < before) {
+            self.bytes.store(bytes, Relaxed);
+            budget.give_back(before - bytes);
+        }
+        self.add(bytes.saturating_sub(before));
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Body;
+    use axum::response::Response;
+    use futures_util::{FutureExt, StreamExt};
+
+    use super::*;
+
+    #[test]
+    fn a_client_that_takes_no_reply_is_closed_and_one_that_takes_a_long_reply_slowly_is_not() {
+        let (memory, mut stall) = (Memory::new(None), Stall::default());
+        let mut is_closed_within = |checks| (0..checks).any(|_| stall.has_lasted(&memory));
+        assert!(!is_closed_within(100), "an idle connection has nothing to take");
+
+        let request = memory.begin_request(0, false);
+        let response = meter_response(Response::new(Body::from(vec![0; 1 << 20])), request);
+        let mut pieces = response.into_body().into_data_stream();
+        let mut next_piece = || pieces.next().now_or_never().flatten().unwrap().unwrap();
+        for _ in 0..10 {
+            let _unsent = next_piece();
+            assert!(!is_closed_within(CHECKS_PER_TIMEOUT));
+        }
+        let _unsent = next_piece();
+        assert!(is_closed_within(CHECKS_PER_TIMEOUT + 2));
+    }
+}
