@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use service::Caller;
 
-use crate::harness::{TestDir, https};
+use crate::harness::{TestDir, https, until};
 
 const BLOCK: &str = "accounts block 1 --id 0c0ffee0-0000-4000-8000-000000000001";
 const CUTOFF: &str = "cutoff take --id 0c0ffee0-0000-4000-8000-000000000002";
@@ -110,4 +110,22 @@ fn over_http_a_member_sees_its_own_position_and_cannot_send_admin_operations() {
     );
     let (_, page) = operator("GET /v1/audit?after=1&limit=1", Value::Null);
     assert_eq!([&page["entries"][0]["number"], &page["next"]], ["2", "2"]);
+}
+
+#[test]
+fn an_operators_transfers_and_backups_are_logged_with_the_operators_name() {
+    let dir = two_banks();
+    let run = |words: &str| dir.succeed(&format!("{words} --cluster lab.json"));
+    let is_logged = |words: &[&str]| {
+        dir.cluster().data_nodes().any(|node| {
+            let log = std::fs::read_to_string(dir.lab().log_file(&node.name)).unwrap();
+            log.lines().any(|line| words.iter().all(|word| line.contains(word)))
+        })
+    };
+    run("certs issue --operator alice");
+    let id = "0c0ffee0-0000-4000-8000-000000000003";
+    run(&format!("transfer --debit 1 --credit 2 --amount 77 --id {id} --as alice --timeout 60"));
+    until(|| is_logged(&["act=\"transfer\"", "operator=alice", id, "debit=1", "amount=77"]));
+    run("backup take --to backups --as alice");
+    until(|| is_logged(&["act=\"backup\"", "operator=alice"]));
 }

@@ -19,10 +19,14 @@ use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
 use tracing_subscriber::{EnvFilter, Layer, fmt};
 
+use crate::log_queue;
+
 /// The default log filter. It hides raft-engine's warnings, because raft-engine reports
 /// "corruption" at every restart when it finds the unused end of its last file.
 const DEFAULT_FILTER: &str = "info,raft_engine=error";
 pub const LOG_FILTER_VARIABLE: &str = "MERIDIAN_LOG";
+/// The target of the lines that record what an operator has done. No log level hides them.
+pub const OPERATOR_TARGET: &str = "operator";
 const EVENTS_KEPT: usize = 256;
 
 static EVENTS: Mutex<VecDeque<Event>> = Mutex::new(VecDeque::new());
@@ -40,9 +44,10 @@ pub(crate) struct Event {
 pub fn log_to_stderr(as_json: bool) -> impl Sized {
     let filter =
         EnvFilter::try_from_env(LOG_FILTER_VARIABLE).unwrap_or_else(|_| DEFAULT_FILTER.into());
-    // Lines are written on a separate thread, so that a slow log file cannot block the ledger.
-    let (writer, flush) = tracing_appender::non_blocking(io::stderr());
-    let lines = fmt::layer().with_writer(writer).with_target(false);
+    let operators = format!("{OPERATOR_TARGET}=info").parse().expect("the directive is valid");
+    let filter = filter.add_directive(operators);
+    let (writer, flush) = log_queue::start(io::stderr(), &log_queue::BACKLOG);
+    let lines = fmt::layer().with_writer(move || writer.clone()).with_target(false);
     let lines = match as_json {
         true => lines.json().flatten_event(true).boxed(),
         false => lines.with_ansi(io::stderr().is_terminal()).boxed(),
