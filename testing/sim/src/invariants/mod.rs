@@ -97,6 +97,10 @@ impl Invariants {
             .map(|(_, last)| *last)
     }
 
+    pub fn last_term_led(&self, partition: PartitionId) -> Option<u64> {
+        self.leaders.keys().filter(|(of, _)| *of == partition).map(|&(_, term)| term).max()
+    }
+
     pub fn any_leader_was_elected(&self) -> bool {
         !self.leaders.is_empty()
     }
