@@ -9,10 +9,29 @@ import (
 )
 
 const resumesByItself = "P7: service resumes although a machine or the link stays down"
+const waitsForVoters = "P1: after a power loss, nothing is answered until every voter is back"
+
+// judgeRefusal requires that a period in which the cluster must wait had transfers and reads, and that all were refused.
+func (v *Verdict) judgeRefusal(cut Cut) {
+	for _, kind := range []string{"transfer", "read"} {
+		sent := 0
+		for _, c := range v.byKind[kind] {
+			if c.Sent > cut.From && c.Answered < cut.To {
+				sent++
+				v.require(c.HTTP != 200, waitsForVoters, cut, c)
+			}
+		}
+		v.require(sent > 0, waitsForVoters, cut, "no "+kind+" was sent")
+		v.counts["calls while the cluster had to wait: "+kind] += sent
+	}
+}
 
 // judgeService requires that each period in which service is promised saw a new transfer settle, and a balance read.
 func (v *Verdict) judgeService(cuts []Cut) {
 	for i, cut := range cuts {
+		if cut.MustRefuse != "" {
+			v.judgeRefusal(cut)
+		}
 		if cut.MustServe == "" {
 			continue
 		}

@@ -34,7 +34,12 @@ type Lab struct {
 type clusterStatus struct {
 	Mode       string
 	Nodes      []nodeStatus
-	Partitions []struct{ Leader string }
+	Partitions []partitionStatus
+}
+
+type partitionStatus struct {
+	Leader string
+	Voters []string
 }
 
 type nodeStatus struct {

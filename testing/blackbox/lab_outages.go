@@ -1,6 +1,7 @@
 package main
 
-// Faults after which docs/failures.md promises service although a part of the cluster stays away. Most are power losses.
+// Faults in which a part of the cluster stays away. Most are power losses. The cluster must then refuse every call until
+// the absent voter is back, and must serve afterwards.
 
 import (
 	"os"
@@ -10,12 +11,12 @@ import (
 
 func (l *Lab) outages() []Fault {
 	return []Fault{
-		func(node string) { l.losePowerWithout(node); l.do("start", "all") },
-		func(node string) { l.losePowerWithout(l.nodeIn(otherSite(node))); l.do("start", "all") },
-		func(node string) { l.losePowerWithout(l.anotherIn(siteOf(node), node)); l.do("start", "all") },
-		func(string) { l.losePowerWithout("witness"); l.do("start", "all") },
-		func(node string) { l.losePowerWithout(node); l.do("replace", node) },
-		func(node string) { l.losePowerWithout(node); l.losePowerWithout(node); l.do("start", "all") },
+		func(node string) { l.awaitAfterAPowerLoss(node) },
+		func(node string) { l.awaitAfterAPowerLoss(l.nodeIn(otherSite(node))) },
+		func(node string) { l.awaitAfterAPowerLoss(l.anotherIn(siteOf(node), node)) },
+		func(string) { l.awaitAfterAPowerLoss("witness") },
+		func(node string) { l.losePowerWithout(node); l.do("wipe", node); l.expectServiceWith("start", node) },
+		func(node string) { l.losePowerWithout(node); l.awaitAfterAPowerLoss(node) },
 		l.losePowerAroundTheLeader,
 		l.losePowerAndTheLastWrites,
 		l.restartTheWitnessAmidACut,
@@ -30,10 +31,27 @@ func (l *Lab) doToAllBut(absent, action string) {
 	together(parts...)
 }
 
+func (l *Lab) awaitAfterAPowerLoss(absent string) {
+	l.losePowerWithout(absent)
+	l.expectServiceWith("start", absent)
+}
+
+// losePowerWithout requires a refusal if the absent machine votes, and service if it is only a learner.
 func (l *Lab) losePowerWithout(absent string) {
+	votes := l.votes(absent)
 	l.do("kill", "all")
 	l.doToAllBut(absent, "start")
-	l.expectService("without-" + absent)
+	if votes {
+		l.expectRefusal("without-" + absent)
+	} else {
+		l.expectService("without-" + absent)
+	}
+}
+
+// votes says whether the machine is a voter of some partition, once the voters have stopped changing.
+func (l *Lab) votes(name string) bool {
+	time.Sleep(2 * time.Second)
+	return slices.ContainsFunc(l.status().Partitions, func(it partitionStatus) bool { return slices.Contains(it.Voters, name) })
 }
 
 // losePowerAroundTheLeader restarts all other machines while the leader is frozen. The leader then returns with
@@ -42,22 +60,27 @@ func (l *Lab) losePowerAroundTheLeader(leader string) {
 	l.do("pause", "all")
 	l.doToAllBut(leader, "kill")
 	l.doToAllBut(leader, "start")
-	l.expectService("without-" + leader)
-	l.do("resume", leader)
+	l.expectRefusal("without-" + leader)
+	l.expectServiceWith("resume", leader)
 }
 
-// losePowerAndTheLastWrites leaves the leader down, and starts a machine of the other site on a slightly earlier copy of
-// its disk. The cluster may either resume or wait, but one such disk must never cost a transfer.
+// losePowerAndTheLastWrites leaves the leader down, and starts a machine of each site on a slightly earlier copy of its
+// disk. The leader may then have the only copy of a transfer.
 func (l *Lab) losePowerAndTheLastWrites(leader string) {
-	forgetful := l.nodeIn(otherSite(leader))
-	snapshot := l.snapshotDisk(forgetful)
+	forgetful := []string{l.anotherIn(siteOf(leader), leader), l.nodeIn(otherSite(leader))}
+	snapshots := []string{l.snapshotDisk(forgetful[0]), l.snapshotDisk(forgetful[1])}
+	votes := l.votes(leader)
 	l.do("kill", "all")
-	l.log("earlier-disk", snapshot)
-	check(os.RemoveAll(l.data(forgetful)))
-	check(os.Rename(snapshot, l.data(forgetful)))
+	for i, name := range forgetful {
+		l.log("earlier-disk", snapshots[i])
+		check(os.RemoveAll(l.data(name)))
+		check(os.Rename(snapshots[i], l.data(name)))
+	}
 	l.doToAllBut(leader, "start")
-	time.Sleep(4 * time.Second)
-	l.do("start", "all")
+	if votes {
+		l.expectRefusal("without-" + leader)
+	}
+	l.expectServiceWith("start", leader)
 }
 
 func (l *Lab) restartTheWitnessAmidACut(string) {
@@ -67,6 +90,18 @@ func (l *Lab) restartTheWitnessAmidACut(string) {
 	l.do("start", "witness")
 	l.expectService("amid-a-cut")
 	l.do("heal")
+}
+
+// expectRefusal marks a period in which the record must show calls, and no answer to any of them but `retry`.
+func (l *Lab) expectRefusal(circumstance string) {
+	l.log("must-refuse", circumstance)
+	time.Sleep(4 * time.Second)
+	l.log("will-heal")
+}
+
+func (l *Lab) expectServiceWith(action, name string) {
+	l.do(action, name)
+	l.expectService("with-" + name)
 }
 
 // expectService marks a period in which the record must show service. The period lasts until an account can be read, and

@@ -59,6 +59,10 @@ var plantings = []Planting{
 	}},
 	{resumesByItself, func(p *EditedRecord) { p.stallService("transfer") }},
 	{resumesByItself, func(p *EditedRecord) { p.stallService("read") }},
+	{waitsForVoters, func(p *EditedRecord) {
+		settled := p.edit("transfer", isRingPayment)
+		p.cuts = []Cut{{From: settled.Sent - 1, To: settled.Answered + 1, MustRefuse: "planted"}}
+	}},
 	{"access: anyone but the owner is forbidden", func(p *EditedRecord) { p.edit("transfer", status(403)).HTTP = 200 }},
 	{"access: anyone but the owner is forbidden", func(p *EditedRecord) { p.edit("lookup", status(403)).HTTP = 200 }},
 	{"access: an owner is served", func(p *EditedRecord) { p.edit("transfer", p.isRepeat).HTTP = 403 }},

@@ -142,10 +142,11 @@ func riskBegins(loss, resendSince string) int64 {
 
 // Cut is a period in which the link between the sites was certainly cut. Site is then the only site that may serve, or
 // "any". If Out is set instead, it is a period in which that node or site was certainly drained or evicted. If
-// MustServe is set, it names a fault that lasted for the whole period, and despite which service is promised.
+// MustServe is set, it names a fault that lasted for the whole period, and despite which service is promised. If
+// MustRefuse is set, it names one during which the cluster must wait.
 type Cut struct {
-	From, To             int64
-	Site, Out, MustServe string
+	From, To                         int64
+	Site, Out, MustServe, MustRefuse string
 }
 
 // The HTTP statuses that are allowed with each outcome of a transfer.
@@ -204,6 +205,8 @@ func readRecord(dir string) (calls []*Call, cuts []Cut) {
 			cuts = append(cuts, Cut{From: at, To: at, Out: site})
 		case "must-serve":
 			cuts = append(cuts, Cut{From: at, To: at, MustServe: site})
+		case "must-refuse":
+			cuts = append(cuts, Cut{From: at, To: at, MustRefuse: site})
 		case "will-heal":
 			cuts[len(cuts)-1].To = at
 		}
