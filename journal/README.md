@@ -35,7 +35,7 @@ These ten decisions explain the system, and are best read in this order.
 - [122 Fail over at once when a connection is refused, and otherwise after 130 ms](decisions/122-fail-over-on-a-refusal-or-after-130-ms.md)
 - [19 After a site fails, shrink the voters to the surviving site](decisions/19-shrink-voters-to-the-surviving-site.md)
 - [89 Heartbeats carry the peers' incarnations, so that no quorum counts a forgotten answer](decisions/89-heartbeats-carry-incarnations.md)
-- [112 After a power loss, a group resumes without one member unless a disk is seen to be old](decisions/112-resume-after-a-power-loss-without-one-member.md)
+- [112 After a power loss, a group resumes without one member unless a disk is seen to be old](decisions/112-resume-after-a-power-loss-without-one-member.md) (superseded: a group again waits for every voter)
 - [90 In single-site mode, check the grant against the logs, replicate at once and allow removals](decisions/90-three-rules-for-single-site-mode.md)
 - [102 Put plain data below the logic, so that modules form layers](decisions/102-modules-in-layers.md)
 - [107 Every replica learns of a commit from the voters, without waiting for the leader](decisions/107-every-replica-learns-commits-from-the-voters.md)

@@ -1,6 +1,6 @@
 # 03 A restarted node does not vote until it has learnt what it may have forgotten
 
-**Status:** Current, except for the rule for learners, which [89](89-heartbeats-carry-incarnations.md) replaces. [112](112-resume-after-a-power-loss-without-one-member.md) lets a group resume after a power loss without one member, and [87](87-offline-recovery-with-a-new-ledger-id.md) is how an operator gives up more. [91](91-realistic-disks-in-the-simulator.md) says how many disks may be lost at once, and adds rules for a site whose disks all go back in time.
+**Status:** Current, except for the rule for learners, which [89](89-heartbeats-carry-incarnations.md) replaces. [112](112-resume-after-a-power-loss-without-one-member.md) let a group resume after a power loss without one member, but has been withdrawn, and [87](87-offline-recovery-with-a-new-ledger-id.md) is how an operator gives up more. [91](91-realistic-disks-in-the-simulator.md) says how many disks may be lost at once, and adds rules for a site whose disks all go back in time.
 
 - Raft assumes that a node remembers its votes and acknowledgements, but a node cannot tell whether its disk was restored or replaced.
 - After every start, a replica therefore takes no part until a leader has committed an entry without it, or every voter has reported its term and log position.

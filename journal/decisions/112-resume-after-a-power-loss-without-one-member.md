@@ -1,6 +1,6 @@
 # 112 After a power loss, a group resumes without one member unless a disk is seen to be old
 
-**Status:** Current. It relaxes the poll of all voters in [03](03-restarted-node-votes-only-after-recovery.md), and relies on [89](89-heartbeats-carry-incarnations.md).
+**Status:** Superseded. It [lost acknowledged transfers](../bugs/replication-1-power-loss-without-one-machine.md), so a group again waits for every voter. The record of the peers' commits and the rule for a witness that restarts during a cut remain. It relaxed the poll of all voters in [03](03-restarted-node-votes-only-after-recovery.md), and relied on [89](89-heartbeats-carry-incarnations.md).
 
 - With the epoch commit, one stalled log stops every transfer, so one machine that failed to boot after a power loss stopped the whole ledger.
 - A replica may now poll all the other members of its group, learners included, if they have all restarted, no site served alone, and no disk is seen to be old.

@@ -76,7 +76,7 @@ We had also wanted every drill to pass first. Each has passed at some size excep
 ## What it costs
 
 - **Partitions no longer fail independently.** A group without a quorum stops the whole ledger, where 58% of transfers used to go on. To keep one dead machine from doing that after a power loss, we
-  [relaxed restart recovery](112-resume-after-a-power-loss-without-one-member.md), and that added a third way to lose an acknowledged transfer. It needs one absent machine and two disks that lose their last writes, all in one power loss.
+  [relaxed restart recovery](112-resume-after-a-power-loss-without-one-member.md), and that added a third way to lose an acknowledged transfer. It needs one absent machine and two disks that lose their last writes, all in one power loss. That has since been withdrawn.
 - **One thread executes every partition of a node.** Followers used to apply their logs on worker threads. Opening 30 million accounts now takes 30 s instead of 12, and the event loop is the limit on throughput.
 - **A corrupt replica can affect other partitions,** so we added receipts with digests, and rules for halting ([109](109-test-the-executors-against-a-naive-ledger.md), [115](../reports/115-attacks-on-the-epoch-commit.md)).
 - **A rolling upgrade cannot yet change the rules of execution.** That needs an entry which switches all replicas at one epoch, and we have not built it.

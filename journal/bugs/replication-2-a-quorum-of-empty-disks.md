@@ -1,0 +1,27 @@
+# replication-2: The ledger resumed as `normal` although a quorum of its disks was plainly empty
+
+**Status:** Fixed.
+
+## How it showed
+a1, a2 and b1 alone had a transfer, and then started with their volumes unmounted. The ledger resumed from the other replicas, without the transfer and without a warning.
+
+## Cause
+The poll of restart recovery counted an empty or old disk's report like any other, however many there were. The simulator never lost more disks than the cluster must survive.
+
+## Fix
+A poll gives no vote floor while the voters that are empty, or are seen to be old, are a quorum, or while a recorded commit is beyond every log. `meridian status` names the disks.
+Disks are rightly empty until the first commit after a bootstrap, a restore or a recovery. The first version also excused them until the first commit after a replica had moved,
+which left the bug in an idle partition.
+
+A quorum in which one disk is an earlier copy that nobody can recognize is still not noticed. [When things fail](../../docs/failures.md#how-an-acknowledged-transfer-can-be-lost) says why it cannot be.
+
+## Tests
+- `three_voters_fail_to_mount_their_volumes` and `two_machines_of_the_only_site_fail_to_mount_their_volumes`, which CI also runs without the rule, and requires to fail then.
+- `three_voters_fail_to_mount_their_volumes_after_a_replica_has_moved` failed in 12 of 12 runs with the first version.
+- Some random runs now end with any set of empty disks, or with any set of old ones that leaves a copy of the last commit and the last term. They require a wait or right answers,
+  and service once the volumes are back. Without the rule, 2 of the first 300 seeds elected a leader that lacked a commit.
+- `the_wait_for_a_quorum_of_empty_disks_ends_with_a_recovery_that_warns_of_a_loss` runs the runbook's way out on real processes.
+- The reproduction on real processes now waits, and has the transfer once the volumes are mounted.
+
+## Cost
+Availability: if a quorum's disks are really gone, the ledger waits for `meridian recover`, even if a surviving replica happens to have every transfer. No speed is lost.
