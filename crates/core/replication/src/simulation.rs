@@ -9,7 +9,8 @@ use crate::disk::NodeState;
 use crate::failover::witness::WitnessState;
 pub use crate::grant::Grant;
 use crate::log_id::LogId;
-use crate::packet::{Body, Message, Packet};
+use crate::packet::Packet;
+pub use crate::packet::{Body, Message};
 use crate::replica::GroupState;
 use crate::replica_status::Backlog;
 use crate::replicator::Replicator;
@@ -74,6 +75,14 @@ impl Packet {
 
     pub fn grant(&self) -> Grant {
         self.grant
+    }
+
+    pub fn grant_mut(&mut self) -> &mut Grant {
+        &mut self.grant
+    }
+
+    pub fn body_mut(&mut self) -> &mut Body {
+        &mut self.body
     }
 
     /// The sender's incarnation, and the receiver's as far as the sender knows.

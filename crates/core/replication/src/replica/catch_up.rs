@@ -123,8 +123,8 @@ impl Replica {
     /// Chooses the peer to fetch from. It prefers one that has not been tried, then one in this
     /// site, and then one that does not lead.
     fn choose_source(&self, cluster: &ClusterView, needs: u64) -> Option<(NodeId, u64)> {
-        let sources =
-            cluster.live_statuses(cluster.listening(self.group).without(self.me), self.group);
+        let peers = cluster.listening(self.group) & self.group_config.data().without(self.me);
+        let sources = cluster.live_statuses(peers, self.group);
         let (source, status) = sources
             .filter(|(_, status)| status.checkpoint >= needs)
             .min_by_key(|&(node, status)| {

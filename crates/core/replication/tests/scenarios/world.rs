@@ -84,6 +84,8 @@ enum Event {
 
 /// A test of a packet, given its sender and its receiver.
 type Filter = Box<dyn Fn(u8, u8, &Packet) -> bool>;
+/// Changes a packet on its way, given its sender and its receiver.
+type Forger = Box<dyn FnMut(u8, u8, &mut Packet)>;
 
 pub struct World {
     pub now: Time,
@@ -95,6 +97,7 @@ pub struct World {
     machines: Vec<Machine>,
     cuts: BTreeSet<(u8, u8)>,
     is_lost: Filter,
+    forger: Forger,
     serial: u64,
     /// For each group: every payload that anyone has applied, and when the first did.
     ledgers: BTreeMap<GroupId, Vec<(Bytes, Time)>>,
@@ -144,6 +147,7 @@ impl World {
                 .collect(),
             cuts: BTreeSet::new(),
             is_lost: Box::new(|_, _, _| false),
+            forger: Box::new(|_, _, _| {}),
             serial: 0,
             ledgers: (0..GROUPS).map(|group| (GroupId(group), Vec::new())).collect(),
             fetches: Vec::new(),
@@ -198,6 +202,11 @@ impl World {
     /// From now on, the network loses the packets that match.
     pub fn lose(&mut self, which: impl Fn(u8, u8, &Packet) -> bool + 'static) {
         self.is_lost = Box::new(which);
+    }
+
+    /// From now on, this sees every packet before the network does.
+    pub fn forge(&mut self, forger: impl FnMut(u8, u8, &mut Packet) + 'static) {
+        self.forger = Box::new(forger);
     }
 
     pub fn heal(&mut self) {
@@ -280,7 +289,10 @@ impl World {
         }
     }
 
-    fn carry_out(&mut self, me: NodeId, effect: Effect) {
+    fn carry_out(&mut self, me: NodeId, mut effect: Effect) {
+        if let Effect::Send(to, packet) = &mut effect {
+            (self.forger)(me.0, to.0, packet);
+        }
         let (at, delay, event) = match effect {
             Effect::Send(to, _) if self.cuts.contains(&(me.0, to.0)) => return,
             Effect::Send(to, packet) if (self.is_lost)(me.0, to.0, &packet) => return,

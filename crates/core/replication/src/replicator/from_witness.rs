@@ -1,0 +1,69 @@
+//! What a data node believes of the witness.
+//!
+//! The witness runs at the least guarded location, so its packets are cut down to what a true
+//! witness could have sent. It can still vote falsely, grant falsely and hold up service, because
+//! nobody can check a voter's memory. The caller checks the topology that it passes on.
+//!
+//! Invariant: nothing from the witness puts an entry into a log, moves a commit index except as one
+//! acknowledgement, or does harm that outlasts the witness's replacement.
+//!
+//! See "A false witness" in docs/security.md.
+
+use std::time::Duration;
+
+use super::Replicator;
+use crate::log_id::LogId;
+use crate::packet::{Body, Message, Packet};
+use crate::replica_status::ReplicaStatus;
+use crate::topology::GroupId;
+
+/// How far the witness's terms and grant numbers may be ahead of the data nodes'. They are stored
+/// and never fall, so one at the end of its range would prevent every later election or failover.
+const LEAD_MAX: u64 = 1 << 20;
+/// Keeps the arithmetic on the witness's fsync time from overflowing.
+const SYNC_TIME_MAX: Duration = Duration::from_secs(60);
+
+impl Replicator {
+    /// Returns as much of the witness's packet as may be believed.
+    pub(super) fn believe_witness(&self, mut packet: Packet) -> Option<Packet> {
+        let is_plausible = |group, term: u64| {
+            let known = self.cluster.data_statuses(group).map(|(_, status)| status.term).max();
+            term.saturating_sub(known.unwrap_or(0)) <= LEAD_MAX
+        };
+        if packet.grant.number.saturating_sub(self.cluster.grant().number) > LEAD_MAX {
+            return None;
+        }
+        match &mut packet.body {
+            // A witness that reported a checkpoint could be asked for it, and supply any balances.
+            Body::Heartbeat(heartbeat) => {
+                let believed = |(group, status): (GroupId, &Option<ReplicaStatus>)| {
+                    let ReplicaStatus { rejoined, term, durable, .. } = (*status)?;
+                    is_plausible(group, term).then(|| ReplicaStatus {
+                        rejoined,
+                        term,
+                        durable,
+                        ..ReplicaStatus::default()
+                    })
+                };
+                let statuses = self.cluster.topology().groups().zip(heartbeat.statuses.iter());
+                heartbeat.statuses = statuses.map(believed).collect();
+                heartbeat.disk.sync_time = heartbeat.disk.sync_time.min(SYNC_TIME_MAX);
+            }
+            Body::Group { group, term, message } => {
+                self.replicas.get(*group).filter(|_| is_plausible(*group, *term))?;
+                match message {
+                    // raft-rs would commit whatever the vote says is committed.
+                    Message::Vote { committed, .. } => *committed = LogId::default(),
+                    Message::AppendAck { .. } | Message::AppendReject { .. } => {}
+                    // The witness only ever answers. An append could put any command into the log.
+                    Message::Append(_)
+                    | Message::WitnessAppend { .. }
+                    | Message::Commit(_)
+                    | Message::RequestVote { .. }
+                    | Message::TimeoutNow => return None,
+                }
+            }
+        }
+        Some(packet)
+    }
+}

@@ -1,0 +1,157 @@
+//! What the holder of the witness's key cannot do. The true witness runs, and its packets are
+//! rewritten on their way.
+//!
+//! Everything happens in the first group, which node 1 leads.
+
+use std::time::Duration;
+
+use meridian_replication::simulation::{Body, Grant, Message, PacketKind};
+use meridian_replication::{GroupId, LogId, NodeId, Packet};
+
+use crate::world::{MS, SITE_A, SITE_B, WITNESS, World};
+use crate::{SECOND, short_logs, world};
+
+const GROUP: GroupId = GroupId(0);
+
+/// Turns every other heartbeat of the witness into this message. The rest keep it alive.
+fn say(world: &mut World, term: u64, message: Message) {
+    let mut is_due = [false; 8];
+    world.forge(move |from, to, packet| {
+        if from == 7 && packet.kind() == PacketKind::Heartbeat {
+            is_due[usize::from(to)] ^= true;
+            if is_due[usize::from(to)] {
+                *packet.body_mut() = Body::Group { group: GROUP, term, message: message.clone() };
+            }
+        }
+    });
+}
+
+/// Has node 1 log an entry that only site A gets, and that the witness is therefore not told of.
+fn uncommitted_entry() -> (World, LogId) {
+    let mut world = world();
+    world.proposing = false;
+    world.run(100 * MS);
+    world.lose(|from, to, packet: &Packet| {
+        SITE_A.contains(&from) && SITE_B.contains(&to) && packet.group().is_some()
+    });
+    world.node(1).propose(GROUP, "entry".into());
+    world.run(20 * MS);
+    let last = world.node(1).inspect(GROUP).unwrap().last;
+    (world, last)
+}
+
+#[track_caller]
+fn assert_commits_nothing(lie: fn(LogId) -> Message) {
+    let (mut world, entry) = uncommitted_entry();
+    say(&mut world, entry.term, lie(entry));
+    world.run(100 * MS);
+    for &node in SITE_A {
+        assert!(world.node(node).inspect(GROUP).unwrap().known_committed < entry.index);
+    }
+}
+
+#[test]
+fn the_witness_cannot_announce_a_commit() {
+    assert_commits_nothing(Message::Commit);
+}
+
+#[test]
+fn the_witness_cannot_acknowledge_what_the_gate_has_kept_from_it() {
+    assert_commits_nothing(|entry| Message::AppendAck { index: entry.index, committed: 0 });
+}
+
+#[test]
+fn the_witness_cannot_commit_through_its_vote() {
+    let (mut world, entry) = uncommitted_entry();
+    // Node 2 is to remain a candidate, which is who listens to votes.
+    world.kill(&[1]);
+    world.lose(|from, _, packet| from != 7 && packet.group().is_some());
+    let vote = Message::Vote { pre_vote: true, granted: false, committed: entry };
+    say(&mut world, entry.term, vote);
+    for _ in 0..100 {
+        world.node(2).campaign(GROUP);
+        world.run(MS);
+    }
+    assert!(world.node(2).inspect(GROUP).unwrap().known_committed < entry.index);
+}
+
+#[test]
+fn the_witness_cannot_append() {
+    let (mut world, entry) = uncommitted_entry();
+    let appends = std::rc::Rc::new(std::cell::Cell::new(None));
+    let seen = appends.clone();
+    world.forge(move |_, to, packet| {
+        if let (2, Body::Group { message, .. }) = (to, packet.body_mut().clone())
+            && packet.last_entry().is_some()
+        {
+            seen.set(Some(message));
+        }
+    });
+    world.lose(|from, _, packet| from == 1 && packet.group().is_some());
+    world.node(1).propose(GROUP, "forged".into());
+    world.run(MS);
+    say(&mut world, entry.term, appends.take().unwrap());
+    world.run(100 * MS);
+    assert_eq!(world.node(2).inspect(GROUP).unwrap().last, entry);
+}
+
+#[test]
+fn the_witness_is_never_asked_for_a_checkpoint() {
+    let mut world = World::founded(short_logs());
+    world.run(4 * SECOND);
+    // With no source in its own site, a replica asks whoever has the newest checkpoint.
+    world.forge(|from, _, packet| {
+        if let (7, Body::Heartbeat(heartbeat)) = (from, packet.body_mut()) {
+            let mut statuses = heartbeat.statuses.to_vec();
+            statuses.iter_mut().flatten().for_each(|status| status.checkpoint = u64::MAX);
+            heartbeat.statuses = statuses.into();
+        }
+    });
+    world.kill(SITE_B);
+    SITE_B.iter().for_each(|&node| world.machine(node).disk = Default::default());
+    world.start(SITE_B);
+    world.run(2 * SECOND);
+    assert!(!world.fetches.is_empty());
+    assert!(world.fetches.iter().all(|&(_, from)| from != NodeId(7)));
+}
+
+#[test]
+fn the_witness_cannot_use_up_the_terms_or_the_grant_numbers() {
+    let mut world = world();
+    say(&mut world, u64::MAX, Message::AppendReject { index: 0, hint: LogId::default() });
+    world.run(100 * MS);
+    world.forge(|from, _, packet| {
+        if let (7, Body::Heartbeat(heartbeat)) = (from, packet.body_mut()) {
+            let mut statuses = heartbeat.statuses.to_vec();
+            statuses.iter_mut().flatten().for_each(|status| status.term = u64::MAX);
+            heartbeat.statuses = statuses.into();
+        }
+    });
+    world.kill(&[3]);
+    world.start(&[3]);
+    world.run(500 * MS);
+    world.forge(|from, _, packet| {
+        if from == 7 {
+            *packet.grant_mut() = Grant { number: u64::MAX, ..packet.grant() };
+        }
+    });
+    world.run(100 * MS);
+    world.kill(WITNESS);
+    for &node in [SITE_A, SITE_B].concat().iter() {
+        assert!(world.node(node).inspect(GROUP).unwrap().term < 100);
+        assert!(world.node(node).grant().number < 100);
+    }
+    assert!(world.serves());
+}
+
+#[test]
+fn no_time_in_a_heartbeat_stops_a_node() {
+    let mut world = world();
+    world.forge(|from, _, packet| {
+        if let (7, Body::Heartbeat(heartbeat)) = (from, packet.body_mut()) {
+            (heartbeat.echo.held, heartbeat.disk.sync_time) = (Duration::MAX, Duration::MAX);
+        }
+    });
+    assert!(world.serves());
+    assert!(world.node(1).overview().nodes[6].disk_sync < Some(3600 * SECOND));
+}
