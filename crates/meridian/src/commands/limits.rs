@@ -74,7 +74,8 @@ fn set(Target { member, cluster }: Target, limit: Limit) -> Result<Report> {
 }
 
 fn show(cluster: &ClusterArgs) -> Result<Report> {
-    let mut limits = Answers::gather(&cluster.load()?, None)?.merged().limits;
+    let cluster = cluster.load()?;
+    let mut limits = Answers::gather(&cluster, None)?.merged(&cluster)?.limits;
     limits.retain(|_, set| set.limit != Limit::default());
     let mut text = if limits.is_empty() {
         "No limits are set.".into()

@@ -57,10 +57,7 @@ impl Callers {
     pub fn admit(self: Arc<Self>, certificate: &Certificate) -> Result<ConnectionSlot, Problem> {
         let caller = certificate.identity.caller().ok_or_else(Problem::forbidden)?;
         if self.policy.current().is_revoked(certificate.serial) {
-            let message = "this certificate has been revoked; ask an operator for a new one";
-            // The class is not `Forbidden`, because that is a final answer, and an earlier attempt
-            // at the same transfer may have settled.
-            return Err(Problem::new(Class::Revoked, "certificate_revoked", message));
+            return Err(revoked());
         }
         let mut known = self.known();
         let own = known.entry(caller).or_insert_with(|| {
@@ -102,6 +99,13 @@ impl Callers {
     fn known(&self) -> MutexGuard<'_, BTreeMap<Caller, CallerState>> {
         self.known.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// The class is not `Forbidden`, because that is a final answer, and an earlier attempt at the same
+/// transfer may have settled.
+pub(crate) fn revoked() -> Problem {
+    let message = "this certificate has been revoked; ask an operator for a new one";
+    Problem::new(Class::Revoked, "certificate_revoked", message)
 }
 
 impl ConnectionSlot {

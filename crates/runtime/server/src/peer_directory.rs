@@ -62,7 +62,17 @@ impl PeerDirectory {
 
     /// The name of the machine that is this node now, and the address at which to dial it.
     pub fn locate(&self, node: NodeId) -> Option<(String, String)> {
-        let machine = self.topology()?.machine(node)?.clone();
+        self.locate_in(self.topology()?.as_ref(), node)
+    }
+
+    /// The names and addresses of all the other nodes of this topology.
+    pub fn routes(&self, topology: &Topology) -> Vec<(String, String)> {
+        let routes = topology.nodes().filter_map(|node| self.locate_in(topology, node));
+        routes.filter(|(name, _)| *name != self.me.name).collect()
+    }
+
+    fn locate_in(&self, topology: &Topology, node: NodeId) -> Option<(String, String)> {
+        let machine = topology.machine(node)?.clone();
         let listed =
             self.cluster.node(&machine.name).ok().filter(|listed| listed.since == machine.since);
         let address = listed.map(|it| it.peer.clone()).or(machine.address.map(|it| it.peer))?;

@@ -39,6 +39,12 @@ pub(crate) struct Event {
     fields: BTreeMap<&'static str, String>,
 }
 
+impl Event {
+    pub fn names_an_account(&self) -> bool {
+        ["account", "debit", "credit"].iter().any(|field| self.fields.contains_key(field))
+    }
+}
+
 /// Starts logging to stderr. Keep the returned guard until the process ends, because dropping it
 /// flushes the last lines.
 pub fn log_to_stderr(as_json: bool) -> impl Sized {

@@ -36,6 +36,15 @@ pub struct Recent {
     events: Vec<Event>,
 }
 
+impl Recent {
+    /// Keeps only what says nothing of any account.
+    pub fn without_accounts(mut self) -> Self {
+        self.hottest.clear();
+        self.events.retain(|event| !event.names_an_account());
+        self
+    }
+}
+
 /// The calls that this node answered in the second that began at the Unix time `at`.
 #[derive(Clone, Default, Serialize)]
 struct Second {

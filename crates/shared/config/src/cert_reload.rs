@@ -46,7 +46,7 @@ impl OwnCertificate {
         self.check(&self.current(), Some(holder))
     }
 
-    fn current(&self) -> Arc<CertifiedKey> {
+    pub fn current(&self) -> Arc<CertifiedKey> {
         let versions = versions(&self.files);
         let (seen, pair) = &mut *self.latest.lock().unwrap_or_else(PoisonError::into_inner);
         if std::mem::replace(seen, versions) != versions {

@@ -27,6 +27,7 @@ mod issuing;
 mod ledger_id;
 mod machines;
 mod node;
+mod notary;
 mod policy;
 mod policy_file;
 #[cfg(feature = "authority")]
@@ -44,5 +45,9 @@ pub use file::Cluster;
 pub use identity::Identity;
 pub use ledger_id::{LEDGER_HEADER, LOSS_HEADER, LedgerChanged, Loss, Predecessor, new_ledger_id};
 pub use node::{Node, NodePlan, Site, check_address, check_name, server_name};
-pub use policy::{Amendment, Eviction, Limit, LimitSet, Limited, Policy, Stamp, Versioned};
+pub use notary::{Notary, Signed};
+pub use policy::{
+    Amendment, Eviction, Limit, LimitSet, Limited, Policy, REVOCATION_SPREADS_WITHIN, Stamp,
+    Versioned,
+};
 pub use policy_file::PolicyFile;

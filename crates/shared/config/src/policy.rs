@@ -12,11 +12,16 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use ledger::{MemberId, OperatorName};
 use serde::{Deserialize, Serialize};
 
 use crate::{Serial, Site};
+
+/// This long after a serving node has a revocation, every other node either has it too, or knows
+/// that it is out of touch and acts for nobody.
+pub const REVOCATION_SPREADS_WITHIN: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 #[serde(default)]
@@ -100,6 +105,21 @@ impl Policy {
             transfers_per_s: own.transfers_per_s.or(default.transfers_per_s),
             reads_per_s: own.reads_per_s.or(default.reads_per_s),
         }
+    }
+
+    /// Whether merging `other` would change nothing.
+    pub fn covers(&self, other: &Self) -> bool {
+        let mut merged = self.clone();
+        merged.merge(other.clone());
+        merged == *self
+    }
+
+    /// Whether everything is already as the amendment asks.
+    pub fn satisfies(&self, Amendment { revoke, limits, drain, evict }: &Amendment) -> bool {
+        revoke.iter().all(|&serial| self.is_revoked(serial))
+            && limits.iter().all(|(of, it)| self.limits.get(of).is_some_and(|set| set.limit == *it))
+            && drain.iter().all(|(of, it)| self.drained.get(of).is_some_and(|set| set.value == *it))
+            && evict.is_none_or(|it| self.evicted.is_some_and(|set| set.value == it))
     }
 
     pub fn amend(&mut self, Amendment { revoke, limits, drain, evict }: Amendment, stamp: Stamp) {

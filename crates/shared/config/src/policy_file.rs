@@ -17,7 +17,7 @@ use crate::{Error, Policy, Serial};
 pub struct PolicyFile {
     path: PathBuf,
     current: watch::Sender<Arc<Policy>>,
-    /// The policy that is known to be on disk. This lock is held throughout a change.
+    /// The policy that is known to be on disk. This lock is held throughout a write.
     saved: Mutex<Arc<Policy>>,
 }
 
@@ -51,17 +51,29 @@ impl PolicyFile {
     /// Applies a change, and blocks until it is on disk. The change takes effect before it is
     /// written, and stays in effect even if the write fails.
     pub fn change(&self, change: impl FnOnce(&mut Policy)) -> Result<Arc<Policy>, Error> {
+        self.enforce(change);
+        self.save()
+    }
+
+    /// Applies a change without waiting for the disk. The caller must see to [`Self::save`].
+    pub fn enforce(&self, change: impl FnOnce(&mut Policy)) {
+        self.current.send_if_modified(|current| {
+            let mut policy = Policy::clone(current);
+            change(&mut policy);
+            if policy == **current {
+                return false;
+            }
+            let (revoked, limits) = (policy.revoked.len(), policy.limits.len());
+            tracing::info!(revoked, limits, "the policy changed");
+            *current = policy.into();
+            true
+        });
+    }
+
+    /// Blocks until the policy is on disk, and returns it.
+    pub fn save(&self) -> Result<Arc<Policy>, Error> {
         let mut saved = self.saved.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut policy = self.current();
-        change(Arc::make_mut(&mut policy));
-        if policy != self.current() {
-            tracing::info!(
-                revoked = policy.revoked.len(),
-                limits = policy.limits.len(),
-                "the policy changed"
-            );
-            self.current.send_replace(policy.clone());
-        }
+        let policy = self.current();
         if policy != *saved {
             replace(&self.path, &encode(&policy), PUBLIC)?;
             *saved = policy.clone();

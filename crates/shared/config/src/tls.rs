@@ -76,7 +76,7 @@ impl Cluster {
     }
 
     /// Returns a verifier that accepts any unexpired certificate that this cluster signed.
-    fn ca_verifier(&self) -> Result<Arc<dyn ClientCertVerifier>, Error> {
+    pub(crate) fn ca_verifier(&self) -> Result<Arc<dyn ClientCertVerifier>, Error> {
         let verifier = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider());
         verifier.build().of_file("trust", &self.ca)
     }

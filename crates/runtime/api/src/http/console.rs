@@ -35,5 +35,8 @@ async fn operators_only(
 async fn views(session: Caller, uri: Uri) -> Result<Json<Value>, ErrorResponse> {
     let since =
         uri.query().and_then(|query| query.strip_prefix("since=")?.parse().ok()).unwrap_or(0);
-    Ok(Json(json!({ "views": [telemetry::recent(status(session).await?, since)] })))
+    let is_in_touch = session.operators_backend().is_some_and(|it| it.is_in_touch());
+    let view = telemetry::recent(status(session).await?, since);
+    // A node that is out of touch may have missed the revocation of the caller's certificate.
+    Ok(Json(json!({ "views": [if is_in_touch { view } else { view.without_accounts() }] })))
 }

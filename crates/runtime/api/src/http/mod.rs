@@ -23,7 +23,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Extension, Json, Router};
+use axum::{Extension, Json, Router, middleware};
 use config::PolicyFile;
 use ledger::Invalid;
 use serde_json::Value;
@@ -53,6 +53,12 @@ pub(crate) fn router(policy: Arc<PolicyFile>) -> Router {
         Problem::new(Class::NotFound, "not_found", "there is no such path; see /openapi.json");
     let no_method = "this path does not take that method; see /openapi.json";
     let no_method = Problem::new(Class::WrongMethod, "method_not_allowed", no_method);
+    // The gateway does not take part in these, so nothing else keeps a node that is out of touch
+    // from serving them.
+    let local = backup::routes()
+        .route("/v1/policy", policy::route(policy.clone()))
+        .route("/v1/verification", post(verification::verify))
+        .route_layer(middleware::from_fn_with_state(policy, policy::confirm_operator));
     Router::new()
         .route("/v1/transfers", post(transfer))
         .route("/v1/transfers/batch", post(transfers))
@@ -65,9 +71,7 @@ pub(crate) fn router(policy: Arc<PolicyFile>) -> Router {
         )
         .route("/v1/machines", post(change_machines))
         .merge(admin::routes())
-        .merge(backup::routes())
-        .route("/v1/policy", policy::route(policy))
-        .route("/v1/verification", post(verification::verify))
+        .merge(local)
         .route("/livez", get(health::live))
         .route("/readyz", get(health::ready))
         .route("/metrics", get(health::metrics))

@@ -1,0 +1,164 @@
+//! Tests that a revocation that has succeeded holds at a node that has missed it, and that a peer's
+//! certificate does not outlive its expiry.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, SystemTime};
+use std::{fs, thread};
+
+use config::{Certificate, Cluster, Identity};
+use rcgen::{CertificateParams, DnType, Issuer, KeyPair};
+use replication::Topology;
+use rustls::{ClientConnection, StreamOwned};
+use serde_json::{Value, json};
+use service::Caller;
+
+use crate::harness::{TIMEOUT, TestDir, https, https_once, member, until};
+use crate::impostor::{COPY, GOSSIP, Impostor, MESSAGES};
+
+const TRANSFER: &str =
+    r#"{"id":"5a0c3e77-19b2-4d0f-8e6b-1c2d3e4f5061","debit":"1","credit":"2","amount":"1"}"#;
+const RECORDS: &str = "GET /v1/backup/partitions/0/records?from=0&to=1";
+
+/// Issues a certificate to the operator mallory, and returns a cluster file that uses it.
+fn mallory(dir: &TestDir) -> Cluster {
+    dir.succeed("certs issue --operator mallory --cluster lab.json");
+    let cluster = dir.cluster();
+    let operator = cluster.files_of(&Identity::Operator("mallory".parse().unwrap())).unwrap();
+    Cluster { operator, ..cluster }
+}
+
+fn isolate(dir: &TestDir, node: &str, others: [&str; 4]) {
+    others.iter().for_each(|other| drop(dir.succeed(&format!("lab cut {node}:{other} --dir ."))));
+}
+
+/// An HTTP/1.1 connection to a1 whose handshake is over.
+fn open(cluster: &Cluster, caller: Caller) -> StreamOwned<ClientConnection, TcpStream> {
+    let address: SocketAddr = cluster.node("a1").unwrap().api.parse().unwrap();
+    let mut config = (*cluster.api_client_tls(caller).unwrap()).clone();
+    config.alpn_protocols.clear();
+    let tls = ClientConnection::new(config.into(), address.ip().into()).unwrap();
+    let mut stream = StreamOwned::new(tls, TcpStream::connect(address).unwrap());
+    stream.sock.set_read_timeout(Some(TIMEOUT)).unwrap();
+    stream.flush().unwrap();
+    stream
+}
+
+#[test]
+fn a_leader_that_slept_through_a_revocation_does_nothing_for_the_thief_and_shows_nothing() {
+    let dir = TestDir::with_lab();
+    let owner = dir.succeed("balance 1 --cluster lab.json")["member"].to_string().replace('"', "");
+    dir.succeed(&format!("certs issue --member {owner} --cluster lab.json"));
+    let (thief, bank) = (mallory(&dir), member(owner.parse().unwrap()));
+    let ask = |caller, request, body: &str| {
+        https(&dir.cluster(), caller, "a2", request, &body.parse().unwrap_or_default()).unwrap()
+    };
+    assert_eq!(ask(bank, "POST /v1/transfers", TRANSFER).0, 200);
+    let before = ask(Caller::Operator, "GET /v1/accounts/1", "").1;
+    let another = TRANSFER.replace("5a0c", "6b1d");
+    let mut requests = [
+        (bank, "POST /v1/transfers", &another[..]),
+        (bank, "POST /v1/transfers", TRANSFER),
+        (bank, "GET /v1/transfers/5a0c3e77-19b2-4d0f-8e6b-1c2d3e4f5061", ""),
+        (Caller::Operator, "POST /v1/policy", r#"{"limits":{"2":{"reads_per_s":1}}}"#),
+        (Caller::Operator, "GET /v1/policy", ""),
+        (Caller::Operator, RECORDS, ""),
+    ]
+    .map(|(caller, request, body)| (open(&thief, caller), request, body));
+
+    dir.succeed("lab pause a1 --dir .");
+    isolate(&dir, "a1", ["a2", "a3", "b", "witness"]);
+    dir.succeed(&format!("certs revoke --member {owner} --operator mallory --cluster lab.json"));
+    for (stream, request, body) in &mut requests {
+        let head = format!("host: a1\r\nconnection: close\r\ncontent-length: {}", body.len());
+        write!(stream, "{request} HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
+    }
+    dir.succeed("lab resume a1 --dir .");
+    for (stream, request, _) in requests {
+        let answer = io::read_to_string(stream).unwrap_or_default();
+        assert!(answer.is_empty() || answer.starts_with("HTTP/1.1 503"), "{request}: {answer}");
+        assert!(!answer.contains("not_here"), "{request} has reached the archive");
+    }
+
+    dir.succeed("lab heal --dir .");
+    until(|| https_once(&thief, bank, "a1", "GET /livez", "").is_ok_and(|it| it.0 == 401));
+    assert_eq!(ask(Caller::Operator, "GET /v1/accounts/1", "").1, before);
+    assert_eq!(ask(Caller::Operator, "GET /v1/policy", "").1["limits"], json!({}));
+}
+
+#[test]
+fn a_node_that_starts_alone_does_not_trust_a_revoked_nodes_key() {
+    let dir = TestDir::with_lab();
+    let cluster = dir.cluster();
+    dir.succeed("lab kill b3 --dir .");
+    dir.succeed("certs revoke --node a3 --cluster lab.json");
+    isolate(&dir, "b3", ["a", "b1", "b2", "witness"]);
+    dir.succeed("lab start b3 --dir .");
+
+    let connect = |purpose| Impostor::connect(&cluster, "a3", "b3", purpose);
+    until(|| connect(GOSSIP).is_ok());
+    let operator = Certificate::load(&cluster.operator.cert).unwrap().serial;
+    let news = json!({ "revoked": { operator.to_string(): { "at_ms": 1, "by": "alice" } } });
+    let exchange = connect(GOSSIP).unwrap().introduce(Topology::clone, &news);
+    assert!(exchange.is_err(), "b3 has taken the thief's policy");
+    // A node that accepts a state transfer waits for its request for twice as long as this.
+    let Impostor(mut copy) = connect(COPY).unwrap();
+    copy.sock.set_read_timeout(Some(TIMEOUT / 4)).unwrap();
+    assert!(!copy.read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock));
+
+    dir.succeed("lab heal --dir .");
+    let policy = https(&cluster, Caller::Operator, "b3", "GET /v1/policy", &Value::Null).unwrap().1;
+    assert_eq!(policy["revoked"].as_object().unwrap().len(), 1, "{policy}");
+}
+
+#[test]
+fn a_revocation_does_not_succeed_while_the_nodes_that_missed_it_serve() {
+    let dir = TestDir::with_lab();
+    dir.succeed("evict a --cluster lab.json");
+    dir.succeed("lab cut a:b --dir .");
+    dir.succeed("lab cut b:witness --dir .");
+    let status = || https(&dir.cluster(), member(1), "a1", "GET /v1/status", &Value::Null).unwrap();
+    until(|| status().1["mode"] == "unavailable");
+    // The operator is on site A's side of the cut.
+    let mut file = fs::read_to_string(dir.path().join("lab.json")).unwrap();
+    for (number, node) in (1..).zip(["b1", "b2", "b3"]) {
+        let api = dir.cluster().node(node).unwrap().api.clone();
+        file = file.replace(&format!("\"{api}\""), &format!("\"127.0.0.1:{number}\""));
+    }
+    fs::write(dir.path().join("a.json"), file).unwrap();
+    let (exit, report) = dir.spawn("certs revoke --member 1 --cluster a.json").finish();
+    assert_eq!(exit, Some(1), "{report}");
+}
+
+/// Returns a cluster file in which the witness's certificate expires at this time.
+fn with_witness_until(dir: &TestDir, expiry: Duration) -> Cluster {
+    let (mut cluster, read) = (dir.cluster(), |path: &_| fs::read_to_string(path).unwrap());
+    let authority = KeyPair::from_pem(&read(&cluster.ca_key)).unwrap();
+    let authority = Issuer::from_ca_cert_pem(&read(&cluster.ca), authority).unwrap();
+    let (witness, mut params) = (cluster.nodes.last_mut().unwrap(), CertificateParams::default());
+    params.distinguished_name.push(DnType::CommonName, "node witness");
+    params.serial_number = Some(1.into());
+    params.not_after = rcgen::date_time_ymd(1970, 1, 1) + expiry;
+    let key = KeyPair::from_pem(&read(&witness.key)).unwrap();
+    witness.cert = dir.path().join("expiring.pem");
+    fs::write(&witness.cert, params.signed_by(&key, &authority).unwrap().pem()).unwrap();
+    cluster
+}
+
+#[test]
+fn a_link_ends_when_the_peers_certificate_expires() {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab kill witness --dir .");
+    // On a busy machine a certificate may expire before the link is made.
+    let link = |seconds| {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
+        let cluster = with_witness_until(&dir, now + Duration::from_secs(seconds));
+        let mut link = Impostor::connect(&cluster, "witness", "a1", MESSAGES).ok()?;
+        link.introduce(Topology::clone, &json!({})).ok().map(|_| link)
+    };
+    let mut link = [2, 8, 32].into_iter().find_map(link).unwrap();
+    until(|| {
+        thread::sleep(Duration::from_millis(100));
+        link.tell(&json!({})).is_err()
+    });
+}
