@@ -42,6 +42,7 @@ mod known_ledger;
 mod link;
 pub mod machines;
 mod policy;
+mod probes;
 mod queries;
 mod routes;
 mod status;

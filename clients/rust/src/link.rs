@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use service::{Call, Reply};
 use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedSender};
+use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use uuid::Uuid;
 
@@ -46,12 +47,18 @@ impl Waiter {
     }
 }
 
+enum Job {
+    Call(Call, Waiter),
+    /// The sender is dropped once the node has answered or the stream has broken.
+    Probe(oneshot::Sender<()>),
+}
+
 pub(crate) struct Link {
     pub endpoint: Endpoint,
     down: Arc<AtomicBool>,
-    /// The queue to the task that owns the stream. The task starts with the first call, and ends
+    /// The queue to the task that owns the stream. The task starts with the first job, and ends
     /// when the link is dropped.
-    queue: OnceLock<Sender<(Call, Waiter)>>,
+    queue: OnceLock<Sender<Job>>,
 }
 
 impl Link {
@@ -66,15 +73,34 @@ impl Link {
     }
 
     pub fn send(&self, call: Call, waiter: Waiter) {
-        let queue = self.queue.get_or_init(|| {
+        if let Err(refused) = self.queue().try_send(Job::Call(call, waiter)) {
+            refused.into_inner().fail(NotSent::Full.into());
+        }
+    }
+
+    /// Pings the node, to learn whether it serves a newer ledger. The result ends once the node has
+    /// answered or the stream has broken. There is none for a node that is down, because the link
+    /// keeps trying to reach that anyway.
+    pub fn probe(&self) -> Option<oneshot::Receiver<()>> {
+        let (sender, end) = oneshot::channel();
+        (!self.is_down() && self.queue().try_send(Job::Probe(sender)).is_ok()).then_some(end)
+    }
+
+    fn queue(&self) -> &Sender<Job> {
+        self.queue.get_or_init(|| {
             let (sender, queue) = mpsc::channel(QUEUE_MAX);
             tokio::spawn(
                 LinkTask { endpoint: self.endpoint.clone(), down: self.down.clone(), queue }.run(),
             );
             sender
-        });
-        if let Err(refused) = queue.try_send((call, waiter)) {
-            refused.into_inner().1.notify(Err(NotSent::Full.into()));
+        })
+    }
+}
+
+impl Job {
+    fn fail(self, why: AttemptError) {
+        if let Self::Call(_, waiter) = self {
+            waiter.notify(Err(why));
         }
     }
 }
@@ -82,7 +108,7 @@ impl Link {
 struct LinkTask {
     endpoint: Endpoint,
     down: Arc<AtomicBool>,
-    queue: Receiver<(Call, Waiter)>,
+    queue: Receiver<Job>,
 }
 
 impl LinkTask {
@@ -92,8 +118,8 @@ impl LinkTask {
             self.mark_down(&waiting, &broken);
             waiting.clear();
             let refuse = async {
-                while let Some((_, waiter)) = self.queue.recv().await {
-                    waiter.notify(Err(broken.clone()));
+                while let Some(job) = self.queue.recv().await {
+                    job.fail(broken.clone());
                 }
             };
             if timeout(RECONNECT_PAUSE, refuse).await.is_ok() {
@@ -111,10 +137,19 @@ impl LinkTask {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut tag, mut quiet_ticks) = (0, 0);
+        let mut probes = Vec::new();
         loop {
             tokio::select! {
                 queued = self.queue.recv() => {
-                    let Some((call, waiter)) = queued else { return Ok(()) };
+                    let (call, waiter) = match queued {
+                        Some(Job::Call(call, waiter)) => (call, waiter),
+                        Some(Job::Probe(probe)) => {
+                            probes.push(probe);
+                            calls.ping();
+                            continue;
+                        }
+                        None => return Ok(()),
+                    };
                     // The ledger has changed since the call began, or since the stream was opened.
                     if waiter.ledger != replies.ledger() {
                         waiter.notify(Err(AttemptError("the ledger has changed".into())));
@@ -130,12 +165,14 @@ impl LinkTask {
                 received = replies.next() => {
                     let received = received?;
                     quiet_ticks = 0;
+                    probes.clear();
                     self.down.store(false, Ordering::Relaxed);
                     for (tag, reply) in received {
                         waiting.remove(&tag).inspect(|waiter| waiter.notify(Ok(reply)));
                     }
                 }
-                _ = ticks.tick(), if !waiting.is_empty() || self.down.load(Ordering::Relaxed) => {
+                _ = ticks.tick(), if !waiting.is_empty() || !probes.is_empty()
+                    || self.down.load(Ordering::Relaxed) => {
                     quiet_ticks += 1;
                     match quiet_ticks {
                         PING_TICKS => calls.ping(),

@@ -54,8 +54,8 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Creates a client, which connects to each node when it first needs it. Each call keeps retrying
-   * for ten seconds.
+   * Creates a client, which connects to every node at its first call. Each call keeps retrying for
+   * ten seconds.
    *
    * @param home the {@code host:port} of each node in the preferred site
    * @param other the {@code host:port} of each node in the other site

@@ -67,6 +67,7 @@ final class Link {
   private boolean down;
   private Stream stream;
   private RetryCause broken;
+  private CompletableFuture<Void> probe = CompletableFuture.completedFuture(null);
 
   Link(String address, Dial dial, Supplier<Ledger> currentLedger, ScheduledExecutorService loop) {
     this.address = address;
@@ -102,8 +103,29 @@ final class Link {
     attempt.answer().whenComplete((reply, error) -> forget(tag));
   }
 
+  /**
+   * Connects or pings, to learn whether the node serves a newer ledger. The result is complete once
+   * the node has answered or the stream has broken. It is complete at once for a node that is down,
+   * because the link keeps trying to reach that anyway.
+   */
+  CompletableFuture<Void> probe() {
+    if (down) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (probe.isDone()) {
+      probe = new CompletableFuture<>();
+    }
+    if (stream == null) {
+      connect();
+    } else if (stream.isLedgerConfirmed) {
+      stream.calls.sendMessage(Wire.Calls.getDefaultInstance());
+    }
+    return probe;
+  }
+
   void tick() {
-    quietTicks = stream != null && (down || !unanswered.isEmpty()) ? quietTicks + 1 : 0;
+    boolean isWaiting = down || !unanswered.isEmpty() || !probe.isDone();
+    quietTicks = stream != null && isWaiting ? quietTicks + 1 : 0;
     if (quietTicks == PING_TICKS) {
       stream.calls.sendMessage(Wire.Calls.getDefaultInstance());
     } else if (quietTicks == DISCONNECT_TICKS) {
@@ -122,6 +144,7 @@ final class Link {
     markDown(why);
     unanswered.clear();
     unsent.clear();
+    probe.complete(null);
   }
 
   private void forget(long tag) {
@@ -168,6 +191,7 @@ final class Link {
   private void receive(Wire.Replies batch) {
     down = false;
     quietTicks = 0;
+    probe.complete(null);
     for (Wire.Reply reply : batch.getRepliesList()) {
       Attempt attempt = unanswered.remove(reply.getTag());
       if (attempt != null && reply.hasRetry()) {
@@ -213,6 +237,7 @@ final class Link {
     public void onHeaders(Metadata headers) {
       if (stream == this) {
         ledger.checkHeaders(headers).ifPresentOrElse(Link.this::reconnect, () -> isLedgerConfirmed = true);
+        probe.complete(null);
         write();
       }
     }

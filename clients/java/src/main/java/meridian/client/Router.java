@@ -26,6 +26,10 @@ import meridian.v1.Wire;
  * call is avoided for a short while, not permanently, so the client returns to its preferred site
  * once that site recovers.
  *
+ * <p>The exception is an obsolete site, which goes on answering after a recovery has replaced its
+ * ledger. Only the other nodes can reveal that, so calls also probe every node, including those
+ * that they do not need.
+ *
  * <p>One thread owns the routes and their links, so they need no locks. That thread never runs a
  * caller's code.
  */
@@ -34,6 +38,14 @@ final class Router {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
 
   private static final Duration AVOID_FOR = Duration.ofSeconds(1);
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+
+  /** How long calls wait for a node that does not answer a probe. */
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(125);
+
+  /** The first probe must also connect. */
+  private static final Duration FIRST_PROBE_TIMEOUT = Duration.ofSeconds(1);
+
   private static final Duration BACK_OFF_FIRST = Duration.ofMillis(2);
   private static final Duration BACK_OFF_MAX = Duration.ofMillis(100);
 
@@ -43,6 +55,10 @@ final class Router {
   private final Set<PendingCall> pendingCalls = ConcurrentHashMap.newKeySet();
   private volatile Ledger ledger;
   private boolean closed;
+  private long probedAt;
+
+  /** Calls wait until this is complete. It is null before the first call. */
+  private CompletableFuture<Void> hold;
 
   Router(List<List<String>> sites, Link.Dial dial, UUID storedLedger) {
     ledger = new Ledger(storedLedger);
@@ -89,6 +105,24 @@ final class Router {
           routes.forEach(route -> route.link.disconnect(RetryCause.CLOSED));
           loop.shutdownNow();
         });
+  }
+
+  /**
+   * Probes the nodes if that is due. A busy client does not wait for their answers. One that is new
+   * or has been idle does, because it knows nothing recent.
+   */
+  private void probe() {
+    long sinceLast = System.nanoTime() - probedAt;
+    if (hold != null && sinceLast < PROBE_INTERVAL.toNanos()) {
+      return;
+    }
+    var probes = routes.stream().map(route -> route.link.probe()).toArray(CompletableFuture[]::new);
+    probedAt = System.nanoTime();
+    if (hold == null || sinceLast >= 2 * PROBE_INTERVAL.toNanos()) {
+      Duration timeout = hold == null ? FIRST_PROBE_TIMEOUT : PROBE_TIMEOUT;
+      var answered = hold = CompletableFuture.allOf(probes);
+      loop.schedule(() -> answered.complete(null), timeout.toNanos(), NANOSECONDS);
+    }
   }
 
   /**
@@ -165,7 +199,17 @@ final class Router {
       Runnable expire =
           () -> abandon("no answer in %d ms (%s)".formatted(timeout.toMillis(), lastError));
       Future<?> deadline = loop.schedule(expire, NANOSECONDS.convert(timeout), NANOSECONDS);
-      attempt();
+      probe();
+      if (hold.isDone()) {
+        attempt();
+      } else {
+        // Half of the timeout is left for the call itself, however short the timeout is.
+        var released = hold.copy();
+        nextStep =
+            loop.schedule(
+                () -> released.complete(null), NANOSECONDS.convert(timeout) / 2, NANOSECONDS);
+        released.thenRunAsync(this::endHold, loop);
+      }
       answer.whenComplete(
           (reply, error) -> {
             deadline.cancel(false);
@@ -179,6 +223,11 @@ final class Router {
     void abandon(String why) {
       ledger.change().ifPresent(answer::completeExceptionally);
       answer.completeExceptionally(new NoAnswer(why));
+    }
+
+    private void endHold() {
+      nextStep.cancel(false);
+      attempt();
     }
 
     private void attempt() {

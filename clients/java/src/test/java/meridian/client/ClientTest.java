@@ -319,10 +319,36 @@ class ClientTest {
     assertEquals("b", home.calls.get(1).getStatement().getCursor());
   }
 
+  @Test
+  void aFirstCallIsNotSentToAnObsoleteHomeSite() {
+    other.ledger = NEW;
+    client.close();
+    connect(OLD);
+    assertInstanceOf(LedgerChanged.class, failureOf(client.transfer(PAYMENT)));
+    assertEquals(List.of(0, 0), callCounts());
+  }
+
+  /** The stream to the other site was open before the recovery, and looks healthy until it is used. */
+  @Test
+  void itFindsTheNewLedgerAlthoughItsObsoleteHomeSiteAnswers() {
+    pay();
+    other.ledger = NEW;
+    var failure =
+        assertThrows(
+            CompletionException.class,
+            () -> {
+              for (int payment = 0; payment < 1000; payment++) {
+                pay();
+                Thread.sleep(20);
+              }
+            });
+    assertInstanceOf(LedgerChanged.class, failure.getCause());
+  }
+
   /** Leaves a stream open to {@code home}, which serves the old ledger and is ready to go on. */
   LedgerChanged meetTheNewLedger() {
-    other.ledger = NEW;
     assertEquals(FRESHLY_SETTLED, pay());
+    other.ledger = NEW;
     assertEquals(Optional.of(OLD), client.ledger());
     home.script = call -> reply("retry { reason: REASON_NO_QUORUM }");
     var change = assertInstanceOf(LedgerChanged.class, failureOf(client.transfer(PAYMENT)));
@@ -370,9 +396,9 @@ class ClientTest {
 
   @Test
   void aLateReplyOfTheOldLedgerIsDroppedAndItsCallIsNotSentAgain() {
-    other.ledger = NEW;
     home.script =
         call -> {
+          other.ledger = NEW;
           client.acceptLedger(NEW);
           return SETTLED;
         };
@@ -382,11 +408,11 @@ class ClientTest {
 
   @Test
   void aFeedAndARunOfTransfersEndWithTheLedgerInWhichTheyBegan() {
-    other.ledger = NEW;
     var page = reply("feed { complete_through: 1 more: true }");
     home.script = other.script = call -> call.hasFeed() ? page : SETTLED;
     var pages = client.follow(7, "").iterator();
     pages.next();
+    other.ledger = NEW;
     var acceptedMidway = Stream.of(PAYMENT).peek(transfer -> client.acceptLedger(NEW));
     assertThrows(
         LedgerChanged.class, () -> client.transferAll(acceptedMidway::iterator, (it, end) -> {}));

@@ -86,9 +86,14 @@ final class ScriptedNode extends LedgerGrpc.LedgerImplBase implements ServerInte
   @Override
   public StreamObserver<Wire.Calls> exchange(StreamObserver<Wire.Replies> replies) {
     streams++;
+    UUID served = ledger;
     return new StreamObserver<>() {
       @Override
       public void onNext(Wire.Calls batch) {
+        if (!served.equals(ledger)) { // A node changes its ledger only by restarting.
+          replies.onError(Status.UNAVAILABLE.asException());
+          return;
+        }
         synchronized (ScriptedNode.this) {
           calls.addAll(batch.getCallsList());
           batchMax = Math.max(batchMax, batch.getCallsCount());

@@ -1,0 +1,50 @@
+//! Probes every node while the client is in use, including the nodes that no call needs.
+//!
+//! An obsolete site goes on answering after a recovery has replaced its ledger, so no call would
+//! ever leave it. Only the other nodes can reveal the change, which they do by refusing a stream.
+
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared, join_all};
+use tokio::time::{Instant, timeout};
+
+use crate::routes::Routes;
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// How long calls wait for a node that does not answer a probe.
+const TIMEOUT: Duration = Duration::from_millis(125);
+/// The first probe must also connect.
+const FIRST_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Probes(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    probed_at: Option<Instant>,
+    hold: Option<Hold>,
+}
+
+/// Ends once every node has answered its probe, or has had long enough.
+type Hold = Shared<BoxFuture<'static, ()>>;
+
+impl Probes {
+    /// Probes the nodes if that is due, and returns what a call must wait for. A busy client never
+    /// waits. One that is new or has been idle does, because it knows nothing recent.
+    pub fn send(&self, routes: &Routes) -> Option<Hold> {
+        let mut state = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let since_last = state.probed_at.map(|time| time.elapsed());
+        if since_last.is_none_or(|time| time >= INTERVAL) {
+            state.probed_at = Some(Instant::now());
+            let answers = join_all(routes.all().iter().filter_map(|route| route.link.probe()));
+            if since_last.is_none_or(|time| time >= 2 * INTERVAL) {
+                let limit = if since_last.is_none() { FIRST_TIMEOUT } else { TIMEOUT };
+                state.hold = Some(timeout(limit, answers).map(drop).boxed().shared());
+            }
+        }
+        state.hold.take_if(|hold| hold.peek().is_some());
+        state.hold.clone()
+    }
+}
