@@ -21,7 +21,9 @@ pub enum TransferAnswer {
     Declined { reason: DeclineReason, time: Timestamp, replayed: bool },
     /// The ID has already been used for a different transfer. This call moved no money.
     Conflict,
-    /// The debit account does not belong to the caller. This call did not use up the ID.
+    /// The debit account does not belong to the caller. This call did not use up the ID. If an
+    /// earlier attempt by this client could still settle, the result is [`NoAnswer`] instead. Keep
+    /// the ID when you correct the transfer.
     Forbidden,
 }
 

@@ -3,6 +3,8 @@
 //! What is resent keeps its order. A node never lets a transfer of an ordered batch overtake an
 //! earlier one, so the order holds even while earlier attempts are still in flight.
 
+use futures_util::future::try_join_all;
+use ledger::Transfer;
 use service::{Batch, Call, RETRY_AFTER, Reply, RetryReason};
 use tokio::time::sleep;
 use wire::BATCH_MAX;
@@ -26,7 +28,7 @@ impl Client {
             let open = (first..answers.len()).filter(|&index| answers[index].is_none());
             let open: Vec<_> = open.take(BATCH_MAX).collect();
             let Some(&next) = open.first() else {
-                return Ok(answers.into_iter().flatten().map(Ok).collect());
+                return Ok(answers.into_iter().flatten().collect());
             };
             first = next;
             let transfers = open.iter().map(|&index| batch.transfers[index]).collect();
@@ -36,16 +38,36 @@ impl Client {
                 Ok(replies) => replies,
                 Err(CallError::LedgerChanged(change)) => return Err(change),
                 Err(CallError::NoAnswer(error)) => {
-                    let result = |answer: Option<_>| answer.ok_or_else(|| error.clone());
+                    let result = |answer: Option<_>| answer.unwrap_or_else(|| Err(error.clone()));
                     return Ok(answers.into_iter().map(result).collect());
                 }
             };
-            if replies.contains(&Reply::Retry(RetryReason::RateLimited)) {
+            let is_limited = replies.contains(&Reply::Retry(RetryReason::RateLimited));
+            let conclude = |(&index, reply)| client.conclude(batch.transfers[index], reply);
+            let concluded = try_join_all(open.iter().zip(replies).map(conclude)).await?;
+            for (index, answer) in open.into_iter().zip(concluded) {
+                answers[index] = answer;
+            }
+            if is_limited {
                 sleep(RETRY_AFTER).await;
             }
-            for (index, reply) in open.into_iter().zip(replies) {
-                answers[index] = TransferAnswer::of(reply);
-            }
+        }
+    }
+
+    /// Returns the result of one transfer of a batch, or `None` if it must be sent again.
+    async fn conclude(
+        &self,
+        transfer: Transfer,
+        reply: Reply,
+    ) -> Result<Option<Result<TransferAnswer, NoAnswer>>, LedgerChanged> {
+        if reply == Reply::Retry(RetryReason::OutcomeUnknown) {
+            self.doubts.add(&[transfer]);
+        }
+        let Some(answer) = TransferAnswer::of(reply) else { return Ok(None) };
+        match self.confirm(transfer, answer).await {
+            Ok(answer) => Ok(Some(Ok(answer))),
+            Err(CallError::NoAnswer(unknown)) => Ok(Some(Err(unknown))),
+            Err(CallError::LedgerChanged(change)) => Err(change),
         }
     }
 }

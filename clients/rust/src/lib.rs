@@ -35,6 +35,7 @@ mod attempt_error;
 mod backup;
 mod batch;
 mod client;
+mod doubts;
 mod follower;
 mod import;
 mod json;

@@ -1,12 +1,15 @@
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use ledger::DeclineReason;
-use meridian_client::{BalanceAnswer, Batch, Client, Endpoint, Options, TransferAnswer, status};
+use meridian_client::{
+    BalanceAnswer, Batch, CallError, Client, Endpoint, Options, TransferAnswer, status,
+};
 use service::{Call, Caller, Mode, Reply, RetryReason};
 
-use crate::client;
 use crate::fake::{Behaviour, FakeNode, TIME, World, account, member, opening, transfer, until};
+use crate::{client, stop_the_clock};
 
 fn received(nodes: &[FakeNode]) -> usize {
     nodes.iter().map(FakeNode::received).sum()
@@ -79,6 +82,43 @@ async fn a_transfer_whose_reply_is_lost_moves_money_once() {
         TransferAnswer::Settled { time: TIME, replayed: true }
     );
     assert_eq!(world.balance(2), 300);
+}
+
+#[tokio::test]
+async fn forbidden_is_not_final_while_an_earlier_attempt_can_settle() {
+    let world = World::start();
+    let bank = client(&world, member(7));
+    let [single, batched, foreign] =
+        [(1, 50), (2, 50), (3, 2)].map(|(id, debit)| transfer(id, debit, 3, 5));
+    let batch = Batch { transfers: vec![batched, foreign], ordered: false };
+    behave(&world.nodes, Behaviour::Hold);
+    let (answer, answers, ()) =
+        tokio::join!(bank.transfer(single), bank.transfer_batch(&batch), async {
+            until(async || received(&world.nodes[..3]) >= 3 && received(&world.nodes[3..]) >= 3)
+                .await;
+            tokio::time::sleep(Duration::from_millis(1_100)).await; // Every first attempt times out.
+            behave(&world.nodes[3..], Behaviour::Serve);
+        });
+    assert!(matches!(answer, Err(CallError::NoAnswer(_))), "{answer:?}");
+    let answers = answers.unwrap();
+    assert!(matches!(answers[..], [Err(_), Ok(TransferAnswer::Forbidden)]), "{answers:?}");
+    assert!(bank.transfer(single).await.is_err(), "the first attempt is as unanswered as before");
+
+    let opened = Call::open_accounts(vec![opening(50, 7, 100)]);
+    let options = Options { site: Some(config::Site::B), ..Options::default() };
+    Client::new(&world.cluster, Caller::Operator, options).unwrap().call(opened).await.unwrap();
+    behave(&world.nodes[..3], Behaviour::Serve);
+    assert!(matches!(bank.transfer(single).await, Ok(TransferAnswer::Settled { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn forbidden_is_final_unless_a_call_was_dropped_before_its_answer() {
+    let _clock = stop_the_clock();
+    let world = World::start();
+    let (bank, payment) = (client(&world, member(7)), transfer(1, 50, 3, 5));
+    assert_eq!(bank.transfer(payment).await.unwrap(), TransferAnswer::Forbidden);
+    assert!(bank.transfer(payment).now_or_never().is_none());
+    assert!(matches!(bank.transfer(payment).await, Err(CallError::NoAnswer(_))));
 }
 
 #[tokio::test]

@@ -9,6 +9,8 @@ mod certificates;
 mod cleanup;
 mod connection;
 mod drills;
+#[path = "../../../runtime/api/tests/api/fake.rs"]
+mod fake;
 mod false_witness;
 mod fuzzing;
 mod harness;
@@ -16,6 +18,7 @@ mod impostor;
 mod kills;
 mod machines;
 mod maintenance;
+mod member_commands;
 mod mistakes;
 mod monitoring;
 mod openapi;
@@ -30,3 +33,5 @@ mod scale;
 mod sentinel;
 mod verify;
 mod workloads;
+
+use ::api;

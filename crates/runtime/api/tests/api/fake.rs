@@ -321,7 +321,7 @@ impl Book {
     }
 
     fn transfer(&mut self, caller: Caller, transfer: Transfer) -> Reply {
-        let payer = self.accounts.get_mut(&transfer.debit).unwrap();
+        let Some(payer) = self.accounts.get_mut(&transfer.debit) else { return Reply::Forbidden };
         match self.decisions.get(&transfer.id) {
             _ if !caller.acts_for(payer.member) => return Reply::Forbidden,
             Some(old) if old.transfer == transfer => {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,6 +34,10 @@ import meridian.v1.Wire.Reply.KindCase;
  */
 public final class Client implements AutoCloseable {
   private static final int WINDOW = 256;
+  private static final Outcome IN_DOUBT =
+      new Outcome.Unknown(
+          "the transfer was forbidden, but an earlier attempt has no answer, and can settle if the"
+              + " debit account is opened; if the account is wrong, correct it and keep the ID");
 
   /** Completes the callers' futures, so that a slow callback cannot block the connections. */
   private static final Executor CALLBACKS = Executors.newWorkStealingPool();
@@ -110,15 +115,12 @@ public final class Client implements AutoCloseable {
    * LedgerChanged}.
    */
   public CompletableFuture<Outcome> transfer(Transfer transfer) {
-    return call(Wire.Call.newBuilder().setTransfer(Codec.encode(transfer)))
-        .handleAsync(
-            (reply, error) -> {
-              if (error instanceof LedgerChanged) {
-                throw new CompletionException(error);
-              }
-              return error == null ? Codec.outcome(reply) : new Outcome.Unknown(error.getMessage());
-            },
-            CALLBACKS);
+    Client pinned = pinnedTo == null ? pinned() : this;
+    Wire.Transfer sent = Codec.encode(transfer).build();
+    return pinned
+        .call(Wire.Call.newBuilder().setTransfer(sent))
+        .thenCompose(reply -> pinned.outcome(sent, reply))
+        .handleAsync((outcome, error) -> error == null ? outcome : unknown(error), CALLBACKS);
   }
 
   /**
@@ -253,15 +255,48 @@ public final class Client implements AutoCloseable {
     Arrays.stream(places).forEach(at -> batch.addTransfers(Codec.encode(all.get(at))));
     var replies = Codec.batch(await(call(Wire.Call.newBuilder().setBatch(batch))), places.length);
     long pauseMillis = 0;
+    var finals = new HashMap<Integer, CompletableFuture<Outcome>>();
     for (int i = 0; i < places.length; i++) {
       Wire.Reply reply = replies.get(i);
       if (reply.hasRetry()) {
         pauseMillis = Math.max(pauseMillis, reply.getRetry().getRetryAfterMs());
+        if (!RetryCause.of(reply.getRetry()).isRefusal()) {
+          pinnedTo.inDoubt.add(batch.getTransfers(i).getId());
+        }
       } else {
-        outcomes[places[i]] = Codec.outcome(reply);
+        finals.put(places[i], outcome(batch.getTransfers(i), reply).exceptionally(Client::unknown));
       }
     }
+    finals.forEach((at, outcome) -> outcomes[at] = await(outcome));
     await(new CompletableFuture<>().completeOnTimeout(null, pauseMillis, MILLISECONDS));
+  }
+
+  /**
+   * Returns the outcome that a node's final reply proves. This client must be pinned.
+   *
+   * <p>{@code forbidden} also means that the debit account does not exist <em>yet</em>. An earlier
+   * attempt that waits in a frozen node would settle once it does. Only another member's account is
+   * forbidden for good.
+   */
+  private CompletableFuture<Outcome> outcome(Wire.Transfer sent, Wire.Reply reply) {
+    if (reply.hasForbidden() && pinnedTo.inDoubt.contains(sent.getId())) {
+      var query = Wire.AccountQuery.newBuilder().setAccount(sent.getDebit());
+      return call(Wire.Call.newBuilder().setAccount(query))
+          .thenApply(read -> read.hasForbidden() ? Codec.outcome(reply) : IN_DOUBT);
+    }
+    if (reply.hasSettled() || reply.hasDeclined() || reply.hasConflict()) {
+      pinnedTo.inDoubt.remove(sent.getId());
+    }
+    return CompletableFuture.completedFuture(Codec.outcome(reply));
+  }
+
+  /** Returns the outcome of a call that has failed, unless the ledger has changed. */
+  private static Outcome unknown(Throwable error) {
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    if (cause instanceof LedgerChanged) {
+      throw new CompletionException(cause);
+    }
+    return new Outcome.Unknown(cause.getMessage());
   }
 
   private Stream<FeedPage> feed(int member, String after, boolean follow) {

@@ -191,6 +191,41 @@ class ClientTest {
         "975835de1c9746ce80000a0000000001", HexFormat.of().formatHex(sent.getId().toByteArray()));
   }
 
+  /** Every later attempt is forbidden, and a read of the debit account gets {@code reading}. */
+  void forbidAfter(Wire.Reply firstAttempt, String reading) {
+    var forbidden = reply("forbidden {reason: 'forbidden'}");
+    var batch = reply("batch {replies {forbidden {reason: 'forbidden'}}}");
+    other.script = call -> call.hasAccount() ? reply(reading) : call.hasBatch() ? batch : forbidden;
+    home.script = call -> home.calls.size() > 1 ? other.script.apply(call) : firstAttempt;
+  }
+
+  @Test
+  void forbiddenIsNotFinalWhileAnEarlierAttemptCanSettle() {
+    forbidAfter(null, "unknown_account {}");
+    assertInstanceOf(Outcome.Unknown.class, pay());
+    assertInstanceOf(Outcome.Unknown.class, pay(), "the first attempt is as unanswered as before");
+    home.script = other.script = call -> SETTLED;
+    assertEquals(FRESHLY_SETTLED, pay());
+  }
+
+  @Test
+  void forbiddenIsNotFinalInABatchEither() {
+    forbidAfter(reply("retry {reason: REASON_OUTCOME_UNKNOWN}"), "unknown_account {}");
+    assertInstanceOf(Outcome.Unknown.class, client.transferBatch(List.of(PAYMENT), true).get(0));
+  }
+
+  @Test
+  void anotherMembersAccountIsForbiddenForGood() {
+    forbidAfter(reply("retry {reason: REASON_OUTCOME_UNKNOWN}"), "forbidden {}");
+    assertInstanceOf(Outcome.Rejected.class, pay());
+  }
+
+  @Test
+  void aRefusedAttemptLeavesNoDoubt() {
+    forbidAfter(reply("retry {reason: REASON_NO_QUORUM}"), "unknown_account {}");
+    assertInstanceOf(Outcome.Rejected.class, pay());
+  }
+
   @Test
   void itLeavesASiteThatRefusesAndComesBackLater() throws InterruptedException {
     home.says(reply("retry {reason: REASON_OTHER_SITE_SERVES}"), SETTLED);
