@@ -21,3 +21,13 @@ def test_the_guide_leads_from_a_certificate_to_a_reconciled_day(lab):
     result = subprocess.run(shell, cwd=folder, env=env, stdout=subprocess.PIPE, text=True, timeout=300)
     assert "opened with" in blocks("text")
     assert (result.stdout, result.returncode) == (blocks("text"), 0)
+
+
+def test_the_example_of_a_restore_takes_the_numbered_steps_in_their_order():
+    """The test above runs that example, in which an invoice is paid twice if the order is wrong."""
+    section = GUIDE.read_text().partition("## 8. When the ledger changes")[2]
+    steps = re.findall(r"^(\d\. )\*\*(.*?)\*\*", section, re.MULTILINE)
+    taken = re.findall(r"^# (\d\. .*)", section, re.MULTILINE)
+    assert len(steps) == len(taken) > 0
+    for step, comment in zip(steps, taken, strict=True):
+        assert "".join(step).startswith(comment)
