@@ -42,7 +42,7 @@ def parse(row: dict[str, str]) -> Transfer:
 async def pay(client: Client, path: str) -> bool:
     all_final = True
     with open(path, newline="") as file:
-        async for transfer, outcome in client.transfer_all(map(parse, csv.DictReader(file))):
+        async for transfer, outcome in client.transfer_all(map(parse, csv.DictReader(file, strict=True))):
             print(transfer.id, describe(outcome))
             all_final &= not isinstance(outcome, Unknown)
     return all_final

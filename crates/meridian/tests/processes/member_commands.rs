@@ -1,8 +1,10 @@
 //! Tests that a command never misreports what became of a payment. The nodes are scripted, so that
 //! they can be held at an exact moment.
 
+use std::fs::{self, File};
 use std::process::{Command, Stdio};
 
+use config::Site;
 use serde_json::json;
 
 use crate::fake::{Behaviour, FakeNode, World};
@@ -39,4 +41,57 @@ fn a_transfer_is_not_called_forbidden_while_an_earlier_attempt_can_settle() {
     world.nodes[3..].iter().for_each(|node| node.behave(Behaviour::Serve));
     let (status, report) = running.finish();
     assert_eq!((status, &report["outcome"]), (Some(2), &json!("retry")), "{report}");
+}
+
+#[test]
+fn a_change_of_ledger_during_a_command_leaves_its_outcome_unknown() {
+    for (words, id) in [
+        (format!("transfer --debit 1 --credit 2 --amount 5 --id {ID}"), json!(ID)),
+        (format!("cutoff take --id {ID}"), json!(ID)),
+        ("batch payments.csv".into(), json!(null)),
+    ] {
+        let world = World::with_successor_at(Site::B);
+        write_payments(&world, &format!("{ID},1,2,5\n"));
+        let (old, new) = world.nodes.split_at(3);
+        old.iter().for_each(|node| node.behave(Behaviour::Hold));
+        let pauses: Vec<_> = new.iter().map(FakeNode::pause).collect();
+        let running = spawn(&world, &words);
+        until(|| received(old) > 0);
+        drop(pauses);
+        let (status, report) = running.finish();
+        assert_eq!((status, &report["reason"]), (Some(2), &json!("ledger_changed")), "{report}");
+        assert_eq!((&report["outcome"], &report["id"]), (&json!("retry"), &id), "{report}");
+    }
+}
+
+#[test]
+fn a_command_fails_if_its_output_cannot_be_written() {
+    let world = World::start();
+    let run = |words| {
+        let full = File::options().write(true).open("/dev/full").unwrap();
+        let output = command(&world, words).stdout(full).output().unwrap();
+        assert_eq!(output.status.code(), Some(2), "{words}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    for words in ["balance 1 --json", "statement 1 --limit 3", "feed 7", "feed 7 --follow"] {
+        assert!(run(words).contains("No space left"), "{words}");
+    }
+    assert!(run("transfer --debit 1 --credit 2 --amount 5").contains("settled"));
+}
+
+#[test]
+fn a_row_with_an_unclosed_quote_is_malformed_and_nothing_is_sent() {
+    let world = World::start();
+    for rest in [r#""1","2","50"#, r#"1,"2,500""#] {
+        write_payments(&world, &format!("{ID},{rest}"));
+        let (status, report) = spawn(&world, "batch payments.csv").finish();
+        assert_eq!((status, received(&world.nodes)), (Some(2), 0), "{report}");
+    }
+    write_payments(&world, &format!(r#""{ID}","1","2","500""#));
+    assert_eq!((spawn(&world, "batch payments.csv").finish().0, world.balance(2)), (Some(0), 500));
+}
+
+fn write_payments(world: &World, rows: &str) {
+    let path = world.cluster.file.with_file_name("payments.csv");
+    fs::write(path, format!("id,debit,credit,amount\n{rows}")).unwrap();
 }

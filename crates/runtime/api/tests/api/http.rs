@@ -304,3 +304,15 @@ async fn a_query_parameter_is_refused_by_a_route_that_would_ignore_it() {
     assert_eq!(world.nodes[0].received(), 0);
     assert_eq!(operator.get("/v1/accounts/1?").await.0, 200);
 }
+
+#[tokio::test]
+async fn an_empty_last_event_id_does_not_override_the_cursor() {
+    let world = World::start();
+    let bank = Connection::open(&world, member(7)).await;
+    // This cursor is too long, so the request is refused unless the header has replaced it.
+    let live = request("GET", &format!("/v1/members/7/feed?after={}", "x".repeat(10_001)))
+        .header("accept", "text/event-stream")
+        .header("last-event-id", "");
+    let (status, body) = bank.send(live.body(Body::empty()).unwrap()).await;
+    assert_eq!((status, &body["reason"]), (400, &json!("invalid_cursor")));
+}
