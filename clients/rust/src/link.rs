@@ -162,13 +162,13 @@ impl LinkTask {
                         Err(refusal) => waiter.notify(Err(refusal.into())),
                     }
                 }
-                received = replies.next() => {
+                received = replies.next_results() => {
                     let received = received?;
                     quiet_ticks = 0;
                     probes.clear();
                     self.down.store(false, Ordering::Relaxed);
                     for (tag, reply) in received {
-                        waiting.remove(&tag).inspect(|waiter| waiter.notify(Ok(reply)));
+                        waiting.remove(&tag).inspect(|waiter| waiter.notify(reply));
                     }
                 }
                 _ = ticks.tick(), if !waiting.is_empty() || !probes.is_empty()

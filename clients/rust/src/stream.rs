@@ -310,17 +310,20 @@ impl Replies {
     /// It fails once a newer ledger is known, because a machine of the old ledger would keep
     /// answering on a stream that is already open.
     pub async fn next(&mut self) -> Result<Vec<(u64, Reply)>, AttemptError> {
+        self.next_results().await?.into_iter().map(|(tag, reply)| Ok((tag, reply?))).collect()
+    }
+
+    /// Like [`Self::next`], but a reply that cannot be read fails only its own call.
+    pub(crate) async fn next_results(
+        &mut self,
+    ) -> Result<Vec<(u64, Result<Reply, AttemptError>)>, AttemptError> {
         let batch = self
             .batches
             .next()
             .await
             .unwrap_or_else(|| Err(AttemptError("the stream has ended".into())))?;
         self.check_ledger()?;
-        let decode = |reply: proto::Reply| Some((reply.tag, wire::decode_reply(reply.kind)?));
-        let replies = batch.replies.into_iter().map(decode).collect::<Option<_>>();
-        replies.ok_or_else(|| {
-            AttemptError("the node sent a reply that this version cannot read".into())
-        })
+        Ok(batch.replies.into_iter().map(|reply| (reply.tag, decode(reply.kind))).collect())
     }
 
     pub(crate) fn ledger(&self) -> Uuid {
@@ -329,5 +332,14 @@ impl Replies {
 
     pub(crate) fn check_ledger(&self) -> Result<(), AttemptError> {
         Ok(self.known.check(self.named)?)
+    }
+}
+
+fn decode(reply: Option<proto::reply::Kind>) -> Result<Reply, AttemptError> {
+    match reply {
+        Some(proto::reply::Kind::Invalid(problem)) => Err(AttemptError(problem.message)),
+        other => wire::decode_reply(other).ok_or_else(|| {
+            AttemptError("the node sent a reply that this version cannot read".into())
+        }),
     }
 }

@@ -59,6 +59,10 @@ impl ClientArgs {
         self.caller.member
     }
 
+    pub fn with_timeout_of_at_least(self, seconds: u16) -> Self {
+        Self { timeout: self.timeout.max(seconds), ..self }
+    }
+
     pub fn client(&self) -> Result<Client, config::Error> {
         let options =
             Options { site: self.site, deadline: Duration::from_secs(self.timeout.into()) };
