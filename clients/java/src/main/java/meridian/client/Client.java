@@ -34,6 +34,10 @@ import meridian.v1.Wire.Reply.KindCase;
  */
 public final class Client implements AutoCloseable {
   private static final int WINDOW = 256;
+
+  /** A larger message would end the stream. gRPC's default is 4 MiB. */
+  private static final int REPLIES_BYTES_MAX = 64 << 20;
+
   private static final Outcome IN_DOUBT =
       new Outcome.Unknown(
           "the transfer was forbidden, but an earlier attempt has no answer, and can settle if the"
@@ -83,7 +87,11 @@ public final class Client implements AutoCloseable {
       throw new IllegalArgumentException("home needs at least one host:port");
     }
     credentials.load();
-    Link.Dial dial = address -> Grpc.newChannelBuilder(address, credentials.load()).build();
+    Link.Dial dial =
+        address ->
+            Grpc.newChannelBuilder(address, credentials.load())
+                .maxInboundMessageSize(REPLIES_BYTES_MAX)
+                .build();
     return new Client(new Router(List.of(home, other), dial, ledger), Duration.ofSeconds(10));
   }
 
