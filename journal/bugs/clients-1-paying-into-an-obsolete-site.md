@@ -1,0 +1,35 @@
+# clients-1: A client went on paying into an obsolete site, although it could reach the new ledger
+
+**Status:** Fixed.
+
+## How it showed
+Site a served alone, and the operator recovered the ledger at site b. A client whose home was site a got `Settled` for 50 more transfers, none of
+which the real ledger had.
+
+## Cause
+All three clients connected to a node only when a call was routed to it, and calls left the home site only after a failure. The obsolete site never
+failed.
+
+## Fix
+Calls now probe every node, at most once a second: they open a stream to it, or ping the one that is open. The existing check of the ledger ID does
+the rest, so the old site need never meet the new one. A probe that gets no answer marks the node as down, and the link then reconnects until it does
+answer.
+
+Probes in the background would not protect a command that runs once, or a bank that pays once a minute. A client's first call, and its first after two
+idle seconds, therefore wait for the answers before they are sent. The guide tells banks that use HTTP to do the same.
+
+A busy client can still pay into the old site until its next probe, or for about five seconds if its connection to the new site had gone silent. It
+then gets `LedgerChanged`, and resends those transfers.
+
+## Tests
+Each client has `a_first_call_is_not_sent_to_an_obsolete_home_site` and `it_finds_the_new_ledger_although_its_obsolete_home_site_answers`, in its own
+spelling. All six failed without the fix. The reproduction now reports the change after 0 more transfers. So does a copy that cuts the old site off
+from the new one, in which the earlier Python client still pays into the old site.
+
+The tests that began with a transfer at the old site, while the new one was in reach, relied on this bug. They now bring the new ledger in after that
+transfer, and assert what they did before.
+
+## Cost
+A client keeps a connection to every node, and not only to one. If a node is silent, the first call waits up to a second, and so does each run of a
+command. A call after a pause waits for one round trip to every node, or 125 ms if one has just gone silent. The wait is never more than half of the
+call's timeout. Throughput was not measured.

@@ -1,0 +1,23 @@
+# clients-11: Four inputs were silently misread, and two of them paid a wrong amount
+
+**Status:** Fixed.
+
+## How it showed
+`meridian batch` paid 50 for a file that ended in `"50`, and paid account 1 for the row `ID,12,"1,500"`. An empty `Last-Event-ID` sent the whole feed
+again. `?ordered=true` ran a batch in any order.
+
+## Cause
+The CSV reader trimmed any quote from either end of a field. The empty header counted as a cursor. Most routes never looked at their query string.
+
+## Fix
+A field loses its quotes only if it has both. An empty header is ignored. Every route that has a body refuses a query string with `invalid_parameter`,
+and so do the reads of an account, a transfer and a cut-off. The Python example reads its file strictly too.
+
+A file that is cut off inside an amount without quotes is still valid CSV, so it cannot be told from a whole one.
+
+## Tests
+`a_row_with_an_unclosed_quote_is_malformed_and_nothing_is_sent`, `an_empty_last_event_id_does_not_override_the_cursor` and
+`a_query_parameter_is_refused_by_a_route_that_would_ignore_it`. Each failed without its fix. The reproduction passes.
+
+## Cost
+A caller that adds a query parameter of its own to those routes now gets 400.

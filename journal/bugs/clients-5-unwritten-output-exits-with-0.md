@@ -1,0 +1,20 @@
+# clients-5: Commands exited with 0 although their output was not written
+
+**Status:** Fixed.
+
+## How it showed
+With room for 4 KiB, `meridian statement` wrote 44 of 100 postings, and exited with 0. `feed --follow` silently stopped.
+
+## Cause
+The commands ignored every write error, so that a closed pipe would not change the exit status.
+
+## Fix
+Only a closed pipe is ignored. Any other error gives the status 2, and says that the command did run. A short result, such as a transfer's outcome and
+ID, is repeated on stderr.
+
+## Tests
+`a_command_fails_if_its_output_cannot_be_written` sends five commands' output to `/dev/full`. Without the fix, the first exited with 0. The
+reproduction passes.
+
+## Cost
+A transfer that has settled can exit with 2. Its help says to repeat it only with the same `--id`.
