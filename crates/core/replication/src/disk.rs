@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-pub use raft::eraftpb::Entry;
+pub use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::decode;
@@ -44,6 +44,25 @@ pub struct LogRead {
     pub bytes_max: usize,
 }
 
+/// Which fallbacks a disk must keep.
+///
+/// A site that has fallen behind catches up one partition at a time, and a checkpoint of one
+/// partition is of no use without the others' logs up to the same epoch. If the other site were lost
+/// in between, no consistent state would be left. So before a replica there replaces its
+/// checkpoint, the disk keeps the old one and the log after it as a *fallback*. Only a disaster
+/// recovery reads that.
+///
+/// Invariant: a partition's fallback is never replaced by a later one of the same outage. The later
+/// one could depend on entries that the site does not have yet.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct Fallbacks {
+    /// Numbers the present outage, or the next. The fallbacks of earlier ones may be deleted, because
+    /// the site has caught up since.
+    pub outage: u64,
+    /// Whether a partition must have a fallback before its checkpoint is replaced.
+    pub are_needed: bool,
+}
+
 /// The contents of the write-ahead log when a node starts.
 #[derive(Clone, Debug, Default)]
 pub struct StoredLog {
@@ -68,6 +87,14 @@ pub struct StoredGroup {
     /// Every stored entry from the index of the group's checkpoint on, that one included, or all of
     /// them if there is no checkpoint.
     pub entries: Vec<Entry>,
+}
+
+impl StoredGroup {
+    /// The write that makes this the group's whole log.
+    pub fn into_write(self) -> GroupWrite {
+        let Self { group, state, entries } = self;
+        GroupWrite { group, clear: true, entries, compact_below: None, state }
+    }
 }
 
 /// What a node stores that belongs to no group.

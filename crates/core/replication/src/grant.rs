@@ -31,11 +31,14 @@ pub struct Grant {
     pub site: Site,
     /// How many grants came shortly before this one. Each of them doubles the hold-down.
     pub flaps: u8,
+    /// The number of the first grant since the last release. A renewal keeps it, so a node that was
+    /// away can tell whether its site has caught up in between.
+    pub first: u64,
 }
 
 impl Default for Grant {
     fn default() -> Self {
-        Self { number: 0, released: true, site: Site::A, flaps: 0 }
+        Self { number: 0, released: true, site: Site::A, flaps: 0, first: 0 }
     }
 }
 

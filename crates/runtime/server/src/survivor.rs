@@ -35,11 +35,14 @@ pub struct Survivor<'a> {
 impl Survivor<'_> {
     /// Returns the directory as it is afterwards.
     pub fn perform(&self, step: &Step) -> Result<Folder> {
-        let folder = self.carry_out(step)?;
+        let mut folder = self.carry_out(step)?;
         // The verdict and the plan are made from the answers to these two steps. They must not rely
         // on a log that the node will set aside when it starts and finds a damaged checkpoint.
         if let Step::Inspect | Step::Seal { .. } = step {
             store::offline::verify_checkpoints(self.data)?;
+            for fallback in store::offline::read_fallbacks(self.data)? {
+                folder.add_fallback(fallback.log, fallback.checkpoint, fallback.up_to_date);
+            }
         }
         Ok(folder)
     }
@@ -83,7 +86,14 @@ impl Survivor<'_> {
                 let me =
                     plan.start.topology.find(self.name).context("the plan has no such machine")?;
                 if !folder.has_written(plan) {
-                    claim.write_log(folder.disk.conversion(me, &plan.start), self.is_witness()?)?;
+                    for group in plan.start.reverted_at(me) {
+                        claim.revert(PartitionId(group.0))?;
+                    }
+                    let disk = self.describe(claim.read()?)?.disk;
+                    claim.write_log(disk.conversion(me, &plan.start), self.is_witness()?)?;
+                }
+                for group in plan.start.reverted_at(me).chain(plan.start.emptied_at(me)) {
+                    claim.remove_fallback(PartitionId(group.0))?;
                 }
                 for group in plan.start.emptied_at(me) {
                     claim.remove_checkpoint(PartitionId(group.0))?;

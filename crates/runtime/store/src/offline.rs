@@ -1,8 +1,8 @@
 //! Reads, seals and converts a data directory for a disaster recovery.
 //!
-//! Nothing here reads an archive, so the time does not grow with the history. A conversion adds one
-//! write to the log, deletes the checkpoints that the plan gives up, and then changes the
-//! directory's identity.
+//! Nothing here reads an archive, so the time does not grow with the history. A conversion puts back
+//! the fallbacks that the plan names, adds one write to the log, deletes the checkpoints that the
+//! plan gives up, and then changes the directory's identity.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,7 +13,7 @@ use fs_err::os::unix::fs::FileExt;
 use ledger::{Epoch, PartitionId};
 use raft_engine::LogBatch;
 use replication::disk::{LogWrite, StoredLog};
-use replication::offline::UpToDate;
+use replication::offline::{UpToDate, clearing};
 use replication::{Applied, GroupId};
 
 use crate::archive::Archive;
@@ -21,6 +21,8 @@ use crate::checkpoint::{self, Stack};
 use crate::control::Control;
 use crate::data_dir::DataDir;
 use crate::error::is_damage;
+use crate::fallback;
+pub use crate::fallback::Fallback;
 use crate::files::{Reaper, give_to_owner_of, replace, sync_dir};
 use crate::frame::{FrameReader, FrameWriter, read_value, write_value};
 use crate::log::{LOG_FILE_LEN, Log, WITNESS_LOG_FILE_LEN};
@@ -72,6 +74,23 @@ pub fn verify_checkpoints(dir: &Path) -> Result<(), Error> {
     verified.map_err(|cause| reading_error(&data_dir, cause))
 }
 
+/// Returns the fallbacks that are whole. A damaged one is passed over, since the recovery may not
+/// need it. Like [`read`], it changes nothing, and works while a node is using the directory.
+pub fn read_fallbacks(dir: &Path) -> Result<Vec<Fallback>, Error> {
+    let data_dir = DataDir::unlocked(dir);
+    let (in_use, mut whole) = (data_dir.is_in_use(), Vec::new());
+    for partition in data_dir.partitions().map_err(|cause| Error::disk(dir, cause))? {
+        match retry_if(in_use, || fallback::read(&data_dir, partition)) {
+            Ok(fallback) => whole.extend(fallback),
+            Err(error) if is_damage(&error) => {
+                tracing::warn!(partition = partition.0, %error, "a fallback is damaged")
+            }
+            Err(cause) => return Err(Error::disk(dir, cause)),
+        }
+    }
+    Ok(whole)
+}
+
 fn retry_if<T, E>(in_use: bool, read: impl Fn() -> Result<T, E>) -> Result<T, E> {
     let early = std::iter::repeat_with(&read)
         .take(if in_use { READINGS_MAX - 1 } else { 0 })
@@ -83,8 +102,7 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
     let Some((identity, sealed)) = data_dir.identity()? else { return Ok(Contents::default()) };
     let read = || {
         // This comes before the log, so that it never speaks for entries that the reading lacks.
-        let up_to_date =
-            read_if_present(&data_dir.up_to_date())?.and_then(|bytes| parse_note(&bytes).ok());
+        let up_to_date = read_note(data_dir)?;
         let (reaper, scratch) = (Reaper::start()?, tempfile::tempdir()?);
         let (mut indexes, mut checkpoints) = (BTreeMap::new(), Vec::new());
         for partition in data_dir.partitions()? {
@@ -158,6 +176,22 @@ impl Claim {
             .map_err(|cause| self.error(cause))
     }
 
+    /// Replaces a partition's checkpoint and log with its fallback, or with nothing if that has been
+    /// deleted. Each step leaves a directory that can be read, and the whole can be done again.
+    pub fn revert(&self, partition: PartitionId) -> Result<(), Error> {
+        let write =
+            |group| self.write_log(LogWrite { node_state: None, groups: vec![group] }, false);
+        let fallback = fallback::read(&self.0, partition).map_err(|cause| self.error(cause))?;
+        write(clearing(GroupId(partition.0)))?;
+        self.remove_checkpoint(partition)?;
+        fallback::link_back(&self.0, partition).map_err(|cause| self.error(cause))?;
+        fallback.map_or(Ok(()), |fallback| write(fallback.log.into_write()))
+    }
+
+    pub fn remove_fallback(&self, partition: PartitionId) -> Result<(), Error> {
+        fallback::remove(&self.0, partition).map_err(|cause| self.error(cause))
+    }
+
     /// Gives the directory to another ledger and removes the seal, in one atomic step.
     pub fn unseal_as(&self, identity: &Identity) -> Result<(), Error> {
         let unseal = || {
@@ -186,6 +220,10 @@ pub(crate) fn note_up_to_date(data_dir: &DataDir, note: &UpToDate) -> io::Result
     file.write_all_at(&frames.finish()?, 0)?;
     file.sync_data()?;
     if is_new { sync_dir(&data_dir.dir) } else { Ok(()) }
+}
+
+pub(crate) fn read_note(data_dir: &DataDir) -> io::Result<Option<UpToDate>> {
+    Ok(read_if_present(&data_dir.up_to_date())?.and_then(|bytes| parse_note(&bytes).ok()))
 }
 
 /// The end of an earlier, longer note may follow.

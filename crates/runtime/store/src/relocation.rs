@@ -14,6 +14,7 @@ use fs_err::File;
 use ledger::PartitionId;
 use node::disk::Done;
 
+use crate::fallback;
 use crate::files::Reaper;
 use crate::partitions::Storage;
 
@@ -44,6 +45,7 @@ fn release(storage: &Storage, partition: PartitionId) -> io::Result<()> {
     while Arc::strong_count(&partition_files) > 1 {
         storage.control.pause(USERS_GAP)?;
     }
+    fallback::release(storage, partition)?;
     partition_files.checkpoints.remove_files_from(0)?;
     drop(partition_files);
     storage
@@ -54,6 +56,7 @@ fn release(storage: &Storage, partition: PartitionId) -> io::Result<()> {
 /// Frees what has been discarded, gradually, since an archive may be terabytes.
 pub fn sweep(storage: &Storage, calls: Receiver<()>) -> io::Result<()> {
     for () in calls {
+        fallback::remove_outdated(storage)?;
         let discarded = storage.data_dir.discarded();
         if discarded.exists() {
             empty(storage, &discarded)?;

@@ -6,7 +6,8 @@ use std::rc::Rc;
 
 use ledger::{ArchiveOffset, CheckpointImage, Partition, PartitionId};
 use node::disk::{Checkpoint, Stored};
-use replication::disk::{Entry, GroupWrite, LogRead, LogWrite, StoredGroup, StoredLog};
+use replication::disk::{Entry, Fallbacks, GroupWrite, LogRead, LogWrite, StoredGroup, StoredLog};
+use replication::offline::{UpToDate, clearing};
 use replication::simulation::{Grant, stored_grant};
 use replication::{Applied, GroupId};
 
@@ -35,6 +36,15 @@ pub struct PartitionFiles {
     pub checkpoint: Option<Rc<CheckpointFile>>,
     /// Only the part below the checkpoint's `archive_end` is certain to survive a crash.
     pub archive: Archive,
+    pub fallback: Option<Rc<Fallback>>,
+}
+
+/// An older checkpoint and the log after it. See [`Fallbacks`].
+pub struct Fallback {
+    pub outage: u64,
+    pub checkpoint: Option<Rc<CheckpointFile>>,
+    pub log: StoredGroup,
+    pub up_to_date: Option<UpToDate>,
 }
 
 pub struct CheckpointFile {
@@ -46,16 +56,11 @@ pub struct CheckpointFile {
 impl Contents {
     /// Returns what a process reads from this disk when it starts.
     pub fn load(&self) -> Stored {
-        let group = |(&group, log): (&GroupId, &Log)| {
-            let from = self.checkpoint_index(group);
-            let entries = log.entries.iter().filter(|entry| entry.index >= from).cloned().collect();
-            StoredGroup { group, state: log.state.clone(), entries }
-        };
         Stored {
             log: StoredLog {
                 bootstrap: self.bootstrap,
                 node_state: self.node_state.clone(),
-                groups: self.logs.iter().map(group).collect(),
+                groups: self.logs.keys().map(|&group| self.load_group(group)).collect(),
             },
             checkpoints: self
                 .partitions
@@ -63,6 +68,48 @@ impl Contents {
                 .filter_map(|it| Some(it.checkpoint.as_ref()?.load()))
                 .collect(),
         }
+    }
+
+    fn load_group(&self, group: GroupId) -> StoredGroup {
+        let (log, from) = (self.logs.get(&group), self.checkpoint_index(group));
+        let entries = log.iter().flat_map(|log| &log.entries).filter(|entry| entry.index >= from);
+        let state = log.map_or_else(|| clearing(group).state, |log| log.state.clone());
+        StoredGroup { group, state, entries: entries.cloned().collect() }
+    }
+
+    /// Stores a checkpoint. If the stored one is later, keeps that one and returns false.
+    pub fn store(
+        &mut self,
+        partition: PartitionId,
+        file: Rc<CheckpointFile>,
+        wanted: Fallbacks,
+    ) -> bool {
+        let group = GroupId(partition.0);
+        self.files(partition).archive.publish(file.archive_end);
+        if self.checkpoint_index(group) > file.applied.index {
+            return false;
+        }
+        if wanted.are_needed && self.files(partition).fallback.is_none() {
+            let fallback = Fallback {
+                outage: wanted.outage,
+                checkpoint: self.checkpoint(partition).cloned(),
+                log: self.load_group(group),
+                up_to_date: self.metadata.up_to_date.clone(),
+            };
+            self.files(partition).fallback = Some(fallback.into());
+        }
+        self.files(partition).checkpoint = Some(file);
+        true
+    }
+
+    /// Replaces a partition's checkpoint and log with its fallback, or with nothing if it has none.
+    pub fn revert(&mut self, group: GroupId) {
+        let files = self.files(PartitionId(group.0));
+        let fallback = files.fallback.clone();
+        files.checkpoint = fallback.as_ref().and_then(|it| it.checkpoint.clone());
+        let write = fallback.map_or_else(|| clearing(group), |it| it.log.clone().into_write());
+        self.write(LogWrite { node_state: None, groups: vec![write] });
+        self.reopen();
     }
 
     /// Forgets which archive bytes the last process had confirmed, since that is not stored.
@@ -164,19 +211,6 @@ impl Log {
 }
 
 impl PartitionFiles {
-    /// Stores a checkpoint. If the stored one is later, keeps that one and returns false.
-    pub fn store(&mut self, file: Rc<CheckpointFile>) -> bool {
-        self.archive.publish(file.archive_end);
-        let newest = self
-            .checkpoint
-            .as_ref()
-            .is_none_or(|stored| stored.applied.index <= file.applied.index);
-        if newest {
-            self.checkpoint = Some(file);
-        }
-        newest
-    }
-
     pub fn synced_end(&self) -> ArchiveOffset {
         self.checkpoint.as_ref().map_or_else(Default::default, |file| file.archive_end)
     }

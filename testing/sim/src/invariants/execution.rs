@@ -52,6 +52,7 @@ impl World<'_> {
         let last = reference.last_committed_by(u64::MAX).expect("it has just committed one");
         commits.insert((partition, self.now), last);
         reference::execute(references);
+        self.note_what_both_sites_have();
         if previous > EPOCHS_MAX {
             self.describe();
             fail!(Stuck, "the logs have grown past epoch {EPOCHS_MAX}");

@@ -57,6 +57,9 @@ pub struct Invariants {
     references: Vec<Reference>,
     /// For each partition and each time at which it committed entries, the last of those entries.
     commits: BTreeMap<(PartitionId, Time), LogId>,
+    /// For each site, each partition's last commit as of when both sites last served. It is empty if
+    /// the site has had a bad disk since.
+    pub saved_in_site: [Vec<LogId>; 2],
     pub protocol: protocol::ProtocolChecks,
     leaders: BTreeMap<(PartitionId, u64), NodeId>,
     /// Each node's state after its last iteration.
@@ -77,6 +80,7 @@ impl Invariants {
             topologies: BTreeMap::new(),
             protocol: Default::default(),
             commits: BTreeMap::new(),
+            saved_in_site: Default::default(),
             leaders: BTreeMap::new(),
             views: setup.possible_nodes.iter().map(|_| NodeView::default()).collect(),
             images: BTreeMap::new(),

@@ -158,6 +158,7 @@ impl World<'_> {
         self.trace.coverage.note_if(plan.risk.is_none(), Seen::RecoveredWithoutRisk);
         let empties = plan.start.groups.iter().any(|group| !group.emptied.is_empty());
         self.trace.coverage.note_if(empties, Seen::RecoveryGaveUpACopy);
+        self.trace.coverage.note_if(!plan.fallbacks.is_empty(), Seen::RecoveryUsedAFallback);
         self.trace.coverage.note_if(!plan.old_ledger.is_nil(), Seen::RecoveredAgain);
     }
 
@@ -180,7 +181,7 @@ impl World<'_> {
             Failed::Refused(Refusal::NoWitness { .. }) => Seen::RecoveryRefusedForNoWitness,
             &Failed::Refused(Refusal::WouldNotAddUp { behind, .. }) => {
                 self.check_refusal(ledger::PartitionId(behind), folders);
-                Seen::RecoveryRefusedForCatchingUp
+                Seen::RecoveryWouldNotAddUp
             }
             Failed::Refused(why @ Refusal::Diverged(_)) => return check!(false, "{why}"),
             Failed::Declined | Failed::Unreachable(_) => return,

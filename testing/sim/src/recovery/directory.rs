@@ -108,11 +108,18 @@ impl World<'_> {
                 self.note_conversion(node, plan);
                 self.metadata(node).plan = Some(Rc::new(Plan::clone(plan)));
                 if !folder.has_written(plan) {
+                    for group in plan.start.reverted_at(node) {
+                        begin(self, Stage::WriteLog)?;
+                        self.machine_mut(node).disk.contents.revert(group);
+                    }
                     begin(self, Stage::WriteLog)?;
-                    self.machine_mut(node)
-                        .disk
-                        .contents
-                        .write(folder.disk.conversion(node, &plan.start));
+                    let conversion =
+                        self.inspect_directory(node).disk.conversion(node, &plan.start);
+                    self.machine_mut(node).disk.contents.write(conversion);
+                }
+                for group in plan.start.reverted_at(node).chain(plan.start.emptied_at(node)) {
+                    self.machine_mut(node).disk.contents.files(PartitionId(group.0)).fallback =
+                        None;
                 }
                 for group in plan.start.emptied_at(node) {
                     begin(self, Stage::WriteLog)?;
@@ -139,14 +146,20 @@ impl World<'_> {
             .collect();
         let has_data = stored.log.bootstrap || !checkpoints.is_empty();
         let initial_topology = (has_data && topology.version() == 0).then(|| topology.clone());
-        Folder {
+        let mut folder = Folder {
             ledger: metadata.ledger,
             sealed: metadata.sealed,
             in_use: process.is_some(),
             plan: metadata.plan.as_deref().cloned().map(Box::new),
             up_to_date: metadata.up_to_date.clone(),
             ..Folder::of_logs(stored.log, &checkpoints, W.has(node), initial_topology)
+        };
+        for fallback in disk.contents.partitions.values().filter_map(|it| it.fallback.as_ref()) {
+            let checkpoint = fallback.checkpoint.as_ref().map(|file| file.load());
+            let checkpoint = checkpoint.map(|it| (it.applied, it.ledger.epoch()));
+            folder.add_fallback(fallback.log.clone(), checkpoint, fallback.up_to_date.clone());
         }
+        folder
     }
 
     fn metadata(&mut self, node: NodeId) -> &mut Metadata {

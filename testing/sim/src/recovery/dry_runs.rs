@@ -7,6 +7,8 @@
 use ledger::PartitionId;
 use node::Time;
 use recovery::{Folders, Plan, Refusal};
+use replication::offline::LogSummary;
+use replication::{NodeId, Site};
 use uuid::Uuid;
 
 use super::command::roster;
@@ -36,14 +38,18 @@ impl World<'_> {
             let mut folders: Folders =
                 chosen.map(|(node, it)| (name(*node).to_owned(), it.clone())).collect();
             folders.entry(name(W.id()).to_owned()).or_default();
-            match Plan::new(&roster, &folders, Uuid::max()) {
+            let plan = Plan::new(&roster, &folders, Uuid::max());
+            self.check_keeps_what_both_sites_saved(&plan, survivors);
+            match plan {
                 Ok(plan) => {
                     self.check_dry_run(&plan, survivors);
-                    if plan.start.groups.iter().any(|group| !group.emptied.is_empty()) {
+                    let empties = plan.start.groups.iter().any(|group| !group.emptied.is_empty());
+                    if empties || !plan.fallbacks.is_empty() {
                         gives_up_a_copy = Some(self.setup.nodes - survivors);
                     }
                 }
                 Err(Refusal::WouldNotAddUp { behind, .. }) => {
+                    self.trace.coverage.note(Seen::RecoveryWouldNotAddUp);
                     self.check_refusal(PartitionId(behind), &folders)
                 }
                 Err(_) => {}
@@ -52,17 +58,83 @@ impl World<'_> {
         gives_up_a_copy
     }
 
+    /// Notes, after a commit, which sites must have every commit so far. They both must unless a
+    /// site holds the grant, or a recovery has left some group that has not committed since.
+    pub fn note_what_both_sites_have(&mut self) {
+        let has_committed = |it| self.invariants.committed_before(it, Time::MAX).is_some();
+        if self.disks_of(W.id()).all(|disk| disk.grant().released)
+            && self.partitions().all(has_committed)
+        {
+            let lasts: Vec<_> = self
+                .partitions()
+                .filter_map(|it| self.invariants.committed_before(it, Time::MAX))
+                .collect();
+            self.invariants.saved_in_site = [lasts.clone(), lasts];
+        }
+        self.excuse_sites_with_bad_disks();
+    }
+
+    pub fn excuse_sites_with_bad_disks(&mut self) {
+        for site in Site::BOTH {
+            if !(self.bad_disks() & Nodes::of_site(site)).is_empty() {
+                self.invariants.saved_in_site[site as usize].clear();
+            }
+        }
+    }
+
+    /// Makes a dry run without the holder of the grant, if this node is in the other site. Call it
+    /// when the node has replaced a checkpoint.
+    pub fn check_site_could_be_recovered(&mut self, node: NodeId) {
+        let Some(holder) = self.machine(W.id()).disk.contents.grant().holder() else { return };
+        let site = Nodes::of_site(holder.other()) & self.setup.nodes;
+        if site.has(node) && (site & self.outsiders()).is_empty() {
+            let folder = |node| (name(node).to_owned(), self.inspect_directory(node));
+            let mut folders: Folders = site.iter().map(folder).collect();
+            folders.entry(name(W.id()).to_owned()).or_default();
+            let plan =
+                Plan::new(&roster(self.ledgers.active, &self.topology), &folders, Uuid::max());
+            self.check_keeps_what_both_sites_saved(&plan, site);
+        }
+    }
+
+    /// If all the disks of a site survive, a recovery must keep every entry that was committed while
+    /// both sites served, whatever has happened since.
+    fn check_keeps_what_both_sites_saved(
+        &mut self,
+        plan: &Result<Plan, Refusal>,
+        survivors: Nodes,
+    ) {
+        self.excuse_sites_with_bad_disks();
+        for site in Site::BOTH {
+            if !((Nodes::of_site(site) & self.setup.nodes) - survivors).is_empty() {
+                continue;
+            }
+            let saved = &self.invariants.saved_in_site[site as usize];
+            for (partition, &last) in self.partitions().zip(saved) {
+                let is_kept = match plan {
+                    Ok(plan) => kept_log(plan, partition).is_some_and(|log| log.holds(last)),
+                    Err(Refusal::WouldNotAddUp { .. } | Refusal::NoCopy(_)) => false,
+                    Err(_) => true,
+                };
+                check!(
+                    is_kept,
+                    "p{}: site {site} saved {last:?}, and a recovery from {survivors} would lose it: {:?}",
+                    partition.0,
+                    plan.as_ref().map(|plan| &plan.start.groups)
+                );
+            }
+        }
+    }
+
     pub fn check_dry_run(&mut self, plan: &Plan, survivors: Nodes) {
         let safe_before = match &plan.risk {
             Some(risk) => Time::from_secs(risk.since.unwrap_or(0)),
             None if survivors.iter().any(|node| self.is_rolled_back(node)) => return,
             None => Time::MAX,
         };
-        for (partition, start) in self.partitions().zip(&plan.start.groups) {
-            let mut logs =
-                plan.survivors.values().filter_map(|disk| disk.logs.get(&group(partition)));
-            let kept = logs.find(|log| log.last == start.after && !log.terms.is_empty());
-            let holds = |last| kept.is_some_and(|kept| kept.holds(last));
+        for partition in self.partitions() {
+            let kept = kept_log(plan, partition);
+            let holds = |last| kept.as_ref().is_some_and(|kept| kept.holds(last));
             let [promised, last] =
                 [safe_before, Time::MAX].map(|at| self.invariants.committed_before(partition, at));
             check!(
@@ -76,4 +148,11 @@ impl World<'_> {
                 .note_if(promised.is_some() && !last.is_none_or(holds), Seen::DryRunStatedATime);
         }
     }
+}
+
+fn kept_log(plan: &Plan, partition: PartitionId) -> Option<LogSummary> {
+    let after = plan.start.groups[partition.index()].after;
+    let disks = plan.survivors.keys().filter_map(|name| plan.reverted_disk(name));
+    let mut logs = disks.filter_map(|mut disk| disk.logs.remove(&group(partition)));
+    logs.find(|log| log.last == after && !log.terms.is_empty())
 }

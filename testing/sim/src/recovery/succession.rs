@@ -335,11 +335,11 @@ impl World<'_> {
         partition: PartitionId,
     ) -> (Reference, LogSummary) {
         let (group, old) = (group(partition), self.invariants.reference(partition));
-        let GroupStart { after, emptied, .. } = plan.start.groups[partition.index()];
+        let GroupStart { after, emptied, reverted, .. } = plan.start.groups[partition.index()];
         let topology = &plan.start.topology;
-        let summary = |node: NodeId| plan.survivors.get(name(node));
+        let summary = |node: NodeId| plan.reverted_disk(name(node));
         let keeps = |&node: &NodeId| {
-            let log = summary(node).and_then(|it| it.logs.get(&group));
+            let log = summary(node).and_then(|mut it| it.logs.remove(&group));
             log.is_some_and(|it| it.last == after) && !emptied.has(node)
         };
         let source = topology
@@ -349,6 +349,9 @@ impl World<'_> {
             .expect("the plan keeps a survivor's log");
         let (mut disk, summary) =
             (sealed.disks[&source].clone(), summary(source).expect("it is a survivor"));
+        if reverted.has(source) {
+            disk.revert(group);
+        }
         disk.write(summary.conversion(source, &plan.start));
 
         let mut reference = Reference::new(self.setup.empty_ledger(partition));

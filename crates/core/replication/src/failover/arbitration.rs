@@ -90,7 +90,9 @@ struct Evidence<'a> {
 fn next_grant(mut grant: Grant, evidence: &Evidence) -> Grant {
     let &Evidence { groups, closed, is_closing, working, works_alone, .. } = evidence;
     grant.released = grant.released || closed == groups;
-    let next = |site, flaps| Grant { number: grant.number + 1, released: false, site, flaps };
+    let number = grant.number + 1;
+    let first = if grant.released { number } else { grant.first };
+    let next = |site, flaps| Grant { number, released: false, site, flaps, first };
 
     if let Some(site) = evidence.to_evict.map(Site::other)
         && grant.holder().is_none_or(|holder| holder == site && is_closing)
@@ -168,19 +170,20 @@ mod tests {
     fn the_grant_passes_to_the_other_site_only_after_every_group_has_closed_it() {
         use Site::{A, B};
         let (a_holds, free) = (held(A, 3), Grant { released: true, ..held(A, 3) });
+        let fresh = |site| Grant { first: 4, ..held(site, 4) };
         // There are two groups. The array says how many of them would work under the current grant,
         // under a new one for site A, and under a new one for site B.
         let cases = [
             ("every group works", free, 2, [2, 2, 2], None, free),
-            ("site A is down", free, 2, [0, 0, 2], None, held(B, 4)),
-            ("the link is cut", free, 2, [0, 2, 2], None, held(A, 4)),
+            ("site A is down", free, 2, [0, 0, 2], None, fresh(B)),
+            ("the link is cut", free, 2, [0, 2, 2], None, fresh(A)),
             ("neither site could run every group", free, 2, [0, 1, 1], None, free),
             ("the holder is down", a_holds, 0, [0, 0, 2], None, a_holds),
             ("it is down after one group closed", a_holds, 1, [0, 0, 2], None, a_holds),
-            ("it is down after both closed", a_holds, 2, [0, 0, 2], None, held(B, 4)),
+            ("it is down after both closed", a_holds, 2, [0, 0, 2], None, fresh(B)),
             ("both have closed", a_holds, 2, [2, 2, 2], None, free),
             ("site B fails after one closed", a_holds, 1, [1, 2, 0], None, held(A, 4)),
-            ("site A is evicted", free, 2, [2, 2, 2], Some(A), held(B, 4)),
+            ("site A is evicted", free, 2, [2, 2, 2], Some(A), fresh(B)),
             ("site B could not serve alone", free, 2, [2, 2, 1], Some(A), free),
             ("the holder is evicted", a_holds, 1, [2, 2, 2], Some(A), a_holds),
             ("the eviction is in effect", a_holds, 0, [2, 2, 2], Some(B), a_holds),

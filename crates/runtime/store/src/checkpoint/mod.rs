@@ -159,6 +159,7 @@ impl Checkpoints {
         image: CheckpointImage,
         archive: &Archive,
         pacer: Pacer,
+        before_replacing: impl FnOnce(Option<&Stack>) -> io::Result<()>,
     ) -> io::Result<()> {
         let (since, layers) = match self.newest() {
             Some(stack) if stack.has_room()? => {
@@ -171,7 +172,7 @@ impl Checkpoints {
         assert!(header.archive_end <= archive.end(), "a checkpoint is ahead of its archive");
         let mut draft = self.draft(Author::ThisNode, header, pacer)?;
         image.write_changes(since, &mut draft.image)?;
-        self.install(draft.finish()?.into(), archive).map(drop)
+        self.install(draft.finish()?.into(), archive, before_replacing).map(drop)
     }
 
     pub fn draft<'a>(
@@ -183,8 +184,14 @@ impl Checkpoints {
         Draft::begin(&self.draft_path(author), header, pacer, self.reaper.clone())
     }
 
-    /// Returns false, and discards the draft, if a later checkpoint is stored.
-    pub fn install(&self, draft: Stack, archive: &Archive) -> io::Result<bool> {
+    /// Returns false, and discards the draft, if a later checkpoint is stored. Otherwise
+    /// `before_replacing` is given the stored one, which stays in place until it returns.
+    pub fn install(
+        &self,
+        draft: Stack,
+        archive: &Archive,
+        before_replacing: impl FnOnce(Option<&Stack>) -> io::Result<()>,
+    ) -> io::Result<bool> {
         let (header, file) = (draft.header(), draft.0[0].file());
         archive.sync(header.archive_end)?;
         file.sync_data()?;
@@ -192,6 +199,7 @@ impl Checkpoints {
         if newest.as_ref().is_some_and(|stored| !header.follows(stored.header())) {
             return fs_err::remove_file(file.path()).map(|()| false);
         }
+        before_replacing(newest.as_ref())?;
         let below = newest.as_ref().filter(|_| header.since.0 > 0).map_or(&[][..], Stack::files);
         fs_err::rename(file.path(), self.path(below.len()))?;
         sync_dir(&self.dir)?;

@@ -13,7 +13,6 @@ use node::disk::{Checkpoint, Done};
 use replication::NodeId;
 
 use super::{Offer, Request, receive_records};
-use crate::Stream;
 use crate::archive::Generation;
 use crate::checkpoint::{Author, Stack};
 use crate::control::{Control, Pacer};
@@ -21,6 +20,7 @@ use crate::error::is_damage;
 use crate::files::STEP_LEN;
 use crate::frame::{self, FrameReader};
 use crate::partitions::{PartitionFiles, Storage};
+use crate::{Stream, fallback};
 
 const PROGRESS_GAP: Duration = Duration::from_millis(250);
 const INDEX_POLL_GAP: Duration = Duration::from_millis(10);
@@ -37,7 +37,7 @@ pub fn fetch(storage: &Storage, partition: PartitionId, from: NodeId) -> io::Res
     let (generation, agreed) =
         (partition_files.archive.generation(), partition_files.archive.confirmed());
     let fetched = connected.and_then(|stream| {
-        Fetch { control, partition_files, stream, progress, generation, agreed }.run()
+        Fetch { control, partition_files, stream, progress, generation, agreed }.run(storage)
     });
     control.done(match fetched {
         Ok(checkpoint) => Done::Fetched(Box::new(checkpoint)),
@@ -68,7 +68,7 @@ struct Fetch<'a> {
 }
 
 impl Fetch<'_> {
-    fn run(mut self) -> Result<Checkpoint, Failure> {
+    fn run(mut self, storage: &Storage) -> Result<Checkpoint, Failure> {
         let PartitionFiles { archive, checkpoints } = self.partition_files;
         for _ in 0..ROUNDS_MAX {
             let offer = self.ask(Request::Offer(archive.partition)).map_err(Peer)?;
@@ -88,7 +88,9 @@ impl Fetch<'_> {
         if !archive.confirm_copy(draft.header().archive_end, self.generation) {
             return Err(Peer(overtaken()));
         }
-        let installed = checkpoints.install(draft, archive).map_err(Disk)?;
+        let installed = checkpoints
+            .install(draft, archive, |old| fallback::keep(storage, archive.partition, old))
+            .map_err(Disk)?;
         if installed { Ok(checkpoint) } else { Err(Peer(outdated())) }
     }
 

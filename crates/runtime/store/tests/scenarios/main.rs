@@ -5,6 +5,7 @@ mod archive;
 mod books;
 mod checkpoints;
 mod failing_disk;
+mod fallbacks;
 mod fetching;
 mod folder;
 mod fuzzing;

@@ -1,0 +1,216 @@
+//! The older copy of a partition that a replica keeps while its site catches up.
+//! [`replication::disk::Fallbacks`] says why.
+//!
+//! ```text
+//! fallback/OUTAGE/PARTITION/PARTITION[.N]   hard links to the files of the old checkpoint, if any
+//! fallback/OUTAGE/PARTITION/log             the group's state, its entries, and the node's note
+//! ```
+//!
+//! A checkpoint's file never changes, and the reaper spares one that still has a name. The log's
+//! files are shared and reused, so the entries are copied. The archive needs no copy, because it only
+//! grows.
+//!
+//! Invariant: `log` is written last and deleted first, so a fallback that has it is whole.
+
+use std::io::{self, BufReader, Read, Write};
+use std::path::{Path, PathBuf};
+
+use fs_err::File;
+use ledger::{Epoch, PartitionId};
+use parking_lot::Mutex;
+use replication::disk::{Entry, EntryType, Fallbacks, StoredGroup};
+use replication::offline::UpToDate;
+use replication::{Applied, GroupId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::archive::Archive;
+use crate::checkpoint::{self, Stack};
+use crate::data_dir::DataDir;
+use crate::error::damage;
+use crate::files::{create_dir, sync_dir};
+use crate::frame::{FrameReader, FrameWriter};
+use crate::offline::read_note;
+use crate::partitions::Storage;
+
+const LOG: &str = "log";
+
+/// A fallback, without its accounts.
+#[derive(Debug)]
+pub struct Fallback {
+    pub log: StoredGroup,
+    pub checkpoint: Option<(Applied, Epoch)>,
+    pub up_to_date: Option<UpToDate>,
+}
+
+/// The start of the file `log`. The entries follow it.
+#[derive(Deserialize, Serialize)]
+struct Header {
+    checkpoint_index: Option<u64>,
+    up_to_date: Option<UpToDate>,
+    state: Vec<u8>,
+    entries: usize,
+}
+
+/// A running store's part in keeping fallbacks.
+#[derive(Default)]
+pub struct Keeper {
+    pub wanted: Mutex<Fallbacks>,
+    /// Held while one is made or deleted.
+    changing: Mutex<()>,
+}
+
+/// Makes a fallback of a checkpoint that is about to be replaced, if one is needed. The caller
+/// keeps the checkpoint from changing meanwhile, and so the log from being compacted beyond it.
+pub fn keep(storage: &Storage, partition: PartitionId, old: Option<&Stack>) -> io::Result<()> {
+    let Fallbacks { outage, are_needed } = *storage.fallbacks.wanted.lock();
+    if !are_needed {
+        return Ok(());
+    }
+    let (data_dir, _changing) = (&storage.data_dir, storage.fallbacks.changing.lock());
+    if let Some((_, dir)) = newest(data_dir, partition)?.filter(|(of, _)| *of >= outage) {
+        // A killed process may have renamed its log into place, and not yet made that durable.
+        return sync_dir(&dir);
+    }
+    let dir = data_dir.fallbacks().join(outage.to_string()).join(partition.0.to_string());
+    remove_dir(&dir)?;
+    create_dir(&dir)?;
+    link(&data_dir.checkpoints(), &dir, partition, old)?;
+
+    // The note is read before the log, so that it never speaks for entries that the copy lacks.
+    let up_to_date = {
+        let _whole = storage.noting.lock();
+        read_note(data_dir)?
+    };
+    let checkpoint_index = old.map(|stack| stack.header().applied.index);
+    let StoredGroup { state, entries, .. } =
+        storage.log.copy(GroupId(partition.0), checkpoint_index)?;
+    let header = Header { checkpoint_index, up_to_date, state, entries: entries.len() };
+    let draft = dir.join(LOG).with_extension("draft");
+    let mut frames = FrameWriter::new(File::create(&draft)?)?;
+    write_item(&mut frames, &header)?;
+    for Entry { index, term, entry_type, context, data, .. } in &entries {
+        let is_conf_change = *entry_type != Default::default();
+        write_item(&mut frames, &(index, term, is_conf_change, &context[..], &data[..]))?;
+    }
+    frames.finish()?.sync_all()?;
+    fs_err::rename(draft, dir.join(LOG))?;
+    sync_dir(&dir)?;
+    tracing::info!(partition = partition.0, "keeping a fallback until this site has caught up");
+    Ok(())
+}
+
+/// Deletes the fallbacks of the outages that have ended.
+pub fn remove_outdated(storage: &Storage) -> io::Result<()> {
+    let _changing = storage.fallbacks.changing.lock();
+    let present = storage.fallbacks.wanted.lock().outage;
+    for (_, dir) in outages(&storage.data_dir)?.iter().filter(|(outage, _)| *outage < present) {
+        fs_err::read_dir(dir)?.try_for_each(|entry| remove_dir(&entry?.path()))?;
+        fs_err::remove_dir(dir)?;
+    }
+    Ok(())
+}
+
+/// Deletes the fallbacks of a partition that is leaving a running node.
+pub fn release(storage: &Storage, partition: PartitionId) -> io::Result<()> {
+    let _changing = storage.fallbacks.changing.lock();
+    remove(&storage.data_dir, partition)
+}
+
+pub fn remove(data_dir: &DataDir, partition: PartitionId) -> io::Result<()> {
+    outages(data_dir)?
+        .iter()
+        .try_for_each(|(_, dir)| remove_dir(&dir.join(partition.0.to_string())))
+}
+
+/// Reads a partition's fallback, and checks all that a start would need of it.
+pub fn read(data_dir: &DataDir, partition: PartitionId) -> io::Result<Option<Fallback>> {
+    let Some((_, dir)) = newest(data_dir, partition)? else { return Ok(None) };
+    let mut frames = FrameReader::new(BufReader::new(File::open(dir.join(LOG))?))?;
+    let Header { checkpoint_index, up_to_date, state, entries } = read_item(&mut frames)?;
+    let read_entry = |_| {
+        let (index, term, is_conf_change, context, data): (_, _, bool, Vec<u8>, Vec<u8>) =
+            read_item(&mut frames)?;
+        let entry_type =
+            if is_conf_change { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
+        let (context, data) = (context.into(), data.into());
+        Ok(Entry { index, term, entry_type, context, data, ..Entry::default() })
+    };
+    let entries = (0..entries).map(read_entry).collect::<io::Result<_>>()?;
+    frames.finish()?;
+
+    let stack = Stack::open(&dir, partition, None)?;
+    let header = stack.as_ref().map(Stack::header);
+    if header.map(|header| header.applied.index) != checkpoint_index {
+        return Err(damage(format!("{} lacks a file of its checkpoint", dir.display())));
+    }
+    if let Some(stack) = &stack {
+        Archive::verify_len(data_dir, partition, stack.header().archive_end)?;
+        stack.files().iter().try_for_each(|file| file.verify_checksums())?;
+    }
+    Ok(Some(Fallback {
+        log: StoredGroup { group: GroupId(partition.0), state, entries },
+        checkpoint: header.map(|header| (header.applied.clone(), header.epoch)),
+        up_to_date,
+    }))
+}
+
+/// Makes the fallback's checkpoint the partition's own again. The partition must have none.
+pub fn link_back(data_dir: &DataDir, partition: PartitionId) -> io::Result<()> {
+    let Some((_, dir)) = newest(data_dir, partition)? else { return Ok(()) };
+    link(&dir, &data_dir.checkpoints(), partition, Stack::open(&dir, partition, None)?.as_ref())
+}
+
+fn link(from: &Path, to: &Path, partition: PartitionId, stack: Option<&Stack>) -> io::Result<()> {
+    for place in 0..stack.map_or(0, |stack| stack.files().len()) {
+        let [old, new] = [from, to].map(|dir| checkpoint::path(dir, partition, place));
+        fs_err::hard_link(old, new)?;
+    }
+    sync_dir(to)
+}
+
+fn newest(data_dir: &DataDir, partition: PartitionId) -> io::Result<Option<(u64, PathBuf)>> {
+    for (outage, dir) in outages(data_dir)?.into_iter().rev() {
+        let dir = dir.join(partition.0.to_string());
+        if dir.join(LOG).try_exists()? {
+            return Ok(Some((outage, dir)));
+        }
+    }
+    Ok(None)
+}
+
+/// Oldest first.
+fn outages(data_dir: &DataDir) -> io::Result<Vec<(u64, PathBuf)>> {
+    let mut outages = Vec::new();
+    if data_dir.fallbacks().try_exists()? {
+        for entry in fs_err::read_dir(data_dir.fallbacks())? {
+            let entry = entry?;
+            let outage = entry.file_name().to_string_lossy().parse().ok();
+            outages.extend(outage.map(|outage| (outage, entry.path())));
+        }
+    }
+    outages.sort();
+    Ok(outages)
+}
+
+fn remove_dir(dir: &Path) -> io::Result<()> {
+    if dir.join(LOG).try_exists()? {
+        fs_err::remove_file(dir.join(LOG))?;
+        sync_dir(dir)?;
+    }
+    if dir.try_exists()? { fs_err::remove_dir_all(dir) } else { Ok(()) }
+}
+
+/// Unlike `frame::write_value`, this has no limit on the length.
+fn write_item(sink: &mut impl Write, item: &impl Serialize) -> io::Result<()> {
+    let bytes = postcard::to_stdvec(item).map_err(io::Error::other)?;
+    sink.write_all(&(bytes.len() as u64).to_le_bytes())?;
+    sink.write_all(&bytes)
+}
+
+fn read_item<T: DeserializeOwned>(source: &mut impl Read) -> io::Result<T> {
+    let (mut len, mut bytes) = ([0; 8], Vec::new());
+    source.read_exact(&mut len)?;
+    source.take(u64::from_le_bytes(len)).read_to_end(&mut bytes)?;
+    postcard::from_bytes(&bytes).map_err(damage)
+}

@@ -1,0 +1,95 @@
+//! A replica whose site is catching up keeps its old checkpoint and log, and a recovery can put them
+//! back.
+
+use meridian_store::offline::{self, Claim};
+use node::disk::{Job, LookupResult};
+use replication::disk::{Fallbacks, GroupWrite};
+
+use crate::books::Books;
+use crate::machine::{Machine, PARTITION, entries, flip, len_of, wait_until};
+
+fn keep(machine: &Machine, outage: u64, are_needed: bool) {
+    machine.submit(Job::KeepFallbacks(Fallbacks { outage, are_needed }));
+}
+
+/// The index of the fallback's checkpoint, and of its last entry.
+fn fallback_of(machine: &Machine) -> Option<(u64, u64)> {
+    let fallback = offline::read_fallbacks(&machine.path("")).unwrap().pop()?;
+    Some((fallback.checkpoint.unwrap().0.index, fallback.log.entries.last().unwrap().index))
+}
+
+/// A machine with checkpoint 20 in two files, and entries up to 2,999.
+fn falling_behind() -> (Machine, Books) {
+    let (machine, mut books, _) = Machine::with_history(10);
+    machine.settle(&mut books, 1);
+    machine.log([entries(0, 2..3000, 1)]);
+    machine.checkpoint(&books, 20);
+    assert!(machine.path("checkpoints/0.1").exists() && fallback_of(&machine).is_none());
+    keep(&machine, 5, true);
+    (machine, books)
+}
+
+#[test]
+fn a_recovery_puts_back_the_checkpoint_and_the_log_that_a_state_transfer_replaced() {
+    let (mut machine, books) = falling_behind();
+    let (source, mut later, _) = Machine::with_history(10);
+    source.settle(&mut later, 1);
+    let decisions = source.settle(&mut later, 100);
+    source.checkpoint(&later, 5000);
+    machine.connect_to(&source);
+    assert!(machine.fetch().is_some());
+    machine.log([GroupWrite { clear: true, ..entries(0, 5001..5010, 2) }]);
+    machine.crash();
+
+    let claim = Claim::new(&machine.path("")).unwrap();
+    for _ in ["the first run", "a run after a kill"] {
+        claim.revert(PARTITION).unwrap();
+    }
+    claim.remove_fallback(PARTITION).unwrap();
+    drop(claim);
+
+    let stored = machine.start();
+    assert!(stored.log.bootstrap, "the start has found the directory damaged");
+    assert_eq!(stored.checkpoints[0].applied.index, 20);
+    assert_eq!(stored.checkpoints[0].ledger.archive_end(), books.ledger.archive_end());
+    let expected = entries(0, 20..3000, 1);
+    assert_eq!(stored.log.groups[0].state, expected.state);
+    assert!(stored.log.groups[0].entries == expected.entries);
+    let found = machine.look_up([decisions[0].0.transfer.id]);
+    assert!(matches!(found[..], [LookupResult::AbsentBelow(_)]), "{found:?}");
+    assert_eq!(fallback_of(&machine), None);
+}
+
+#[test]
+fn a_fallback_outlasts_checkpoints_and_restarts_until_its_outage_has_ended() {
+    let (mut machine, books) = falling_behind();
+    machine.checkpoint(&books, 2000);
+    machine.log([GroupWrite { compact_below: Some(2001), ..entries(0, 3000..3100, 1) }]);
+    machine.restart();
+    keep(&machine, 5, true);
+    machine.checkpoint(&books, 2500);
+    assert_eq!(fallback_of(&machine), Some((20, 2999)));
+
+    keep(&machine, 7, true);
+    machine.checkpoint(&books, 2600);
+    wait_until("the earlier one is deleted", || !machine.path("fallback/5").exists());
+    assert_eq!(fallback_of(&machine), Some((2500, 3099)));
+
+    keep(&machine, 8, false);
+    wait_until("the later one is deleted", || !machine.path("fallback/7").exists());
+}
+
+#[test]
+fn a_damaged_fallback_is_passed_over() {
+    let (mut machine, books) = falling_behind();
+    machine.checkpoint(&books, 2000);
+    machine.crash();
+    for file in ["log", "0", "0.1"].map(|name| machine.path("fallback/5/0").join(name)) {
+        assert!(fallback_of(&machine).is_some());
+        flip(&file, len_of(&file) - 12);
+        assert_eq!(fallback_of(&machine), None);
+        flip(&file, len_of(&file) - 12);
+    }
+    std::fs::remove_file(machine.path("fallback/5/0/0.1")).unwrap();
+    assert_eq!(fallback_of(&machine), None);
+}

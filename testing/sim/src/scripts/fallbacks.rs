@@ -1,0 +1,217 @@
+//! Scripts in which the site that serves alone is lost while the other catches up. Whatever both
+//! sites had saved must survive, so the other site needs its fallbacks.
+
+use ledger::PartitionId;
+use recovery::Refusal;
+use replication::{LogId, Site};
+
+use super::degraded::{cut_off_site_b, lose_site_b};
+use super::helpers::{P0, P1};
+use super::recoveries::{attempt, recover};
+use super::scripts;
+use crate::disk::Task;
+use crate::failure::{check, fail};
+use crate::invariants::group;
+use crate::nodes::*;
+use crate::recovery::{Attempt, FIRST_LEDGER, Failed, Stage};
+use crate::world::World;
+
+scripts![
+    holder_is_lost_while_the_other_site_catches_up,
+    holder_is_lost_during_a_state_transfer,
+    holder_is_lost_after_the_site_that_catches_up_has_restarted,
+    holder_is_lost_after_its_grant_was_renewed,
+    holder_is_lost_in_a_second_outage,
+    holder_is_lost_after_a_recovery_in_the_middle_of_a_catch_up,
+    recovery_that_is_killed_as_it_puts_fallbacks_back_is_finished,
+    recovery_is_refused_if_a_site_that_catches_up_has_lost_its_fallbacks,
+    fallbacks_are_deleted_once_both_sites_serve,
+];
+
+fn holder_is_lost_while_the_other_site_catches_up(world: &mut World) {
+    cut_off_site_b(world);
+    catch_up_in_part(world);
+    lose_site_a(world);
+}
+
+fn holder_is_lost_during_a_state_transfer(world: &mut World) {
+    lose_site_b(world);
+    let last = world.disk(B1).last_index(group(P1));
+    world.reach("no log in site A reaches back to site B's", |world| {
+        let has = |node: Nodes| world.disk(node).entry(group(P1), last + 1).is_some();
+        world.disk(A1).last_index(group(P1)) > last && ![A1, A2, A3].into_iter().any(has)
+    });
+    hold_first_partition(world);
+    world.start(B);
+    world.reach("site B copies a checkpoint", |world| {
+        let is_fetch = |task: &Task| matches!(task, Task::Fetch { partition: P1, .. });
+        site_b(world).iter().any(|node| world.machine(node).disk.any(is_fetch))
+    });
+    await_later_checkpoints(world);
+    lose_site_a(world);
+}
+
+fn holder_is_lost_after_the_site_that_catches_up_has_restarted(world: &mut World) {
+    cut_off_site_b(world);
+    catch_up_in_part(world);
+    world.restart(B);
+    await_new_checkpoints(world);
+    lose_site_a(world);
+}
+
+/// Site B votes again in every partition but the first, and is then cut off again.
+fn holder_is_lost_after_its_grant_was_renewed(world: &mut World) {
+    cut_off_site_b(world);
+    catch_up_in_part(world);
+    let grant = world.disk(W).grant();
+    world.reach("the second partition has closed the grant", |world| {
+        world.replica(A1.id(), P1).is_some_and(|it| it.closed == grant.number)
+    });
+    cut_off_site_b(world);
+    world.require("the grant is renewed", world.disk(W).grant().number > grant.number);
+    world.reconnect(A, B);
+    await_new_checkpoints(world);
+    lose_site_a(world);
+}
+
+/// The fallbacks of the first outage lack what both sites have saved since. b3 never hears that
+/// the first one has ended.
+fn holder_is_lost_in_a_second_outage(world: &mut World) {
+    cut_off_site_b(world);
+    catch_up_in_part(world);
+    world.repair_links();
+    world.hold(|packet| packet.goes(ALL, B3) && packet.holder().is_none());
+    world.reach("the grant is released", |world| world.holder().is_none());
+    world.wait(200..=300);
+    world.require("b3 has missed that", !world.disk(B3).grant().released);
+    cut_off_site_b(world);
+    catch_up_in_part(world);
+    let grant = world.disk(W).grant();
+    check!(outages_at(world, P1) == [grant.number; 3], "a fallback is from before {grant:?}");
+    lose_site_a(world);
+}
+
+/// The first recovery gives up one machine of the holder, and leaves site B where it was.
+fn holder_is_lost_after_a_recovery_in_the_middle_of_a_catch_up(world: &mut World) {
+    cut_off_site_b(world);
+    catch_up_in_part(world);
+    let saved = world.invariants.saved_in_site[Site::B as usize].clone();
+    world.kill(A3);
+    recover(world, A3);
+    world.expect_service_at(A1 | A2);
+    await_new_checkpoints(world);
+    world.kill(A);
+    world.wait_about_a_second();
+    recover_from_fallbacks(world, &saved);
+}
+
+fn recovery_that_is_killed_as_it_puts_fallbacks_back_is_finished(world: &mut World) {
+    cut_off_site_b(world);
+    catch_up_in_part(world);
+    let saved = world.invariants.saved_in_site[Site::B as usize].clone();
+    world.kill(A);
+    let killed_at = Some((Stage::WriteLog, world.rng.within(1..=4)));
+    let answer = world.attempt_recovery(Attempt { lost: A, killed_at, ..Attempt::default() });
+    check!(answer == Err(Failed::Killed), "it ends in {answer:?}");
+    recover_from_fallbacks(world, &saved);
+}
+
+/// Site B's checkpoints of the second partition all hold the effects of entries that it lacks in the
+/// first, so the books would not balance.
+fn recovery_is_refused_if_a_site_that_catches_up_has_lost_its_fallbacks(world: &mut World) {
+    cut_off_site_b(world);
+    catch_up_in_part(world);
+    world.kill(A);
+    world.wait_about_a_second();
+    for node in site_b(world).iter() {
+        let partitions = world.machine_mut(node).disk.contents.partitions.values_mut();
+        partitions.for_each(|files| files.fallback = None);
+    }
+    // Its disks are no longer intact, so nothing is promised of site B.
+    world.invariants.saved_in_site[Site::B as usize].clear();
+    let answer = attempt(world, A);
+    check!(
+        matches!(answer, Err(Failed::Refused(Refusal::WouldNotAddUp { .. }))),
+        "it ends in {answer:?}"
+    );
+    check!(world.running() == (B | W) & world.setup.nodes, "a refusal has stopped a survivor");
+}
+
+fn fallbacks_are_deleted_once_both_sites_serve(world: &mut World) {
+    let have_fallbacks = |world: &World| {
+        let has =
+            |node: Nodes| world.disk(node).partitions.values().any(|it| it.fallback.is_some());
+        world.setup.nodes.those(|node| has(node.into()))
+    };
+    cut_off_site_b(world);
+    catch_up_in_part(world);
+    check!(have_fallbacks(world) == site_b(world), "{} have fallbacks", have_fallbacks(world));
+    world.repair_links();
+    world.expect("the fallbacks are deleted", |world| have_fallbacks(world).is_empty());
+}
+
+fn site_b(world: &World) -> Nodes {
+    B & world.setup.nodes
+}
+
+fn outages_at(world: &World, partition: PartitionId) -> [u64; 3] {
+    let fallback = |node| world.disk(node).partitions[&partition].fallback.as_ref();
+    [B1, B2, B3].map(|node| fallback(node).map_or(0, |it| it.outage))
+}
+
+fn hold_first_partition(world: &mut World) {
+    world.hold(|packet| packet.goes(A, B) && packet.partition() == Some(P0));
+}
+
+/// Lets site B catch up in every partition but the first.
+fn catch_up_in_part(world: &mut World) {
+    world.wait(500..=600);
+    world.repair_links();
+    hold_first_partition(world);
+    world.wait(500..=600);
+    await_later_checkpoints(world);
+}
+
+fn await_later_checkpoints(world: &mut World) {
+    let behind = site_b(world).iter().map(|it| world.inspect_directory(it));
+    let last = behind.map(|it| it.epochs[&group(P0)].last).max().expect("site B has machines");
+    world.reach("every checkpoint of the second partition at site B is later", |world| {
+        let checkpoint = |node| world.machine(node).disk.contents.checkpoint_index(group(P1));
+        let closing = world.invariants.reference(P1).index_closing(last.next());
+        site_b(world).iter().all(|it| closing.is_some_and(|at| checkpoint(it) >= at))
+    });
+}
+
+fn await_new_checkpoints(world: &mut World) {
+    let last = world.invariants.reference(P1).last_index();
+    world.reach("site B has replaced its checkpoints again", |world| {
+        site_b(world).iter().all(|it| world.disk(it.into()).checkpoint_index(group(P1)) > last)
+    });
+}
+
+fn lose_site_a(world: &mut World) {
+    let saved = world.invariants.saved_in_site[Site::B as usize].clone();
+    world.kill(A);
+    world.wait_about_a_second();
+    recover_from_fallbacks(world, &saved);
+}
+
+/// `saved` has each partition's last entry that was committed while both sites served.
+fn recover_from_fallbacks(world: &mut World, saved: &[LogId]) {
+    world.require("both sites have served", !saved.is_empty());
+    let plan = recover(world, A);
+    world.require("the recovery needs a fallback", !plan.fallbacks.is_empty());
+    let risk = plan.risk.unwrap_or_else(|| fail!(Unsafe, "the plan says that nothing can be lost"));
+    // No log in site B reaches an earlier recovery's entries, so their notes do not count after one.
+    check!(risk.since.is_some() || plan.old_ledger != FIRST_LEDGER, "the plan states no time");
+    for (partition, last) in world.partitions().zip(saved) {
+        let kept = world.invariants.reference(partition).entry(last.index).map(|it| it.term);
+        check!(
+            kept == Some(last.term),
+            "p{}: both sites had {last:?}, and it is lost",
+            partition.0
+        );
+    }
+    world.repair_links();
+    world.expect_service();
+}
