@@ -2,11 +2,13 @@
 
 use ledger::PartitionId;
 use replication::Site;
+use service::{Call, Caller};
 
-use super::helpers::P0;
+use super::helpers::{P0, raft};
 use super::scripts;
 use crate::clock::ms;
 use crate::failure::{check, fail};
+use crate::faults::BadDisk;
 use crate::invariants::group;
 use crate::nodes::*;
 use crate::world::World;
@@ -15,6 +17,8 @@ scripts![
     site_dies_and_then_the_leader,
     site_dies_and_then_a_follower,
     site_dies_and_then_the_witness,
+    holder_is_cut_from_the_witness_as_a_transfer_arrives,
+    holder_reaches_the_other_site_and_not_the_witness,
     site_dies_and_then_the_leader_restarts,
     site_dies_and_then_a_leader_with_a_lagging_follower,
     voters_follow_a_machine_that_comes_and_goes,
@@ -71,10 +75,36 @@ fn site_dies_and_then_a_follower(world: &mut World) {
     world.expect_service();
 }
 
+/// Site A must wait for the witness, and even an empty one will do.
 fn site_dies_and_then_the_witness(world: &mut World) {
     lose_site_b(world);
     world.kill(W);
+    world.expect_refusal_at(A);
+    world.expect_reason(A2, "contact with the witness or site b");
+    if world.rng.percent(50) {
+        world.swap_disk(W.id(), BadDisk::Empty);
+    }
+    world.start(W);
     world.expect_service();
+}
+
+/// The transfers commit long before the failure detector notices the second cut.
+fn holder_is_cut_from_the_witness_as_a_transfer_arrives(world: &mut World) {
+    cut_off_site_b(world);
+    world.cut(A, W);
+    let calls = [A1, A2, A3].map(|gateway| world.pay(gateway));
+    world.expect_refusal_at(DATA);
+    let is_any_answered = calls.into_iter().any(|call| world.is_answered(call));
+    check!(!is_any_answered, "P5: site A has answered a transfer that arrived after the cut");
+    world.reconnect(A, W);
+    world.expect_service_at(A);
+}
+
+fn holder_reaches_the_other_site_and_not_the_witness(world: &mut World) {
+    lose_site_b(world);
+    world.kill(W);
+    world.start(B1);
+    world.expect_service_at(A);
 }
 
 fn site_dies_and_then_the_leader_restarts(world: &mut World) {
@@ -133,9 +163,11 @@ fn link_is_cut_again_on_the_way_back(world: &mut World) {
 /// Site A dies with acknowledged transfers that exist nowhere else, so site B must refuse to serve.
 fn holder_dies(world: &mut World) {
     cut_off_site_b(world);
-    world.cut(A, W);
+    world.hold(|packet| raft(packet, A, W));
     world.pay_until_settled(A1);
     world.kill(A);
+    // The witness then ignores the held packets, so it never hears of the transfer.
+    world.wait(150..=160);
     world.repair_links();
     world.expect_refusal_at(B);
 }
@@ -215,7 +247,12 @@ fn returning_site_catches_up_within_its_rate_limit(world: &mut World) {
     world.restart(ALL);
     world.reach("the cluster is back to normal", World::is_normal);
     cut_off_site_b(world);
-    (0..200).for_each(|_| world.pay_until_settled(A1));
+    // Each is sent once the last is decided. Its answer would also wait for the witness.
+    for _ in 0..200 {
+        let transfer = world.clients.workload.probe_transfer(P0);
+        world.call(A1.id(), Caller::Operator, Call::Transfer(transfer));
+        world.run_until(ms(300), |world| world.decision(transfer.id).is_some());
+    }
     world.stop_load();
     world.wait_about_a_second();
     let before = world.p0_replica(B1).last.index;

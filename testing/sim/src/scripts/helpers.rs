@@ -220,6 +220,12 @@ impl World<'_> {
         say!(self, Events, "{state}");
     }
 
+    /// Checks that the node's status says that it waits for this.
+    pub(super) fn expect_reason(&self, node: Nodes, reason: &str) {
+        let lines = self.node(node.id()).expect("it is running").status().waiting_for;
+        check!(lines.iter().any(|line| line.contains(reason)), "the status says {lines:?}");
+    }
+
     pub(super) fn expect_voters(&mut self, voters: Nodes) {
         let voters = voters & self.setup.nodes;
         self.expect(&format!("the voters of every partition are {voters}"), |world| {

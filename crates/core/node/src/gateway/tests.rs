@@ -30,7 +30,7 @@ impl Fixture {
         let mut gateway = Gateway::new(me, 1);
         for id in 0..count {
             let call = Call::Balance(1.try_into().unwrap());
-            gateway.call(CallId(id), Caller::Operator, call, &config, &mut outbox);
+            gateway.call(CallId(id), Caller::Operator, call, Ping::default, &config, &mut outbox);
         }
         Self { gateway, config, outbox }
     }
@@ -98,7 +98,7 @@ impl ChainFixture {
         let Fixture { gateway, config, outbox } = &mut fixture;
         let chain = Chain::new((1..=4).map(|id| transfer(id, 5)).collect()).unwrap();
         let member = Caller::Member(7.try_into().unwrap());
-        gateway.call(CallId(0), member, Call::Chain(chain), config, outbox);
+        gateway.call(CallId(0), member, Call::Chain(chain), Ping::default, config, outbox);
         gateway.start_waiting_calls(config, outbox);
         Self(fixture)
     }

@@ -68,8 +68,9 @@ impl ClusterView {
         let is_drained = self.drain_state(self.me) == DrainState::Drained;
         let is_fit = !is_drained && (self.has_caught_up || self.is_ready(self.me));
         let relieves = |node| {
-            let is_serving =
-                !self.is_excluded(node) && self.drain_state(node) == DrainState::Serving;
+            let is_serving = !self.is_excluded(node)
+                && !self.seems_isolated(node)
+                && self.drain_state(node) == DrainState::Serving;
             // No node counts as ready during a leadership transfer, and that should not interrupt a
             // drain.
             self.site_of(node).is_some() && is_serving && (is_drained || self.is_ready(node))
@@ -79,6 +80,13 @@ impl ClusterView {
         let is_relieved =
             || self.now() < self.tuning.no_quorum_after || self.peers.alive().iter().any(relieves);
         self.is_evicted(site) || !is_fit && is_relieved()
+    }
+
+    /// Whether, by its heartbeats, the node refuses transfers as `is_isolated` describes.
+    fn seems_isolated(&self, node: NodeId) -> bool {
+        let site = self.topology.at(self.topology.location(node));
+        let mut statuses = self.topology.groups().filter_map(|group| self.status(node, group));
+        self.is_holder(node) && statuses.all(|status| site.covers(status.up | status.fresh))
     }
 
     /// Both sites, with the one that should preferably get a grant first.

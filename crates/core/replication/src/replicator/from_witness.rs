@@ -49,6 +49,9 @@ impl Replicator {
                 heartbeat.statuses = statuses.map(believed).collect();
                 heartbeat.disk.sync_time = heartbeat.disk.sync_time.min(SYNC_TIME_MAX);
             }
+            // A pong proves only that the witness is in contact.
+            Body::Pong(_) => {}
+            Body::Ping(_) => return None,
             Body::Group { group, term, message } => {
                 self.replicas.get(*group).filter(|_| is_plausible(*group, *term))?;
                 match message {

@@ -30,7 +30,7 @@ impl EventLogger {
     pub fn follow(&mut self, cluster: &ClusterView, routes: &Routes) {
         let routes = || cluster.topology().groups().map(|group| routes.get(group));
         let alive_before = std::mem::replace(&mut self.alive, cluster.peers.alive().len());
-        if routes().all(|route| matches!(route, Route::Leader { .. })) {
+        if routes().all(|route| matches!(route, Route::Leader { .. })) && !cluster.is_isolated() {
             return self.serve(cluster);
         }
         let pause = cluster.now() - *self.paused.get_or_insert(cluster.now());
@@ -38,8 +38,8 @@ impl EventLogger {
             return;
         }
         self.lost_a_node |= self.alive < alive_before;
-        let refuses =
-            routes().any(|route| matches!(route, Route::OtherSiteServes | Route::NoQuorum));
+        let refuses = cluster.is_isolated()
+            || routes().any(|route| matches!(route, Route::OtherSiteServes | Route::NoQuorum));
         // A process that has just started has had no time to reach anybody.
         let has_looked = cluster.now() >= cluster.tuning().failure_timeout;
         if refuses

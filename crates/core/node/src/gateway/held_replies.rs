@@ -1,0 +1,58 @@
+//! While a site serves alone, holds the answer to each transfer until the node has had contact with
+//! the witness or the other site since the transfer arrived (P5).
+//!
+//! The transfer may have been decided by then. If no contact comes, the caller is told that the
+//! outcome is unknown, and learns it from a retry.
+
+use replication::Ping;
+use service::{Reply, RetryReason};
+
+use crate::{CallId, Effect, Time};
+
+#[derive(Default)]
+pub(super) struct HeldReplies {
+    /// Each waits for a later ping than `confirmed`. They are bounded by the calls' deadline.
+    held: Vec<Held>,
+    confirmed: Ping,
+}
+
+struct Held {
+    call: CallId,
+    reply: Reply,
+    ping: Ping,
+    arrived: Time,
+}
+
+impl HeldReplies {
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty()
+    }
+
+    /// Sends the reply now if it needs no ping, or that ping is confirmed.
+    pub fn send(
+        &mut self,
+        (call, reply): (CallId, Reply),
+        ping: Option<Ping>,
+        arrived: Time,
+        effects: &mut Vec<Effect>,
+    ) {
+        match ping.filter(|&ping| ping > self.confirmed && !matches!(reply, Reply::Retry(_))) {
+            Some(ping) => self.held.push(Held { call, reply, ping, arrived }),
+            None => effects.push(Effect::Reply(call, reply)),
+        }
+    }
+
+    pub fn confirm(&mut self, confirmed: Ping, effects: &mut Vec<Effect>) {
+        if std::mem::replace(&mut self.confirmed, confirmed) < confirmed {
+            let released = self.held.extract_if(.., |it| it.ping <= confirmed);
+            effects.extend(released.map(|it| Effect::Reply(it.call, it.reply)));
+        }
+    }
+
+    /// Gives up the replies to the calls that arrived at or before this time.
+    pub fn expire(&mut self, through: Time, effects: &mut Vec<Effect>) {
+        let expired = self.held.extract_if(.., |it| it.arrived <= through);
+        let unknown = || Reply::Retry(RetryReason::OutcomeUnknown);
+        effects.extend(expired.map(|it| Effect::Reply(it.call, unknown())));
+    }
+}
