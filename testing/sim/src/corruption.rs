@@ -35,6 +35,14 @@ impl World<'_> {
         process.memory = Memory::Corrupt;
     }
 
+    /// Corrupts the messages that the node keeps for the receipts that have not been logged.
+    pub fn corrupt_receipts(&mut self, node: NodeId, partition: PartitionId) {
+        say!(self, Events, "CORRUPT the receipts of p{} at {}", partition.0, name(node));
+        let process = self.machine_mut(node).process.as_mut().expect("it is running");
+        process.node.executor_mut(partition).expect("it holds it").corrupt_receipts();
+        process.memory = Memory::Corrupt;
+    }
+
     pub fn corrupt_next_verdict(&mut self, node: NodeId) {
         say!(self, Events, "CORRUPT the next verdict that {} receives", name(node));
         let process = self.machine_mut(node).process.as_mut().expect("it is running");

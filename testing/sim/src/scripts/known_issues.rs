@@ -9,8 +9,9 @@ use std::rc::Rc;
 
 use ledger::Epoch;
 use node::{Input, Message};
+use service::{Call, Caller, Reply};
 
-use super::helpers::append;
+use super::helpers::{P0, append};
 use crate::failure::check;
 use crate::nodes::*;
 use crate::world::World;
@@ -33,6 +34,8 @@ macro_rules! known_issues {
 
 known_issues![
     corrupt_epoch_number_does_not_spread => "the leader has taken the epoch",
+    node_with_a_corrupt_balance_does_not_report_it => "b3 has reported a wrong balance",
+    corrupt_receipt_does_not_stop_a_restart => "differs from the reference's",
 ];
 
 /// The appends are held, because the reference would try to execute four billion empty epochs.
@@ -53,4 +56,31 @@ fn corrupt_epoch_number_does_not_spread(world: &mut World) {
     world.wait(50..=60);
     check!(!has_spread.get(), "the leader has taken the epoch {CORRUPT} from a learner");
     world.resume();
+}
+
+/// The node may halt or refuse, but any balance that it reports must be the true one.
+fn node_with_a_corrupt_balance_does_not_report_it(world: &mut World) {
+    world.quiesce();
+    let account = world.clients.workload.probe_account(P0);
+    world.corrupt_balance(B3.id(), account);
+    let read = world.call(B3.id(), Caller::Operator, Call::Balance(account));
+    world.wait(100..=120);
+    if let Some(&Reply::Account(reported)) = world.clients.reply(read) {
+        let truth = world.invariants.reference(P0).ledger().account(account);
+        check!(Some(reported) == truth, "b3 has reported a wrong balance");
+    }
+    world.restart(B3);
+    world.resume();
+}
+
+/// The leader logs a receipt whose checksums are right and whose messages are not. Nothing reads
+/// those messages until the replicas replay their logs.
+fn corrupt_receipt_does_not_stop_a_restart(world: &mut World) {
+    world.quiesce();
+    world.corrupt_receipts(A1.id(), P0);
+    world.pay_until_settled(B2);
+    world.wait(300..=320);
+    world.restart(ALL);
+    world.resume();
+    world.expect_service();
 }
