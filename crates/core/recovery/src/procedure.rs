@@ -107,8 +107,8 @@ pub fn recover<M: Machines>(
 }
 
 /// Running nodes are read at different moments, so one may show the effects of entries that another
-/// got just after it was read. Logs only grow. So the effects, such as a checkpoint's epoch, are taken
-/// from a first reading, and the logs from a second.
+/// got just after it was read. Logs only grow. So the effects, such as a checkpoint's epoch or a
+/// record of a peer's commit, are taken from a first reading, and the logs from a second.
 fn inspect<M: Machines>(machines: &mut M, survivors: &[String]) -> Result<Folders, M::Error> {
     let first = machines.perform(survivors, &Step::Inspect)?;
     if !first.values().any(|folder| folder.in_use) {
@@ -122,7 +122,11 @@ fn inspect<M: Machines>(machines: &mut M, survivors: &[String]) -> Result<Folder
             continue;
         }
         if is_witness(name, later) {
-            later.disk.logs = earlier.disk.logs;
+            later.disk.logs = earlier.disk.logs.clone();
+        }
+        for (group, log) in &mut later.disk.logs {
+            let earlier = earlier.disk.logs.get(group);
+            log.peer_commits = earlier.map(|it| it.peer_commits).unwrap_or_default();
         }
         for (group, epochs) in &mut later.epochs {
             let earlier = earlier.epochs.get(group).cloned().unwrap_or_default();
