@@ -58,9 +58,11 @@ pub struct WallClock {
 }
 
 impl WallClock {
-    /// A clock that is within 20 ms of the true time. The machines' clocks differ.
+    pub const ERROR_MAX_MS: i64 = 20;
+
+    /// A clock that is within [`Self::ERROR_MAX_MS`] of the true time. The machines' clocks differ.
     pub fn synchronized(machine: u8) -> Self {
-        let lead_ms = i64::from(machine) * 17 % 41 - 20;
+        let lead_ms = i64::from(machine) * 17 % 41 - Self::ERROR_MAX_MS;
         Self { set: (Time::ZERO, lead_ms), rate_percent: 100, lead_max_ms: 0 }
     }
 
@@ -73,6 +75,11 @@ impl WallClock {
         let lead_ms = self.set.1 + drift;
         self.lead_max_ms = self.lead_max_ms.max(lead_ms);
         Timestamp((START_UNIX_MS + now.as_millis() as i64 + lead_ms).max(0) as u64)
+    }
+
+    /// The simulation's time at which a true clock shows this Unix time, in seconds.
+    pub fn when(unix_seconds: u64) -> Time {
+        Time::from_secs(unix_seconds).saturating_sub(ms(START_UNIX_MS as u64))
     }
 
     /// How far `time` is ahead of the true time at the simulation's time `now`.

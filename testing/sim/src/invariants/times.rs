@@ -2,9 +2,10 @@
 //! ahead.
 
 use ledger::{Decision, Posting, Record, Timestamp};
+use node::Time;
 
 use super::Reference;
-use crate::clock::WallClock;
+use crate::clock::{WallClock, ms};
 use crate::failure::check;
 use crate::world::World;
 
@@ -15,13 +16,24 @@ const LEAD_MAX_MS: i64 = 200 + 1_010;
 impl World<'_> {
     /// Checks a time that is given to a client against the second fastest wall clock so far.
     pub fn check_time(&self, time: Timestamp) {
-        let mut leads: Vec<_> = self.machines.iter().map(|it| it.wall_clock.lead_max_ms).collect();
-        leads.sort_unstable();
-        let (lead, allowed) = (WallClock::lead_ms(time, self.now), leads[leads.len() - 2]);
+        let (lead, allowed) = (WallClock::lead_ms(time, self.now), self.second_greatest_lead_ms());
         check!(
             lead <= allowed + LEAD_MAX_MS,
             "a settlement time is {lead} ms ahead, and no two clocks were over {allowed} ms ahead"
         );
+    }
+
+    /// The simulation's time that a recovery's verdict stands for. The verdict is exact unless two
+    /// wall clocks have been wrong, and then it is as good as the better of them.
+    pub fn true_time_of(&self, since: Option<u64>) -> Time {
+        let error_ms = (self.second_greatest_lead_ms() - WallClock::ERROR_MAX_MS).max(0);
+        WallClock::when(since.unwrap_or(0)).saturating_sub(ms(error_ms as u64))
+    }
+
+    fn second_greatest_lead_ms(&self) -> i64 {
+        let mut leads: Vec<_> = self.machines.iter().map(|it| it.wall_clock.lead_max_ms).collect();
+        leads.sort_unstable();
+        leads[leads.len() - 2]
     }
 }
 

@@ -128,7 +128,7 @@ impl World<'_> {
 
     pub fn check_dry_run(&mut self, plan: &Plan, survivors: Nodes) {
         let safe_before = match &plan.risk {
-            Some(risk) => Time::from_secs(risk.since.unwrap_or(0)),
+            Some(risk) => self.true_time_of(risk.since),
             None if survivors.iter().any(|node| self.is_rolled_back(node)) => return,
             None => Time::MAX,
         };

@@ -75,7 +75,7 @@ impl World<'_> {
             let is_rolled_back =
                 sealed.any_is_rolled_back || survivors.iter().any(|it| self.is_rolled_back(it));
             let void_from = match plan.risk {
-                Some(Risk { since, .. }) => Time::from_secs(since.unwrap_or(0)),
+                Some(Risk { since, .. }) => self.true_time_of(since),
                 None if is_rolled_back => Time::ZERO,
                 None => Time::MAX,
             };

@@ -2,7 +2,7 @@
 //! must cut them and have some epochs executed again.
 
 use ledger::{DeclineReason, Epoch, Outcome, PartitionId, Transfer};
-use node::{CallId, Time};
+use node::CallId;
 use recovery::Plan;
 use replication::{LogCut, Site};
 use service::{Call, Caller};
@@ -11,7 +11,7 @@ use super::degraded::cut_off_site_b;
 use super::helpers::{P0, P1, P2, append};
 use super::recoveries::recover;
 use super::scripts;
-use crate::clock::ms;
+use crate::clock::{WallClock, ms};
 use crate::failure::check;
 use crate::faults::BadDisk;
 use crate::invariants::group;
@@ -315,7 +315,7 @@ fn replica_that_lags_behind_a_leader_with_a_slow_clock_states_a_true_time(world:
         world.pay_until_settled(B2);
         world.run(ms(100));
         let noted = world.machine(B3.id()).disk.contents.metadata.up_to_date.as_ref();
-        let at = Time::from_secs(noted.map_or(0, |note| note.at));
+        let at = WallClock::when(noted.map_or(0, |note| note.at));
         let (promised, last) =
             (world.invariants.committed_before(P0, at), world.p0_replica(B3).last);
         check!(promised <= Some(last), "b3 claims to have everything from before {at:?}");
