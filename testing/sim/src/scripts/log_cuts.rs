@@ -22,6 +22,7 @@ use crate::world::World;
 scripts![
     recovery_does_not_reopen_an_epoch_that_a_log_skipped,
     replica_that_lags_behind_a_leader_with_a_slow_clock_states_a_true_time,
+    recovery_does_not_execute_the_epochs_after_its_cut,
     recovery_drops_a_lost_credit_from_every_replica,
     recovery_does_not_execute_an_epoch_that_another_log_has_on_one_disk,
     later_recoveries_keep_the_first_cut,
@@ -65,6 +66,38 @@ fn recovery_does_not_reopen_an_epoch_that_a_log_skipped(world: &mut World) {
     let declined = Outcome::Declined(DeclineReason::InsufficientFunds);
     let outcome = world.decision(unfunded.id).map(|(_, decision)| decision.outcome);
     check!(outcome == Some(declined), "the declined transfer is now {outcome:?}");
+}
+
+/// Site B's log of partition 0 runs far beyond the cut. If the new ledger had to execute those epochs,
+/// empty as they are, it would answer nothing until it had.
+fn recovery_does_not_execute_the_epochs_after_its_cut(world: &mut World) {
+    stop_checkpoints(world);
+    world.evict(Site::B);
+    world.expect_voters(A);
+    world.wait_about_a_second();
+    world.hold(|packet| append(packet, A, B) && packet.partition() == Some(P1));
+    for _ in 0..200 {
+        let transfer = world.clients.workload.probe_transfer(P0);
+        settle(world, transfer);
+    }
+    world.wait(20..=30);
+    world.kill(A);
+    world.hold(|_| false);
+    world.clear_maintenance();
+    let last = world.inspect_directory(B1.id()).epochs[&group(P0)].last;
+    let cut = cut_of(&recover(world, A)).last_epoch;
+    world.require("the log is long past the cut", last.0 >= cut + 200);
+    let transfer = world.clients.workload.probe_transfer(P1);
+    world.clients.send_until_answered(world.now, Caller::Operator, Call::Transfer(transfer));
+    let logged = |world: &World| world.invariants.reference(P1).logged_transfers;
+    let before = logged(world);
+    world.reach("the new ledger logs a transfer", |world| logged(world) > before);
+    let epoch = world.invariants.reference(P1).logged();
+    check!(
+        epoch < last,
+        "the cut is at {cut}, a log ended at {last}, and service began at {epoch}"
+    );
+    world.expect_service();
 }
 
 /// All of site B has the committed entry that holds the receipt. b3's log is shorter than the
