@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::{Context, Result};
 use backup::{Checked, Destination, Progress};
-use config::Cluster;
+use config::{Cluster, Origin};
 
 use crate::control::CLUSTER_FILE;
 use crate::ports::Ports;
@@ -36,8 +36,15 @@ impl Lab {
             None => State::new(Roster::USUAL, Ports::find_free()?),
         };
         let (file, nodes) = (self.cluster_file(), node_plans(&state));
+        let origin = if predecessor.is_some() { Origin::Restore } else { Origin::Rehearsal };
         backup.restore(
-            Destination { file: &file, nodes, predecessor: predecessor.as_ref(), fill: Vec::new() },
+            Destination {
+                file: &file,
+                nodes,
+                predecessor: predecessor.as_ref(),
+                fill: Vec::new(),
+                origin,
+            },
             progress,
         )?;
         state.save(&self.directory)

@@ -8,7 +8,9 @@ use serde_json::{Value, json};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT: u64 = 1;
+use crate::old_nodes::Address;
+
+const FORMAT: u64 = 2;
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Manifest {
@@ -19,8 +21,10 @@ pub struct Manifest {
     pub begun_at: String,
     /// The fingerprint of the placement key, which identifies a ledger even across restores.
     pub(crate) ledger: u32,
-    /// The checksum of the authority's certificate.
+    /// The authority's certificate, as PEM.
     pub(crate) authority: String,
+    /// Where the nodes were, for a restore to see that they have stopped.
+    pub(crate) addresses: Vec<Address>,
     /// The certificates that the nodes presented, for a restore to revoke.
     pub(crate) nodes: Vec<Serial>,
     pub(crate) partitions: Vec<PartitionEntry>,

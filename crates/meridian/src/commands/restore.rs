@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use backup::{BackupDirectory, Destination};
-use config::Cluster;
+use config::{Cluster, Origin};
 use serde_json::json;
 
 use super::backup::{BackupChoice, describe};
@@ -14,7 +14,7 @@ use crate::report::Report;
 const AFTER_HELP: &str = "\
 A MACHINE is written as for `meridian init`. Everything that the old cluster did after the backup is
 lost, so stop the old cluster permanently first. Its nodes cannot join the new cluster, but they
-would keep answering members.
+would keep answering members. The command refuses while it can reach any of them.
 
 Example:
   meridian restore --from /backups/prod --succeeds prod/cluster.json --dir prod2 \\
@@ -23,7 +23,7 @@ Example:
 /// Create a new cluster from a backup
 ///
 /// This checks the backup, and then writes the new cluster file, the nodes' certificates and their
-/// data directories. It contacts no machine and overwrites nothing.
+/// data directories. It changes no machine and overwrites nothing.
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
@@ -40,6 +40,10 @@ pub struct Args {
     /// operator then needs a new certificate
     #[arg(long, conflicts_with = "succeeds")]
     new_authority: bool,
+    /// The new cluster is only for practice, so the old one may go on serving. Keep the members
+    /// away from the new one
+    #[arg(long)]
+    rehearsal: bool,
     /// The directory to write to
     #[arg(long)]
     dir: PathBuf,
@@ -51,7 +55,9 @@ pub struct Args {
     fill: Vec<String>,
 }
 
-pub fn run(Args { from, which, succeeds, dir, machines, fill, .. }: Args) -> Result<Report> {
+pub fn run(
+    Args { from, which, succeeds, rehearsal, dir, machines, fill, .. }: Args,
+) -> Result<Report> {
     let predecessor = succeeds.as_deref().map(Cluster::load).transpose()?;
     let file = dir.join("cluster.json");
     anyhow::ensure!(!file.exists(), "{} exists; restore into a new directory", file.display());
@@ -62,6 +68,7 @@ pub fn run(Args { from, which, succeeds, dir, machines, fill, .. }: Args) -> Res
             nodes: machines.plans(),
             predecessor: predecessor.as_ref(),
             fill,
+            origin: if rehearsal { Origin::Rehearsal } else { Origin::Restore },
         };
         let cluster = checked.restore(destination, progress)?;
         json["restored"] =

@@ -215,6 +215,7 @@ fn an_old_node_cannot_join_the_restored_cluster_and_an_empty_one_gets_the_restor
     let said = |words| fs::read_to_string(dir.lab().log_file("a1")).unwrap().contains(words);
     until(|| said("another cluster"));
     assert!(!is_up());
+    until(|| dir.path().join("former/1/nodes/b1/data/superseded").exists());
     drop(old_node);
     let old_certificate = config::Certificate::load(&dir.path().join("former/1/nodes/b1/node.pem"));
     let policy =
@@ -298,6 +299,21 @@ fn whatever_is_wrong_with_a_backup_is_named_and_nothing_is_restored_from_it() {
 }
 
 #[test]
+fn a_restore_beside_a_cluster_that_still_answers_is_refused_unless_it_is_a_rehearsal() {
+    let dir = three_banks();
+    dir.succeed(TAKE);
+    let restore = |how| format!("restore --from backups {how} {ELSEWHERE}");
+    dir.succeed("lab kill b --dir .");
+    for how in ["--succeeds lab.json", "--new-authority"] {
+        dir.refuse(&restore(how), "the old cluster still answers (a1 at");
+        assert!(!dir.path().join("new").exists());
+    }
+    dir.succeed(&restore("--succeeds lab.json --rehearsal"));
+    let new = config::Cluster::load(&dir.path().join("new/cluster.json")).unwrap();
+    assert_eq!(new.origin, Some(config::Origin::Rehearsal));
+}
+
+#[test]
 fn a_restore_needs_only_a_backup_and_the_offline_files_and_does_not_copy_the_authoritys_key() {
     let dir = three_banks();
     dir.succeed(TAKE);
@@ -307,6 +323,7 @@ fn a_restore_needs_only_a_backup_and_the_offline_files_and_does_not_copy_the_aut
         fs::copy(old.join(name), vault.join(name)).unwrap();
     }
     std::os::unix::fs::symlink(old.join("authority"), vault.join("authority")).unwrap();
+    dir.succeed("lab down --dir .");
     dir.succeed(&format!("restore --from backups --succeeds vault/lab.json {ELSEWHERE}"));
 
     let new = config::Cluster::load(&old.join("new/cluster.json")).unwrap();

@@ -75,17 +75,14 @@ impl TestDir {
     }
 
     pub fn spawn(&self, words: &str) -> Running {
+        self.spawn_with(words, Stdio::null())
+    }
+
+    pub fn spawn_with(&self, words: &str, input: Stdio) -> Running {
         let mut command = Command::new(PROGRAM);
         command.args(words.split_whitespace()).arg("--json").current_dir(self.path());
         command.env("TMPDIR", self.path()).env_remove("MERIDIAN_CLUSTER");
-        Running(
-            command
-                .stdin(Stdio::null())
-                .stdout(Stdio::piped())
-                .stderr(Stdio::piped())
-                .spawn()
-                .unwrap(),
-        )
+        Running(command.stdin(input).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap())
     }
 
     #[track_caller]

@@ -31,6 +31,7 @@ mod recovery_by_shell;
 mod revocation;
 mod scale;
 mod sentinel;
+mod supersession;
 mod verify;
 mod workloads;
 

@@ -40,7 +40,7 @@ esac
 "#;
 
 /// A fake `ssh`. It fails before or after a step of the recovery if the machine has a file such as
-/// `fail-before-Seal`.
+/// `fail-before-Seal`. After the step it runs a script such as `after-Seal`, if there is one.
 const SSH: &str = r#"#!/bin/sh
 cd "$(dirname "$0")"
 request=$(cat)
@@ -52,6 +52,7 @@ echo "Welcome to this machine."
 fail before
 shift
 printf %s "$request" | "PROGRAM" "$@" || exit
+[ ! -e "after-$step" ] || sh "after-$step"
 fail after
 "#;
 
@@ -456,4 +457,21 @@ fn a_recovery_that_fails_while_it_converts_is_finished_by_the_next_run() {
 #[test]
 fn a_recovery_that_fails_while_it_starts_the_nodes_is_finished_by_the_next_run() {
     Installation::after_the_loss_of_the_holder().survives_failures_at("Start");
+}
+
+#[test]
+fn a_site_that_returns_while_the_survivors_are_sealed_can_still_be_kept() {
+    let machines = Installation::after_the_loss_of_the_holder();
+    let (old, hook) = (machines.operators_file().id, machines.path("b1", "after-Seal"));
+    let start =
+        "cd ../a1; rm log; sh systemctl start; until grep -q started log; do sleep 0.1; done";
+    fs::write(&hook, start).unwrap();
+    let (status, report) = machines.run(RECOVER);
+    assert!(status == Some(2) && report.to_string().contains("a1 answers again"), "{report}");
+    assert_eq!(machines.operators_file().id, old);
+
+    fs::remove_file(hook).unwrap();
+    let report = machines.succeed("recover --yes --timeout 60 --shell=./{name}/ssh");
+    assert_eq!(report["may_lose_transfers"], false, "{report}");
+    assert_eq!(machines.pay(0)["replayed"], true);
 }

@@ -4,7 +4,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use config::{Cluster, Loss, Predecessor, Site};
+use config::{Cluster, Loss, Origin, Predecessor, Site};
 use ledger::PartitionId;
 use recovery::{Folder, Plan, Roster, Step};
 use replication::{Address, Machine};
@@ -13,6 +13,7 @@ use store::offline::{Claim, Contents};
 use uuid::Uuid;
 
 use crate::setup::{self, ClusterIdentity};
+use crate::supersession::Superseded;
 
 /// Whatever runs the node on this machine, such as systemd.
 pub trait Service {
@@ -126,7 +127,8 @@ impl Survivor<'_> {
         let initial_topology =
             is_founder.then(|| setup::initial_topology(self.cluster)).transpose()?;
         let logs = Folder::of_logs(log, &checkpoints, self.is_witness()?, initial_topology);
-        Ok(Folder { ledger, sealed, in_use, plan, up_to_date, ..logs })
+        let superseded_by = Superseded::load(self.data)?.map(|it| it.by);
+        Ok(Folder { ledger, sealed, in_use, plan, up_to_date, superseded_by, ..logs })
     }
 
     fn identity(&self, ledger: Uuid) -> Result<Identity> {
@@ -150,6 +152,7 @@ pub fn adopt(cluster: &mut Cluster, plan: &Plan) {
         .map_or(Loss::Nothing, |risk| risk.since.map_or(Loss::Unknown, Loss::Since));
     (cluster.id, cluster.predecessor) =
         (plan.ledger, Some(Predecessor { ledger: plan.old_ledger, loss }));
+    cluster.origin = cluster.origin.filter(|&origin| origin == Origin::Rehearsal);
 }
 
 pub fn roster(cluster: &Cluster) -> Roster {

@@ -208,6 +208,23 @@ impl Claim {
     }
 }
 
+/// What [`set_superseded`] was last given.
+pub fn superseded(dir: &Path) -> io::Result<Option<Vec<u8>>> {
+    match fs_err::read(DataDir::unlocked(dir).superseded()) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => read.map(Some),
+    }
+}
+
+/// Durably stores or removes the news that another ledger has replaced this directory's.
+pub fn set_superseded(dir: &Path, news: Option<&[u8]>) -> io::Result<()> {
+    let file = DataDir::unlocked(dir).superseded();
+    match news {
+        Some(news) => replace(&file, news),
+        None => fs_err::remove_file(&file).and_then(|()| sync_dir(dir)),
+    }
+}
+
 /// The note is synced, because a recovery often follows a power loss, and without the note it must
 /// say that transfers of any age may be lost. A torn note fails its checksum, and so only
 /// overstates the loss too.

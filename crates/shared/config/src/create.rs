@@ -82,6 +82,7 @@ impl Cluster {
             file: file.to_owned(),
             id: new_ledger_id(None),
             predecessor: None,
+            origin: None,
             partitions,
             ca: beside("ca.pem"),
             ca_key: beside("authority").join("ca.key"),

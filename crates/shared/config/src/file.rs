@@ -16,7 +16,7 @@ use uuid::Uuid;
 use crate::error::OfFile;
 use crate::files::{PUBLIC, replace};
 use crate::node::check_layout;
-use crate::{Credentials, Error, Node, Predecessor, Site};
+use crate::{Credentials, Error, Node, Origin, Predecessor, Site};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Cluster {
@@ -29,6 +29,9 @@ pub struct Cluster {
     /// Present if this ledger was recovered or restored from another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub predecessor: Option<Predecessor>,
+    /// Present if `meridian restore` made this ledger, and in every successor of a rehearsal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<Origin>,
     pub partitions: NonZeroU16,
     /// The certificate authority's certificate, which has signed all the others.
     pub ca: PathBuf,

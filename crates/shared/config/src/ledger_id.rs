@@ -39,6 +39,16 @@ pub struct Predecessor {
     pub loss: Loss,
 }
 
+/// Why a cluster was made from a backup.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Origin {
+    /// To replace the old cluster, whose nodes stop serving if they meet one of these.
+    Restore,
+    /// For practice, while the old cluster goes on. No node stops for meeting one of these.
+    Rehearsal,
+}
+
 /// Which of the transfers that the predecessor acknowledged may be missing from its successor.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]

@@ -43,7 +43,9 @@ pub use exit::exit;
 pub use explain::explain;
 pub use file::Cluster;
 pub use identity::Identity;
-pub use ledger_id::{LEDGER_HEADER, LOSS_HEADER, LedgerChanged, Loss, Predecessor, new_ledger_id};
+pub use ledger_id::{
+    LEDGER_HEADER, LOSS_HEADER, LedgerChanged, Loss, Origin, Predecessor, new_ledger_id,
+};
 pub use node::{Node, NodePlan, Site, check_address, check_name, server_name};
 pub use notary::{Notary, Signed};
 pub use policy::{
@@ -51,3 +53,4 @@ pub use policy::{
     Versioned,
 };
 pub use policy_file::PolicyFile;
+pub use tls::anonymous_api_tls;

@@ -9,29 +9,30 @@ use ledger::Placement;
 use crate::authority::{Authority, CERTIFICATE_DAYS};
 use crate::error::OfFile;
 use crate::files::{PUBLIC, SECRET, replace};
-use crate::{Cluster, Credentials, Error, Identity, NodePlan, Predecessor, new_ledger_id};
+use crate::{Cluster, Credentials, Error, Identity, NodePlan, Origin, Predecessor, new_ledger_id};
 
 impl Cluster {
     /// Creates a cluster as [`Self::create`] does, but with the given placement key. If
     /// `predecessor` is given, its certificate authority, operators and members are copied, so only
     /// the nodes' certificates are new.
     ///
-    /// `origin` is the ledger that was backed up. `predecessor` may be a later ledger, if there has
+    /// `backed_up` is the ledger that was backed up. `predecessor` may be a later ledger, if there has
     /// been a recovery since the backup. Clients may know either ID, so the new ID is greater than
     /// both.
     pub fn create_successor(
         file: &Path,
         placement: Placement,
         nodes: Vec<NodePlan>,
-        origin: Predecessor,
+        backed_up: Predecessor,
+        origin: Origin,
         predecessor: Option<&Self>,
     ) -> Result<Self, Error> {
         let inherited = predecessor
             .map(|it| Authority::load(it).map(|authority| (it, authority)))
             .transpose()?;
         let mut cluster = Self::plan(file, placement.partitions, nodes)?;
-        cluster.id = new_ledger_id(predecessor.map(|it| it.id).max(Some(origin.ledger)));
-        cluster.predecessor = Some(origin);
+        cluster.id = new_ledger_id(predecessor.map(|it| it.id).max(Some(backed_up.ledger)));
+        (cluster.predecessor, cluster.origin) = (Some(backed_up), Some(origin));
         match inherited {
             Some((predecessor, authority)) => {
                 cluster.inherit(predecessor)?;

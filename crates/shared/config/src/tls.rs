@@ -6,9 +6,11 @@
 //! be forgotten. Revocation is not checked here. It must also close connections that are already
 //! open, so the owner of each connection watches for it.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use rustls::client::danger::HandshakeSignatureValid;
+use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -86,6 +88,21 @@ impl Cluster {
         roots.add(certificate::read(&self.ca)?).of_file("trust", &self.ca)?;
         Ok(Arc::new(roots))
     }
+}
+
+/// Returns settings with no certificate of their own. They suffice to see whether a node of this
+/// authority, whose certificate is given as PEM, listens on an API port.
+pub fn anonymous_api_tls(authority: &str) -> Result<Arc<ClientConfig>, Error> {
+    let (mut roots, name) = (RootCertStore::empty(), Path::new("ca.pem"));
+    let root = CertificateDer::from_pem_slice(authority.as_bytes()).of_file("trust", name)?;
+    roots.add(root).of_file("trust", name)?;
+    let mut config = ClientConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()
+        .expect("the provider has TLS 1.3")
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    config.alpn_protocols = Port::Api.protocols();
+    Ok(Arc::new(config))
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -48,8 +48,15 @@ fn a_restored_ledger_s_id_is_greater_than_both_the_backup_s_and_the_old_cluster_
             directory.path().join(name).join("cluster.json"),
             Cluster { id: of_file, ..old.clone() },
         );
-        Cluster::create_successor(&file, old.placement().unwrap(), plans(), origin, Some(&old))
-            .unwrap();
+        Cluster::create_successor(
+            &file,
+            old.placement().unwrap(),
+            plans(),
+            origin,
+            meridian_config::Origin::Restore,
+            Some(&old),
+        )
+        .unwrap();
         let new = Cluster::load(&file).unwrap();
         assert!(new.id > ahead);
         assert_eq!(new.predecessor, Some(origin));

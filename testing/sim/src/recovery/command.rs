@@ -173,9 +173,11 @@ impl World<'_> {
                 Seen::RecoveryRefusedForOtherLedger
             }
             Failed::Refused(Refusal::NoneConverted { .. }) => Seen::RecoveryRefusedForOtherLedger,
-            Failed::Refused(Refusal::StaleClusterFile(_) | Refusal::NewerLedger { .. }) => {
-                Seen::RecoveryRefusedForStaleFile
-            }
+            Failed::Refused(
+                Refusal::StaleClusterFile(_)
+                | Refusal::NewerLedger { .. }
+                | Refusal::Superseded { .. },
+            ) => Seen::RecoveryRefusedForStaleFile,
             Failed::Refused(Refusal::NoCopy(_)) => Seen::RecoveryRefusedForNoCopy,
             Failed::Refused(Refusal::TooFewMachines) => Seen::RecoveryRefusedForTooFew,
             Failed::Refused(Refusal::NoWitness { .. }) => Seen::RecoveryRefusedForNoWitness,

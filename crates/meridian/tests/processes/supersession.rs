@@ -1,0 +1,66 @@
+//! Tests whose word a node takes for it that its ledger has been replaced.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use rustls::{ClientConnection, StreamOwned};
+use serde_json::json;
+use service::Caller;
+
+use crate::harness::{TIMEOUT, TestDir, https_once, until};
+
+#[derive(Clone, Copy)]
+enum Claim {
+    BelongsToALaterLedger,
+    HasHeardOfOne,
+}
+
+/// Makes a false claim to a1 with the named node's key, and returns once a1 has hung up.
+fn lie(dir: &TestDir, name: &str, claim: Claim) {
+    let cluster = dir.cluster();
+    let later = config::new_ledger_id(Some(cluster.id));
+    let (a1, tls) =
+        (cluster.node("a1").unwrap(), cluster.peer_client_tls(cluster.node(name).unwrap()));
+    let tls = ClientConnection::new(tls.unwrap(), a1.server_name()).unwrap();
+    let mut stream = StreamOwned::new(tls, TcpStream::connect(&a1.peer).unwrap());
+    stream.sock.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let mut hello = vec![0; 30 + service::RELEASE.len()];
+    stream.read_exact(&mut hello).unwrap();
+    hello.pop();
+    match claim {
+        Claim::BelongsToALaterLedger => {
+            hello[5 + service::RELEASE.len()..][..16].copy_from_slice(later.as_bytes());
+            hello.push(1);
+        }
+        Claim::HasHeardOfOne => {
+            let news = json!({ "by": later, "told_by": [] }).to_string();
+            hello.extend([2, news.len() as u8, 0].into_iter().chain(news.bytes()));
+        }
+    }
+    stream.write_all(&hello).and_then(|()| stream.flush()).unwrap();
+    let _ = stream.read_to_end(&mut hello);
+}
+
+fn believes(dir: &TestDir, node: &str) -> bool {
+    let answer = https_once(&dir.cluster(), Caller::Operator, node, "GET /v1/status", "");
+    answer.unwrap().1.contains("has replaced this one")
+}
+
+#[test]
+fn neither_the_witnesss_key_nor_a_revoked_one_can_stop_the_ledger_by_claiming_a_successor() {
+    let dir = TestDir::with_lab();
+    let claims = [Claim::BelongsToALaterLedger, Claim::HasHeardOfOne];
+    claims.into_iter().for_each(|claim| lie(&dir, "witness", claim));
+    assert!(!believes(&dir, "a1"));
+
+    // A data node is believed, until its certificate is revoked.
+    dir.succeed("lab kill b3 --dir .");
+    lie(&dir, "b3", Claim::HasHeardOfOne);
+    let nodes = ["a1", "a2", "a3", "b1", "b2", "witness"];
+    until(|| nodes.iter().all(|node| believes(&dir, node)));
+    dir.succeed("certs revoke --node b3 --force --cluster lab.json");
+    until(|| !nodes.iter().any(|node| believes(&dir, node)));
+    claims.into_iter().for_each(|claim| lie(&dir, "b3", claim));
+    assert!(!believes(&dir, "a1"));
+    dir.succeed("transfer --debit 1 --credit 2 --amount 1 --timeout 60 --cluster lab.json");
+}
