@@ -201,10 +201,10 @@ func (a *Attacker) damageBackups() {
 		a.fillTheArchives()
 		a.order("backup", "take", "--to", backups)
 	}
-	a.ok(meridian("backup", "check", backups).Status == 0, "before any damage")
+	a.ok(meridian("backup", "check", "--cluster", a.file(), backups).Status == 0, "before any damage")
 	for _, path := range filesIn(backups, func(string) bool { return true }) {
 		how, undo := a.corrupt(path, 2)
-		first, second := meridian("backup", "check", backups, "--backup", "1"), meridian("backup", "check", backups, "--backup", "2")
+		first, second := meridian("backup", "check", "--cluster", a.file(), backups, "--backup", "1"), meridian("backup", "check", "--cluster", a.file(), backups, "--backup", "2")
 		a.ok(first.Status == 1 || second.Status == 1, how, first, second)
 		damaged, into := map[bool]string{true: "1", false: "2"}[first.Status == 1], filepath.Join(a.dir, "restored")
 		restore := meridian("restore", "--from", backups, "--backup", damaged, "--succeeds", a.file(), "--dir", into,

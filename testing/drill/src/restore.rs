@@ -7,12 +7,14 @@
 use std::fmt::{self, Display, Formatter};
 use std::ops::Range;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use backup::{BackupDirectory, Manifest, Options};
+use backup::{BackupDirectory, Manifest, Options, Trust};
+use config::DocumentVerifier;
 use lab::Target;
 use serde::Serialize;
+use service::Caller;
 
 use crate::faults::DETECTION_TIME;
 use crate::figures::{ms, seconds};
@@ -96,7 +98,9 @@ fn script(run: &mut Run, figures: &mut RestoreFigures) -> Result<()> {
 fn back_up(run: &mut Run, directory: &BackupDirectory) -> Result<(Manifest, Range<Duration>)> {
     let (cluster, began) = (run.testbed.cluster.clone(), run.now());
     let taken = thread::scope(|scope| {
-        let backup = scope.spawn(|| backup::take(&cluster, directory, Options::default(), &|_| ()));
+        let backup = scope.spawn(|| {
+            backup::take(&cluster, directory, Options::default(), SystemTime::now(), &|_| ())
+        });
         while !backup.is_finished() {
             run.wait(POLL_INTERVAL);
         }
@@ -114,7 +118,8 @@ fn destroy_and_restore(
     let (lab, lost_at) = (run.lab()?, run.now());
     run.kill(Target::All)?;
     lab.wipe(Target::All)?;
-    let checked = directory.check(number, &run.testbed.progress)?;
+    let signer = DocumentVerifier::load(&run.testbed.cluster.credentials(Caller::Operator)?.cert)?;
+    let checked = directory.check(number, &Trust::Signer(signer), &run.testbed.progress)?;
     lab.restore_backup(checked, &run.testbed.progress)?;
     run.testbed.load.trust_answers();
     run.testbed.load.accept_ledger(lab.cluster()?.id);

@@ -8,12 +8,15 @@ use std::path::PathBuf;
 
 use ledger::{ArchiveBatch, ArchiveOffset, PartitionId};
 
+use crate::hash::Sha256;
 use crate::{BackupDirectory, Defect, Manifest};
 
 const BATCH_LEN: u64 = 256 << 10;
 
 pub(crate) struct Archive {
     files: Vec<(Range<u64>, PathBuf)>,
+    /// The SHA-256 that each file must have, where that is known.
+    hashes: Vec<String>,
 }
 
 impl Archive {
@@ -38,11 +41,12 @@ impl Archive {
             }
             files.push((std::mem::replace(&mut start, end)..end, path));
         }
-        Ok(Self { files })
+        let hashes = manifest.increments.iter().map(|it| it.hashes[partition.index()].clone());
+        Ok(Self { files, hashes: hashes.collect() })
     }
 
     pub fn of_file(path: PathBuf, range: Range<u64>) -> Self {
-        Self { files: vec![(range, path)] }
+        Self { files: vec![(range, path)], hashes: Vec::new() }
     }
 
     pub fn read(&self, wanted: Range<u64>) -> Result<Vec<u8>, Defect> {
@@ -61,9 +65,11 @@ impl Archive {
     }
 
     /// Returns all the archive's records in batches. The iterator ends with an error at the first
-    /// damaged record.
+    /// damaged record, or at the end of a file that has the wrong hash. Each pass checks the hashes
+    /// anew, because a file may be swapped between a check and the restore.
     pub fn batches(&self) -> impl Iterator<Item = Result<ArchiveBatch, Defect>> {
         let mut next = self.files.first().map(|(held, _)| ArchiveOffset(held.start));
+        let mut hash = Sha256::new();
         std::iter::from_fn(move || {
             let at =
                 next.take().filter(|&at| self.files.last().is_some_and(|it| at.0 < it.0.end))?;
@@ -71,9 +77,26 @@ impl Archive {
                 self.read(at.0..at.0 + BATCH_LEN).map(|bytes| store::sound_records(at, bytes));
             let batch =
                 batch.and_then(|it| if it.end() > at { Ok(it) } else { Err(self.damage(at)) });
+            let batch = batch.and_then(|it| self.hash(at.0, &it.bytes, &mut hash).map(|()| it));
             next = batch.as_ref().ok().map(ArchiveBatch::end);
             Some(batch)
         })
+    }
+
+    /// Adds the bytes from offset `at` to the hash, and checks each file that ends within them.
+    fn hash(&self, at: u64, bytes: &[u8], hash: &mut Sha256) -> Result<(), Defect> {
+        let (read, first) =
+            (at..at + bytes.len() as u64, self.files.partition_point(|(held, _)| held.end <= at));
+        let files = self.files.iter().zip(&self.hashes).skip(first);
+        for ((held, path), expected) in files.take_while(|((held, _), _)| held.start < read.end) {
+            let part = overlap(&read, held);
+            hash.update(&bytes[part.start as usize..part.end as usize]);
+            if held.end <= read.end && std::mem::replace(hash, Sha256::new()).so_far() != *expected
+            {
+                return Err(Defect::new(path, "it does not match the hash in the manifest"));
+            }
+        }
+        Ok(())
     }
 
     pub fn damage(&self, ArchiveOffset(at): ArchiveOffset) -> Defect {

@@ -7,10 +7,11 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use config::DocumentSigner;
 use ledger::{BackupCut, PartitionId};
 
-use crate::Manifest;
-use crate::manifest::checksum;
+use crate::hash::Sha256;
+use crate::{Manifest, Trust};
 
 const MANIFEST: &str = "manifest.json";
 /// Only the owner may read a backup, because a snapshot contains the placement key and the records
@@ -73,9 +74,10 @@ impl BackupDirectory {
         Ok(number)
     }
 
-    pub fn manifest(&self, number: u32) -> Result<Manifest, Defect> {
+    pub fn manifest(&self, number: u32, trust: &Trust) -> Result<Manifest, Defect> {
         let path = self.subdirectory(number).0.join(MANIFEST);
-        let manifest = Manifest::decode(&read(&path)?).map_err(|what| Defect::new(&path, what))?;
+        let manifest =
+            Manifest::decode(&read(&path)?, trust).map_err(|what| Defect::new(&path, what))?;
         let misplaced = format!("it is the manifest of backup {}", manifest.number);
         (manifest.number == number).then_some(manifest).ok_or_else(|| Defect::new(&path, misplaced))
     }
@@ -87,7 +89,7 @@ impl BackupDirectory {
     ) -> Result<BackupCut, Defect> {
         let path = self.subdirectory(manifest.number).snapshot(partition);
         let bytes = read(&path)?;
-        if checksum(&bytes) != manifest.partitions[partition.index()].snapshot_checksum {
+        if Sha256::of(&bytes) != manifest.partitions[partition.index()].snapshot_checksum {
             return Err(Defect::new(&path, "it does not match its checksum"));
         }
         BackupCut::from_bytes(&bytes).map_err(|error| Defect::new(&path, error))
@@ -114,14 +116,19 @@ impl BackupDirectory {
     /// already have been synced.
     pub(crate) fn finish(
         &self,
-        partial: Partial,
+        partial: &Partial,
         manifest: &Manifest,
         snapshots: &[BackupCut],
+        signer: &DocumentSigner,
     ) -> Result<()> {
         for snapshot in snapshots {
+            let progress = partial.subdirectory.progress(snapshot.partition());
+            for unneeded in [progress.with_extension("draft"), progress] {
+                let _ = std::fs::remove_file(unneeded);
+            }
             write(&partial.subdirectory.snapshot(snapshot.partition()), &snapshot.to_bytes())?;
         }
-        write(&partial.subdirectory.0.join(MANIFEST), manifest.encode().as_bytes())?;
+        write(&partial.subdirectory.0.join(MANIFEST), manifest.encode(signer)?.as_bytes())?;
         fs_err::File::open(&partial.subdirectory.0)?.sync_all()?;
         fs_err::rename(&partial.subdirectory.0, self.subdirectory(manifest.number).0)?;
         // Sync the parent too, because the backup directory may itself have just been created.
@@ -134,6 +141,10 @@ impl BackupDirectory {
 impl Subdirectory {
     pub fn records(&self, partition: PartitionId) -> PathBuf {
         self.0.join(format!("{}.records", partition.0))
+    }
+
+    pub fn progress(&self, partition: PartitionId) -> PathBuf {
+        self.0.join(format!("{}.progress", partition.0))
     }
 
     pub fn snapshot(&self, partition: PartitionId) -> PathBuf {

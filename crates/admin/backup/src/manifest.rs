@@ -1,24 +1,35 @@
 //! A backup's manifest. It names every file that a restore needs, so a restore never reads an
 //! earlier manifest.
 
-use config::{Policy, Serial};
+use config::{DocumentSigner, DocumentVerifier, Policy, Serial};
 use ledger::{ArchiveDigest, BackupCut};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use uuid::Uuid;
-use xxhash_rust::xxh3::xxh3_64;
 
+use crate::hash::{Sha256, from_hex, to_hex};
 use crate::old_nodes::Address;
 
 const FORMAT: u64 = 2;
+const SIGNED_AS: &str = "backup manifest";
+
+/// Whose signature a manifest must have.
+#[derive(Clone, Debug)]
+pub enum Trust {
+    Signer(DocumentVerifier),
+    /// The signature is not checked, so damage is found and a forgery is not.
+    Anyone,
+}
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Manifest {
     pub number: u32,
     pub cluster: Uuid,
-    /// When the backup began, by the clock of the machine that took it. The backup contains
-    /// everything that was acknowledged before then.
+    /// When the backup began, by the earlier of the ledger's clock and that of the machine that took
+    /// it. The backup contains everything that was acknowledged before then.
     pub begun_at: String,
+    /// The certificate that signed this. It is only a claim until the signature has been checked.
+    pub signer: Serial,
     /// The fingerprint of the placement key, which identifies a ledger even across restores.
     pub(crate) ledger: u32,
     /// The authority's certificate, as PEM.
@@ -46,6 +57,8 @@ pub(crate) struct Increment {
     pub backup: u32,
     /// The offset at which these records end in each partition's archive.
     pub ends: Vec<u64>,
+    /// The SHA-256 of each partition's file.
+    pub hashes: Vec<String>,
 }
 
 impl Manifest {
@@ -68,15 +81,17 @@ impl Manifest {
         self.bytes().saturating_sub(self.increments.iter().nth_back(1).map_or(0, Increment::bytes))
     }
 
-    pub(crate) fn encode(&self) -> String {
+    pub(crate) fn encode(&self, signer: &DocumentSigner) -> Result<String, config::Error> {
         let backup = json!(self);
-        format!(
-            "{:#}\n",
-            json!({ "format": FORMAT, "checksum": checksum(backup.to_string()), "backup": backup })
-        )
+        let text = backup.to_string();
+        let (checksum, signature) = (Sha256::of(&text), signer.sign(SIGNED_AS, text.as_bytes())?);
+        let file = json!({
+            "format": FORMAT, "checksum": checksum, "signature": to_hex(&signature), "backup": backup
+        });
+        Ok(format!("{file:#}\n"))
     }
 
-    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, String> {
+    pub(crate) fn decode(bytes: &[u8], trust: &Trust) -> Result<Self, String> {
         let file: Value =
             serde_json::from_slice(bytes).map_err(|error| format!("it is damaged: {error}"))?;
         if file["format"] != FORMAT {
@@ -86,12 +101,29 @@ impl Manifest {
             ));
         }
         let manifest = Self::deserialize(&file["backup"]).ok().filter(Self::is_well_formed);
-        let is_sound = file["checksum"] == checksum(file["backup"].to_string());
-        manifest.filter(|_| is_sound).ok_or_else(|| "it does not match its checksum".to_owned())
+        let text = file["backup"].to_string();
+        let manifest = manifest
+            .filter(|_| file["checksum"] == Sha256::of(&text))
+            .ok_or("it does not match its checksum")?;
+        let Trust::Signer(verifier) = trust else { return Ok(manifest) };
+        let signature = file["signature"].as_str().and_then(from_hex).unwrap_or_default();
+        let (claimed, trusted) = (manifest.signer, &verifier.certificate);
+        if verifier.accepts(SIGNED_AS, text.as_bytes(), &signature) {
+            Ok(manifest)
+        } else if claimed == trusted.serial {
+            Err("it does not match its signature, so it has been altered".into())
+        } else {
+            Err(format!(
+                "it is not signed with the certificate {} of {}, and names {claimed} instead. If you \
+                 trust that one, and its key has never been stolen, give its file with --signer",
+                trusted.serial, trusted.identity
+            ))
+        }
     }
 
     fn is_well_formed(&self) -> bool {
-        let is_whole = |increment: &Increment| increment.ends.len() == self.partitions.len();
+        let is_whole =
+            |it: &Increment| [it.ends.len(), it.hashes.len()] == [self.partitions.len(); 2];
         let grows = |pair: &[Increment]| {
             pair[0].ends.iter().zip(&pair[1].ends).all(|(one, next)| one <= next)
         };
@@ -105,7 +137,7 @@ impl Manifest {
 impl PartitionEntry {
     pub fn of(snapshot: &BackupCut) -> Self {
         Self {
-            snapshot_checksum: checksum(snapshot.to_bytes()),
+            snapshot_checksum: Sha256::of(snapshot.to_bytes()),
             archive_digest: snapshot.archive_digest(),
         }
     }
@@ -115,8 +147,4 @@ impl Increment {
     fn bytes(&self) -> u64 {
         self.ends.iter().sum()
     }
-}
-
-pub(crate) fn checksum(bytes: impl AsRef<[u8]>) -> String {
-    format!("{:016x}", xxh3_64(bytes.as_ref()))
 }

@@ -1,14 +1,15 @@
 //! `meridian backup`
 
 use std::num::{NonZeroU16, NonZeroU64};
-use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Result;
-use backup::{BackupDirectory, Checked, Contents, Defect, Manifest, Options, Taken};
+use anyhow::{Context, Result};
+use backup::{BackupDirectory, Checked, Contents, Defect, Manifest, Options, Taken, Trust};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use config::Site;
+use config::{Cluster, DocumentVerifier, Site};
 use serde_json::{Value, json};
+use service::Caller;
 
 use crate::arguments::ClusterArgs;
 use crate::progress::Progress;
@@ -17,11 +18,12 @@ use crate::report::Report;
 const AFTER_HELP: &str = "\
 A backup contains every transfer that was acknowledged before the backup began, and never one leg
 without the other. It also contains the cluster's placement key, so protect it as you would a node's
-disk. `meridian restore` creates a new cluster from a backup.
+disk. The operator who takes it signs it, and it is accepted only with that operator's certificate.
+`meridian restore` creates a new cluster from a backup.
 
 Example:
   meridian backup take --to /backups/prod --cluster cluster.json
-  meridian backup check /backups/prod";
+  meridian backup check /backups/prod --cluster cluster.json";
 
 /// Back up the ledger while it is running, and check backups offline
 #[derive(clap::Args)]
@@ -44,13 +46,16 @@ enum Action {
         directory: PathBuf,
     },
     /// Read a whole backup and check that a consistent ledger can be restored from it. This needs
-    /// no cluster
+    /// no running cluster
     #[command(after_help = AFTER_HELP)]
     Check {
         #[arg(value_name = "DIR")]
         directory: PathBuf,
         #[command(flatten)]
         which: BackupChoice,
+        /// The cluster file, whose operator must have signed the backup
+        #[arg(long, env = "MERIDIAN_CLUSTER", value_name = "FILE")]
+        cluster: Option<PathBuf>,
     },
 }
 
@@ -80,18 +85,45 @@ pub struct BackupChoice {
     /// The backup's number [default: the newest]
     #[arg(long, value_name = "N")]
     backup: Option<u32>,
+    /// The certificate of the operator who took the backup [default: your own]
+    #[arg(long, value_name = "FILE")]
+    signer: Option<PathBuf>,
+    /// Do not check the signature, because that certificate is lost. A forged backup then passes
+    #[arg(long, conflicts_with = "signer")]
+    any_signer: bool,
+    /// Your own certificate is this operator's, in the `operator` directory next to the cluster file
+    #[arg(long = "as", env = "MERIDIAN_OPERATOR", value_name = "NAME")]
+    acting_as: Option<ledger::OperatorName>,
 }
 
 impl BackupChoice {
+    fn trust(&self, cluster_file: Option<&Path>) -> Result<Trust> {
+        if self.any_signer {
+            eprintln!("warning: the signature is not checked, so a forged backup would pass");
+            return Ok(Trust::Anyone);
+        }
+        let own = || -> Result<PathBuf> {
+            let file = cluster_file.context("there is no cluster file to take it from")?;
+            let cluster = Cluster::load(file)?.acting_as(self.acting_as.unwrap_or_default());
+            Ok(cluster.credentials(Caller::Operator)?.cert.clone())
+        };
+        let file = self.signer.clone().map_or_else(own, Ok);
+        file.and_then(|file| Ok(Trust::Signer(DocumentVerifier::load(&file)?)))
+            .context("give the certificate of the operator who took the backup with --signer")
+    }
+
     /// Checks the backup, and calls `then` if it is sound. A defect is reported with exit status 1.
+    /// The signer is by default the operator of `cluster_file`.
     pub fn if_sound(
         &self,
         directory: &BackupDirectory,
+        cluster_file: Option<&Path>,
         then: impl FnOnce(Checked, backup::Progress) -> Result<Report>,
     ) -> Result<Report> {
-        let (number, progress) = (directory.choose(self.backup)?, Progress::start());
+        let (number, trust) = (directory.choose(self.backup)?, self.trust(cluster_file)?);
+        let progress = Progress::start();
         let show = |line: &str| progress.show(line);
-        match directory.check(number, &show) {
+        match directory.check(number, &trust, &show) {
             Ok(checked) => then(checked, &show),
             Err(error) => {
                 let defect @ Defect { path, what } = &error.downcast()?;
@@ -108,8 +140,8 @@ pub fn run(Args { action }: Args) -> Result<Report> {
     match action {
         Action::Take(args) => take(args),
         Action::List { directory } => list(&BackupDirectory::new(&directory)),
-        Action::Check { directory, which } => {
-            which.if_sound(&BackupDirectory::new(&directory), |checked, _| {
+        Action::Check { directory, which, cluster } => {
+            which.if_sound(&BackupDirectory::new(&directory), cluster.as_deref(), |checked, _| {
                 let (json, text) = describe(&checked);
                 Ok(Report::new(&json, text))
             })
@@ -124,10 +156,13 @@ fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Rep
     let options =
         Options { full, bytes_per_second, site, timeout: Duration::from_secs(timeout.into()) };
     let (started, progress) = (Instant::now(), Progress::start());
-    let Taken { manifest, why_full } =
-        backup::take(&cluster.load()?, &BackupDirectory::new(&to), options, &|line| {
-            progress.show(line)
-        })?;
+    let Taken { manifest, why_full } = backup::take(
+        &cluster.load()?,
+        &BackupDirectory::new(&to),
+        options,
+        SystemTime::now(),
+        &|line| progress.show(line),
+    )?;
     let (seconds, mut json) = (started.elapsed().as_millis() as f64 / 1e3, summary(&manifest));
     let mut text = format!(
         "Took backup {} in {seconds:.1} s: {}.\nIt contains everything that was acknowledged \
@@ -144,7 +179,7 @@ fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Rep
 }
 
 fn list(directory: &BackupDirectory) -> Result<Report> {
-    let row = |number| match directory.manifest(number) {
+    let row = |number| match directory.manifest(number, &Trust::Anyone) {
         Ok(manifest) => (
             summary(&manifest),
             format!("{number:>6}  {}  {}\n", manifest.begun_at, size(&manifest)),
@@ -178,6 +213,7 @@ fn summary(manifest: &Manifest) -> Value {
         "backup": manifest.number,
         "cluster": manifest.cluster,
         "begun_at": manifest.begun_at,
+        "signer": manifest.signer,
         "builds_on": manifest.builds_on(),
         "bytes": manifest.bytes(),
         "new_bytes": manifest.new_bytes(),

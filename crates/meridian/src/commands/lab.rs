@@ -219,10 +219,16 @@ impl LabDirectory {
 }
 
 fn restore(from: &Path, which: &BackupChoice, directory: LabDirectory) -> Result<Report> {
-    which.if_sound(&backup::BackupDirectory::new(from), |checked, progress| {
-        Lab::at(&directory.dir, &current_exe()?)?.restore_backup(checked, progress)?;
-        up(Up { directory, accounts: None, sample: None, shape: Shape::default() })
-    })
+    let lab = Lab::at(&directory.dir, &current_exe()?)?;
+    let cluster_file = Some(lab.cluster_file()).filter(|file| file.exists());
+    which.if_sound(
+        &backup::BackupDirectory::new(from),
+        cluster_file.as_deref(),
+        |checked, progress| {
+            lab.restore_backup(checked, progress)?;
+            up(Up { directory, accounts: None, sample: None, shape: Shape::default() })
+        },
+    )
 }
 
 fn up(Up { directory, accounts, sample, shape }: Up) -> Result<Report> {

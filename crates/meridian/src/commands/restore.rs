@@ -61,7 +61,7 @@ pub fn run(
     let predecessor = succeeds.as_deref().map(Cluster::load).transpose()?;
     let file = dir.join("cluster.json");
     anyhow::ensure!(!file.exists(), "{} exists; restore into a new directory", file.display());
-    which.if_sound(&BackupDirectory::new(&from), |checked, progress| {
+    which.if_sound(&BackupDirectory::new(&from), succeeds.as_deref(), |checked, progress| {
         let (mut json, text) = describe(&checked);
         let destination = Destination {
             file: &file,

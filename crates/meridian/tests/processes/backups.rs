@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
 
 use client::Endpoint;
 use futures_util::future::join_all;
@@ -16,6 +16,7 @@ use crate::harness::{LIGHT_LOAD, TIMEOUT, TestDir, https, member, until};
 use crate::recovery::block_on;
 
 const TAKE: &str = "backup take --to backups --cluster lab.json";
+const CHECK: &str = "backup check backups --cluster lab.json";
 const ELSEWHERE: &str = "--dir new --site-a h1,h2,h3 --site-b h4,h5,h6 --witness h7";
 const ID: &str = "--id 0c0ffee0-0000-4000-8000-00000000000";
 
@@ -105,7 +106,7 @@ fn a_restored_ledger_finishes_the_admin_operations_that_were_under_way_at_its_cu
     let count = |contents: &Value, kind: &str| contents[kind].as_u64().unwrap();
     let take = || {
         dir.succeed(TAKE);
-        dir.succeed("backup check backups")["contents"].clone()
+        dir.succeed(CHECK)["contents"].clone()
     };
     let (cluster, openings) = (dir.cluster(), count(&take(), "audit_entries"));
     let (is_done, mut fundings) = (AtomicBool::new(false), 0);
@@ -186,7 +187,7 @@ fn after_a_restore_of_an_earlier_backup_the_next_builds_on_no_other_history() {
     pay(&dir, 1, 31);
     let third = dir.succeed(TAKE);
     assert!(third["builds_on"] == json!([]) && third["why_full"].is_string(), "{third}");
-    assert_eq!(dir.succeed("backup check backups")["contents"]["transfers"], 1);
+    assert_eq!(dir.succeed(CHECK)["contents"]["transfers"], 1);
 }
 
 #[test]
@@ -234,8 +235,9 @@ fn empty_nodes_copy_the_restored_ledger_from_the_one_that_has_it_and_never_boots
     let dir = TestDir::new();
     dir.succeed("lab up --dir . --sample 100");
     dir.succeed(TAKE);
-    let checked =
-        backup::BackupDirectory::new(&dir.path().join("backups")).check(1, &|_| ()).unwrap();
+    let checked = backup::BackupDirectory::new(&dir.path().join("backups"))
+        .check(1, &backup::Trust::Anyone, &|_| ())
+        .unwrap();
     dir.lab().restore_backup(checked, &|_| ()).unwrap();
     for node in ["a", "b1", "b3"] {
         dir.succeed(&format!("lab wipe {node} --dir ."));
@@ -280,7 +282,7 @@ fn whatever_is_wrong_with_a_backup_is_named_and_nothing_is_restored_from_it() {
         let sound = fs::read(&file).unwrap();
         for spoil in [flip, truncate, remove].iter().skip(if sound.is_empty() { 2 } else { 0 }) {
             spoil(&file);
-            let (status, report) = dir.spawn("backup check backups").finish();
+            let (status, report) = dir.spawn(CHECK).finish();
             assert!(
                 status == Some(1) && file.ends_with(report["file"].as_str().unwrap()),
                 "{file:?}: {report}"
@@ -298,13 +300,84 @@ fn whatever_is_wrong_with_a_backup_is_named_and_nothing_is_restored_from_it() {
     assert_eq!(["a1", "a2"].map(has_data), [true, false]);
 }
 
+fn sha256(bytes: impl AsRef<[u8]>) -> String {
+    let hash = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, bytes.as_ref());
+    hash.as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+#[test]
+fn a_forged_backup_is_refused_and_no_later_backup_builds_on_it() {
+    let dir = three_banks();
+    dir.succeed("certs issue --operator alice --cluster lab.json");
+    let is_refused = |command: &str, why: &str| {
+        let (status, report) = dir.spawn(command).finish();
+        assert!(status == Some(1) && report["defect"].as_str().unwrap().contains(why), "{report}");
+    };
+    let restore = format!("restore --from backups --succeeds lab.json --rehearsal {ELSEWHERE}");
+
+    // Another operator's backup is accepted only on request, and is built on until her revocation.
+    dir.succeed(&format!("{TAKE} --as alice"));
+    is_refused(CHECK, "is not signed with");
+    dir.succeed(&format!("{CHECK} --signer operator/alice.pem"));
+    assert_eq!(dir.succeed(TAKE)["builds_on"], json!([1]));
+    dir.succeed(&format!("{TAKE} --as alice"));
+    dir.succeed("certs revoke --operator alice --cluster lab.json");
+    assert_eq!(dir.succeed(TAKE)["builds_on"], json!([]));
+
+    // The forger takes the revocation out, and mends the checksum.
+    let path = dir.path().join("backups/000004/manifest.json");
+    let mut file: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    file["backup"]["policy"]["revoked"] = json!({});
+    file["checksum"] = sha256(file["backup"].to_string()).into();
+    fs::write(&path, file.to_string()).unwrap();
+    is_refused(CHECK, "does not match its signature");
+    is_refused(&restore, "does not match its signature");
+    assert!(!dir.path().join("new").exists());
+    dir.refuse("backup check backups", "--signer");
+    assert_eq!(dir.succeed("backup check backups --any-signer")["contents"]["revocations"], 0);
+    assert_eq!(dir.succeed(TAKE)["builds_on"], json!([]));
+}
+
+/// The two histories differ in one amount, so the records that are swapped in pass their CRCs.
+#[test]
+fn records_that_are_swapped_after_the_check_are_not_restored() {
+    let dir = three_banks();
+    dir.succeed(TAKE);
+    pay(&dir, 1, 31);
+    dir.succeed("backup take --to other --cluster lab.json");
+    dir.succeed("lab restore --from backups --dir .");
+    pay(&dir, 1, 30);
+    dir.succeed(&format!("{TAKE} --full"));
+    let backups = backup::BackupDirectory::new(&dir.path().join("backups"));
+    let checked = backups.check(2, &backup::Trust::Anyone, &|_| ()).unwrap();
+    for name in (0..dir.cluster().partitions.get()).map(|it| format!("{it}.records")) {
+        let [from, to] =
+            ["other/000001", "backups/000002"].map(|it| dir.path().join(it).join(&name));
+        fs::copy(from, to).unwrap();
+    }
+    let error = dir.lab().restore_backup(checked, &|_| ()).unwrap_err();
+    assert!(error.is::<backup::Defect>(), "{error}");
+}
+
+#[test]
+fn an_admin_host_whose_clock_is_ahead_does_not_date_a_backup_after_a_transfer_that_it_lacks() {
+    let dir = three_banks();
+    let (backups, ahead) = (
+        backup::BackupDirectory::new(&dir.path().join("backups")),
+        SystemTime::now() + Duration::from_secs(1800),
+    );
+    let taken = backup::take(&dir.cluster(), &backups, Default::default(), ahead, &|_| ()).unwrap();
+    let later = pay(&dir, 1, 30);
+    assert!(taken.manifest.begun_at.as_str() <= later["time"].as_str().unwrap(), "{later}");
+}
+
 #[test]
 fn a_restore_beside_a_cluster_that_still_answers_is_refused_unless_it_is_a_rehearsal() {
     let dir = three_banks();
     dir.succeed(TAKE);
     let restore = |how| format!("restore --from backups {how} {ELSEWHERE}");
     dir.succeed("lab kill b --dir .");
-    for how in ["--succeeds lab.json", "--new-authority"] {
+    for how in ["--succeeds lab.json", "--new-authority --signer operator/operator.pem"] {
         dir.refuse(&restore(how), "the old cluster still answers (a1 at");
         assert!(!dir.path().join("new").exists());
     }
@@ -322,9 +395,12 @@ fn a_restore_needs_only_a_backup_and_the_offline_files_and_does_not_copy_the_aut
     for name in ["lab.json", "ca.pem"] {
         fs::copy(old.join(name), vault.join(name)).unwrap();
     }
+    fs::copy(dir.cluster().operator.cert, vault.join("operator.pem")).unwrap();
     std::os::unix::fs::symlink(old.join("authority"), vault.join("authority")).unwrap();
     dir.succeed("lab down --dir .");
-    dir.succeed(&format!("restore --from backups --succeeds vault/lab.json {ELSEWHERE}"));
+    dir.succeed(&format!(
+        "restore --from backups --succeeds vault/lab.json --signer vault/operator.pem {ELSEWHERE}"
+    ));
 
     let new = config::Cluster::load(&old.join("new/cluster.json")).unwrap();
     assert!(
@@ -356,7 +432,7 @@ fn a_backup_survives_node_failures_and_an_interrupted_one_damages_nothing() {
     until(|| copied() > 0);
     dir.refuse(TAKE, "another backup");
     drop(interrupted);
-    assert_eq!(dir.succeed("backup check backups")["backup"], 1);
+    assert_eq!(dir.succeed(CHECK)["backup"], 1);
 
     let (left, resumed) = (copied(), dir.spawn(&slowly));
     until(|| copied() > left);
@@ -364,6 +440,6 @@ fn a_backup_survives_node_failures_and_an_interrupted_one_damages_nothing() {
     dir.succeed("lab pause b1 --dir .");
     assert_eq!(resumed.finish().1["backup"], 2);
     dir.succeed("lab up --dir .");
-    assert_eq!(dir.succeed("backup check backups")["contents"]["accounts"], 201_000);
+    assert_eq!(dir.succeed(CHECK)["contents"]["accounts"], 201_000);
     load.keeps_the_promises();
 }

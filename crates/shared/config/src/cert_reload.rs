@@ -83,7 +83,7 @@ fn versions(Credentials { cert, key }: &Credentials) -> Versions {
     })
 }
 
-fn read(Credentials { cert, key }: &Credentials) -> Result<Arc<CertifiedKey>, Error> {
+pub(crate) fn read(Credentials { cert, key }: &Credentials) -> Result<Arc<CertifiedKey>, Error> {
     let secret = PrivateKeyDer::from_pem_file(key).of_file("read the key", key)?;
     let pair = CertifiedKey::from_der(vec![certificate::read(cert)?], secret, &provider());
     pair.map(Arc::new).of_file("use the key", key)

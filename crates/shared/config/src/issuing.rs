@@ -91,7 +91,7 @@ impl Cluster {
     }
 
     fn record_issued(&self, serial: Serial, cert: &str) -> Result<(), Error> {
-        replace_unsynced(&self.issued_dir().join(format!("{serial}.pem")), cert, PUBLIC)
+        replace_unsynced(&self.issued_file(serial), cert, PUBLIC)
     }
 
     pub(crate) fn issue_by(
@@ -135,6 +135,11 @@ impl Cluster {
     /// Selects the operator whose certificate is used. This does not change the cluster file.
     pub fn acting_as(self, name: OperatorName) -> Self {
         Self { acting_operator: Some(self.files_of_operator(name)), ..self }
+    }
+
+    /// The copy of the certificate with this serial number, if it was issued from this directory.
+    pub fn issued_file(&self, serial: Serial) -> PathBuf {
+        self.issued_dir().join(format!("{serial}.pem"))
     }
 
     /// Returns every certificate that was issued from this directory, sorted by holder and then by

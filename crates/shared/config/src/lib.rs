@@ -32,6 +32,7 @@ mod policy;
 mod policy_file;
 #[cfg(feature = "authority")]
 mod restore;
+mod signature;
 mod tls;
 
 #[cfg(feature = "authority")]
@@ -53,4 +54,5 @@ pub use policy::{
     Versioned,
 };
 pub use policy_file::PolicyFile;
+pub use signature::{DocumentSigner, DocumentVerifier};
 pub use tls::anonymous_api_tls;
