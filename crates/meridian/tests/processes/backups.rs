@@ -1,6 +1,7 @@
 //! Tests taking, checking and restoring backups, including damaged backups and operators' mistakes.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -407,6 +408,10 @@ fn a_restore_needs_only_a_backup_and_the_offline_files_and_does_not_copy_the_aut
         new.directory().join("authority").is_symlink()
             && new.api_client_tls(Caller::Operator).is_ok()
     );
+    for node in &new.nodes {
+        let mode = fs::metadata(&node.data).unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "other users can read the data of {}", node.name);
+    }
     let policy = config::PolicyFile::open(&new.node("witness").unwrap().data).unwrap().current();
     for node in dir.cluster().nodes {
         assert!(

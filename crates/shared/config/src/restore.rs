@@ -1,7 +1,8 @@
 //! Creates the files of a new cluster that is restored from another cluster's backup.
 
-use std::fs;
-use std::os::unix::fs::symlink;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::Path;
 
 use ledger::Placement;
@@ -52,6 +53,21 @@ impl Cluster {
         cluster.write_key_and_save(placement.key)
     }
 
+    /// Makes a restored cluster's files durable. Keys and certificates are written without a sync,
+    /// and so are the names of the directories that hold them.
+    pub fn sync(&self) -> Result<(), Error> {
+        let directory = self.directory();
+        for name in ["authority", "issued", "members", "nodes", "operator", "sites"] {
+            sync_tree(&directory.join(name)).of_file("sync", &directory.join(name))?;
+        }
+        // The restore made no directory that it cannot open, or that is on another file system.
+        let device = |file: &File| file.metadata().map(|it| it.dev()).ok();
+        let own = device(&File::open(directory).of_file("sync", directory)?);
+        let opened = directory.ancestors().map_while(|it| File::open(it).ok());
+        let mut above = opened.take_while(|it| device(it) == own);
+        above.try_for_each(|it| it.sync_all()).of_file("sync", directory)
+    }
+
     /// Copies the predecessor's certificate authority, and its operators' and members' files. A
     /// missing certificate or key is skipped, since it may have been given to its holder or lost in
     /// the disaster.
@@ -89,6 +105,19 @@ impl Cluster {
         }
         Ok(())
     }
+}
+
+/// Follows no symbolic link.
+fn sync_tree(path: &Path) -> io::Result<()> {
+    match fs::symlink_metadata(path) {
+        Ok(found) if found.is_dir() => {
+            fs::read_dir(path)?.try_for_each(|entry| sync_tree(&entry?.path()))?
+        }
+        Ok(found) if found.is_file() => {}
+        Err(cause) if cause.kind() != io::ErrorKind::NotFound => return Err(cause),
+        _ => return Ok(()),
+    }
+    File::open(path)?.sync_all()
 }
 
 fn copy(from: &Path, to: &Path, mode: u32) -> Result<(), Error> {
