@@ -25,6 +25,8 @@ use super::api::{self, Backend, Responder};
 pub const CALLS_MAX: usize = 16_384;
 /// The settlement time of every transfer.
 pub const TIME: Timestamp = Timestamp(1_767_225_600_042);
+/// The only partition with an archive, which gives as many bytes as are asked for.
+pub const ENDLESS: ledger::PartitionId = ledger::PartitionId(999);
 pub const LOSS: Loss = Loss::Since(1_767_225_600);
 
 /// Account 1 is member 7's and holds 1,000. Accounts 2 to 9 are member 8's, and empty.
@@ -191,10 +193,10 @@ impl Backend for State {
 
     fn records(
         &self,
-        _: ledger::PartitionId,
-        _: std::ops::Range<ledger::ArchiveOffset>,
+        partition: ledger::PartitionId,
+        wanted: std::ops::Range<ledger::ArchiveOffset>,
     ) -> Option<Vec<u8>> {
-        None
+        (partition == ENDLESS).then(|| vec![0; (wanted.end.0 - wanted.start.0) as usize])
     }
 
     fn submit(&self, caller: Caller, calls: Vec<(Call, Responder)>) {
