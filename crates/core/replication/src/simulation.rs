@@ -238,7 +238,7 @@ impl Replicator {
 /// The term, the vote and the witness's position in a `GroupWrite::state`.
 pub fn stored_ballot(state: Option<&[u8]>, of_witness: bool) -> (u64, Option<NodeId>, LogId) {
     if of_witness {
-        let WitnessState { term, vote, position } = decode(state);
+        let WitnessState { term, vote, position, .. } = decode(state);
         return (term, vote, position);
     }
     let GroupState { term, vote, .. } = decode(state);

@@ -4,17 +4,17 @@
 //! A dry run changes nothing, so one simulation can afford hundreds of them, each with a different
 //! list of lost machines, whereas it makes only a few real recoveries.
 
-use ledger::PartitionId;
+use ledger::{Epoch, PartitionId};
 use node::Time;
 use recovery::{Folders, Plan, Refusal};
 use replication::offline::LogSummary;
-use replication::{NodeId, Site};
+use replication::{LogId, NodeId, Site};
 use uuid::Uuid;
 
 use super::command::roster;
 use crate::coverage::Seen;
 use crate::failure::check;
-use crate::invariants::group;
+use crate::invariants::{Reference, group};
 use crate::nodes::{A, B, Nodes, W, name};
 use crate::world::World;
 
@@ -110,6 +110,11 @@ impl World<'_> {
                 continue;
             }
             let saved = &self.invariants.saved_in_site[site as usize];
+            if let Ok(plan) = plan
+                && !saved.is_empty()
+            {
+                self.check_cut(plan, saved);
+            }
             for (partition, &last) in self.partitions().zip(saved) {
                 let is_kept = match plan {
                     Ok(plan) => kept_log(plan, partition).is_some_and(|log| log.holds(last)),
@@ -126,12 +131,30 @@ impl World<'_> {
         }
     }
 
+    /// Checks that the plan keeps every epoch that the logs had committed when they ended in these
+    /// entries, since its transfers may have been acknowledged.
+    fn check_cut(&self, plan: &Plan, lasts: &[LogId]) {
+        let cut = plan.start.topology.log_cuts().last().expect("a recovery adds one");
+        let dropped = Epoch(cut.last_epoch).next();
+        let had_it = |(reference, last): (&Reference, &LogId)| {
+            reference.index_closing(dropped).is_some_and(|index| index <= last.index)
+        };
+        check!(
+            !self.invariants.references().iter().zip(lasts).all(had_it),
+            "a recovery would drop epoch {dropped}, which the logs had committed by {lasts:?}"
+        );
+    }
+
     pub fn check_dry_run(&mut self, plan: &Plan, survivors: Nodes) {
         let safe_before = match &plan.risk {
             Some(risk) => self.true_time_of(risk.since),
             None if survivors.iter().any(|node| self.is_rolled_back(node)) => return,
             None => Time::MAX,
         };
+        let promised = |partition| self.invariants.committed_before(partition, safe_before);
+        if let Some(promised) = self.partitions().map(promised).collect::<Option<Vec<_>>>() {
+            self.check_cut(plan, &promised);
+        }
         for partition in self.partitions() {
             let kept = kept_log(plan, partition);
             let holds = |last| kept.as_ref().is_some_and(|kept| kept.holds(last));

@@ -12,6 +12,7 @@ use node::{Input, Message};
 use service::{Call, Caller, Reply};
 
 use super::helpers::{P0, append};
+use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
 use crate::failure::check;
 use crate::nodes::*;
 use crate::world::World;
@@ -33,6 +34,7 @@ macro_rules! known_issues {
 }
 
 known_issues![
+    recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
     corrupt_epoch_number_does_not_spread => "the leader has taken the epoch",
     node_with_a_corrupt_balance_does_not_report_it => "b3 has reported a wrong balance",
     corrupt_receipt_does_not_stop_a_restart => "differs from the reference's",
@@ -83,4 +85,11 @@ fn corrupt_receipt_does_not_stop_a_restart(world: &mut World) {
     world.restart(ALL);
     world.resume();
     world.expect_service();
+}
+
+/// Site A's disks would be the same if site B had stored the entry and answered `settled`. Only site B
+/// and the witness knew which it was.
+fn recovery_without_the_witness_does_not_pay_a_declined_transfer(world: &mut World) {
+    let declined = decline_at_b_what_a_has_logged(world);
+    expect_it_to_stay_unpaid(world, declined, B | W);
 }

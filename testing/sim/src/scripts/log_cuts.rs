@@ -4,11 +4,12 @@
 use ledger::{DeclineReason, Epoch, Outcome, PartitionId, Transfer};
 use node::CallId;
 use recovery::Plan;
+use replication::simulation::PacketKind;
 use replication::{LogCut, Site};
 use service::{Call, Caller};
 
 use super::degraded::cut_off_site_b;
-use super::helpers::{P0, P1, P2, append};
+use super::helpers::{P0, P1, P2, append, raft};
 use super::recoveries::recover;
 use super::scripts;
 use crate::clock::{WallClock, ms};
@@ -29,7 +30,83 @@ scripts![
     recovery_drops_the_receipts_of_entries_that_another_log_has_lost,
     recovery_does_not_trust_a_lookup_in_an_archive_that_it_gave_up,
     recovery_gives_up_a_checkpoint_between_the_stable_epoch_and_the_cut,
+    recovery_does_not_pay_a_transfer_that_the_lost_site_declined,
+    recovery_does_not_pay_a_declined_transfer_after_the_lost_site_changed_leaders,
+    recovery_keeps_a_last_entry_that_the_lost_site_took_over,
 ];
+
+fn recovery_does_not_pay_a_transfer_that_the_lost_site_declined(world: &mut World) {
+    let declined = decline_at_b_what_a_has_logged(world);
+    expect_it_to_stay_unpaid(world, declined, B);
+}
+
+/// The witness's position is then several terms past the one in which the logs part.
+fn recovery_does_not_pay_a_declined_transfer_after_the_lost_site_changed_leaders(
+    world: &mut World,
+) {
+    let declined = decline_at_b_what_a_has_logged(world);
+    for _ in 0..6 {
+        let leader = world.leader(P0).expect("site B serves");
+        world.restart(leader.into());
+        world.wait_about_a_second();
+        world.pay_until_settled(B1);
+    }
+    expect_it_to_stay_unpaid(world, declined, B);
+}
+
+/// Site A's disks are as they are in the scripts above, but here site B had the entry too.
+fn recovery_keeps_a_last_entry_that_the_lost_site_took_over(world: &mut World) {
+    world.quiesce();
+    world.hold(|packet| raft(packet, B, A) && packet.kind() != Some(PacketKind::Append));
+    let transfer = world.clients.workload.probe_transfer(P0);
+    send(world, A1, transfer);
+    world.wait(30..=40);
+    world.cut(A, B | W);
+    world.expect_service_at(B);
+    let decision = world.decision(transfer.id).map(|(_, decision)| decision);
+    let log = world.p0_replica(A1);
+    world.require(
+        "only site B has decided it",
+        decision.is_some() && log.committed < log.last.index,
+    );
+    world.kill(B);
+    world.repair_links();
+    recover(world, B);
+    let kept = world.decision(transfer.id).map(|(_, decision)| decision);
+    check!(kept == decision, "{decision:?} has become {kept:?}");
+    world.resume();
+}
+
+/// Site A logs a transfer just before it is cut off. Site B spends the money on another, and then
+/// declines the first.
+pub fn decline_at_b_what_a_has_logged(world: &mut World) -> Transfer {
+    world.quiesce();
+    let balance = probe_balance(world, P0) as u64;
+    let [first, other] =
+        [(); 2].map(|()| world.clients.workload.spend_probe_account(P0, P1, balance));
+    world.hold(|packet| append(packet, A, B));
+    send(world, A1, first);
+    world.wait(30..=40);
+    world.cut(A, B | W);
+    world.expect_voters(B);
+    for transfer in [other, first] {
+        let call = send(world, B1, transfer);
+        world.reach("site B answers", |world| world.is_answered(call));
+    }
+    let outcome = world.decision(first.id).map(|(_, decision)| decision.outcome);
+    world.require("site B has declined it", matches!(outcome, Some(Outcome::Declined(_))));
+    first
+}
+
+/// The simulated members resend what they were told to, so this looks before they can.
+pub fn expect_it_to_stay_unpaid(world: &mut World, declined: Transfer, lost: Nodes) {
+    world.kill(lost);
+    world.repair_links();
+    recover(world, lost);
+    let outcome = world.decision(declined.id).map(|(_, decision)| decision.outcome);
+    check!(outcome != Some(Outcome::Settled), "the recovery has paid a declined transfer");
+    world.resume();
+}
 
 /// The log of partition 0 skips the epoch of a declined transfer and the one before it, and the log
 /// of partition 1 ends with that transfer. If partition 0 could log a credit in the earlier epoch
@@ -216,7 +293,7 @@ fn recovery_does_not_trust_a_lookup_in_an_archive_that_it_gave_up(world: &mut Wo
 }
 
 /// Only b2 catches up in partition 0, and its checkpoint holds credits whose debits are lost. The
-/// command may be killed while it deletes that checkpoint.
+/// command may be killed while it gives that checkpoint up.
 fn recovery_gives_up_a_checkpoint_between_the_stable_epoch_and_the_cut(world: &mut World) {
     world.quiesce();
     fork_the_log_of_p1(world);
@@ -284,9 +361,11 @@ fn reconnect_all_but_p1(world: &mut World, to: Nodes) {
     world.reconnect(A, to);
 }
 
+/// The witness loses its disk too. Otherwise the recovery would cut the logs where they fork.
 fn lose_site_a(world: &mut World) {
     world.wait(500..=600);
     world.kill(A);
+    world.swap_disk(W.id(), BadDisk::Empty);
     world.hold(|_| false);
     world.reconnect(A, B);
 }

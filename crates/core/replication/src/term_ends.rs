@@ -1,0 +1,111 @@
+//! Where the latest terms of a group's committed log end. The witness stores this, and only a
+//! disaster recovery reads it.
+//!
+//! A leader that is cut off goes on logging requests that it can never commit. The other site may
+//! answer the same requests differently, and then be destroyed. The survivors' logs do not show
+//! whether their last entries were committed or replaced, and a recovery that kept replaced ones
+//! could pay a transfer that had been declined.
+//!
+//! Invariant: a term's end is recorded only once an entry of a later term has committed after it.
+//! Until then, another leader could still commit more of that term (figure 8 of the Raft paper).
+
+use serde::{Deserialize, Serialize};
+
+use crate::log::Log;
+use crate::log_id::LogId;
+
+/// How many the witness keeps for each group. It drops the oldest.
+const KEPT: usize = 32;
+/// How many a leader sends. The terms just before its own may have ended before the witness heard
+/// of them.
+const SENT: usize = 4;
+
+/// In the committed log, the entry after `last` has the term `next_term`.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct TermEnd {
+    pub last: LogId,
+    pub next_term: u64,
+}
+
+impl TermEnd {
+    /// The latest ones in a log that is committed through this index.
+    pub(crate) fn latest_in(log: &Log, committed: u64) -> Vec<Self> {
+        let ends = log.terms().windows(2).rev().filter(|pair| pair[1].index <= committed);
+        let end = |pair: &[LogId]| Self {
+            last: LogId { term: pair[0].term, index: pair[1].index - 1 },
+            next_term: pair[1].term,
+        };
+        ends.take(SENT).map(end).collect()
+    }
+
+    /// Whether this proves that the entry was never committed.
+    pub fn rules_out(self, entry: LogId) -> bool {
+        entry.term < self.next_term
+            && (entry.term > self.last.term || entry.index > self.last.index)
+    }
+}
+
+/// Oldest first. The unused places come before the others, and rule nothing out.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct TermEnds([TermEnd; KEPT]);
+
+impl TermEnds {
+    pub(crate) fn add(&mut self, end: TermEnd) {
+        if end > self.0[0] && !self.0.contains(&end) {
+            self.0[0] = end;
+            self.0.sort();
+        }
+    }
+
+    pub(crate) fn to_vec(self) -> Vec<TermEnd> {
+        self.0.into_iter().filter(|&end| end != TermEnd::default()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use raft::eraftpb::Entry;
+
+    use super::*;
+    use crate::log::config::Applied;
+
+    fn at(term: u64, index: u64) -> LogId {
+        LogId { term, index }
+    }
+
+    #[test]
+    fn only_an_entry_that_the_committed_log_cannot_hold_is_ruled_out() {
+        let end = TermEnd { last: at(4, 10), next_term: 7 };
+        let cases = [
+            ("the last of the term", at(4, 10), false),
+            ("one more of that term", at(4, 11), true),
+            ("an earlier term, before the end", at(3, 9), false),
+            ("an earlier term, after the end", at(3, 11), true),
+            ("a term that committed nothing", at(5, 9), true),
+            ("the next term", at(7, 11), false),
+            ("a later term", at(8, 12), false),
+        ];
+        for (case, entry, is_ruled_out) in cases {
+            assert_eq!(end.rules_out(entry), is_ruled_out, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_term_has_not_ended_until_an_entry_of_a_later_one_is_committed() {
+        let mut log = Log::after(Applied::placeholder(10));
+        for (term, index) in [(2, 11), (2, 12), (5, 13)] {
+            log.append(Entry { term, index, ..Entry::default() });
+        }
+        let last_known = |committed| TermEnd::latest_in(&log, committed)[0];
+        assert_eq!(last_known(12), TermEnd { last: at(0, 10), next_term: 2 });
+        assert_eq!(last_known(13), TermEnd { last: at(2, 12), next_term: 5 });
+    }
+
+    #[test]
+    fn the_witness_keeps_the_latest_ends_once_each() {
+        let end = |term| TermEnd { last: at(term, 10 * term), next_term: term + 1 };
+        let mut ends = TermEnds::default();
+        (1..=40).chain([40, 20, 3]).for_each(|term| ends.add(end(term)));
+        assert_eq!(ends.to_vec(), (9..=40).map(end).collect::<Vec<_>>());
+    }
+}

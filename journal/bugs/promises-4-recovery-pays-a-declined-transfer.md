@@ -1,0 +1,39 @@
+# promises-4: A disaster recovery paid a transfer that had been answered `declined`
+
+**Status:** Partly fixed. It remains if the witness's record is lost together with the site, where no fix is possible, and in two narrow cases below.
+
+## How it showed
+Site A logged a transfer just as it was cut off. Site B served alone, and declined the same transfer. Site B was then lost. The recovery kept A's last
+entries, and the transfer settled although nobody had sent it again. Its bank may have paid it under a new ID meanwhile.
+
+## Cause
+The recovery cut the logs at the last epoch that they all reached. That included entries which the other site's leaders had replaced.
+
+## Fix
+A leader now tells the witness where the last four committed terms of its log end, with each position that it sends. The witness keeps the last 32 for
+each group. The recovery cuts the logs before the first entry that these rule out, so the new ledger executes only epochs that the old one could have.
+An end is sent only once the next term has committed an entry, since until then a later leader could still commit more of it. An empty or older
+witness knows of fewer ends, and the recovery then keeps more, as it used to.
+
+**No fix is possible without the witness.** In both of these histories, site A's leaders log a transfer, and A is cut off before it hears anything more.
+
+1. Site B stored the entry. It takes over, commits it, and answers `settled`.
+2. Site B did not store it. It takes over, spends the money on another transfer, and answers `declined`.
+
+Site B and the witness are then destroyed. Site A's disks are the same in both. The first transfer is on disk in both sites and was acknowledged, so
+the recovery must keep it, and therefore keeps the second too.
+
+**Two cases remain with an intact witness,** found by reasoning and not run. One is more than 32 changes of leader in a partition since the logs parted. The other is
+a change of leader inside the serving site, which needs no witness if it has three voters, followed by the loss of that site before the next report, which is due every 250 ms.
+The other site must also have the deposed leader's last entries, and their epoch in every other log.
+
+## Tests
+- `recovery_does_not_pay_a_transfer_that_the_lost_site_declined`, and the same after six changes of leader. Without the fix both end in "the recovery has paid a declined transfer".
+- `recovery_keeps_a_last_entry_that_the_lost_site_took_over` is the first history, with the witness. Every dry run in the simulator now also checks that the cut keeps each epoch that it must.
+- `recovery_without_the_witness_does_not_pay_a_declined_transfer` is the second history, and is expected to fail.
+- Three scripts in `log_cuts.rs` need the recovery to keep a forked log, and two of them no longer reached that. All three now empty the witness first, and check what they did.
+- The reproduction still gets `declined` from site B, and the lookup after the recovery now finds no such transfer.
+
+## Cost
+The witness stores about 100 to 300 more bytes with each write of a group, and learns a few more log positions. The message to it, its stored state and the plan
+have new fields. Speed was not measured.
