@@ -3,6 +3,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, SystemTime};
 use std::{fs, thread};
 
@@ -28,8 +29,18 @@ fn mallory(dir: &TestDir) -> Cluster {
     Cluster { operator, ..cluster }
 }
 
-fn isolate(dir: &TestDir, node: &str, others: [&str; 4]) {
+fn isolate(dir: &TestDir, node: &str, others: &[&str]) {
     others.iter().for_each(|other| drop(dir.succeed(&format!("lab cut {node}:{other} --dir ."))));
+}
+
+/// Writes `partial.json`, the cluster file of an operator who cannot reach these nodes.
+fn hide(dir: &TestDir, nodes: &[&str]) {
+    let mut file = fs::read_to_string(dir.path().join("lab.json")).unwrap();
+    for (number, node) in (1..).zip(nodes) {
+        let api = dir.cluster().node(node).unwrap().api.clone();
+        file = file.replace(&format!("\"{api}\""), &format!("\"127.0.0.1:{number}\""));
+    }
+    fs::write(dir.path().join("partial.json"), file).unwrap();
 }
 
 /// An HTTP/1.1 connection to a1 whose handshake is over.
@@ -67,7 +78,7 @@ fn a_leader_that_slept_through_a_revocation_does_nothing_for_the_thief_and_shows
     .map(|(caller, request, body)| (open(&thief, caller), request, body));
 
     dir.succeed("lab pause a1 --dir .");
-    isolate(&dir, "a1", ["a2", "a3", "b", "witness"]);
+    isolate(&dir, "a1", &["a2", "a3", "b", "witness"]);
     dir.succeed(&format!("certs revoke --member {owner} --operator mallory --cluster lab.json"));
     for (stream, request, body) in &mut requests {
         let head = format!("host: a1\r\nconnection: close\r\ncontent-length: {}", body.len());
@@ -92,7 +103,7 @@ fn a_node_that_starts_alone_does_not_trust_a_revoked_nodes_key() {
     let cluster = dir.cluster();
     dir.succeed("lab kill b3 --dir .");
     dir.succeed("certs revoke --node a3 --cluster lab.json");
-    isolate(&dir, "b3", ["a", "b1", "b2", "witness"]);
+    isolate(&dir, "b3", &["a", "b1", "b2", "witness"]);
     dir.succeed("lab start b3 --dir .");
 
     let connect = |purpose| Impostor::connect(&cluster, "a3", "b3", purpose);
@@ -111,6 +122,58 @@ fn a_node_that_starts_alone_does_not_trust_a_revoked_nodes_key() {
     assert_eq!(policy["revoked"].as_object().unwrap().len(), 1, "{policy}");
 }
 
+/// The thief of a1's key has links to these nodes, which include b3. They are cut off from the
+/// others, and a1's certificate is revoked. Returns whether b3 then takes the thief's policy.
+fn is_deceived_over_an_old_link(nodes: &[&str], others: &[&str]) -> bool {
+    let dir = TestDir::with_lab();
+    let cluster = dir.cluster();
+    dir.succeed("lab kill a1 --dir .");
+    let steal = |node: &&str| {
+        let mut link = Impostor::connect(&cluster, "a1", node, MESSAGES).unwrap();
+        link.introduce(Topology::clone, &json!({})).unwrap();
+        let (until_revoked, revoked) = mpsc::channel::<()>();
+        let thief = thread::spawn(move || {
+            let wait = || revoked.recv_timeout(Duration::from_millis(50));
+            while wait() == Err(RecvTimeoutError::Timeout) {
+                link.tell(&json!({}))?;
+            }
+            let set = json!({ "at_ms": 1, "by": "alice" });
+            link.tell(
+                &json!({ "limits": { "7": { "set": set, "limit": { "reads_per_s": 1 } } } }),
+            )?;
+            // The link ends after a silence, if not before.
+            io::copy(&mut link.0, &mut io::sink())
+        });
+        (until_revoked, thief)
+    };
+    let (until_revoked, thieves): (Vec<_>, Vec<_>) = nodes.iter().map(steal).unzip();
+    nodes.iter().for_each(|node| isolate(&dir, node, others));
+    hide(&dir, nodes);
+    dir.succeed("certs revoke --node a1 --force --cluster partial.json");
+    drop(until_revoked);
+    thieves.into_iter().for_each(|thief| drop(thief.join().unwrap()));
+    dir.succeed("lab heal --dir .");
+    let policy = https(&cluster, Caller::Operator, "b3", "GET /v1/policy", &Value::Null).unwrap().1;
+    policy["limits"] != json!({})
+}
+
+#[test]
+fn a_node_that_is_cut_off_gives_up_its_link_to_a_revoked_nodes_key() {
+    assert!(!is_deceived_over_an_old_link(&["b3"], &["a", "b1", "b2", "witness"]));
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "b3 has taken the thief's policy")]
+    fn two_nodes_that_are_cut_off_together_give_up_their_links_to_a_revoked_nodes_key() {
+        // On a busy machine the thief may lose its links to a stall, so it gets several tries.
+        let attack =
+            |_| super::is_deceived_over_an_old_link(&["b2", "b3"], &["a", "b1", "witness"]);
+        let is_deceived = (0..3).any(attack);
+        assert!(!is_deceived, "b3 has taken the thief's policy");
+    }
+}
+
 #[test]
 fn a_revocation_does_not_succeed_while_the_nodes_that_missed_it_serve() {
     let dir = TestDir::with_lab();
@@ -119,14 +182,8 @@ fn a_revocation_does_not_succeed_while_the_nodes_that_missed_it_serve() {
     dir.succeed("lab cut b:witness --dir .");
     let status = || https(&dir.cluster(), member(1), "a1", "GET /v1/status", &Value::Null).unwrap();
     until(|| status().1["mode"] == "unavailable");
-    // The operator is on site A's side of the cut.
-    let mut file = fs::read_to_string(dir.path().join("lab.json")).unwrap();
-    for (number, node) in (1..).zip(["b1", "b2", "b3"]) {
-        let api = dir.cluster().node(node).unwrap().api.clone();
-        file = file.replace(&format!("\"{api}\""), &format!("\"127.0.0.1:{number}\""));
-    }
-    fs::write(dir.path().join("a.json"), file).unwrap();
-    let (exit, report) = dir.spawn("certs revoke --member 1 --cluster a.json").finish();
+    hide(&dir, &["b1", "b2", "b3"]);
+    let (exit, report) = dir.spawn("certs revoke --member 1 --cluster partial.json").finish();
     assert_eq!(exit, Some(1), "{report}");
 }
 

@@ -6,7 +6,8 @@
 //!
 //! - Its gateway starts no call, because it has no route.
 //! - It acts for an operator only after it has exchanged policies with enough nodes.
-//! - It trusts a peer only after it has asked the others about that peer's certificate.
+//! - It trusts a peer only after it has asked the others about that peer's certificate, and it
+//!   gives up a link when no others are left to ask.
 //!
 //! Invariant: a node counts as in touch for less than [`config::REVOCATION_SPREADS_WITHIN`] after
 //! its last real contact. The failure detector's clock stops during a pause, so [`Stalls`] makes a
@@ -33,6 +34,8 @@ const STALLED_MAX: Duration = Duration::from_secs(2);
 /// Stalls are added up until the node has run for this long without one, which is long enough for
 /// the failure detector to notice a cut.
 const RECOVERED_AFTER: Duration = Duration::from_millis(300);
+/// Long enough for a node's second link to follow its first.
+const ONLY_LINK_KEPT_FOR: Duration = Duration::from_secs(1);
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(400);
 /// All the connections that a starting node makes at once share one survey.
 const SURVEY_KEPT_FOR: Duration = Duration::from_millis(100);
@@ -61,6 +64,48 @@ impl Stalls {
             self.stalled = Duration::ZERO;
         }
         is_lost
+    }
+}
+
+/// Watches a node's only link. Its peer may have been revoked since the link was made, and nobody is
+/// left to say so. The peer could then feed this node a policy or a log to spread when it returns.
+pub(crate) struct OnlyLink {
+    /// When the node last gained a link, or had no reason for doubt.
+    trusted_at: Instant,
+    /// Whether the node's site held the grant while it still had several links.
+    holds_grant: bool,
+}
+
+impl OnlyLink {
+    pub fn new(now: Instant) -> Self {
+        Self { trusted_at: now, holds_grant: false }
+    }
+
+    pub fn note_new_link(&mut self, now: Instant) {
+        self.trusted_at = now;
+    }
+
+    /// Whether the node has one link, to a data node with which it could not serve.
+    pub fn is_doubtful(
+        &mut self,
+        mut peers: impl ExactSizeIterator<Item = Location>,
+        here: Location,
+        grant_holder: Option<Site>,
+        now: Instant,
+    ) -> bool {
+        if peers.len() > 1 {
+            self.holds_grant = grant_holder.map(Location::Site) == Some(here);
+        }
+        let is_doubtful = peers.len() == 1
+            && peers.all(|it| it != Location::Witness && !(it == here && self.holds_grant));
+        if !is_doubtful {
+            self.trusted_at = now;
+        }
+        is_doubtful
+    }
+
+    pub fn must_close(&self, now: Instant) -> bool {
+        now >= self.trusted_at + ONLY_LINK_KEPT_FOR
     }
 }
 

@@ -1,0 +1,32 @@
+# security-2: The witness's key could create money, retire every node and revoke the operators
+
+**Status:** Fixed. What is inherent in a voter's role is under "A false witness" in docs/security.md.
+
+## How it showed
+With only the witness's key, a script appended an entry that funded an account in an operator's name, made all six data nodes exit as replaced, and
+revoked the operator. Going through every message showed five more ways. The witness could commit an entry through its vote, acknowledge an entry
+that the gate had kept from it, offer itself as the source of a checkpoint, use up the terms or grant numbers, and abort a node with an overflowing
+time in a heartbeat. A backup also took revocations from it.
+
+## Cause
+Apart from ledger messages and requests for a state transfer, the witness was believed like a data node.
+
+## Fix
+- `replicator/from_witness.rs` cuts each packet down to what a true witness could send. A leader counts its acknowledgement only for what the gate has passed.
+- Data nodes sign their policy and topology for the witness, which stores those statements and passes them on (`server/src/statements.rs`).
+  A data node believes nothing else of either. Taking the witness's topology only if it is in the node's own log would have needed no signature,
+  but would not have carried one across a cut link.
+- The witness's API only confirms a change of the policy that a data node has made. Backups, `certs list` and `limits show` ignore its policy.
+
+## Tests
+- Seven scenarios in `replication/tests/scenarios/false_witness.rs` rewrite the witness's packets. All seven failed without the filter.
+- `the_witnesss_key_can_neither_retire_a_node_nor_change_the_policy` speaks the peer protocol. It failed with each of three checks removed: of the
+  introduction, of the heartbeat's topology, and of the policy.
+- `the_witness_carries_the_policy_and_the_topology_to_the_other_site_even_after_a_restart` failed when the witness did not store the statements.
+- No test covers that a backup ignores the witness's policy.
+
+The reproduction still connects, and its cases `append`, `retire` and `policy` change nothing.
+
+## Cost
+The peer protocol has a new kind of frame, and the witness has a new file, `statements`. It fsyncs that file at each change of the policy or the topology.
+A change of the policy that is sent only to the witness is refused. A transfer's path is unchanged. Speed was not measured.
