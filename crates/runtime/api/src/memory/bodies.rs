@@ -31,6 +31,9 @@ const BUFFER_FACTOR: usize = 2;
 /// Two bytes of a message can decode to a whole transfer. A call that is not on a stream keeps its
 /// decoded message for as long as the client leaves the request open.
 const DECODED_FACTOR: usize = 32;
+/// While its member is over its budget, a stream that holds more than this is ended. Nothing else
+/// frees its buffers, so the member would stay over its budget for as long as it kept its streams.
+const STREAM_BYTES_KEPT: usize = 128 << 10;
 /// A longer response is sent in pieces of this size, so that a slow reader is seen to make progress.
 const PIECE_BYTES_MAX: usize = 64 << 10;
 /// A gRPC message begins with a flag, and with its length in four bytes.
@@ -119,7 +122,8 @@ impl hyper::body::Body for RequestBody {
         };
         let needed = messages.as_mut().map_or(*kept + data.len(), |it| it.longest_in(data));
         let more = needed.min(BODY_BYTES_MAX).saturating_sub(*kept);
-        if more > 0 && !request.charge.memory.has_room() {
+        let is_large = request.charge.bytes.load(Relaxed) > STREAM_BYTES_KEPT;
+        if (more > 0 || is_large) && !request.charge.memory.has_room() {
             let refusal = Status::resource_exhausted(too_much_memory().message);
             return Poll::Ready(Some(Err(refusal.into())));
         }

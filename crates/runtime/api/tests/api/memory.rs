@@ -14,7 +14,7 @@ use serde_json::json;
 use service::Caller;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::watch;
-use wire::proto::{self, reply};
+use wire::proto::{self, call, reply};
 
 use crate::fake::{World, member, until};
 use crate::grpc::{exchange, reads};
@@ -114,6 +114,23 @@ async fn a_member_whose_messages_never_end_is_told_so_and_shuts_out_nobody_else(
     }
     drop(held);
     until(async || bank.post("/v1/transfers", order(1, 1, 2, 5)).await.0 == 200).await;
+}
+
+#[tokio::test]
+async fn a_stream_with_large_buffers_is_ended_to_bring_its_member_back_within_its_budget() {
+    let world = World::start();
+    let bank = Connection::open(&world, member(7)).await;
+    let (more, calls) = tokio::sync::mpsc::unbounded_channel();
+    let calls = stream::unfold(calls, async |mut it| Some((it.recv().await?, it)));
+    let mut replies = exchange(&bank, calls).await;
+    let long = proto::Transfer { id: vec![0; 400_000].into(), ..Default::default() };
+    more.send(vec![proto::Call { tag: 0, kind: Some(call::Kind::Transfer(long)) }]).unwrap();
+    replies.message().await.unwrap();
+
+    let _held = hold(&world, 300).await;
+    until(async || is_refused(&bank).await).await;
+    more.send(reads(1)).unwrap();
+    assert_eq!(replies.message().await.unwrap_err().code(), tonic::Code::ResourceExhausted);
 }
 
 #[tokio::test]
