@@ -189,6 +189,7 @@ impl World<'_> {
         for machine in &mut self.machines {
             let disk = &mut machine.disk;
             (disk.sync, disk.hung_until, disk.unreadable_percent) = (self.setup.sync, self.now, 0);
+            disk.expired_percent = 0;
             machine.clock.set_rate(self.now, 100);
             if let Some(process) = &mut machine.process {
                 process.paused_until = process.paused_until.min(self.now + self.rng.up_to(TICK));
@@ -214,6 +215,11 @@ impl World<'_> {
     pub fn stall_archive(&mut self, node: NodeId, span: Duration) {
         say!(self, Events, "ARCHIVE of {} stalls for {span:?}", name(node));
         self.machine_mut(node).disk.archive_stalled_until = self.now + span;
+    }
+
+    pub fn overload_disk(&mut self, node: NodeId, expired_percent: u32) {
+        say!(self, Events, "DISK of {} is too late for {expired_percent}% of reads", name(node));
+        self.machine_mut(node).disk.expired_percent = expired_percent;
     }
 
     pub fn damage_disk(&mut self, node: NodeId, unreadable_percent: u32) {

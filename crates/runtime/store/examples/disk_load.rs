@@ -92,8 +92,15 @@ impl Node {
     }
 
     fn look_up_new_id(&self, partition: PartitionId) -> (Duration, LookupResult) {
-        let (lookup, asked) =
-            (Lookup { partition, id: TransferId(rand::random()), token: 0 }, Instant::now());
+        let (lookup, asked) = (
+            Lookup {
+                partition,
+                id: TransferId(rand::random()),
+                caller: service::Caller::Operator,
+                token: 0,
+            },
+            Instant::now(),
+        );
         self.store.submit(Job::LookUp(vec![lookup]));
         let (answered, finding) = self.looked_up.lock().recv().unwrap();
         (answered - asked, finding)

@@ -37,6 +37,7 @@ scripts![
     only_other_replica_has_a_stalled_archive,
     leader_is_copying_another_partition,
     unreadable_archive_doubles_nothing,
+    expired_lookups_double_nothing,
     leaders_gateway_serves_although_its_archive_is_unreadable,
     gateway_serves_although_its_archive_is_stalled,
     lookups_pass_over_a_replica_that_is_copying,
@@ -380,6 +381,15 @@ fn unreadable_archive_doubles_nothing(world: &mut World) {
         world.wait(50..=150);
     }
     world.require("a lookup has failed", world.trace.coverage.of(Seen::ArchiveUnreadable) > 0);
+}
+
+fn expired_lookups_double_nothing(world: &mut World) {
+    world.setup.nodes.iter().for_each(|node| world.overload_disk(node, 50));
+    for _ in 0..10 {
+        world.retry_storm(30);
+        world.wait(50..=150);
+    }
+    world.require("a lookup has expired", world.trace.coverage.of(Seen::LookupExpired) > 0);
 }
 
 fn leaders_gateway_serves_although_its_archive_is_unreadable(world: &mut World) {

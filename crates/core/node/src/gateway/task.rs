@@ -45,7 +45,7 @@ impl Task {
         let placement = &config.placement;
         match call {
             Call::Transfer(_) | Call::Chain(_) => {
-                Ok(Self::Transfer(TransferTask::new(call.transfers(), placement)))
+                Ok(Self::Transfer(TransferTask::new(call.transfers(), caller, placement)))
             }
             Call::Batch(_) => unreachable!("the API splits a batch into transfers and chains"),
             Call::Balance(account) => {
@@ -154,7 +154,7 @@ impl Task {
         outbox: &mut Outbox,
     ) -> Option<Reply> {
         match (self, response) {
-            (Self::Transfer(task), response) => task.on_response(response, origin, caller, outbox),
+            (Self::Transfer(task), response) => task.on_response(response, origin, outbox),
             (Self::Balance { .. }, Response::Account(_, account)) => Some(match account {
                 Some(account) if caller.acts_for(account.member) => Reply::Account(account),
                 Some(_) => Reply::Forbidden,

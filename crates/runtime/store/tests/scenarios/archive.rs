@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use ledger::{ArchiveOffset, CallRef, FeedRequest, Record, Scan, ScanResult};
-use node::disk::{ArchiveRead, Done, Job, LookupResult};
+use node::disk::{ArchiveRead, Done, Job, Lookup, LookupResult};
+use service::Caller;
 
 use crate::books::Settled;
 use crate::machine::{Machine, PARTITION, cut, files_in, flip, len_of, open_books, wait_until};
@@ -171,6 +173,32 @@ fn a_damaged_decision_is_unreadable_until_a_peer_repairs_it() {
     machine.connect_to(&peer);
     machine.expect_to_recall(&decisions);
     assert!(machine.archive_bytes() == peer.archive_bytes());
+}
+
+#[test]
+fn a_lookup_or_a_scan_that_has_waited_too_long_is_reported_and_not_made() {
+    let (machine, books, decisions) = Machine::with_history(10);
+    let at_once = |job| {
+        machine.store().submit_within(job, Duration::ZERO);
+        machine.next().unwrap()
+    };
+    let (member, id) = (1.try_into().unwrap(), decisions[0].0.transfer.id);
+    let lookup = Lookup { partition: PARTITION, id, caller: Caller::Member(member), token: 0 };
+    let done = at_once(Job::LookUp(vec![lookup]));
+    assert!(matches!(&done, Done::LookedUp(it) if it[0].1 == LookupResult::Expired), "{done:?}");
+    for live in [true, false] {
+        let request = FeedRequest {
+            member,
+            after: Default::default(),
+            completed: Default::default(),
+            room: 1,
+            share: 1,
+        };
+        let scan = Scan::Feed(books.ledger.plan_feed(request).unwrap());
+        let read = ArchiveRead { partition: PARTITION, origin: CallRef(0), member, live };
+        let done = at_once(Job::ReadArchive(vec![(read, scan)]));
+        assert!(matches!(&done, Done::ArchiveRead(it) if it[0].1.is_none()), "{done:?}");
+    }
 }
 
 #[test]

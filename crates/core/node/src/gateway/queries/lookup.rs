@@ -26,7 +26,7 @@ impl Lookup {
         let id_partition = self
             .decision
             .is_none()
-            .then(|| (self.placement.of_id(self.id), Query::Decision(self.id)));
+            .then(|| (self.placement.of_id(self.id), Query::Decision(self.id, self.caller)));
         let owner = |&account| (self.placement.of_account(account), Query::Account(account));
         id_partition.into_iter().chain(self.parties.iter().map(owner))
     }

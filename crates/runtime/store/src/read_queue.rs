@@ -1,0 +1,164 @@
+//! The queue in which a lookup or a scan waits for the disk.
+//!
+//! A disk can be short of reads for as long as a member likes, and a gateway sends each read again
+//! while it waits. A plain queue would then grow until every read served a call that had gone. So the
+//! callers take turns, and a read that has waited for too long is handed out as expired.
+//!
+//! Invariant: every read is handed out exactly once, unless the queue is closed first.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use service::Caller;
+
+/// When a read was submitted, and how long it may wait.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    since: Instant,
+    limit: Duration,
+}
+
+impl Patience {
+    pub fn of(limit: Duration) -> Self {
+        Self { since: Instant::now(), limit }
+    }
+
+    /// The same limit, from now on.
+    pub fn renewed(self) -> Self {
+        Self::of(self.limit)
+    }
+
+    pub fn is_over(self, now: Instant) -> bool {
+        now.saturating_duration_since(self.since) >= self.limit
+    }
+}
+
+pub struct ReadQueue<T> {
+    state: Mutex<State<T>>,
+    has_work: Condvar,
+}
+
+struct State<T> {
+    /// Each caller's reads, oldest first. No list is empty.
+    waiting: BTreeMap<Caller, VecDeque<(Patience, T)>>,
+    /// The caller who had the last turn. The turns follow the callers' order, so one whose reads have
+    /// expired does not lose its place.
+    served: Caller,
+    is_closed: bool,
+}
+
+/// What a thread takes from the queue at once.
+pub struct Round<T> {
+    pub fresh: Vec<(Patience, T)>,
+    pub expired: Vec<T>,
+}
+
+impl<T> Default for ReadQueue<T> {
+    fn default() -> Self {
+        let state = State { waiting: BTreeMap::new(), served: Caller::Operator, is_closed: false };
+        Self { state: Mutex::new(state), has_work: Condvar::new() }
+    }
+}
+
+impl<T> ReadQueue<T> {
+    pub fn push(&self, reads: impl IntoIterator<Item = (Caller, Patience, T)>) {
+        let mut state = self.state.lock();
+        for (caller, patience, read) in reads {
+            state.waiting.entry(caller).or_default().push_back((patience, read));
+        }
+        self.wake_one(&state);
+    }
+
+    /// Waits for work, and takes up to `len` fresh reads and all the expired ones. Returns `None` once
+    /// the queue is closed.
+    pub fn take(&self, len: usize) -> Option<Round<T>> {
+        let mut state = self.state.lock();
+        self.has_work.wait_while(&mut state, |it| it.waiting.is_empty() && !it.is_closed);
+        let round = (!state.is_closed).then(|| state.take(len, Instant::now()));
+        self.wake_one(&state);
+        round
+    }
+
+    pub fn close(&self) {
+        self.state.lock().is_closed = true;
+        self.has_work.notify_all();
+    }
+
+    fn wake_one(&self, state: &State<T>) {
+        if !state.waiting.is_empty() {
+            self.has_work.notify_one();
+        }
+    }
+}
+
+impl<T> State<T> {
+    fn take(&mut self, len: usize, now: Instant) -> Round<T> {
+        let (mut fresh, mut expired) = (Vec::new(), Vec::new());
+        self.waiting.retain(|_, reads| {
+            while let Some((_, read)) = reads.pop_front_if(|(patience, _)| patience.is_over(now)) {
+                expired.push(read);
+            }
+            !reads.is_empty()
+        });
+        while fresh.len() < len {
+            let later = self.waiting.range((Excluded(self.served), Unbounded));
+            let Some((&caller, _)) = later.chain(&self.waiting).next() else { break };
+            let reads = self.waiting.entry(caller).or_default();
+            fresh.extend(reads.pop_front());
+            if reads.is_empty() {
+                self.waiting.remove(&caller);
+            }
+            self.served = caller;
+        }
+        Round { fresh, expired }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PATIENCE: Duration = Duration::from_millis(250);
+
+    fn member(number: u64) -> Caller {
+        Caller::Member(number.try_into().unwrap())
+    }
+
+    /// A disk does one read a millisecond for ten seconds. Every 200 ms, each member asks for this many.
+    /// Returns how many reads each got, and the longest time for which one of those had waited.
+    fn serve(demands: &[usize]) -> (Vec<usize>, Duration) {
+        let (queue, start) = (ReadQueue::default(), Instant::now());
+        let (mut served, mut longest) = (vec![0; demands.len()], Duration::ZERO);
+        for ms in 0..10_000 {
+            let now = start + Duration::from_millis(ms);
+            for (index, &demand) in demands.iter().enumerate().filter(|_| ms % 200 == 0) {
+                let patience = Patience { since: now, limit: PATIENCE };
+                queue.push(vec![(member(index as u64 + 1), patience, index); demand]);
+            }
+            for (patience, index) in queue.state.lock().take(1, now).fresh {
+                served[index] += 1;
+                longest = longest.max(now - patience.since);
+            }
+        }
+        (served, longest)
+    }
+
+    #[test]
+    fn a_disk_that_is_short_of_reads_spends_none_on_a_call_that_has_gone() {
+        let (served, longest) = serve(&[600]);
+        assert_eq!(served, [10_000]);
+        assert!(longest < PATIENCE, "a read was made after {longest:?}");
+    }
+
+    #[test]
+    fn a_modest_member_gets_all_its_reads_beside_a_flood() {
+        assert_eq!(serve(&[5_000, 20]).0, [9_000, 1_000]);
+    }
+
+    #[test]
+    fn members_share_the_disk_equally_although_a_round_of_turns_outlasts_their_patience() {
+        assert_eq!(serve(&[3; 500]).0, [20; 500]);
+    }
+}
