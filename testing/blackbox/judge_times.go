@@ -18,8 +18,8 @@ const (
 
 	// One wrong clock may put a time 200 ms ahead. The rest allows for the skew between the driver and the right clocks.
 	millisAheadMax = 300
-	// The documents give no figure for this. The bound is there to catch a time that stands still.
-	millisBehindMax = 5000
+	// A leader whose clock is behind takes the others' time, from readings that may be 200 ms old. No freeze or cut adds to that.
+	millisBehindMax = 300
 )
 
 const timeLayout = "2006-01-02T15:04:05.000Z"

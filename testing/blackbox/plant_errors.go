@@ -52,7 +52,7 @@ var plantings = []Planting{
 	{timeNeverGoesBack, func(p *EditedRecord) { p.redate(p.edit("transfer", says("declined")).Ask.ID, longAgo) }},
 	{hasATime, func(p *EditedRecord) { p.redate(p.edit("transfer", says("declined")).Ask.ID, "2001-01-01T00:00:00Z") }},
 	{timeIsAccurate, func(p *EditedRecord) { p.shiftAllTimes(500 * time.Millisecond) }},
-	{timeIsAccurate, func(p *EditedRecord) { p.shiftAllTimes(-6 * time.Second) }},
+	{timeIsAccurate, func(p *EditedRecord) { p.shiftAllTimes(-500 * time.Millisecond) }},
 	{timeIsRestored, func(p *EditedRecord) { p.edit("restored transfer", p.isBackedUp).Got.Time = longAgo }},
 	{timeIsRestored, func(p *EditedRecord) {
 		p.edit("restored feed", func(c *Call) bool { return len(c.Got.Postings) > 0 }).Got.Postings[0].Time = longAgo

@@ -293,8 +293,11 @@ impl World<'_> {
         let Sent { caller, call, at, .. } = &self.clients.calls[id.0 as usize];
         let (caller, call, sent) = (*caller, call.clone(), *at);
         match (&call, &reply) {
-            (&Call::Transfer(transfer), &Reply::Decided { outcome, time, .. }) => {
-                self.check_outcome(transfer, outcome, time)
+            (&Call::Transfer(transfer), &Reply::Decided { outcome, time, replayed }) => {
+                self.check_outcome(transfer, outcome, time);
+                if !replayed {
+                    self.check_time_is_not_early(time, sent);
+                }
             }
             (Call::OpenAccounts(openings, _), Reply::Opened(results)) => {
                 let opened =

@@ -165,12 +165,14 @@ impl World<'_> {
         say!(self, Events, "WALL CLOCK of {} is {lead_ms} ms ahead, at {percent}%", name(node));
         let now = self.now;
         self.machine_mut(node).wall_clock.set(now, lead_ms, percent);
+        self.machine_mut(node).has_had_a_wrong_clock = true;
     }
 
     fn change_clock(&mut self, node: NodeId, change: impl Fn(&mut Clock, Time)) {
         let now = self.now;
         let machine = self.machine_mut(node);
         change(&mut machine.clock, now);
+        machine.has_had_a_wrong_clock = true;
         machine.process.iter_mut().for_each(|process| process.next_iteration_at = now);
     }
 

@@ -23,6 +23,8 @@ pub struct Machine {
     pub process: Option<Process>,
     pub clock: Clock,
     pub wall_clock: WallClock,
+    /// Whether either clock has ever jumped or drifted.
+    pub has_had_a_wrong_clock: bool,
     pub disk: Disk,
     pub backup: Contents,
     /// Every disk that was swapped out and every snapshot of a disk, oldest first. The first is the
@@ -64,6 +66,7 @@ impl Machine {
             process: None,
             clock,
             wall_clock: WallClock::synchronized(id.0),
+            has_had_a_wrong_clock: false,
             volumes: vec![disk.contents.clone()],
             disk,
             backup: Contents::default(),

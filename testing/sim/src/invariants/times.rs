@@ -1,5 +1,5 @@
-//! Checks that settlement times never go back, and that no single wall clock can push them far
-//! ahead.
+//! Checks that settlement times never go back, that no single wall clock can push them far ahead, and
+//! that they are not early while the clocks are right.
 
 use ledger::{Decision, Posting, Record, Timestamp};
 use node::Time;
@@ -12,6 +12,8 @@ use crate::world::World;
 /// A leader may be 200 ms ahead of the median. It also advances each reading of another clock by its
 /// own monotonic clock, which may be wrong too, for up to a second and a tick.
 const LEAD_MAX_MS: i64 = 200 + 1_010;
+/// The right clocks are within 20 ms of the true time.
+const EARLY_MAX_MS: i64 = 25;
 
 impl World<'_> {
     /// Checks a time that is given to a client against the second fastest wall clock so far.
@@ -34,6 +36,16 @@ impl World<'_> {
         let mut leads: Vec<_> = self.machines.iter().map(|it| it.wall_clock.lead_max_ms).collect();
         leads.sort_unstable();
         leads[leads.len() - 2]
+    }
+
+    /// Checks the time of a transfer that was decided by a call that was sent at `sent`. No freeze and
+    /// no cut excuses an early time.
+    pub fn check_time_is_not_early(&self, time: Timestamp, sent: Time) {
+        let early = -WallClock::lead_ms(time, sent);
+        check!(
+            early <= EARLY_MAX_MS || self.machines.iter().any(|it| it.has_had_a_wrong_clock),
+            "a settlement time is {early} ms before its transfer was sent, and every clock is right"
+        );
     }
 }
 
