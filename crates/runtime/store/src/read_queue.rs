@@ -81,6 +81,17 @@ impl<T> ReadQueue<T> {
         round
     }
 
+    /// Takes those of the caller's reads for which `is_wanted` holds, out of turn. It does not wait.
+    pub fn take_also(&self, caller: Caller, mut is_wanted: impl FnMut(&T) -> bool) -> Vec<T> {
+        let mut state = self.state.lock();
+        let reads = state.waiting.remove(&caller).into_iter().flatten();
+        let (wanted, rest) = reads.partition::<VecDeque<_>, _>(|(_, read)| is_wanted(read));
+        if !rest.is_empty() {
+            state.waiting.insert(caller, rest);
+        }
+        wanted.into_iter().map(|(_, read)| read).collect()
+    }
+
     pub fn close(&self) {
         self.state.lock().is_closed = true;
         self.has_work.notify_all();

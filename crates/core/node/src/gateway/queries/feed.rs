@@ -28,6 +28,8 @@ pub(in crate::gateway) struct Feed {
     postings: Vec<Movement>,
     /// How many more postings fit in the page.
     room: u16,
+    /// How often the gateway has started the query. More than once means that the scans are slow.
+    starts: u32,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -55,7 +57,21 @@ impl Feed {
             stages: vec![Stage::Asked; partitions],
             postings: Vec::new(),
             room: limit,
+            starts: 0,
         })
+    }
+
+    fn ask(&self, origin: CallRef, outbox: &mut Outbox) {
+        let asked = || {
+            (0..).map(PartitionId).zip(&self.stages).filter(|&(_, &stage)| stage == Stage::Asked)
+        };
+        let Self { member, completed, room, .. } = *self;
+        let share = room.div_ceil(asked().count() as u16);
+        for (partition, _) in asked() {
+            let after = self.places[partition.index()];
+            let request = FeedRequest { member, after, completed, room, share };
+            outbox.ask(partition, origin, Query::Feed(request));
+        }
     }
 
     fn take(
@@ -91,17 +107,9 @@ impl HistoryQuery for Feed {
         (0..self.stages.len() as u16).map(PartitionId).any(test)
     }
 
-    fn start(&self, origin: CallRef, outbox: &mut Outbox) {
-        let asked = || {
-            (0..).map(PartitionId).zip(&self.stages).filter(|&(_, &stage)| stage == Stage::Asked)
-        };
-        let Self { member, completed, room, .. } = *self;
-        let share = room.div_ceil(asked().count() as u16);
-        for (partition, _) in asked() {
-            let after = self.places[partition.index()];
-            let request = FeedRequest { member, after, completed, room, share };
-            outbox.ask(partition, origin, Query::Feed(request));
-        }
+    fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
+        self.starts += 1;
+        self.ask(origin, outbox);
     }
 
     fn on_response(
@@ -122,12 +130,15 @@ impl HistoryQuery for Feed {
             return None;
         }
         let complete_through = self.complete_through();
-        if self.room > 0 && complete_through.is_none() {
+        // A slow page goes out before it is full. If it missed its deadline, its scans would have been
+        // wasted, and so would those of every retry.
+        let is_enough = self.room == 0 || (self.starts > 1 && !self.postings.is_empty());
+        if !is_enough && complete_through.is_none() {
             self.stages
                 .iter_mut()
                 .filter(|it| **it == Stage::HasMore)
                 .for_each(|it| *it = Stage::Asked);
-            self.start(origin, outbox);
+            self.ask(origin, outbox);
             return None;
         }
         let completed = self.completed.max(complete_through.unwrap_or_default());
@@ -148,6 +159,38 @@ mod tests {
     use super::*;
     use crate::Time;
     use crate::message::{Message, Request};
+
+    #[test]
+    fn a_page_whose_scans_are_slow_goes_out_before_it_is_full() {
+        let placement = Placement { key: [1; 16], partitions: 1.try_into().unwrap() };
+        let mut outbox = Outbox::new(NodeId(1), 1, 1, Time::ZERO);
+        let mut reply_after = |starts| {
+            let query =
+                FeedQuery { member: 7.try_into().unwrap(), after: Cursor::default(), limit: 9 };
+            let mut feed = Feed::new(query, Caller::Operator, placement).unwrap();
+            (0..starts).for_each(|_| feed.start(CallRef(0), &mut outbox));
+            let movement = Movement {
+                transfer: ledger::TransferId(1),
+                account: 1.try_into().unwrap(),
+                counterparty: None,
+                change: 1,
+                balance: ledger::Balance(1),
+                cutoff: CutoffNumber(1),
+                time: ledger::Timestamp(0),
+            };
+            let scanned = ScanResult::Feed(FeedScanResult {
+                partition: PartitionId(0),
+                after: FeedCursor::default(),
+                movements: vec![movement],
+                complete_through: None,
+            });
+            feed.on_response(Response::Scanned(scanned.into()), CallRef(0), &mut outbox)
+        };
+        assert_eq!(reply_after(1), None);
+        assert!(
+            matches!(reply_after(2), Some(Reply::Feed(it)) if it.more && it.postings.len() == 1)
+        );
+    }
 
     #[test]
     fn a_cursor_carries_the_highest_cutoff_that_its_reader_has_completed() {

@@ -37,7 +37,7 @@ impl HistoryQuery for Lookup {
         self.open_queries().any(|(partition, _)| test(partition))
     }
 
-    fn start(&self, origin: CallRef, outbox: &mut Outbox) {
+    fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
         self.open_queries().for_each(|(partition, query)| outbox.read(partition, origin, query));
     }
 

@@ -21,7 +21,7 @@ pub(super) trait HistoryQuery: Send {
     /// Whether `test` holds for any partition that the query needs.
     fn involves(&self, test: &dyn Fn(PartitionId) -> bool) -> bool;
     /// Sends every request that has not been answered yet.
-    fn start(&self, origin: CallRef, outbox: &mut Outbox);
+    fn start(&mut self, origin: CallRef, outbox: &mut Outbox);
     /// Returns the reply to the caller, if this response completes the query.
     fn on_response(
         &mut self,

@@ -59,7 +59,7 @@ impl HistoryQuery for Statement {
         test(self.partition)
     }
 
-    fn start(&self, origin: CallRef, outbox: &mut Outbox) {
+    fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
         let query = if self.permitted {
             Query::Statement(Box::new(self.request))
         } else {
