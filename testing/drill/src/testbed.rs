@@ -207,6 +207,7 @@ pub fn open_accounts(
         );
     }
     ensure!(summary.member_suspended == 0, "some accounts belong to a member that is suspended");
+    ensure!(summary.too_many_members == 0, "the accounts belong to too many members");
     ensure!(summary.done() == len, "the list of accounts changed while it was being opened");
     Ok(())
 }

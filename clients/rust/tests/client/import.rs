@@ -42,6 +42,7 @@ async fn an_import_outlasts_failing_nodes_and_is_safe_to_repeat() {
             conflicts: 1,
             conflicting: vec![account(1)],
             member_suspended: 0,
+            too_many_members: 0,
         }
     );
 }

@@ -36,7 +36,7 @@ enum Action {
     /// Every row is checked before any account is opened. The import is safe to run again after an
     /// interruption, because it never changes an account that is already open. The exit status is 1
     /// if an account was already open with a different member, opening balance or overdraft limit,
-    /// or if an account with a balance was refused because its member is suspended.
+    /// or if an account was refused, as one with a balance is while its member is suspended.
     #[command(after_help = EXAMPLE)]
     Import {
         /// A CSV file with the header account,member,opening_balance,overdraft_limit
@@ -165,7 +165,14 @@ fn open(
 }
 
 fn report(
-    ImportSummary { opened, already_open, conflicts, conflicting, member_suspended }: &ImportSummary,
+    ImportSummary {
+        opened,
+        already_open,
+        conflicts,
+        conflicting,
+        member_suspended,
+        too_many_members,
+    }: &ImportSummary,
 ) -> Report {
     let conflicting: Vec<_> = conflicting.iter().map(ToString::to_string).collect();
     let mut text =
@@ -183,9 +190,15 @@ fn report(
              suspended; reinstate the member, and run this again"
         );
     }
+    if *too_many_members > 0 {
+        text += &format!(
+            "\n{too_many_members} not opened, because the ledger can take no more members"
+        );
+    }
     let json = json!({
         "opened": opened, "already_open": already_open, "conflicts": conflicts, "conflicting": conflicting,
-        "member_suspended": member_suspended,
+        "member_suspended": member_suspended, "too_many_members": too_many_members,
     });
-    Report::new(&json, text).answer(*conflicts == 0 && *member_suspended == 0)
+    Report::new(&json, text)
+        .answer(*conflicts == 0 && *member_suspended == 0 && *too_many_members == 0)
 }

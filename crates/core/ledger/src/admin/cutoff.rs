@@ -9,7 +9,13 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Map, MemberId};
+use crate::{Map, MemberId, Placement};
+
+/// The most positions that all partitions together may report for one cut-off.
+///
+/// They all go into one receipt, and take up to 41 bytes each. A receipt of tens of megabytes keeps
+/// its leader busy for so long that it is replaced, and so is each successor, for ever.
+const POSITIONS_MAX: usize = 1 << 17;
 
 /// The number of a cut-off. The first is 1.
 #[derive(
@@ -84,6 +90,12 @@ impl Positions {
     /// The first cut-off that will include a posting that is made now.
     pub fn open_cutoff(&self) -> CutoffNumber {
         CutoffNumber(self.closed.0 + 1)
+    }
+
+    /// Whether the member has a position here already, or can be given one.
+    pub fn has_room_for(&self, member: MemberId, placement: &Placement) -> bool {
+        self.members.len() < POSITIONS_MAX / usize::from(placement.partitions.get())
+            || self.members.contains_key(&member)
     }
 
     pub fn post(&mut self, member: MemberId, change: i64) {

@@ -118,4 +118,7 @@ pub enum OpeningResult {
     /// It was not opened, because its balance would move money to or from a suspended member. The
     /// refusal is not stored, so the same opening succeeds once the member is reinstated.
     MemberSuspended,
+    /// It was not opened, because its partition already has accounts of as many members as a cut-off
+    /// can report.
+    TooManyMembers,
 }

@@ -24,6 +24,9 @@ impl Partition {
             None if row.balance != Balance(0) && self.state.suspended.contains(&row.member) => {
                 OpeningResult::MemberSuspended
             }
+            None if !self.state.positions.has_room_for(row.member, &self.state.placement) => {
+                OpeningResult::TooManyMembers
+            }
             None => {
                 let at = self.records.push(&Record::Opened(opening));
                 self.state.first_openings.note(self.state.positions.open_cutoff(), at);

@@ -16,8 +16,8 @@ mod transfers;
 mod upgrades;
 
 use meridian_ledger::{
-    ArchiveBatch, ArchiveOffset, Balance, Change, CutoffNumber, OpeningResult, Placement, Posting,
-    Record, Timestamp, TransferId,
+    ArchiveBatch, ArchiveOffset, Balance, CallRef, Change, Command, CutoffNumber, Event, Opening,
+    OpeningResult, Placement, Posting, Record, Timestamp, TransferId,
 };
 
 use crate::bank::{Bank, transfer};
@@ -47,6 +47,25 @@ fn an_opening_balance_moves_no_money_to_or_from_a_suspended_member() {
     // A retry of an opening that took effect must not say that it was refused.
     bank.change(5, Change::Suspend(2.try_into().unwrap()));
     assert_eq!(bank.open(2, 500, 0), OpeningResult::AlreadyOpen);
+}
+
+#[test]
+fn a_partition_takes_no_more_members_than_a_cutoff_can_report() {
+    const MEMBERS_MAX: u64 = (1 << 17) / 4;
+    let mut bank = Bank::with(&[]);
+    let partition = bank.partition_of(1);
+    let numbers = (1..).filter(|&number| bank.partition_of(number) == partition);
+    // One member too many asks for an account, and then the first asks for another.
+    let open = |(number, member): (u64, u64)| {
+        let (account, member) = (number.try_into().unwrap(), member.try_into().unwrap());
+        Opening::new(account, member, Balance(0), Default::default()).unwrap()
+    };
+    let openings = numbers.zip((1..=MEMBERS_MAX + 1).chain([1])).map(open).collect();
+    bank.queue(partition, Command::Open(CallRef(0), openings, Default::default()));
+    bank.run_epoch();
+    let Some(Event::Opened(_, results)) = bank.replica(partition).events.last() else { panic!() };
+    use OpeningResult::{Opened, TooManyMembers};
+    assert_eq!(results[MEMBERS_MAX as usize - 1..], [Opened, TooManyMembers, Opened]);
 }
 
 #[test]

@@ -109,6 +109,7 @@ pub(super) fn opened(results: Vec<OpeningResult>) -> Value {
         OpeningResult::AlreadyOpen => "already_open",
         OpeningResult::Conflict => "conflict",
         OpeningResult::MemberSuspended => "member_suspended",
+        OpeningResult::TooManyMembers => "too_many_members",
     };
     json!({ "results": results.into_iter().map(name).collect::<Vec<_>>() })
 }
