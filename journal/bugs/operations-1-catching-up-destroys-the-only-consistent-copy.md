@@ -25,7 +25,8 @@ grant. So a grant now carries the number of the first one since the last release
 - Random runs now make a dry run whenever the site without the grant replaces a checkpoint. It must keep every entry that committed while both
   sites served, unless that site has had a bad disk. Without fallbacks, 2 of the first 100 seeds fail.
 - `fallbacks.rs` in the store's scenarios tests the real files. No test in CI puts a fallback back through `meridian recover`, which needs millions of accounts.
-- Both reproductions do, on real processes. Each now recovers and finds the transfer.
+- Both reproductions do, on real processes. Each now recovers and finds the transfer. One run of them also called two reverted disks incomplete, because
+  their peers had recorded later commits. `a_copy_that_goes_back_to_its_fallback_states_that_time_and_is_not_taken_for_an_old_disk` catches that.
 
 ## Cost
 Until the grant is released, the site that is behind stores one more checkpoint and log for each partition. Its log writes wait while a partition's entries
