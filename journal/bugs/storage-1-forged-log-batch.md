@@ -16,7 +16,7 @@ bytes. Control entries are masked too, since they hold machines' names. Not reus
 
 ## Tests
 `a_payload_that_looks_like_a_batch_is_not_taken_for_a_later_write` fails without the mask, with "a healthy log was set aside".
-
+The reproduction on six nodes still reaches a reused file, and no node sets anything aside.
 
 ## Cost
 8 bytes and one more copy for each entry that is written or read; the time was not measured. The data directory's format is 14.

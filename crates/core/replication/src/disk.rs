@@ -85,7 +85,7 @@ pub struct StoredGroup {
     pub group: GroupId,
     pub state: Vec<u8>,
     /// Every stored entry from the index of the group's checkpoint on, that one included, or all of
-    /// them if there is no checkpoint.
+    /// them if there is no checkpoint. They are consecutive, but after damage they may begin later.
     pub entries: Vec<Entry>,
 }
 

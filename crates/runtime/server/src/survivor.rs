@@ -38,7 +38,7 @@ impl Survivor<'_> {
     pub fn perform(&self, step: &Step) -> Result<Folder> {
         let mut folder = self.carry_out(step)?;
         // The verdict and the plan are made from the answers to these two steps. They must not rely
-        // on a log that the node will set aside when it starts and finds a damaged checkpoint.
+        // on a log that the node cannot use, because the checkpoint before it is damaged.
         if let Step::Inspect | Step::Seal { .. } = step {
             store::offline::verify_checkpoints(self.data)?;
             for fallback in store::offline::read_fallbacks(self.data)? {

@@ -24,8 +24,9 @@ pub enum Error {
     )]
     Sealed(PathBuf),
     #[error(
-        "the data directory {dir} is damaged ({cause}); name this machine as lost, or stop its node and move \
-         everything out of the directory, and then run the command again"
+        "the data directory {dir} is damaged ({cause}); restart its node while the other survivors run, so \
+         that it repairs what it can from them, and then run the command again. If the damage remains, name \
+         this machine as lost, or stop its node and move everything out of the directory"
     )]
     Damaged { dir: PathBuf, cause: io::Error },
     #[error(

@@ -20,7 +20,7 @@ use crate::archive::Archive;
 use crate::checkpoint::{self, Stack};
 use crate::control::Control;
 use crate::data_dir::DataDir;
-use crate::error::is_damage;
+use crate::error::{damage, is_damage};
 use crate::fallback;
 pub use crate::fallback::Fallback;
 use crate::files::{Reaper, give_to_owner_of, replace, sync_dir};
@@ -54,7 +54,7 @@ pub fn read(dir: &Path) -> Result<Contents, Error> {
 }
 
 /// Finds corruption in the body of a checkpoint, or a gap in the archive below it, either of which
-/// would make a start set the whole log aside. Like [`read`], it changes nothing, and works while a
+/// would make a start set that checkpoint aside. Like [`read`], it changes nothing, and works while a
 /// node is using the directory.
 pub fn verify_checkpoints(dir: &Path) -> Result<(), Error> {
     let data_dir = DataDir::unlocked(dir);
@@ -114,7 +114,12 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
         let control = Control::new(data_dir.dir.clone(), drop, drop);
         let log =
             Log::read_only(&std::path::absolute(data_dir.log())?, scratch.path(), control, reaper)?;
-        let (log, plan) = (log.load(&indexes)?, read_if_present(&data_dir.recovery())?);
+        let ((log, gaps), plan) = (log.load(&indexes)?, read_if_present(&data_dir.recovery())?);
+        if let Some(GroupId(partition)) = gaps.first() {
+            return Err(damage(format!(
+                "partition {partition} has a gap between its checkpoint and its log"
+            )));
+        }
         Ok(Contents {
             identity: Some(identity),
             sealed,

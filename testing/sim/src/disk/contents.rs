@@ -14,6 +14,7 @@ use replication::{Applied, GroupId};
 use super::archive::Archive;
 use crate::failure::check;
 use crate::recovery::Metadata;
+use crate::rng::SimRng;
 
 #[derive(Clone, Default)]
 pub struct Contents {
@@ -90,10 +91,14 @@ impl Contents {
             return false;
         }
         if wanted.are_needed && self.files(partition).fallback.is_none() {
+            let mut log = self.load_group(group);
+            if self.has_gap_in(group) {
+                log.entries.clear();
+            }
             let fallback = Fallback {
                 outage: wanted.outage,
                 checkpoint: self.checkpoint(partition).cloned(),
-                log: self.load_group(group),
+                log,
                 up_to_date: self.metadata.up_to_date.clone(),
             };
             self.files(partition).fallback = Some(fallback.into());
@@ -119,13 +124,44 @@ impl Contents {
             .for_each(|files| files.archive.reopen(files.synced_end(), files.archive.end()));
     }
 
-    /// Returns what the real store keeps when it finds the log or a checkpoint corrupt: the
+    /// Returns what the real store keeps when it cannot read the log: the
     /// archives, and no logs or checkpoints.
     pub fn archives_alone(&self) -> Self {
         let mut partitions = self.partitions.clone();
         partitions.values_mut().for_each(|files| files.checkpoint = None);
         let metadata = Metadata { up_to_date: None, ..self.metadata.clone() };
         Self { partitions, metadata, ..Self::default() }
+    }
+
+    /// Returns what the real store keeps when it finds one checkpoint corrupt.
+    pub fn without_checkpoint(&self, partition: PartitionId) -> Self {
+        let mut contents = self.clone();
+        if contents.partitions.get_mut(&partition).and_then(|it| it.checkpoint.take()).is_some() {
+            (contents.bootstrap, contents.metadata.up_to_date) = (false, None);
+        }
+        contents
+    }
+
+    /// Returns what the real store loads when an entry between the checkpoint and the last is corrupt.
+    pub fn after_a_damaged_entry(&self, group: GroupId, rng: &mut SimRng) -> Self {
+        let mut contents = self.clone();
+        let between = self.checkpoint_index(group).max(1) + 1..self.last_index(group);
+        if let Some(log) = contents.logs.get_mut(&group).filter(|_| !between.is_empty()) {
+            let damaged = rng.within(between);
+            log.entries.retain(|entry| entry.index > damaged);
+            (contents.bootstrap, contents.metadata.up_to_date) = (false, None);
+        }
+        contents
+    }
+
+    /// Whether some log begins beyond its checkpoint. A disaster recovery refuses such a disk.
+    pub fn has_gap(&self) -> bool {
+        self.logs.keys().any(|&group| self.has_gap_in(group))
+    }
+
+    fn has_gap_in(&self, group: GroupId) -> bool {
+        let first = self.logs.get(&group).and_then(|log| log.entries.front());
+        first.is_some_and(|first| first.index > self.checkpoint_index(group).max(1) + 1)
     }
 
     pub fn write(&mut self, write: LogWrite) {

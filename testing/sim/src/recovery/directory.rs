@@ -9,6 +9,7 @@ use replication::{GroupId, NodeId};
 use uuid::Uuid;
 
 use super::command::{Failed, Stage};
+use crate::faults::BadDisk;
 use crate::machine::Machine;
 use crate::nodes::{self, W, name};
 use crate::trace::say;
@@ -69,6 +70,10 @@ impl World<'_> {
             if is_alive { Ok(()) } else { Err(Failed::Killed) }
         };
         begin(self, Stage::Inspect)?;
+        // The real command refuses such a disk, and at worst the operator then empties it.
+        if self.machine(node).disk.contents.has_gap() && !matches!(step, Step::Start) {
+            self.swap_disk(node, BadDisk::Damaged);
+        }
         let folder = self.inspect_directory(node);
         if !folder.needs(name(node), step).map_err(|why| Failed::Step(node, why))? {
             return Ok(folder);

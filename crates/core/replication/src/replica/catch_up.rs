@@ -12,6 +12,7 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
+use super::stranded::Stranded;
 use super::{Replica, consensus};
 use crate::cluster_view::ClusterView;
 use crate::effect::Effect;
@@ -88,7 +89,8 @@ impl Replica {
         // No follower can be sent a damaged entry. Compact past it, so that those who need it fetch
         // a checkpoint instead.
         let base = needed.max(catch_up.unreadable.take_if(|index| *index <= own).unwrap_or(0));
-        if base > log.base().index {
+        if base > log.base().index || base == log.base().index && self.storage.has_older_entries {
+            self.storage.has_older_entries = false;
             catch_up.milestones.retain(|&(index, _)| index >= base);
             self.raft.mut_store().compact(base);
             self.storage.compact_below = Some(base + 1);
@@ -101,7 +103,8 @@ impl Replica {
 
     /// Starts a fetch if one is needed and there is a source. Returns whether it did.
     pub fn start_fetch(&mut self, cluster: &mut ClusterView) -> bool {
-        let source = self.catch_up.needs.and_then(|needs| self.choose_source(cluster, needs));
+        let needs = self.storage.stranded.as_ref().map(Stranded::needs).or(self.catch_up.needs);
+        let source = needs.and_then(|needs| self.choose_source(cluster, needs));
         // If no peer has such a checkpoint, the leader that required it is gone. The next leader
         // may require less.
         self.catch_up.needs = source.and(self.catch_up.needs);
@@ -120,11 +123,19 @@ impl Replica {
         true
     }
 
+    pub(super) fn has_untried_source(&self, cluster: &ClusterView, needs: u64) -> bool {
+        self.choose_source(cluster, needs).is_some_and(|(node, _)| !self.catch_up.tried.has(node))
+    }
+
     /// Chooses the peer to fetch from. It prefers one that has not been tried, then one in this
     /// site, and then one that does not lead.
     fn choose_source(&self, cluster: &ClusterView, needs: u64) -> Option<(NodeId, u64)> {
-        let peers = cluster.listening(self.group) & self.group_config.data().without(self.me);
-        let sources = cluster.live_statuses(peers, self.group);
+        // A stranded log may be what keeps its peers from finishing restart recovery.
+        let peers = match self.storage.stranded {
+            Some(_) => self.group_config.data().those(|node| !cluster.disk_of(node).hung),
+            None => self.group_config.data() & cluster.listening(self.group),
+        };
+        let sources = cluster.live_statuses(peers.without(self.me), self.group);
         let (source, status) = sources
             .filter(|(_, status)| status.checkpoint >= needs)
             .min_by_key(|&(node, status)| {
@@ -143,6 +154,10 @@ impl Replica {
     /// reached it. This replica may have acknowledged the entries after that point, and discarding
     /// them could lose a commit.
     pub fn checkpoint_fetched(&mut self, cluster: &mut ClusterView, applied: Applied) -> bool {
+        if self.storage.stranded.is_some() {
+            self.start_again(cluster, applied);
+            return true;
+        }
         let position = applied.log_id();
         self.checkpointed(position.index);
         (self.catch_up.needs, self.catch_up.fetching, self.catch_up.tried) =

@@ -110,10 +110,14 @@ pub fn path(dir: &Path, partition: PartitionId, place: usize) -> PathBuf {
     if place == 0 { lowest } else { lowest.with_extension(place.to_string()) }
 }
 
+/// The files of a partition's stack from this place upwards, whether or not they belong together.
+pub fn files_from(dir: &Path, partition: PartitionId, first: usize) -> io::Result<Vec<PathBuf>> {
+    existing((first..=LAYERS_MAX as usize).map(|place| path(dir, partition, place)))
+}
+
 /// Deletes the files of a partition's stack from this place upwards.
 pub fn remove_files(dir: &Path, partition: PartitionId, first: usize) -> io::Result<()> {
-    let paths = (first..=LAYERS_MAX as usize).map(|place| path(dir, partition, place));
-    let dead = existing(paths)?;
+    let dead = files_from(dir, partition, first)?;
     dead.iter().try_for_each(fs_err::remove_file)?;
     if dead.is_empty() { Ok(()) } else { sync_dir(dir) }
 }

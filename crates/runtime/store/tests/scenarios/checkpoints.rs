@@ -1,8 +1,9 @@
-//! A start finds the newest whole checkpoint, or admits that it knows nothing.
+//! A start finds the newest whole checkpoint, and sets aside only what is damaged.
 
 use std::fs;
 
-use ledger::{CheckpointImage, Partition};
+use ledger::{CheckpointImage, Partition, PartitionId};
+use meridian_store::{Error, offline};
 use node::disk::{Job, Stored};
 use replication::Applied;
 use replication::disk::GroupWrite;
@@ -43,33 +44,51 @@ fn a_crash_while_writing_a_checkpoint_leaves_the_one_before() {
 }
 
 #[test]
-fn a_node_that_has_lost_part_of_its_state_starts_as_from_an_empty_disk() {
+fn a_node_that_has_lost_a_checkpoint_keeps_its_log_and_its_other_partitions() {
     let mishaps: [fn(&Machine); 6] = [
         |machine| flip(&machine.path("checkpoints/0"), 13),
         |machine| flip(&machine.path("checkpoints/0"), 1_000),
         |machine| cut(&machine.path("checkpoints/0"), len_of(&machine.path("checkpoints/0")) - 8),
         |machine| fs::remove_file(machine.path("checkpoints/0")).unwrap(),
         |machine| cut(&machine.path("archive/0/000000000000.segment"), 500),
-        |machine| fs::remove_dir_all(machine.path("archive")).unwrap(),
+        |machine| fs::remove_dir_all(machine.path("archive/0")).unwrap(),
     ];
     for (number, mishap) in mishaps.into_iter().enumerate() {
         let (mut machine, ..) = Machine::with_history(50);
+        let (other, mut books) = (PartitionId(1), Books::new(PartitionId(1)));
+        machine.run(Job::Hold(other));
+        machine.submit(Job::Archive(other, books.open(10)));
+        machine.checkpoint(&books, 7);
         machine.log([GroupWrite { compact_below: Some(10), ..entries(0, 1..12, 1) }]);
+        machine.log([GroupWrite { compact_below: Some(8), ..entries(1, 1..9, 1) }]);
         machine.crash();
+        fs::write(machine.path("up-to-date"), "a note").unwrap();
         mishap(&machine);
 
         for stored in [machine.start(), machine.restart()] {
-            let knows_nothing = !stored.log.bootstrap
-                && stored.log.groups.is_empty()
-                && stored.checkpoints.is_empty();
-            assert!(knows_nothing, "after mishap {number}");
+            let logs: Vec<_> = stored.log.groups.iter().map(|it| it.entries.clone()).collect();
+            let intact = [entries(0, 10..12, 1).entries, entries(1, 8..9, 1).entries];
+            assert!(logs == intact, "mishap {number} has cost a log");
+            let kept: Vec<_> = stored.checkpoints.iter().map(|it| it.ledger.id()).collect();
+            assert_eq!(kept, [other], "after mishap {number}");
+            assert!(!stored.log.bootstrap && !machine.path("up-to-date").exists());
         }
-        assert!(machine.path("damaged/1/log").exists());
+        assert_eq!(machine.path("damaged/1/checkpoints/0").exists(), number != 3);
+        assert!(matches!(offline::read(&machine.path("")), Err(Error::Damaged { .. })));
     }
 }
 
+/// Its log was cleared for a fetched checkpoint, so nothing else shows that it ever had data.
 #[test]
-fn a_checkpoint_that_is_older_than_the_log_reaches_is_not_trusted() {
+fn a_founder_that_has_lost_a_checkpoint_never_founds_the_partition_again() {
+    let (mut machine, ..) = Machine::with_history(50);
+    machine.crash();
+    flip(&machine.path("checkpoints/0"), 1_000);
+    assert!(!machine.start().log.bootstrap && !machine.restart().log.bootstrap);
+}
+
+#[test]
+fn a_checkpoint_that_is_older_than_the_log_reaches_is_not_taken_to_continue_it() {
     let (mut machine, books, _) = Machine::with_history(50);
     let old = fs::read(machine.path("checkpoints/0")).unwrap();
     machine.checkpoint(&books, 20);
@@ -77,7 +96,10 @@ fn a_checkpoint_that_is_older_than_the_log_reaches_is_not_trusted() {
     machine.crash();
     files_in(&machine.path("checkpoints")).iter().for_each(|file| fs::remove_file(file).unwrap());
     fs::write(machine.path("checkpoints/0"), old).unwrap();
-    assert_eq!(checkpoint_index(&machine.start()), None);
+    assert!(matches!(offline::read(&machine.path("")), Err(Error::Damaged { .. })));
+    let stored = machine.start();
+    assert_eq!((checkpoint_index(&stored), stored.log.groups[0].entries[0].index), (Some(10), 20));
+    assert!(!stored.log.bootstrap);
 }
 
 #[test]
@@ -154,7 +176,7 @@ fn changes_that_a_crash_leaves_beside_a_later_whole_image_are_passed_over() {
 }
 
 #[test]
-fn changes_that_are_damaged_or_lost_are_not_passed_over() {
+fn changes_that_are_damaged_or_lost_cost_only_themselves_and_those_above() {
     let mishaps: [fn(&std::path::Path); 2] =
         [|path| flip(path, 1_000), |path| fs::remove_file(path).unwrap()];
     for mishap in mishaps {
@@ -163,8 +185,10 @@ fn changes_that_are_damaged_or_lost_are_not_passed_over() {
         machine.log([GroupWrite { compact_below: Some(23), ..entries(0, 1..25, 1) }]);
         machine.crash();
         mishap(&machine.path("checkpoints/0.1"));
-        assert_eq!(checkpoint_index(&machine.start()), None);
-        assert!(machine.path("damaged/1/checkpoints/0.2").exists());
+        let stored = machine.start();
+        assert_eq!(checkpoint_index(&stored), Some(20));
+        assert!(stored.log.groups[0].entries == entries(0, 23..25, 1).entries);
+        assert!(!stored.log.bootstrap);
     }
 }
 

@@ -1,0 +1,84 @@
+//! A log that a start finds intact, but cannot use, because there is a gap between it and the
+//! checkpoint. The checkpoint was damaged, or some earlier entry was. Such a log is *stranded*.
+//!
+//! ```text
+//! checkpoint, or the origin            first stored entry            last
+//!            |           gap            |          stranded            |
+//! ```
+//!
+//! Its last entries may be the only copies of acknowledged transfers. So the replica leaves them on
+//! its disk, stays in restart recovery, and fetches any peer's checkpoint that closes the gap. It
+//! then starts again, as if nothing had been damaged.
+//!
+//! If no peer has such a checkpoint, the replica needs a leader to fill the gap. It then rejoins as
+//! one with an old disk does, and gives the entries up.
+//!
+//! Invariant: stranded entries are given up only once restart recovery has shown that another
+//! replica has every committed one.
+
+use super::Replica;
+use crate::cluster_view::ClusterView;
+use crate::codec::encode;
+use crate::disk::{Entry, StoredGroup};
+use crate::log::config::Applied;
+use crate::log_id::LogId;
+
+pub struct Stranded {
+    /// There is at least one.
+    pub entries: Vec<Entry>,
+    /// The commit index that is stored with them.
+    pub committed: u64,
+}
+
+impl Stranded {
+    /// The lowest index of a checkpoint that these entries can continue.
+    ///
+    /// A checkpoint just before the first entry has no entry here with which its term could be
+    /// compared. It will do only if the entry that this log had there was committed.
+    pub fn needs(&self) -> u64 {
+        let first = self.entries[0].index;
+        if first - 1 <= self.committed.max(LogId::ORIGIN.index) { first - 1 } else { first }
+    }
+
+    pub fn last(&self) -> LogId {
+        LogId::of(self.entries.last().expect("there is at least one"))
+    }
+}
+
+impl Replica {
+    /// Whether the replica must stay in restart recovery, because a checkpoint may yet close its gap.
+    ///
+    /// It also waits for a peer to rejoin first. Replicas that have given up their entries look like
+    /// old disks, and a quorum of those would keep all the others from rejoining.
+    pub(super) fn keeps_stranded_log(&self, cluster: &ClusterView) -> bool {
+        self.storage.stranded.as_ref().is_some_and(|stranded| {
+            self.is_fetching()
+                || self.has_untried_source(cluster, stranded.needs())
+                || !cluster.data_statuses(self.group).any(|(_, status)| status.reaches_floor)
+        })
+    }
+
+    /// Call it when the replica has rejoined. The next write clears the log.
+    pub(super) fn give_up_stranded_log(&mut self) {
+        if self.storage.stranded.take().is_some() {
+            tracing::warn!(
+                group = self.group.0,
+                "no peer has supplied a checkpoint that this log continues; catching up from the leader"
+            );
+        }
+    }
+
+    /// Starts again from a fetched checkpoint and the stranded entries. The replica has not rejoined,
+    /// so it has promised nothing since it started.
+    pub(super) fn start_again(&mut self, cluster: &mut ClusterView, checkpoint: Applied) {
+        let (group, state) = (self.group, encode(&self.group_state()));
+        let mut entries = self.storage.stranded.take().expect("its log is stranded").entries;
+        entries.retain(|entry| entry.index >= checkpoint.index);
+        let stored = StoredGroup { group, state, entries };
+        let again = Self::start(cluster, group, false, Some(stored), Some(checkpoint));
+        let before = std::mem::replace(self, again);
+        self.newcomers = before.newcomers;
+        self.storage.commit_matters |= before.storage.commit_matters;
+        self.has_news = true;
+    }
+}

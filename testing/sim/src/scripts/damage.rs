@@ -1,0 +1,156 @@
+//! Scripts in which a start finds one checkpoint or one log entry corrupt.
+//!
+//! The rest of that disk is intact, and may have the last copy of an acknowledged transfer. The
+//! cluster must use it, and must not merely wait.
+
+use super::helpers::{P0, P1, append, raft};
+use super::scripts;
+use crate::faults::BadDisk::{DamagedCheckpoint, DamagedEntry};
+use crate::invariants::group;
+use crate::nodes::*;
+use crate::world::World;
+
+scripts![
+    last_copies_are_beside_damaged_checkpoints_of_different_partitions,
+    last_copies_both_follow_a_damaged_checkpoint,
+    last_copies_wait_for_the_only_intact_checkpoint,
+    log_outlives_a_restart_so_that_an_older_checkpoint_can_replace_its_own,
+    every_voter_has_a_damaged_checkpoint,
+    leader_with_a_damaged_entry_does_not_hold_up_the_others,
+    two_voters_with_damaged_entries_catch_up_from_the_third,
+];
+
+fn last_copies_are_beside_damaged_checkpoints_of_different_partitions(world: &mut World) {
+    settle_on_two_voters_and_lose_power(world);
+    world.swap_disk(A1.id(), DamagedCheckpoint(P0));
+    world.swap_disk(A2.id(), DamagedCheckpoint(P1));
+    world.start(ALL);
+    world.expect_service();
+}
+
+fn last_copies_both_follow_a_damaged_checkpoint(world: &mut World) {
+    settle_on_two_voters_and_lose_power(world);
+    damage_checkpoints(world, A1 | A2);
+    world.start(A | W);
+    world.expect_service();
+}
+
+/// The nodes restart while they wait, and must still have their entries afterwards.
+fn last_copies_wait_for_the_only_intact_checkpoint(world: &mut World) {
+    settle_on_two_voters_and_lose_power(world);
+    damage_checkpoints(world, A1 | A2);
+    world.start(A1 | A2 | W);
+    world.expect_refusal_at(DATA);
+    world.expect_reason(A1, "a1, a2 to fetch a checkpoint");
+    world.restart(A1 | A2);
+    world.start(A3);
+    world.expect_service();
+}
+
+/// The learner a3 is down while the others take newer checkpoints, and they restart.
+fn log_outlives_a_restart_so_that_an_older_checkpoint_can_replace_its_own(world: &mut World) {
+    let replication = &mut world.setup.tuning.replication;
+    (replication.retain_absent_bytes, replication.retain_bytes_max) = (1 << 20, 1 << 20);
+    world.restart(ALL);
+    world.expect_service();
+    reach_compacted_logs(world);
+    world.kill(A3);
+    world.reach("a3 votes nowhere", |world| {
+        world.partitions().all(|it| world.voters(it).is_some_and(|voters| !voters.has(A3.id())))
+    });
+    world.wait_about_a_second();
+    let checkpoint = |world: &World, node| world.disk(node).checkpoint_index(group(P0));
+    let newer = checkpoint(world, A3).max(world.disk(A3).last_index(group(P0))) + 1;
+    pay_until(world, |world| {
+        (world.replicas_of(P0) - A3).iter().all(|it| checkpoint(world, it.into()) > newer)
+    });
+    world.restart(ALL - A3);
+    world.expect_service();
+    world.kill(ALL);
+    damage_checkpoints(world, DATA - A3);
+    world.start(ALL);
+    world.expect_service();
+}
+
+fn every_voter_has_a_damaged_checkpoint(world: &mut World) {
+    reach_compacted_logs(world);
+    world.kill(ALL);
+    damage_checkpoints(world, DATA - B3);
+    world.start(ALL);
+    world.expect_service();
+}
+
+/// a1's log is the longest, and no checkpoint closes its gap. Its last entries were never committed.
+fn leader_with_a_damaged_entry_does_not_hold_up_the_others(world: &mut World) {
+    log_without_checkpoints(world);
+    world.hold(|packet| append(packet, A1, ALL));
+    world.pay(A1);
+    world.reach("a1 is ahead", |world| world.p0_replica(A1).durable > world.p0_replica(A2).last);
+    world.kill(ALL);
+    world.repair_links();
+    world.swap_disk(A1.id(), DamagedEntry(P0));
+    world.start(ALL);
+    world.expect_service();
+}
+
+/// Site A serves alone, so a3 cannot be elected until one of the other two has rejoined.
+fn two_voters_with_damaged_entries_catch_up_from_the_third(world: &mut World) {
+    log_without_checkpoints(world);
+    super::degraded::lose_site_b(world);
+    world.quiesce_among_the_running();
+    world.kill(ALL);
+    (A1 | A2).iter().for_each(|node| world.swap_disk(node, DamagedEntry(P0)));
+    world.start(A | W);
+    world.expect_service();
+}
+
+fn settle_on_two_voters_and_lose_power(world: &mut World) {
+    reach_compacted_logs(world);
+    super::degraded::lose_site_b(world);
+    world.quiesce_among_the_running();
+    world.kill(A3);
+    world.hold(|packet| raft(packet, ALL, W));
+    world.pay_until_settled(A1);
+    world.kill(ALL);
+    world.repair_links();
+}
+
+/// No replica of partition 0 can then do without a checkpoint.
+fn reach_compacted_logs(world: &mut World) {
+    pay_until(world, |world| {
+        world
+            .replicas_of(P0)
+            .iter()
+            .all(|node| world.disk(node.into()).without_checkpoint(P0).has_gap())
+    });
+}
+
+fn pay_until(world: &mut World, is_enough: impl Fn(&World) -> bool) {
+    for _ in 0..1000 {
+        if is_enough(world) {
+            return;
+        }
+        world.pay_until_settled(A1);
+    }
+    world.require("the checkpoints advance", false);
+}
+
+fn damage_checkpoints(world: &mut World, nodes: Nodes) {
+    let nodes = nodes & world.replicas_of(P0);
+    nodes.iter().for_each(|node| world.swap_disk(node, DamagedCheckpoint(P0)));
+}
+
+fn log_without_checkpoints(world: &mut World) {
+    world.setup.tuning.checkpoint_after_bytes = u64::MAX / 4;
+    world.restart(ALL);
+    world.reach("a1 leads", |world| world.leader(P0) == Some(A1.id()));
+    (0..10).for_each(|_| world.pay_until_settled(A1));
+    world.quiesce();
+}
+
+impl World<'_> {
+    fn quiesce_among_the_running(&mut self) {
+        self.stop_load();
+        self.wait(300..=320);
+    }
+}
