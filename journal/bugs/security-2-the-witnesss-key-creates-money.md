@@ -25,7 +25,8 @@ Apart from ledger messages and requests for a state transfer, the witness was be
 - `the_witness_carries_the_policy_and_the_topology_to_the_other_site_even_after_a_restart` failed when the witness did not store the statements.
 - No test covers that a backup ignores the witness's policy.
 
-The reproduction still connects, and its cases `append`, `retire` and `policy` change nothing.
+The reproduction still connects, and its cases `append`, `retire` and `policy` change nothing. Its packets had to be adapted to the new protocol.
+With a data node's key in place of the witness's, all three attacks succeed, so the forgeries are well formed.
 
 ## Cost
 The peer protocol has a new kind of frame, and the witness has a new file, `statements`. It fsyncs that file at each change of the policy or the topology.
