@@ -8,6 +8,7 @@ use node::Input;
 use replication::{Maintenance, NodeId, Site};
 
 use crate::coverage::Seen;
+use crate::failure::check;
 use crate::nodes::{ALL, DATA, Nodes, name};
 use crate::trace::say;
 use crate::world::World;
@@ -33,7 +34,11 @@ impl World<'_> {
     }
 
     pub fn exit_if_stopped(&mut self, node: NodeId) {
-        if self.node(node).is_some_and(|node| node.has_stopped()) {
+        if let Some(why) = self.node(node).and_then(|node| node.replicator().displaced()) {
+            say!(self, Events, "{} stops: {why:?}", name(node));
+            check!(self.duplicated.has(node), "{} stops for no reason: {why:?}", name(node));
+            self.kill(node.into());
+        } else if self.node(node).is_some_and(|node| node.has_stopped()) {
             say!(self, Events, "{} has stopped", name(node));
             self.trace.coverage.note(Seen::Stopped);
             self.kill(node.into());

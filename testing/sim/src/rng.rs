@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::clock::{ms, us};
 
+#[derive(Clone)]
 pub struct SimRng(ChaCha8Rng);
 
 impl SimRng {

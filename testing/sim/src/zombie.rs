@@ -1,4 +1,5 @@
-//! A zombie: a machine that has been replaced or removed, but does not know it and keeps running.
+//! A zombie: a machine that has been replaced, removed or cloned, but does not know it and keeps
+//! running.
 //!
 //! The zombie has the same node ID as its successor. Packets for that ID from the peers that the
 //! zombie can reach go to both machines, and those peers hear from both. For each of its iterations
@@ -48,6 +49,44 @@ impl Zombie {
 }
 
 impl World<'_> {
+    /// Starts a second machine under this node's name, without a replacement, on a copy of its disk or
+    /// on an empty one. The original becomes the zombie, and reaches only the nodes in `reachable`.
+    pub fn clone_machine(&mut self, node: NodeId, is_empty: bool, reachable: Nodes) {
+        self.remove_zombie();
+        say!(self, Events, "{} is CLONED, and its disk is empty: {is_empty}", name(node));
+        self.trace.coverage.note(Seen::MachineCloned);
+        self.duplicated = self.duplicated | node.into();
+        let original = self.machine(node);
+        let blank = Machine::new(node, &self.setup, original.topology.clone(), false);
+        let mut clone = Machine {
+            ledger: original.ledger,
+            backup: original.backup.clone(),
+            volumes: original.volumes.clone(),
+            maintenance: original.maintenance.clone(),
+            lost: original.disks().cloned().collect(),
+            ..blank
+        };
+        clone.wall_clock.lead_max_ms = original.wall_clock.lead_max_ms;
+        if !is_empty {
+            clone.disk.contents = original.disk.contents.clone();
+            clone.disk.contents.reopen();
+            clone.disk.contents.metadata.is_earlier_copy = true;
+        }
+        let (original, view) = (mem::replace(self.machine_mut(node), clone), self.take_view(node));
+        self.zombie = Some(Zombie::new(original, view, reachable));
+        self.start(node.into());
+    }
+
+    pub fn zombie_runs(&self) -> bool {
+        self.zombie.as_ref().is_some_and(|zombie| zombie.machine.process.is_some())
+    }
+
+    /// The node that has two machines at present, if any.
+    pub fn cloned(&self) -> Nodes {
+        let machines = self.zombie.iter().map(|zombie| &zombie.machine);
+        machines.filter(|it| it.since() == self.machine(it.id).since()).map(|it| it.id).collect()
+    }
+
     /// Lets the zombie reach these nodes and no others. If its process is down, starts it from its
     /// old disk.
     pub fn connect_zombie(&mut self, reachable: Nodes) {
@@ -75,14 +114,17 @@ impl World<'_> {
     }
 
     /// Switches the zombie off for good. Its disks count towards P1 until its successor has caught
-    /// up.
+    /// up. If the two were clones, the other is restarted, as the runbook says.
     pub fn remove_zombie(&mut self) {
+        let cloned = self.cloned();
         if let Some(Zombie { machine, .. }) = self.zombie.take() {
-            let lost = &mut self.machine_mut(machine.id).lost;
-            if !lost.is_empty() {
-                lost.extend(machine.disks().cloned());
+            let other = self.machine_mut(machine.id);
+            if !other.lost.is_empty() || !cloned.is_empty() {
+                other.lost.extend(machine.disks().cloned());
             }
+            other.disk.contents.metadata.is_earlier_copy |= !cloned.is_empty();
         }
+        self.restart(cloned & self.running());
     }
 
     /// Returns every disk that this node ID has had in the active ledger and that still counts

@@ -103,6 +103,15 @@ fn run(name: Option<String>, as_witness: bool, common: Common) -> Result<Report>
     }
     let via = via_if_present.into_iter().chain(via).collect();
     let _flush_on_return = telemetry::log_to_stderr(log_json);
-    server::run(&cluster, &server::Options { name, data, listen, via })?;
-    Ok(Report::new(&serde_json::json!({ "stopped": true }), ""))
+    match server::run(&cluster, &server::Options { name, data, listen, via }) {
+        Ok(()) => Ok(Report::new(&serde_json::json!({ "stopped": true }), "")),
+        // After status 2, systemd would leave the node down.
+        Err(error) if error.is::<server::StartAgain>() => {
+            let message = format!("{error:#}");
+            eprintln!("error: {message}");
+            let json = serde_json::json!({ "reason": "start_again", "message": message });
+            Ok(Report::new(&json, "").answer(false))
+        }
+        Err(error) => Err(error),
+    }
 }

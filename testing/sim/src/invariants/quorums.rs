@@ -43,7 +43,7 @@ impl Quorums {
         let (machine, [incarnation, to_incarnation]) =
             ((from, packet.since()), packet.incarnation_pair());
         let incarnations = self.incarnations.entry(machine).or_default();
-        incarnations.extend((incarnations.last() != Some(&incarnation)).then_some(incarnation));
+        incarnations.extend((!incarnations.contains(&incarnation)).then_some(incarnation));
         self.met_at.entry((incarnation, to_incarnation)).or_insert(self.sent);
         if let (Some(group), Some((term, Assertion::Acknowledgement(index)))) =
             (packet.group(), packet.assertion())

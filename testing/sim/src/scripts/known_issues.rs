@@ -11,9 +11,11 @@ use ledger::Epoch;
 use node::{Input, Message};
 use service::{Call, Caller, Reply};
 
+use super::duplicates::{quiesce_and_take_snapshot, revert};
 use super::helpers::{P0, append};
 use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
 use crate::failure::check;
+use crate::faults::FOR_EVER;
 use crate::nodes::*;
 use crate::world::World;
 
@@ -38,6 +40,8 @@ known_issues![
     corrupt_epoch_number_does_not_spread => "the leader has taken the epoch",
     node_with_a_corrupt_balance_does_not_report_it => "b3 has reported a wrong balance",
     corrupt_receipt_does_not_stop_a_restart => "differs from the reference's",
+    reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
+    voter_is_cloned_just_before_two_others_freeze => "without the committed entry",
 ];
 
 /// The appends are held, because the reference would try to execute four billion empty epochs.
@@ -92,4 +96,34 @@ fn corrupt_receipt_does_not_stop_a_restart(world: &mut World) {
 fn recovery_without_the_witness_does_not_pay_a_declined_transfer(world: &mut World) {
     let declined = decline_at_b_what_a_has_logged(world);
     expect_it_to_stay_unpaid(world, declined, B | W);
+}
+
+/// b2 and the witness are cut off from a2 from the snapshot until after the revert. To all three, that
+/// is the same as if a2 had only been frozen, in which case they must serve.
+fn reverted_voter_meets_only_peers_that_it_never_answered_since(world: &mut World) {
+    let (snapshot, others) = (quiesce_and_take_snapshot(world, A2), A3 | B2 | B3 | W);
+    world.cut(A2, others);
+    settle_on_three_voters_and_freeze_two(world);
+    revert(world, snapshot);
+    world.reconnect(A2, others);
+    world.expect_refusal_at(B2);
+}
+
+/// The clone of a2 helps to commit a transfer before anyone has noticed that there are two. The
+/// original then helps to elect a leader.
+fn voter_is_cloned_just_before_two_others_freeze(world: &mut World) {
+    let others = A3 | B2 | B3 | W;
+    world.quiesce();
+    world.clone_machine(A2.id(), false, others);
+    world.cut(A2, others);
+    world.reach("the clone has joined", |world| world.p0_replica(A2).admitted);
+    settle_on_three_voters_and_freeze_two(world);
+    world.expect_refusal_at(B2);
+}
+
+fn settle_on_three_voters_and_freeze_two(world: &mut World) {
+    world.hold(|packet| append(packet, A1, A3 | B2 | B3 | W) && packet.partition() == Some(P0));
+    world.pay_until_settled(A1);
+    world.pause(A1 | B1, FOR_EVER);
+    world.wait(20..=30);
 }
