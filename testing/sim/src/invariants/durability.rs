@@ -64,7 +64,8 @@ impl World<'_> {
     }
 
     /// Checks that a committed entry is on three disks that span both sites, or else on two disks
-    /// in a site whose grant the witness has stored. Returns true in the first case.
+    /// in a site whose grant the witness has stored. Returns true in the first case. An entry that
+    /// committed before that grant must also still be in the other site.
     pub fn check_durable(&self, partition: PartitionId, index: u64) -> bool {
         if index <= self.invariants.reference(partition).inherited_commits {
             return true;
@@ -82,7 +83,27 @@ impl World<'_> {
             partition.0,
             self.machine(W.id()).disk.contents.grant(),
         );
+        let before_any_grant = self.invariants.committed_without_grant.get(&partition);
+        check!(
+            before_any_grant < Some(&index) || sites.iter().all(|&site| within(site) > 0),
+            "P1: entry {index} of p{} was committed in both sites, and is now only on {holders}",
+            partition.0,
+        );
         in_both_sites
+    }
+
+    /// Call this as an entry is first committed.
+    pub(super) fn note_if_committed_without_grant(&mut self, partition: PartitionId, index: u64) {
+        if !Site::BOTH.into_iter().any(|site| self.is_granted(site)) {
+            self.invariants.committed_without_grant.insert(partition, index);
+        }
+    }
+
+    /// Checks, as a replica's files are deleted, that both sites still have what both had committed.
+    pub fn check_after_deletion(&self, partition: PartitionId) {
+        if let Some(&index) = self.invariants.committed_without_grant.get(&partition) {
+            self.check_durable(partition, index);
+        }
     }
 
     /// Whether a grant for the site is on the witness's disk.

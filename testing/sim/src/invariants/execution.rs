@@ -35,6 +35,7 @@ impl World<'_> {
     /// committed. From now on it must be durable, and every replica must agree with it.
     pub(super) fn take_as_committed(&mut self, partition: PartitionId, entry: Entry, term: u64) {
         let (stable, bounds) = (self.invariants.stable(), self.setup.tuning.bounds);
+        self.note_if_committed_without_grant(partition, entry.index);
         let Invariants { references, protocol, commits, .. } = &mut self.invariants;
         let (reference, coverage) = (&mut references[partition.index()], &mut self.trace.coverage);
         let (previous, last_commands) = (reference.logged(), reference.last_commands);

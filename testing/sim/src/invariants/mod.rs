@@ -60,6 +60,8 @@ pub struct Invariants {
     /// For each site, each partition's last commit as of when both sites last served. It is empty if
     /// the site has had a bad disk since.
     pub saved_in_site: [Vec<LogId>; 2],
+    /// For each partition, the last entry that committed while the witness had stored no grant.
+    committed_without_grant: BTreeMap<PartitionId, u64>,
     pub protocol: protocol::ProtocolChecks,
     leaders: BTreeMap<(PartitionId, u64), NodeId>,
     /// Each node's state after its last iteration.
@@ -81,6 +83,7 @@ impl Invariants {
             protocol: Default::default(),
             commits: BTreeMap::new(),
             saved_in_site: Default::default(),
+            committed_without_grant: BTreeMap::new(),
             leaders: BTreeMap::new(),
             views: setup.possible_nodes.iter().map(|_| NodeView::default()).collect(),
             images: BTreeMap::new(),
