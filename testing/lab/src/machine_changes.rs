@@ -28,7 +28,7 @@ impl Lab {
         *next.replacements.entry(machine).or_default() += 1;
         let (name, api, peer) =
             (machine.name(), next.api(machine).to_string(), next.peer(machine).to_string());
-        Runtime::new()?.block_on(machines::replace(&mut cluster, &name, api, peer))?;
+        Runtime::new()?.block_on(machines::replace(&mut cluster, &name, api, peer, true))?;
         let data = &cluster.node(&name)?.data;
         fs::rename(data, self.replaced_dir(machine).join("data"))
             .context("cannot set the old disk aside")?;

@@ -51,6 +51,10 @@ enum Action {
         /// Replace a lost witness in the cluster file alone, so that `meridian recover` can use it
         #[arg(long)]
         for_recovery: bool,
+        /// Replace a machine that was itself a replacement at the same address. Without this, the
+        /// command is taken for a repetition of that replacement
+        #[arg(long, conflicts_with = "for_recovery")]
+        again: bool,
     },
     /// Add a machine to a site. Once it is running, partitions move to it one at a time
     ///
@@ -113,10 +117,16 @@ pub fn run(Args { action }: Args) -> Result<Report> {
 async fn act(action: Action) -> Result<Report, MachinesError> {
     match action {
         Action::List(QueryArgs { caller, cluster }) => list(cluster.load()?, &caller).await,
-        Action::Replace { new_machine, for_recovery: true } => replace_for_recovery(new_machine),
-        Action::Replace { new_machine: NewMachine { name, at, cluster }, for_recovery: false } => {
+        Action::Replace { new_machine, for_recovery: true, .. } => {
+            replace_for_recovery(new_machine)
+        }
+        Action::Replace { new_machine: NewMachine { name, at, cluster }, again, .. } => {
             let mut cluster = cluster.load()?;
-            machines::replace(&mut cluster, &name, at.api, at.peer).await?;
+            if !machines::replace(&mut cluster, &name, at.api, at.peer, again).await? {
+                let done = "was already replaced by the machine at this address, which keeps \
+                    its place. If that machine has failed too, repeat this with --again";
+                return Ok(next_steps(&cluster, cluster.node(&name)?, done));
+            }
             Ok(next_steps(
                 &cluster,
                 cluster.node(&name)?,

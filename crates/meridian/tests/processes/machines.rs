@@ -3,11 +3,11 @@
 use std::fs;
 
 use client::{Client, Options};
-use config::{Cluster, Site};
+use config::{Certificate, Cluster, Serial, Site};
 use serde_json::{Value, json};
 use service::Caller;
 
-use crate::harness::{TestDir, https, member, until};
+use crate::harness::{TestDir, https, https_once, member, until};
 
 fn ask(dir: &TestDir, words: &str) -> Value {
     dir.succeed(&format!("{words} --cluster lab.json"))
@@ -138,6 +138,51 @@ fn a_change_that_would_do_harm_is_refused_and_leaves_no_trace() {
     );
     assert_eq!(ask(&dir, "status")["topology_version"], 0);
     assert_eq!(fs::read(dir.path().join("lab.json")).unwrap(), before);
+}
+
+#[test]
+fn a_change_that_is_run_again_finishes_its_work_and_undoes_nothing() {
+    let dir = TestDir::with_lab();
+    let serial = |name| Certificate::load(&dir.cluster().node(name).unwrap().cert).unwrap().serial;
+    let is_revoked = |serial: Serial| {
+        let list = ask(&dir, "certs list");
+        let mut all = list["certificates"].as_array().unwrap().iter();
+        !all.find(|it| it["serial"] == serial.to_string()).unwrap()["revoked"].is_null()
+    };
+    let at = |name| dir.cluster().node(name).map(|it| format!("{}/{}", it.api, it.peer)).unwrap();
+
+    // Each new machine is down when its command is repeated.
+    dir.succeed("lab replace b3 --dir .");
+    dir.succeed("lab add a4 --dir .");
+    dir.succeed("lab up --dir .");
+    let (a3, a4, b3) = (serial("a3"), serial("a4"), serial("b3"));
+    let since = dir.cluster().node("b3").unwrap().since;
+    for name in ["a4", "b3"] {
+        dir.succeed(&format!("lab kill {name} --dir ."));
+    }
+    let is_down = |node: &&Value| node["up"] == false;
+    until(|| ask(&dir, "status")["nodes"].as_array().unwrap().iter().filter(is_down).count() == 2);
+    ask(&dir, &format!("machines add a4 --site a --at {}", at("a4")));
+    assert!(serial("a4") == a4 && !is_revoked(a4), "a4 is locked out");
+    let replace = format!("machines replace b3 --at {}", at("b3"));
+    assert_eq!(ask(&dir, &replace)["node"]["since"], since, "the new b3 is replaced too");
+    assert!(serial("b3") == b3 && !is_revoked(b3));
+    dir.succeed("lab start a4 --dir .");
+    assert_ne!(ask(&dir, &format!("{replace} --again"))["node"]["since"], since);
+    assert!(is_revoked(b3));
+
+    // This is what an interrupted removal leaves, once the file has been refreshed.
+    let removal = json!({ "action": "remove", "name": "a3", "since": 0 });
+    let accepts = |node: &config::Node| {
+        let (request, body) = ("POST /v1/machines", removal.to_string());
+        let answer = https_once(&dir.cluster(), Caller::Operator, &node.name, request, &body);
+        answer.is_ok_and(|(status, _)| status == 200)
+    };
+    until(|| dir.cluster().nodes.iter().any(accepts));
+    until(|| ask(&dir, "machines refresh").is_object() && dir.cluster().node("a3").is_err());
+    until(|| dir.spawn("machines remove a3 --cluster lab.json").finish().0 == Some(0));
+    assert!(is_revoked(a3));
+    dir.refuse("machines remove a9 --cluster lab.json", "no node named");
 }
 
 #[test]

@@ -6,16 +6,27 @@
 //! earlier certificates are found for revocation.
 
 use std::collections::BTreeSet;
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use ledger::{MemberId, OperatorName};
+use serde::{Deserialize, Serialize};
 
 use crate::authority::{Authority, CERTIFICATE_DAYS, Issued};
 use crate::error::OfFile;
-use crate::files::{PUBLIC, SECRET, replace_unsynced};
+use crate::files::{PUBLIC, SECRET, replace, replace_unsynced};
 use crate::node::check_layout;
 use crate::{Certificate, Cluster, Credentials, Error, Identity, NodePlan, Serial, Site};
+
+/// The record, in `issued/`, that a new machine has been given its first certificate. A command that
+/// is run again finds it, and so does not revoke a certificate that the machine may have installed.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Arrival {
+    /// The `since` of the machine that it replaced, or `None` if it was added.
+    pub replaced: Option<u64>,
+    /// The certificates that earlier machines had under its name.
+    pub predecessors: Vec<Serial>,
+}
 
 impl Cluster {
     /// Gives a certificate to each of `members` that has none, and saves the cluster file.
@@ -64,6 +75,39 @@ impl Cluster {
         next.nodes.retain(|node| node.name != plan.name);
         next.nodes.push(plan.clone().lay_out(&self.file));
         check_layout(&next.nodes, next.partitions).and_then(|()| Authority::load(self).map(drop))
+    }
+
+    /// Issues a new machine's first certificate, saves the cluster file, and records the arrival.
+    pub fn issue_to_new_machine(
+        &mut self,
+        name: &str,
+        replaced: Option<u64>,
+    ) -> Result<Arrival, Error> {
+        let holder = Identity::Node(name.to_owned());
+        let earlier = self.issued()?.into_iter().filter(|it| it.identity == holder);
+        let arrival = Arrival { replaced, predecessors: earlier.map(|it| it.serial).collect() };
+        self.issue(&BTreeSet::from([holder]), CERTIFICATE_DAYS)?;
+        // Once the record exists, the certificate is not issued again.
+        let node = self.node(name)?;
+        for path in [&node.key, &node.cert].into_iter().flat_map(|it| it.ancestors().take(2)) {
+            File::open(path).and_then(|it| it.sync_all()).of_file("sync", path)?;
+        }
+        let text = serde_json::to_string(&arrival).expect("it is plain data");
+        replace(&self.arrival_file(name)?, &text, PUBLIC).map(|()| arrival)
+    }
+
+    /// Returns the record of the machine that has this name in the cluster file, if there is one.
+    pub fn arrival_of(&self, name: &str) -> Result<Option<Arrival>, Error> {
+        let path = self.arrival_file(name)?;
+        let read = || {
+            let text = fs::read_to_string(&path).of_file("read", &path)?;
+            serde_json::from_str(&text).of_file("read", &path)
+        };
+        path.exists().then(read).transpose()
+    }
+
+    fn arrival_file(&self, name: &str) -> Result<PathBuf, Error> {
+        Ok(self.issued_dir().join(format!("{name}.since-{}.json", self.node(name)?.since)))
     }
 
     /// Gives the witness's name to a new machine in this file alone, issues its certificate, and

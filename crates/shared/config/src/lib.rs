@@ -44,6 +44,8 @@ pub use exit::exit;
 pub use explain::explain;
 pub use file::Cluster;
 pub use identity::Identity;
+#[cfg(feature = "authority")]
+pub use issuing::Arrival;
 pub use ledger_id::{
     LEDGER_HEADER, LOSS_HEADER, LedgerChanged, Loss, Origin, Predecessor, new_ledger_id,
 };
