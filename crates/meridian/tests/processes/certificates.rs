@@ -4,9 +4,9 @@
 use std::{fs, thread};
 
 use client::Endpoint;
-use config::Cluster;
+use config::{Certificate, Cluster};
 use serde_json::{Value, json};
-use service::Caller;
+use service::{Caller, Status};
 
 use crate::harness::{LIGHT_LOAD, TIMEOUT, TestDir, https, member, until};
 
@@ -120,4 +120,45 @@ fn every_nodes_certificate_is_replaced_under_load_and_a_revoked_node_is_shut_out
     dir.succeed("certs rotate --node b3 --cluster lab.json");
     until(b3_is_up);
     dir.refuse("certs revoke --operator operator --cluster lab.json", "rotate it first");
+}
+
+#[test]
+fn a_revocation_that_would_stop_the_ledger_needs_force() {
+    let dir = TestDir::with_lab();
+    let is_refused = |whom: &str| {
+        let (status, report) =
+            dir.spawn(&format!("certs revoke {whom} --cluster lab.json")).finish();
+        assert!(status == Some(1) && report["reason"] == "order_refused", "{whom}: {report}");
+    };
+    let cluster = dir.cluster();
+    let serial = |name| Certificate::load(&cluster.node(name).unwrap().cert).unwrap().serial;
+    let by_hand = json!({ "revoke": (["a1", "a2", "b1", "b2"].map(serial)) });
+    let (status, _) = https(&cluster, Caller::Operator, "a3", "POST /v1/policy", &by_hand).unwrap();
+    assert_eq!(status, 409);
+    let voters = "--node a1 --node a2 --node b1 --node b2";
+    is_refused(voters);
+
+    // Site A would keep two machines and the witness, but only two of the five voters.
+    let mut status: Status =
+        serde_json::from_value(dir.succeed("status --cluster lab.json")).unwrap();
+    let names = |names: &str| names.split(' ').map(str::to_owned).collect::<Vec<_>>();
+    status.grant = None;
+    status.nodes.iter_mut().for_each(|node| node.up = true);
+    status.partitions.iter_mut().for_each(|it| it.voters = names("a1 a2 b1 b2 witness"));
+    assert!(!config::could_serve_without(&status, &names("a1 b1 b2")));
+    assert!(config::could_serve_without(&status, &names("b1 b2 b3")));
+
+    // Nodes that are down cannot show their certificates, and have not installed their new ones.
+    for name in ["a1", "a2", "b1", "b2"] {
+        dir.succeed(&format!("lab kill {name} --dir ."));
+    }
+    is_refused(voters);
+    dir.succeed(&format!("certs rotate {voters} --cluster lab.json"));
+    is_refused(&format!("{voters} --superseded"));
+
+    dir.succeed("lab up --dir .");
+    let revoked = || dir.succeed("certs list --cluster lab.json").to_string().contains("at_ms");
+    assert!(!revoked());
+    dir.spawn(&format!("certs revoke {voters} --force --cluster lab.json")).finish();
+    assert!(revoked());
 }

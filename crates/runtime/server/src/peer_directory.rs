@@ -7,11 +7,11 @@
 //!
 //! Safety does not depend on this, because the node checks every packet for itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 use std::sync::{Arc, PoisonError, RwLock};
 
-use config::Cluster;
+use config::{Certificate, Cluster, Identity, Serial};
 use replication::{ChangeRefused, NodeId, Topology};
 use serde::{Deserialize, Serialize};
 use service::MachineChange;
@@ -44,11 +44,19 @@ pub(crate) struct PeerDirectory {
     pub me: config::Node,
     via: BTreeMap<String, String>,
     topology: RwLock<Option<Arc<Topology>>>,
+    /// The holders of the nodes' certificates that this process has been shown.
+    holders: RwLock<BTreeMap<Serial, String>>,
 }
 
 impl PeerDirectory {
     pub fn new(cluster: &Cluster, me: &config::Node, via: &BTreeMap<String, String>) -> Self {
-        Self { cluster: cluster.clone(), me: me.clone(), via: via.clone(), topology: None.into() }
+        Self {
+            cluster: cluster.clone(),
+            me: me.clone(),
+            via: via.clone(),
+            topology: None.into(),
+            holders: RwLock::default(),
+        }
     }
 
     /// `None` only until the node starts.
@@ -83,6 +91,20 @@ impl PeerDirectory {
     pub fn listed(&self) -> impl Iterator<Item = (String, String)> {
         let others = self.cluster.data_nodes().filter(|node| node.name != self.me.name);
         others.map(|node| self.route(&node.name, &node.peer))
+    }
+
+    pub fn note_certificate(&self, certificate: Option<Certificate>) {
+        if let Some(Certificate { identity: Identity::Node(name), serial, .. }) = certificate {
+            self.holders.write().unwrap_or_else(PoisonError::into_inner).insert(serial, name);
+        }
+    }
+
+    /// The nodes that have been seen with any of these certificates, this one included.
+    pub fn nodes_with(&self, serials: &[Serial]) -> Vec<String> {
+        self.note_certificate(Certificate::load(&self.me.cert).ok());
+        let holders = self.holders.read().unwrap_or_else(PoisonError::into_inner);
+        let names: BTreeSet<_> = serials.iter().filter_map(|it| holders.get(it)).collect();
+        names.into_iter().cloned().collect()
     }
 
     fn route(&self, name: &str, address: &str) -> (String, String) {

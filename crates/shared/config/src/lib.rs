@@ -32,6 +32,7 @@ mod policy;
 mod policy_file;
 #[cfg(feature = "authority")]
 mod restore;
+mod revocation_check;
 mod signature;
 mod tls;
 
@@ -56,5 +57,6 @@ pub use policy::{
     Versioned,
 };
 pub use policy_file::PolicyFile;
+pub use revocation_check::could_serve_without;
 pub use signature::{DocumentSigner, DocumentVerifier};
 pub use tls::anonymous_api_tls;

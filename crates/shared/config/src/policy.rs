@@ -39,6 +39,9 @@ pub struct Policy {
 #[serde(default, deny_unknown_fields)]
 pub struct Amendment {
     pub revoke: Vec<Serial>,
+    /// Whether to revoke nodes' certificates even if the remaining nodes could not serve.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub force: bool,
     pub limits: BTreeMap<Limited, Limit>,
     /// The nodes to drain, by name. `false` undoes a drain.
     pub drain: BTreeMap<String, bool>,
@@ -115,14 +118,16 @@ impl Policy {
     }
 
     /// Whether everything is already as the amendment asks.
-    pub fn satisfies(&self, Amendment { revoke, limits, drain, evict }: &Amendment) -> bool {
+    pub fn satisfies(&self, amendment: &Amendment) -> bool {
+        let Amendment { revoke, force: _, limits, drain, evict } = amendment;
         revoke.iter().all(|&serial| self.is_revoked(serial))
             && limits.iter().all(|(of, it)| self.limits.get(of).is_some_and(|set| set.limit == *it))
             && drain.iter().all(|(of, it)| self.drained.get(of).is_some_and(|set| set.value == *it))
             && evict.is_none_or(|it| self.evicted.is_some_and(|set| set.value == it))
     }
 
-    pub fn amend(&mut self, Amendment { revoke, limits, drain, evict }: Amendment, stamp: Stamp) {
+    pub fn amend(&mut self, amendment: Amendment, stamp: Stamp) {
+        let Amendment { revoke, force: _, limits, drain, evict } = amendment;
         for serial in revoke {
             self.revoked.entry(serial).or_insert(stamp);
         }
