@@ -234,6 +234,60 @@ fn a_bundle_fits_only_its_own_machine_and_never_replaces_data() {
     assert_eq!(admin.run("install far/bundles/a1.tar --root new --listen 0.0.0.0").0, 0);
 }
 
+/// Copies a1's bundle to `edited.tar`. `edit` may change each entry's header and contents.
+fn edit_bundle(admin: &AdminHost, edit: impl Fn(&str, &mut tar::Header, &mut Vec<u8>)) {
+    let mut old = tar::Archive::new(fs::File::open(admin.path("prod/bundles/a1.tar")).unwrap());
+    let mut new = tar::Builder::new(fs::File::create(admin.path("edited.tar")).unwrap());
+    for mut entry in old.entries().unwrap().map(Result::unwrap) {
+        let (mut header, mut bytes) = (entry.header().clone(), Vec::new());
+        std::io::copy(&mut entry, &mut bytes).unwrap();
+        edit(entry.path().unwrap().to_str().unwrap(), &mut header, &mut bytes);
+        header.set_size(bytes.len() as u64);
+        header.set_cksum();
+        new.append(&header, &bytes[..]).unwrap();
+    }
+    new.finish().unwrap();
+}
+
+#[test]
+fn an_edited_bundle_can_neither_write_nor_read_outside_its_directories() {
+    let admin = AdminHost::init();
+    assert_eq!(admin.run("pack a1").0, 0);
+    // Root would read any file, and give a copy to the service's user.
+    edit_bundle(&admin, |name, header, bytes| {
+        if name.ends_with("placement.key") {
+            header.set_entry_type(tar::EntryType::Symlink);
+            header.set_link_name("/etc/passwd").unwrap();
+            bytes.clear();
+        }
+    });
+    admin.refuses("install edited.tar --root a1", "does not belong in a bundle");
+
+    fs::create_dir_all(admin.path("a1/etc/meridian")).unwrap();
+    edit_bundle(&admin, |name, header, bytes| match name {
+        "files/ca.pem" => header.set_path("data/extra").unwrap(),
+        "files/cluster.json" => {
+            *bytes = String::from_utf8_lossy(bytes).replace("\"ca.pem", "\"../data/extra").into()
+        }
+        _ => {}
+    });
+    admin.refuses("install edited.tar --root a1", "outside the cluster file's directory");
+    assert!(!admin.path("a1/etc/data").exists());
+}
+
+/// The service's user owns that directory, and could swap whatever root unpacked there.
+#[test]
+fn installing_a_new_certificate_does_not_touch_the_data_directory() {
+    let admin = AdminHost::init();
+    assert_eq!(admin.run("pack a1").0, 0);
+    admin.install("a1");
+    let data = fs::File::open(admin.path("a1/var/lib/meridian")).unwrap();
+    data.set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert_eq!((admin.run("certs rotate --node a1").0, admin.run("pack a1").0), (0, 0));
+    admin.install("a1");
+    assert_eq!(data.metadata().unwrap().modified().unwrap(), std::time::UNIX_EPOCH);
+}
+
 #[test]
 fn status_says_why_a_node_cannot_be_reached() {
     let mut admin = AdminHost::init();

@@ -1,7 +1,8 @@
 //! `meridian install`
 //!
 //! Invariant: every check is made before any of the machine's files is changed, and existing data
-//! is never replaced.
+//! is never replaced. Root works only in directories that the service's user cannot change, because
+//! that user could swap a file, or a whole directory, between two steps.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
@@ -20,11 +21,14 @@ use crate::report::Report;
 
 const UNIT: &str = include_str!("../../../../deploy/meridian.service");
 const USER: &str = "meridian";
-/// Where the bundle is unpacked. It is inside the data directory, so that the data can be moved
-/// into place by a rename.
+/// Where the initial data is unpacked. It is inside the data directory, so that the data can be
+/// moved into place by a rename.
 const UNPACKING: &str = "unpacking";
+/// Where the bundle's other files are unpacked, beside /etc/meridian.
+const UNPACKING_FILES: &str = "etc/meridian.unpacking";
 const PUBLIC: u32 = 0o644;
 const SECRET: u32 = 0o600;
+const PRIVATE: u32 = 0o700;
 
 const AFTER_HELP: &str = "\
 The command creates the user `meridian`, and writes:
@@ -63,7 +67,8 @@ pub fn run(Args { bundle, listen, root }: Args) -> Result<Report> {
     );
     let top = std::path::absolute(root.as_deref().unwrap_or("/".as_ref()))?;
     let (files, data) = (top.join("etc/meridian"), top.join("var/lib/meridian"));
-    let opened = open(&bundle, &data)?;
+    create_directories(&data).with_context(|| format!("cannot create {}", data.display()))?;
+    let opened = open(&bundle, &top.join(UNPACKING_FILES))?;
     let Opened { cluster, node, .. } = &opened;
     cluster.api_server_tls(node)?;
     check_unused_or_same_node(&opened, &files, &data)?;
@@ -72,6 +77,9 @@ pub fn run(Args { bundle, listen, root }: Args) -> Result<Report> {
     }
 
     let owner = root.is_none().then(service_user).transpose()?;
+    let cannot_fill = || format!("cannot fill {}", data.display());
+    let unpacked = opened.has_data.then(|| unpack_data(&opened, &data, owner.is_some()));
+    let unpacked = unpacked.transpose().with_context(cannot_fill)?;
     for file in bundle::files(cluster, node)? {
         let source = cluster.directory().join(file);
         let is_secret = source == node.key || source == cluster.placement_key;
@@ -86,9 +94,10 @@ pub fn run(Args { bundle, listen, root }: Args) -> Result<Report> {
         PUBLIC,
         None,
     )?;
-    if let Some(initial_data) = opened.data() {
-        move_in(&initial_data, &data, owner)
-            .with_context(|| format!("cannot fill {}", data.display()))?;
+    if let Some((unpacking, initial_data)) = unpacked {
+        move_in(&initial_data, &data).with_context(cannot_fill)?;
+        drop(unpacking);
+        set_owner(owner, &data)?;
     }
     fs::remove_file(&bundle)
         .with_context(|| format!("installed, but cannot delete {}", bundle.display()))?;
@@ -102,18 +111,33 @@ pub fn run(Args { bundle, listen, root }: Args) -> Result<Report> {
     Ok(Report::new(&json, text))
 }
 
-fn open(bundle: &Path, data: &Path) -> Result<Opened> {
+fn open(bundle: &Path, unpacking: &Path) -> Result<Opened> {
     let file = File::open(bundle).with_context(|| format!("cannot read {}", bundle.display()))?;
-    let private = || -> io::Result<TempDir> {
-        create_directories(data)?;
-        // An interrupted install may have left this directory behind.
-        let _ = fs::remove_dir_all(data.join(UNPACKING));
-        let mode = Permissions::from_mode(0o700);
-        tempfile::Builder::new().prefix(UNPACKING).rand_bytes(0).permissions(mode).tempdir_in(data)
-    };
-    let directory = private().with_context(|| format!("cannot write to {}", data.display()))?;
-    Opened::new(file, directory)
+    Opened::new(file, private_directory(unpacking)?)
         .with_context(|| format!("{} is not a whole bundle from `meridian pack`", bundle.display()))
+}
+
+/// Takes the empty data directory from the service's user, and unpacks the initial data inside it.
+fn unpack_data(opened: &Opened, data: &Path, is_root: bool) -> Result<(TempDir, PathBuf)> {
+    if is_root {
+        std::os::unix::fs::chown(data, Some(0), Some(0))?;
+    }
+    fs::set_permissions(data, Permissions::from_mode(PRIVATE))?;
+    check_is_empty(data)?;
+    let unpacking = private_directory(&data.join(UNPACKING))?;
+    opened.unpack_data(unpacking.path()).map(|initial_data| (unpacking, initial_data))
+}
+
+fn private_directory(path: &Path) -> Result<TempDir> {
+    let (parent, name) = path.parent().zip(path.file_name()).context("it has no name")?;
+    let create = || {
+        create_directories(parent)?;
+        // An interrupted install may have left this directory behind.
+        let _ = fs::remove_dir_all(path);
+        let mode = Permissions::from_mode(PRIVATE);
+        tempfile::Builder::new().prefix(name).rand_bytes(0).permissions(mode).tempdir_in(parent)
+    };
+    create().with_context(|| format!("cannot write to {}", parent.display()))
 }
 
 /// Checks that the machine is either unused or already set up as this same node.
@@ -137,11 +161,15 @@ fn check_unused_or_same_node(
             data.display()
         );
     }
+    if opened.has_data { check_is_empty(data) } else { Ok(()) }
+}
+
+fn check_is_empty(data: &Path) -> Result<()> {
     let names =
         fs::read_dir(data)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
     let is_empty = names.iter().all(|name| name == "lost+found" || name == UNPACKING);
     ensure!(
-        is_empty || opened.data().is_none(),
+        is_empty,
         "{} is not empty, and installing never replaces data. If this bundle is already \
          installed, delete the bundle",
         data.display()
@@ -213,8 +241,7 @@ fn write_atomically(path: &Path, bytes: &[u8], mode: u32, owner: Option<&str>) -
 ///
 /// The `identity` file is moved last. A node refuses to start on a directory that has files but no
 /// identity, so an interrupted move is never mistaken for complete data.
-fn move_in(initial_data: &Path, data: &Path, owner: Option<&str>) -> Result<()> {
-    set_owner(owner, data)?;
+fn move_in(initial_data: &Path, data: &Path) -> Result<()> {
     let mut entries = fs::read_dir(initial_data)?.collect::<io::Result<Vec<_>>>()?;
     entries.sort_by_key(|entry| entry.file_name() == "identity");
     let disk = File::open(data)?;
