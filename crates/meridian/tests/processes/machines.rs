@@ -185,6 +185,36 @@ fn a_change_that_is_run_again_finishes_its_work_and_undoes_nothing() {
     dir.refuse("machines remove a9 --cluster lab.json", "no node named");
 }
 
+/// The node's own file lists a wrong address for every peer, as it does once they have all been replaced.
+/// a1 is a founder that nobody dials for a link, and the new b1 has no topology to start with.
+#[test]
+fn a_node_with_an_empty_disk_joins_although_its_file_names_none_of_its_peers() {
+    let dir = TestDir::with_lab();
+    copy_of_the_file(&dir, "a1.json");
+    for name in ["b1", "b2", "b3", "a3", "a2", "witness"] {
+        dir.succeed(&format!("lab replace {name} --dir ."));
+        dir.succeed("lab up --dir .");
+        if name == "b1" {
+            copy_of_the_file(&dir, "b1.json");
+        }
+    }
+    for name in ["b1", "a1"] {
+        dir.succeed(&format!("lab wipe {name} --dir ."));
+        let file = format!("{name}.json");
+        let mut own = Cluster::load(&dir.path().join(&file)).unwrap();
+        let a1 = own.nodes.iter_mut().filter(|node| node.name == "a1" && name != "a1");
+        a1.for_each(|node| node.peer = "127.9.9.9:1".to_owned());
+        own.save().unwrap();
+        let node = dir.spawn(&format!("node --cluster {file} --name {name}"));
+        until(|| {
+            let status = https_once(&dir.cluster(), Caller::Operator, name, "GET /readyz", "");
+            status.is_ok_and(|(status, _)| status == 200)
+        });
+        drop(node);
+        dir.succeed("lab up --dir .");
+    }
+}
+
 #[test]
 fn partitions_spread_over_a_new_machine_and_leave_nothing_behind() {
     let dir = TestDir::with_lab();

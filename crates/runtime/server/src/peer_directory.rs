@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 use std::sync::{Arc, PoisonError, RwLock};
 
-use config::{Certificate, Cluster, Identity, Serial};
+use config::{Certificate, Cluster, Identity, Serial, Site};
 use replication::{ChangeRefused, NodeId, Topology};
 use serde::{Deserialize, Serialize};
 use service::MachineChange;
@@ -37,6 +37,8 @@ pub(crate) enum PeerRejected {
     OtherEnd(String),
     #[error("its cluster file lists other nodes than this node's")]
     OtherTopology,
+    #[error("this node is still starting")]
+    Starting,
 }
 
 pub(crate) struct PeerDirectory {
@@ -44,6 +46,8 @@ pub(crate) struct PeerDirectory {
     pub me: config::Node,
     via: BTreeMap<String, String>,
     topology: RwLock<Option<Arc<Topology>>>,
+    /// The newest topology that a data node has offered while this node had none.
+    offered: RwLock<Option<Arc<Topology>>>,
     /// The holders of the nodes' certificates that this process has been shown.
     holders: RwLock<BTreeMap<Serial, String>>,
 }
@@ -55,6 +59,7 @@ impl PeerDirectory {
             me: me.clone(),
             via: via.clone(),
             topology: None.into(),
+            offered: None.into(),
             holders: RwLock::default(),
         }
     }
@@ -66,6 +71,23 @@ impl PeerDirectory {
 
     pub fn follow(&self, topology: Arc<Topology>) {
         *self.topology.write().unwrap_or_else(PoisonError::into_inner) = Some(topology);
+    }
+
+    /// Takes note of the topology in a data node's introduction. Returns it if it is later than the one
+    /// that this node has. The witness's is left out, because its location is less trusted.
+    pub fn hear(&self, name: &str, introduction: &Introduction) -> Option<Arc<Topology>> {
+        let is_witness = self.cluster.node(name).is_ok_and(|node| node.site == Site::Witness);
+        let theirs = introduction.topology.clone().filter(|it| !is_witness && it.is_sound())?;
+        if let Some(ours) = self.topology() {
+            return ours.may_become(&theirs).then_some(theirs);
+        }
+        let mut offered = self.offered.write().unwrap_or_else(PoisonError::into_inner);
+        *offered = offered.take().filter(|it| it.version() > theirs.version()).or(Some(theirs));
+        None
+    }
+
+    pub fn offered(&self) -> Option<Arc<Topology>> {
+        self.offered.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     /// The name of the machine that is this node now, and the address at which to dial it.
@@ -154,7 +176,7 @@ impl PeerDirectory {
         name: &str,
         Introduction { since, topology }: &Introduction,
     ) -> Result<NodeId, PeerRejected> {
-        let ours = self.topology().ok_or(PeerRejected::OtherTopology)?;
+        let ours = self.topology().ok_or(PeerRejected::Starting)?;
         let later = match topology {
             Some(theirs) if ours.may_become(theirs) => theirs,
             Some(theirs) if theirs.version() >= ours.version() && *theirs != ours => {

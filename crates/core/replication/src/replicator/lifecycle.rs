@@ -80,7 +80,8 @@ impl Replicator {
         self.should_reconcile = true;
     }
 
-    pub(super) fn learn_topology(&mut self, next: Arc<Topology>) {
+    /// Adopts `next` if it is a later version. It must be one that the first group has committed.
+    pub fn learn_topology(&mut self, next: Arc<Topology>) {
         let Some(before) = self.cluster.adopt_topology(next.clone()) else { return };
         log_changes(&before, &next);
         (self.should_reconcile, self.should_heartbeat) = (true, true);
