@@ -289,6 +289,18 @@ fn installing_a_new_certificate_does_not_touch_the_data_directory() {
 }
 
 #[test]
+fn a_node_that_starts_before_its_address_exists_is_started_again() {
+    let admin = AdminHost::init();
+    let (status, report) = admin.run("node --name a1 --listen 192.0.2.1");
+    assert!(report["message"].as_str().unwrap().contains("cannot listen"), "{report}");
+    let unit = include_str!("../../../deploy/meridian.service");
+    let setting = |key| unit.lines().find_map(|line| line.strip_prefix(key)).unwrap();
+    assert_eq!(setting("Restart="), "on-failure");
+    let mut last_words = setting("RestartPreventExitStatus=").split(' ').chain(["0"]);
+    assert!(last_words.all(|it| it != status.to_string()), "systemd gives up on status {status}");
+}
+
+#[test]
 fn status_says_why_a_node_cannot_be_reached() {
     let mut admin = AdminHost::init();
     admin.install_all();
