@@ -1,0 +1,24 @@
+# security-5: `certs revoke --node` stopped the ledger without asking
+
+**Status:** Fixed.
+
+## How it showed
+The last step of a rotation, with `--superseded` forgotten, shut out two nodes of the only serving site. Service returned only with the offline key.
+
+## Cause
+Nothing checked what a revocation would leave.
+
+## Fix
+The command, and each node for a direct `POST /v1/policy`, refuse unless every partition would keep a quorum that may commit, or `--force` is given. The command
+counts a node that is down as using any certificate that was issued to it, also with `--superseded`.
+
+A first version counted machines instead of each partition's voters, and saw neither a node that was down nor a direct request.
+
+A node knows only the certificates that it has been shown since it started. So a direct request can still revoke that of a node which has been down all that time.
+That stops nothing that is serving, but it can prolong an outage.
+
+## Tests
+`a_revocation_that_would_stop_the_ledger_needs_force` failed on the first version, which accepted the direct request. In the reproduction, the command exits with 1 and the ledger serves.
+
+## Cost
+Shutting out stolen keys may need `--force`. An amendment has the new field `force`.
