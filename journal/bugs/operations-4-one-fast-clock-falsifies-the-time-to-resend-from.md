@@ -1,0 +1,24 @@
+# operations-4: One fast clock made the time from which members must resend false
+
+**Status:** Fixed.
+
+## How it showed
+With b3's clock 30 minutes ahead, a recovery named a time 30 minutes after a transfer that it lost. A fast clock on the admin host did the same to a backup.
+
+## Cause
+The `up-to-date` note and a backup's `begun_at` each came from one wall clock. The simulator gave the note the true time, so it could not see this.
+
+## Fix
+The note takes the earlier of the node's own clock and the median of the data nodes' clocks. `begun_at` is at most the settlement time of the backup's cut.
+The first attempt corrected the note a second later by the offset at that moment, which is wrong for a clock that has moved meanwhile.
+
+The simulator now runs the same timer on each node's own wall clock. It holds a verdict to the true time, unless two clocks have been wrong in that run.
+
+## Tests
+- The script `recovery_states_that_time_although_a_survivors_clock_is_wild`. With the node's own clock alone, 8 of 12 seeds lost an acknowledged transfer.
+- `an_admin_host_whose_clock_is_ahead_does_not_date_a_backup_after_a_transfer_that_it_lacks` failed with the admin host's time.
+
+Both reproductions now name a time before the lost transfer.
+
+## Cost
+A node that hears no other clock writes no note, so the named time may be earlier. Two clocks that are both ahead can still make it too late.

@@ -1,0 +1,21 @@
+# operations-5: Once the audit log passed 64 MiB, no backup ever succeeded again
+
+**Status:** Fixed.
+
+## How it showed
+After 240 cut-offs of 20,000 members, `backup take` failed with "length limit exceeded" at every node, while the mode was `normal`.
+
+## Cause
+Partition 0's snapshot holds the whole audit log. The client limited any answer to 64 MiB and 3 s.
+
+## Fix
+A backup's answers have no limit on their length. The first attempt stopped there, so the node still had to encode the whole snapshot within 3 s, and one that
+trickled could hold a backup for ever. The node now sends the snapshot while it encodes it. The client gives up a node that is silent for 3 s, or that sends
+less than 20 kB a second.
+
+## Tests
+`a_backup_takes_an_answer_of_more_than_64_mib` failed with "length limit exceeded" under the old limit. Every test that takes a backup uses the streamed
+snapshot, but none is long enough to fail without it, and none has a node that trickles. The reproduction took a snapshot of 68 MB in 3.8 s.
+
+## Cost
+Every backup still copies the whole audit log, and the command holds it in memory.

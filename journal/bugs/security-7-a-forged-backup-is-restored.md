@@ -1,0 +1,27 @@
+# security-7: A forged backup was called sound, and was restored
+
+**Status:** Fixed.
+
+## How it showed
+Someone with no key changed a name in a backup's audit log, and removed its revocations. `backup check` passed, and the revoked operator worked after the restore.
+
+## Cause
+Every sum in a backup was an unkeyed xxh3 or CRC.
+
+## Fix
+The manifest holds the SHA-256 of every file, and the operator who takes the backup signs it, through rustls and aws-lc-rs. `check` and `restore` accept one
+certificate: the operator's own, or the one given with `--signer`. Accepting any certificate of the authority was rejected, because a restore cannot know what
+has been revoked, so a revoked operator could have forged a backup. `--any-signer` is the way out if the certificate is lost.
+
+The hashes are checked again while the restore reads the records. A new backup builds only on one that an unrevoked operator signed. An interrupted backup
+keeps only records for which it left a signed note, or the next run would sign whatever had been put there.
+
+## Tests
+- `a_forged_backup_is_refused_and_no_later_backup_builds_on_it` failed with the signature ignored.
+- `records_that_are_swapped_after_the_check_are_not_restored` failed with the hashes ignored.
+
+No test plants records in an interrupted backup. The reproduction, changed to mend the SHA-256 sums, gets "does not match its signature".
+
+## Cost
+The backup's format is 2, and earlier backups cannot be read. `backup check` needs a cluster file or `--signer`, and the signer's certificate must be kept with
+the offline files. Revoking the last backup's signer makes the next backup a full one. Hashing was not measured. Deleting the newest backups is not detected.
