@@ -31,7 +31,10 @@ var began = time.Now()
 
 func now() int64 { return began.UnixNano() + int64(time.Since(began)) }
 
-type Node struct{ Name, Site, API, Peer, Data, Cert, Key string }
+type Node struct {
+	Name, Site, API, Peer, Data, Cert, Key string
+	Pid                                    int // only in a lab
+}
 
 type Client struct {
 	*Directory

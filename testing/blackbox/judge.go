@@ -188,7 +188,13 @@ func (v *Verdict) judgeIDs(cuts []Cut) {
 				}
 			}
 		}
-		v.counts[fmt.Sprintf("cut %d: new IDs were answered by %v", i+1, served)]++
+		for _, c := range v.byKind["read"] {
+			if c.HTTP == 200 && c.Sent > cut.From && c.Answered < cut.To {
+				served[siteOf(c.Node)]++
+			}
+		}
+		v.counts[fmt.Sprintf("cut %d: new IDs and reads were answered by %v", i+1, served)]++
+		// A cut amid other faults may leave neither site serving. Any other cut is also a period that must show service.
 		alone := len(served) == 0 || len(served) == 1 && (cut.Site == "any" || served[cut.Site] > 0)
 		v.require(alone, "P5: one site serves during a cut", cut, served)
 	}

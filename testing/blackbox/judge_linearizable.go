@@ -15,9 +15,10 @@ import (
 
 const (
 	linearizable = "P4: an account is linearizable"
-	// A search's time and memory double with each concurrent call. A search that times out is not a violation, but the
-	// verdict counts its reads.
-	searchTimeMax = 200 * time.Millisecond
+	// A search's time and memory double with each concurrent call. One that times out has shown nothing, so it fails the
+	// audit. The limit is far above the milliseconds that a search takes, so that a busy machine does not reach it.
+	searchEnds    = "P4: every search for a linearization ends"
+	searchTimeMax = 20 * time.Second
 )
 
 // accountFrom models an account with the given balance. A credit or a debit has its amount as the input, and a read has
@@ -75,9 +76,13 @@ func (v *Verdict) judgeHistory(account uint64, history []porcupine.Operation) {
 		if history = history[length:]; reads == 0 {
 			continue
 		}
-		if result := porcupine.CheckOperationsTimeout(model, stretch, searchTimeMax); result == porcupine.Unknown {
-			v.counts["reads for which Porcupine ran out of time"] += reads
-		} else if v.require(result == porcupine.Ok, linearizable, account, "from", model.Init(), stretch) {
+		began := time.Now()
+		result := porcupine.CheckOperationsTimeout(model, stretch, searchTimeMax)
+		v.noteHighest("most ms that a search took", int(time.Since(began).Milliseconds()))
+		if !v.require(result != porcupine.Unknown, searchEnds, account, "has", len(stretch), "overlapping calls from", stretch[0].Call) {
+			return
+		}
+		if v.require(result == porcupine.Ok, linearizable, account, "from", model.Init(), stretch) {
 			v.counts["reads that Porcupine linearized"] += reads
 		}
 	}

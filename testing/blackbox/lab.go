@@ -28,6 +28,7 @@ type Lab struct {
 	newcomers  int
 	snapshots  map[string][]string // copies of each machine's earlier disks
 	recoveries int
+	processes  Processes
 	ledgerEnds sync.Map // for each ledger ID, when the disaster that ended it began
 }
 
@@ -53,7 +54,7 @@ func startLab(dir, accounts string) *Lab {
 	check(os.MkdirAll(dir, 0o755))
 	faults := must(os.Create(filepath.Join(dir, faultsFile)))
 	lab := &Lab{Verdict: newVerdict(), dir: filepath.Join(dir, "lab"), faults: faults, random: rand.New(rand.NewPCG(*seed, 0))}
-	lab.snapshots = map[string][]string{}
+	lab.snapshots, lab.processes.watched = map[string][]string{}, map[string]int{}
 	csv := filepath.Join(dir, "accounts.csv")
 	check(os.WriteFile(csv, []byte(accountsHeader+accounts), 0o644))
 	cleanUp = func() { meridian("lab", "down", "--dir", lab.dir) }
@@ -75,12 +76,15 @@ func (l *Lab) do(words ...string) {
 
 func (l *Lab) try(words ...string) CommandResult {
 	l.log(words...)
+	l.expectExits(words)
+	defer l.watchStarts(words)
 	return meridian(slices.Concat([]string{"lab"}, words, []string{"--dir", l.dir})...)
 }
 
 // command runs an operator's command against the lab.
 func (l *Lab) command(words ...string) CommandResult {
 	l.log(words...)
+	l.expectExits(words)
 	return meridian(append(words, "--cluster", l.file())...)
 }
 
@@ -116,14 +120,19 @@ func (l *Lab) briefly(fault, cure, target string) {
 	l.do(cure, target)
 }
 
-func (l *Lab) cutLink(mayServe string, cuts ...[]string) {
+// cutLink requires that at most one site serves. If the cut is the only fault, it also requires that one does.
+func (l *Lab) cutLink(isAlone bool, mayServe string, cuts ...[]string) {
 	for _, cut := range cuts {
 		l.do(append([]string{"cut"}, cut...)...)
 	}
 	time.Sleep(100 * time.Millisecond)
 	l.log("is-cut", mayServe)
-	time.Sleep(2 * time.Second)
-	l.log("will-heal")
+	if isAlone {
+		l.expectService("amid-a-cut")
+	} else {
+		time.Sleep(2 * time.Second)
+		l.log("will-heal")
+	}
 	l.do("heal")
 }
 
@@ -158,23 +167,27 @@ func (l *Lab) faultsOfOneNode() []Fault {
 	}
 }
 
-func (l *Lab) faultsOfSites() []Fault {
+func (l *Lab) faultsOfSites(isAlone bool) []Fault {
 	return []Fault{
 		func(node string) { l.briefly("kill", "start", siteOf(node)) },
 		func(node string) { l.briefly("pause", "resume", siteOf(node)) },
-		func(node string) { l.cutLink("any", []string{"a:b"}) },
-		func(node string) { l.cutLink("any", []string{siteOf(node) + ":" + otherSite(node), "--one-way"}) },
+		func(node string) { l.cutLink(isAlone, "any", []string{"a:b"}) },
+		func(node string) {
+			l.cutLink(isAlone, "any", []string{siteOf(node) + ":" + otherSite(node), "--one-way"})
+		},
 		func(string) { l.briefly("kill", "start", "all") },
 	}
 }
 
 func (l *Lab) accidents() []Fault {
 	twoSeconds := func() { time.Sleep(2 * time.Second) }
-	return slices.Concat(l.faultsOfOneNode(), l.faultsOfOneNode(), l.faultsOfSites(), []Fault{
+	return slices.Concat(l.faultsOfOneNode(), l.faultsOfOneNode(), l.faultsOfSites(true), []Fault{
 		func(node string) { l.briefly("wipe", "start", node) },
 		func(node string) { l.rollBack(node, twoSeconds) },
 		func(node string) { l.briefly("wipe", "start", siteOf(node)) },
-		func(node string) { l.cutLink(otherSite(node), []string{siteOf(node) + ":witness"}, []string{"a:b"}) },
+		func(node string) {
+			l.cutLink(true, otherSite(node), []string{siteOf(node) + ":witness"}, []string{"a:b"})
+		},
 		func(string) { l.briefly("wipe", "start", "witness") },
 		func(string) { l.rollBack("witness", twoSeconds) },
 	})
@@ -194,9 +207,10 @@ func (l *Lab) injectFaults(faults []Fault, until time.Time) {
 	}
 }
 
-// close stops the lab, and searches its logs for panics.
+// close stops the lab, reports the processes that ended by themselves, and searches the logs for panics.
 func (l *Lab) close() {
 	l.do("down")
+	l.require(len(l.processes.halted) == 0, "P7: no node ends by itself", l.processes.halted)
 	for _, log := range must(filepath.Glob(filepath.Join(l.dir, "logs", "*"))) {
 		l.require(!strings.Contains(string(must(os.ReadFile(log))), "panicked"), "P7: no node panics", log)
 	}

@@ -181,12 +181,18 @@ func (l *Lab) recoverWithout(lost []string) Recovery {
 	}
 	recovery := newRecovery(old, readClusterFile(l.file()).ID, lost, said+result.Stderr+result.Output)
 	l.log("recovered", fmt.Sprint(recovery))
+	for _, name := range l.machines() {
+		if !slices.Contains(lost, name) {
+			l.watchStarts([]string{"start", name})
+		}
+	}
 	return recovery
 }
 
 // killAt runs a command, kills it just after it announces the given step, and returns what it had printed by then.
 func (l *Lab) killAt(step string, words []string) (said string) {
 	l.log(slices.Concat(words, []string{"and kill it at:", step})...)
+	l.expectExits(words)
 	command := exec.Command(*program, append(slices.Clone(words), "--cluster", l.file())...)
 	stderr := must(command.StderrPipe())
 	check(command.Start())

@@ -102,7 +102,6 @@ func (l *Lab) swapTheWitnessAmidACut(node string) {
 	l.swapDisk("witness")
 	l.do("heal", otherSite(node)+":witness")
 	l.do("start", "witness")
-	time.Sleep(3 * time.Second)
-	l.log("will-heal")
+	l.expectService("with-another-witness")
 	l.do("heal")
 }

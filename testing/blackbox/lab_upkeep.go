@@ -37,7 +37,7 @@ func (l *Lab) nodeIn(site string) string {
 // accident injects one random fault without waiting for the mode `normal`. It therefore never destroys a disk, which
 // might have the only copy of some data.
 func (l *Lab) accident() {
-	faults := append(l.faultsOfOneNode(), l.faultsOfSites()...)
+	faults := append(l.faultsOfOneNode(), l.faultsOfSites(false)...)
 	time.Sleep(time.Duration(l.random.IntN(300)) * time.Millisecond)
 	faults[l.random.IntN(len(faults))](l.nodeIn([]string{"a", "b"}[l.random.IntN(2)]))
 }
@@ -123,7 +123,7 @@ func (l *Lab) addAndRemove(node string) {
 	l.briefly("wipe", "start", l.nodeIn(otherSite(node)))
 	l.leader()
 	var result CommandResult
-	together(func() { result = l.try("remove", node) }, func() { l.faultsOfSites()[l.random.IntN(4)](otherSite(node)) })
+	together(func() { result = l.try("remove", node) }, func() { l.faultsOfSites(false)[l.random.IntN(4)](otherSite(node)) })
 	if result.Status != 0 { // An interrupted removal must be run again.
 		l.log("failed:", result.Stderr)
 		l.leader()

@@ -39,6 +39,10 @@ var plantings = []Planting{
 		later.Got.Balance = earlier.Got.Balance - 1
 	}},
 	{"P5: one site serves during a cut", func(p *EditedRecord) { p.cuts = []Cut{{To: never, Site: "any"}} }},
+	{"P5: one site serves during a cut", func(p *EditedRecord) {
+		read := p.edit("read", status(200))
+		p.cuts = []Cut{{From: read.Sent - 1, To: read.Answered + 1, Site: otherSite(read.Node)}}
+	}},
 	{"P6: no false decline", func(p *EditedRecord) { p.rule("transfer", isRingPayment, "declined", "insufficient_funds") }},
 	{"P7: every ID gets a final answer", func(p *EditedRecord) { c := p.edit("transfer", isRingPayment); c.Ask.ID, c.HTTP = "", 0 }},
 	{"P7: every node serves at the end", func(p *EditedRecord) {

@@ -208,7 +208,9 @@ func readRecord(dir string) (calls []*Call, cuts []Cut) {
 		case "must-refuse":
 			cuts = append(cuts, Cut{From: at, To: at, MustRefuse: site})
 		case "will-heal":
-			cuts[len(cuts)-1].To = at
+			for i := len(cuts) - 1; i >= 0 && cuts[i].To == cuts[i].From; i-- { // A cut may contain a period of service.
+				cuts[i].To = at
+			}
 		}
 	}
 	return calls, cuts
