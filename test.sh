@@ -11,7 +11,7 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-PARTS=(rust python java guide alerts console faultdisk audit)
+PARTS=(rust python java guide alerts console faultdisk audit promises)
 TOOLS=$PWD/target/tools
 
 # The Python tools are pinned in requirements.txt, beside the end-to-end tests.
@@ -119,6 +119,23 @@ test_audit() {
   record=$(mktemp -d -t meridian-audit-XXXXXX)
   go -C testing/blackbox run . accidents -meridian "$(realpath "$MERIDIAN")" -dir "$record" \
     -seed 1 -seconds 45 -restores 1
+  rm -r "$record" # A failed run does not get here, so its record is kept.
+}
+
+needs_promises() {
+  needs_audit
+}
+
+# The second Go checker requires a refusal where the cluster must wait, and service where it must
+# not. This is a short run; testing/promise-check/README.md describes the whole check.
+test_promises() {
+  go -C testing/promise-check vet .
+  gofmt -d testing/promise-check | (! grep .)
+  build_meridian
+  local record
+  record=$(mktemp -d -t meridian-promises-XXXXXX)
+  go -C testing/promise-check run . -meridian "$(realpath "$MERIDIAN")" -dir "$record" \
+    -seed 1 -hot 300 short
   rm -r "$record" # A failed run does not get here, so its record is kept.
 }
 

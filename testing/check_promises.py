@@ -1,0 +1,94 @@
+#!/usr/bin/env python3
+"""Checks docs/promise-list.md from outside, on labs in which every node is its own process.
+
+It runs the audit's parts, the scenarios of promise-check and the random faults, each with three and with six
+machines in a site, and goes on after a failure. The exit status is 0 only if every run passed.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+AUDIT = ["disasters", "upkeep", "attack", "accidents", "disks", "outages"]
+RANDOM = ["random_changes", "random_faults"]
+# Errors are planted in the records of these runs, to show that every rule can fail.
+PLANTED = ["upkeep-3", "disasters-3", "long-pause-3"]
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("names", nargs="*", help="run only these, such as `table` or `upkeep-6`")
+    add("--meridian", default=os.environ.get("MERIDIAN", HERE.parent / "target/release/meridian"))
+    add("--dir", help="where to keep each run's output, and the records of those that fail")
+    add("--seed", type=int, default=int(time.time()), help="the first run's seed, from which the rest count")
+    add("--seconds", type=int, default=120, help="how long each run goes on starting new faults")
+    add("--jobs", type=int, default=1, help="runs at once; each needs about four cores and 6 GB of memory")
+    return parser.parse_args()
+
+
+def commands(options, root, name, machines, seed):
+    """Returns the command of one run, and the one that plants errors in its record."""
+    here = root / f"{name}-{machines}"
+    flags = ["-meridian", options.meridian, "-dir", here, "-seed", seed, "-seconds", options.seconds]
+    flags += ["-machines", machines]
+    if name in AUDIT:
+        return [root / "blackbox", name, *flags], [root / "blackbox", "plant", "-dir", here]
+    if name in RANDOM:
+        script = HERE / "random-faults" / f"{name}.py"
+        return [sys.executable, "-B", script, here, seed, options.seconds, machines], None
+    checker = root / "promise-check"
+    return [checker, *flags, name], [checker, "plant", here / name / "record.jsonl.gz"]
+
+
+def run(options, root, name, machines, seed):
+    label, began = f"{name}-{machines}", time.monotonic()
+    check, plant = commands(options, root, name, machines, seed)
+    output = root / f"{label}.txt"
+    with open(output, "w") as log:
+        status = 0
+        for command in [check, plant] if label in PLANTED else [check]:
+            status = status or subprocess.run(list(map(str, command)), stdout=log, stderr=log).returncode
+    text = output.read_text(errors="replace")
+    calls = sum(map(int, re.findall(r"^ *(\d+)  calls(?:: .*)?$", text, re.MULTILINE)))
+    result = {0: "passed", 1: "FAILED"}.get(status, "COULD NOT RUN")
+    took = time.monotonic() - began
+    print(f"{label:20} seed {seed}  {took:4.0f} s  {calls or '':>8}  {result}", flush=True)
+    if status == 0:
+        shutil.rmtree(root / label, ignore_errors=True)
+    return status == 0
+
+
+def main():
+    options = parse_options()
+    options.meridian = os.environ["MERIDIAN"] = os.path.abspath(options.meridian)
+    root = Path(options.dir or tempfile.mkdtemp(prefix="meridian-promises-")).resolve()
+    for checker in ["blackbox", "promise-check"]:
+        subprocess.run(["go", "-C", HERE / checker, "build", "-o", root / checker, "."], check=True)
+    scenarios = subprocess.check_output([root / "promise-check", "list"], text=True).split()
+    runs = [(name, machines) for name in AUDIT + RANDOM + scenarios for machines in (3, 6)]
+    runs.remove(("attack", 6))  # It is written for three machines.
+    runs = [(*it, options.seed + number) for number, it in enumerate(runs)]
+    if options.names:
+        chosen = [[it for it in runs if name in (it[0], f"{it[0]}-{it[1]}")] for name in options.names]
+        if not all(chosen):
+            sys.exit(f"The names are: {' '.join(AUDIT + RANDOM + scenarios)}")
+        runs = list(dict.fromkeys(it for some in chosen for it in some))
+    print(f"{len(runs)} runs. The output of each, and the record of each that fails, are in {root}")
+    print(f"{'run':20} {'':{len(str(options.seed)) + 5}}    time     calls", flush=True)
+    with ThreadPoolExecutor(options.jobs) as pool:
+        passed = list(pool.map(lambda it: run(options, root, *it), runs))
+    print(f"{sum(passed)} of {len(passed)} runs passed")
+    sys.exit(0 if all(passed) else 1)
+
+
+if __name__ == "__main__":
+    main()
