@@ -10,7 +10,7 @@ The poll of restart recovery took the vote floor from the voters and the witness
 
 ## Fix
 The floor is the longest log of any replica that runs. The first version took it as soon as the voters had answered, so a running learner whose heartbeat came a moment later was still left out.
-A node now gives the learners the failure timeout to answer. A learner that is down is not waited for. If it returns with commits that the others lack, see promises-2.
+A node now gives the learners one more failure timeout to answer. A learner that is down is not waited for. If it returns with commits that the others lack, see promises-2.
 
 ## Tests
 - `learner_has_the_last_copy_after_two_voters_and_the_witness_lose_theirs`, which CI also runs without the rule, and requires to fail then. `evicted_site_has_the_last_copies` is the case above.
@@ -19,4 +19,4 @@ A node now gives the learners the failure timeout to answer. A learner that is d
 - The reproduction on real processes no longer loses the transfer.
 
 ## Cost
-While a learner is down, a node that must poll waits until 130 ms after its start. A learner may be elected first, and then hands over.
+While a learner is down, a node that must poll waits 130 ms longer. A learner may be elected first, and then hands over.

@@ -171,7 +171,8 @@ fn counts_a_forgotten_acknowledgement(world: &mut World, counter: u8) -> bool {
     world.start(&[2]);
     world.run(10 * MS);
     append_only_to(world, &[]);
-    world.run(60 * MS);
+    // Node 2 first waits a failure timeout for the learner that it does not reach.
+    world.run(world.tuning.failure_timeout + 60 * MS);
     let restarted = world.node(2).inspect(GROUP).unwrap();
     assert!(restarted.admitted && restarted.floor.index < index);
     world.machine(1).sync_time = MS;
