@@ -3,6 +3,7 @@
 mod awaited;
 mod false_witness;
 mod learnt_commits;
+mod lost_commits;
 mod world;
 
 use std::time::Duration;

@@ -25,7 +25,7 @@ const CHECKPOINT_EVERY: u64 = 200;
 pub struct Disk {
     founding: bool,
     /// Whether its history is no longer the cluster's.
-    given_up: bool,
+    pub given_up: bool,
     node_state: Option<Vec<u8>>,
     pub logs: BTreeMap<GroupId, (Vec<u8>, Vec<Entry>)>,
     /// Each with the number of payloads applied.
@@ -192,6 +192,15 @@ impl World {
 
     pub fn kill(&mut self, nodes: &[u8]) {
         nodes.iter().for_each(|&node| self.machine(node).replicator = None);
+    }
+
+    /// The next applied payloads follow the first `counts` of each group, and the rest are forgotten.
+    pub fn rewind_history(&mut self, counts: &[usize]) {
+        self.ledgers.values_mut().zip(counts).for_each(|(ledger, &count)| ledger.truncate(count));
+    }
+
+    pub fn history_lengths(&self) -> Vec<usize> {
+        self.ledgers.values().map(Vec::len).collect()
     }
 
     pub fn cut(&mut self, one: &[u8], other: &[u8]) {
