@@ -18,7 +18,7 @@ It stays up, because a node that had halted would show only as `down`. The runbo
 or 256 MB of log. A fix needs the checkpoint to say where each term began. Two histories in one and the same term are not told apart either.
 
 ## Tests
-- `a_node_with_lost_commits_is_named_whether_its_log_is_longer_or_shorter_than_the_others` and `a_node_remembers_its_lost_commits_until_its_disk_is_emptied`. SEENP2
+- `a_node_with_lost_commits_is_named_whether_its_log_is_longer_or_shorter_than_the_others` and `a_node_remembers_its_lost_commits_until_its_disk_is_emptied`. Both failed without the comparison, the second with `a3 to catch up`.
 - `known_issues::a_node_with_lost_commits_keeps_them_although_the_others_have_compacted_their_logs` is expected to fail.
 - The first reproduction no longer reaches this state, because the ledger now waits for a1.
 

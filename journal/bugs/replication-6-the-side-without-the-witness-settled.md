@@ -20,7 +20,7 @@ The first version stopped service when the only node that reached the witness wa
 
 ## Tests
 - `site_dies_and_then_the_witness` demanded service, and now demands a refusal with its reason, and then service with the witness's own disk or an empty one.
-- `holder_is_cut_from_the_witness_as_a_transfer_arrives` covers the time before the failure detector notices.
+- `holder_is_cut_from_the_witness_as_a_transfer_arrives` covers the time before the failure detector notices. Without the ping it failed in 4 of 4 runs, and so did the first without the whole fix.
 - `holder_reaches_the_other_site_and_not_the_witness` demands service.
 - The reproduction on real processes now gets `retry` in both of its cases.
 

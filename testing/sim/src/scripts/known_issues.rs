@@ -14,6 +14,7 @@ use service::{Call, Caller, Reply};
 use super::duplicates::{quiesce_and_take_snapshot, revert};
 use super::helpers::{P0, append};
 use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
+use crate::clock::ms;
 use crate::failure::check;
 use crate::faults::FOR_EVER;
 use crate::nodes::*;
@@ -37,6 +38,7 @@ macro_rules! known_issues {
 
 known_issues![
     recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
+    site_with_very_slow_disks_only_slows_the_answers => "reads were not answered",
     corrupt_epoch_number_does_not_spread => "the leader has taken the epoch",
     node_with_a_corrupt_balance_does_not_report_it => "b3 has reported a wrong balance",
     corrupt_receipt_does_not_stop_a_restart => "differs from the reference's",
@@ -126,4 +128,22 @@ fn settle_on_three_voters_and_freeze_two(world: &mut World) {
     world.pay_until_settled(A1);
     world.pause(A1 | B1, FOR_EVER);
     world.wait(20..=30);
+}
+
+/// Each fsync of site B takes 900 ms, which is just less than the time after which a disk counts
+/// as hung. Site A and the witness are healthy.
+fn site_with_very_slow_disks_only_slows_the_answers(world: &mut World) {
+    for node in (B & world.setup.nodes).iter() {
+        world.slow_disk(node, ms(900));
+        world.machine_mut(node).disk.is_steady = true;
+    }
+    world.wait(2000..=2100);
+    let mut reads = Vec::new();
+    for _ in 0..20 {
+        reads.push(world.read(A1));
+        world.run(ms(300));
+    }
+    world.run(world.setup.tuning.call_deadline);
+    let unanswered = reads.iter().filter(|&&read| !world.is_answered(read)).count();
+    check!(unanswered == 0, "{unanswered} of 20 reads were not answered");
 }

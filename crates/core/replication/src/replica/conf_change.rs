@@ -24,7 +24,7 @@ use crate::topology::group_config::GroupConfig;
 use crate::topology::voters::{NodeSet, Voters};
 
 /// Whether `nodes` includes what `site` needs to vote again: two of its replicas, and the witness.
-fn is_back(nodes: NodeSet, group_config: &GroupConfig, site: Site) -> bool {
+pub fn is_back(nodes: NodeSet, group_config: &GroupConfig, site: Site) -> bool {
     (nodes & group_config.site(site)).len() >= 2 && nodes.has(group_config.witness)
 }
 

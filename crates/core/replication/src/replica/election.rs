@@ -34,6 +34,12 @@ impl Election {
         self.leaderless.is_some()
     }
 
+    /// Whether this replica has had reason to campaign for longer than an election takes.
+    pub fn drags_on(&self, cluster: &ClusterView) -> bool {
+        self.leaderless
+            .is_some_and(|(since, _)| cluster.now() >= since + cluster.tuning().lag_limit)
+    }
+
     pub fn wait(&mut self, until: Time) {
         self.quiet_until = until;
     }

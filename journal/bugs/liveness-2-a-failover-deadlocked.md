@@ -1,0 +1,28 @@
+# liveness-2: A failover deadlocked for ever, although the site had the grant and a quorum
+
+**Status:** Fixed.
+
+## How it showed
+a1 was cut from the witness while a3 was down, or had just been cut from a2. Site B then died. The status said `an election` for ever.
+
+## Cause
+a1 still led but could not commit, and appended `Open` all the same. The one replica that could commit was campaigning, and so ignored a1's appends. It needed the vote of a1,
+which refused it for its shorter log.
+
+## Fix
+A leader that could not commit appends nothing. That first fix left the same deadlock if a1 was already ahead, for example because an append was late. So a candidate whose campaign has lasted 180 ms
+now takes appends from a leader whose log is longer than its own. That leader adds nothing, so it cannot cancel campaigns for ever.
+
+When every voter runs and there is no leader, the status now names the missing links or the hung disks.
+
+If the replica with the longest log is not the leader, and reaches no quorum itself, nobody sends its entries. That takes a further fault, such as its restart. The status then names the link.
+
+## Tests
+- `site_dies_while_the_leader_is_cut_from_the_witness`, `site_dies_just_after_the_leader_is_cut_from_its_neighbour` and `site_dies_while_the_leader_is_ahead_and_cut_from_the_witness`.
+- `every_voter_runs_and_none_reaches_a_quorum` checks the status.
+- Some random runs now end with one link cut for good, the loss of a site, and its return. They require service, and the release of the grant.
+- Each of the first three scripts failed in 4 of 4 runs without its part of the fix. Without both parts, 2 of the first 251 random seeds were stuck.
+- Both reproductions on real processes now serve.
+
+## Cost
+None is expected, and none was measured.
