@@ -13,6 +13,9 @@ A poll gives no vote floor while the voters that are empty, or are seen to be ol
 Disks are rightly empty until the first commit after a bootstrap, a restore or a recovery. The first version also excused them until the first commit after a replica had moved,
 which left the bug in an idle partition.
 
+That version also let the other partitions go on with the bad disks. Mounting the volumes then took away what they had written, and they waited in their turn, as a random run with six machines a site showed.
+They now wait too. With more than three machines a site, one may still go on before the loss in another is seen, and `meridian recover` may then be needed. No transfer settles in that time.
+
 A quorum in which one disk is an earlier copy that nobody can recognize is still not noticed. [When things fail](../../docs/failures.md#how-an-acknowledged-transfer-can-be-lost) says why it cannot be.
 
 ## Tests
