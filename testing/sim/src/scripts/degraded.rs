@@ -79,7 +79,7 @@ fn site_dies_and_then_a_follower(world: &mut World) {
 fn site_dies_and_then_the_witness(world: &mut World) {
     lose_site_b(world);
     world.kill(W);
-    world.expect_refusal_at(A);
+    world.expect_refusal_in_isolation_at(A);
     world.expect_reason(A2, "contact with the witness or site b");
     if world.rng.percent(50) {
         world.swap_disk(W.id(), BadDisk::Empty);
@@ -93,7 +93,7 @@ fn holder_is_cut_from_the_witness_as_a_transfer_arrives(world: &mut World) {
     cut_off_site_b(world);
     world.cut(A, W);
     let calls = [A1, A2, A3].map(|gateway| world.pay(gateway));
-    world.expect_refusal_at(DATA);
+    world.expect_refusal_in_isolation_at(DATA);
     let is_any_answered = calls.into_iter().any(|call| world.is_answered(call));
     check!(!is_any_answered, "P5: site A has answered a transfer that arrived after the cut");
     world.reconnect(A, W);

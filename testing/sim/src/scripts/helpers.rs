@@ -153,6 +153,16 @@ impl World<'_> {
     /// gateways, because doing so could lose or duplicate one.
     pub(super) fn expect_refusal_at(&mut self, gateways: Nodes) {
         self.expect_served(gateways, 0);
+        // An isolated site refuses transfers in any case. That must not hide that it could commit.
+        let could_settle = (gateways & self.running()).those(|node| {
+            self.is_of_active(node) && self.replicator(node).is_isolated() && self.serves(node)
+        });
+        check!(could_settle.is_empty(), "only their isolation keeps {could_settle} from settling");
+    }
+
+    /// Like `expect_refusal_at`, for a site that can commit, and reaches nobody outside it.
+    pub(super) fn expect_refusal_in_isolation_at(&mut self, gateways: Nodes) {
+        self.expect_served(gateways, 0);
     }
 
     /// Waits long enough for a failover. Exactly this many partitions must then settle a transfer
