@@ -1,6 +1,6 @@
 # liveness-2: A failover deadlocked for ever, although the site had the grant and a quorum
 
-**Status:** Fixed.
+**Status:** Partly fixed. The deadlock remains if the leader has also just been deposed.
 
 ## How it showed
 a1 was cut from the witness while a3 was down, or had just been cut from a2. Site B then died. The status said `an election` for ever.
@@ -15,7 +15,8 @@ now takes appends from a leader whose log is longer than its own. That leader ad
 
 When every voter runs and there is no leader, the status now names the missing links or the hung disks.
 
-If the replica with the longest log is not the leader, and reaches no quorum itself, nobody sends its entries. That takes a further fault, such as its restart. The status then names the link.
+If the replica with the longest log is not the leader, and reaches no quorum itself, nobody sends its entries. That takes an election just before the site dies, as well as the missing link and the dead machine.
+The status then names the link. The script `site_dies_while_a_deposed_leader_is_ahead_and_cut_from_the_witness` is expected to fail.
 
 ## Tests
 - `site_dies_while_the_leader_is_cut_from_the_witness`, `site_dies_just_after_the_leader_is_cut_from_its_neighbour` and `site_dies_while_the_leader_is_ahead_and_cut_from_the_witness`.
