@@ -40,6 +40,15 @@ var recoveryPlantings = []Planting{
 	// A lost ID is found to be declined and later settles, or is found to be settled and is then executed again.
 	{decidesOnce, func(p *EditedRecord) { p.findLost("declined", "insufficient_funds") }},
 	{decidesOnce, func(p *EditedRecord) { p.findLost("settled", "") }},
+	// A transfer that the lost site had declined is found to be settled.
+	{paysNoDecline, func(p *EditedRecord) {
+		found := p.findLost("settled", "")
+		for i, c := range p.calls {
+			if c.kind() == "transfer" && c.Ask.ID == found.Ask.ID && c.HTTP == 200 && c.Ledger < found.Ledger {
+				p.own(i).Got.Outcome = "declined"
+			}
+		}
+	}},
 	// A lost ID is found with an outcome that never changes, but that the new ledger's history cannot explain.
 	{"API: a decline's reason is justified", func(p *EditedRecord) {
 		found := p.findLost("declined", "account_closed")
