@@ -228,8 +228,10 @@ func (a *Attacker) badCommands() {
 		a.ok(strings.Contains(refused("accounts", "import", csv, "--cluster", a.file()).Stderr, "line 3"), row)
 	}
 	othersData := beside(other, readClusterFile(other).node("a1").Data)
-	refused(nodeCommand(a.file(), "a1")...)                                                   // Its data directory is in use.
-	refused(append(nodeCommand(a.file(), "a1"), "--data", filepath.Join(a.dir, "unused"))...) // Its port is in use.
+	refused(nodeCommand(a.file(), "a1")...) // Its data directory is in use.
+	// Its port is in use. That may pass, so the status is 1, after which systemd starts the node again.
+	taken := meridianWithin(10*time.Second, append(nodeCommand(a.file(), "a1"), "--data", filepath.Join(a.dir, "unused"))...)
+	a.ok(taken.Status == 1 && strings.Contains(taken.Stderr, "cannot listen"), taken)
 	refused(append(nodeCommand(a.file(), "a1"), "--data", othersData)...)
 	refused(append(nodeCommand(other, "a2"), "--data", othersData)...)
 	refused(append(nodeCommand(other, "a2"), "--data", filepath.Join(a.dir, "members"))...)
