@@ -41,26 +41,44 @@ func (l *Lab) losePowerWithout(absent string) {
 	votes := l.votes(absent)
 	l.do("kill", "all")
 	l.doToAllBut(absent, "start")
-	if votes {
-		l.expectRefusal("without-" + absent)
+	if votes != inNone {
+		l.expectRefusal(votes, absent)
 	} else {
 		l.expectService("without-" + absent)
 	}
 }
 
-// votes says whether the machine is a voter of some partition, once the voters have stopped changing.
-func (l *Lab) votes(name string) bool {
+// Votes says in how many partitions a machine is a voter.
+type Votes int
+
+const (
+	inNone Votes = iota
+	inSome
+	inAll
+)
+
+// votes waits until the voters have stopped changing.
+func (l *Lab) votes(name string) Votes {
 	time.Sleep(2 * time.Second)
-	return slices.ContainsFunc(l.status().Partitions, func(it partitionStatus) bool { return slices.Contains(it.Voters, name) })
+	partitions := l.status().Partitions
+	isVoter := func(it partitionStatus) bool { return slices.Contains(it.Voters, name) }
+	switch {
+	case !slices.ContainsFunc(partitions, func(it partitionStatus) bool { return !isVoter(it) }):
+		return inAll
+	case slices.ContainsFunc(partitions, isVoter):
+		return inSome
+	}
+	return inNone
 }
 
 // losePowerAroundTheLeader restarts all other machines while the leader is frozen. The leader then returns with
 // acknowledgements from before the power loss. All are frozen first, so that no site gets the grant between the kills.
 func (l *Lab) losePowerAroundTheLeader(leader string) {
+	votes := l.votes(leader)
 	l.do("pause", "all")
 	l.doToAllBut(leader, "kill")
 	l.doToAllBut(leader, "start")
-	l.expectRefusal("without-" + leader)
+	l.expectRefusal(votes, leader)
 	l.expectServiceWith("resume", leader)
 }
 
@@ -77,8 +95,8 @@ func (l *Lab) losePowerAndTheLastWrites(leader string) {
 		check(os.Rename(snapshots[i], l.data(name)))
 	}
 	l.doToAllBut(leader, "start")
-	if votes {
-		l.expectRefusal("without-" + leader)
+	if votes != inNone {
+		l.expectRefusal(votes, leader)
 	}
 	l.expectServiceWith("start", leader)
 }
@@ -92,9 +110,14 @@ func (l *Lab) restartTheWitnessAmidACut(string) {
 	l.do("heal")
 }
 
-// expectRefusal marks a period in which the record must show calls, and no answer to any of them but `retry`.
-func (l *Lab) expectRefusal(circumstance string) {
-	l.log("must-refuse", circumstance)
+// expectRefusal marks a period in which the record must show calls, and no answer to any of them but `retry`. If the
+// absent machine votes in only some partitions, that holds only for new transfers.
+func (l *Lab) expectRefusal(votes Votes, absent string) {
+	if votes == inSome {
+		l.log("must-refuse-new", "without-"+absent)
+	} else {
+		l.log("must-refuse", "without-"+absent)
+	}
 	time.Sleep(4 * time.Second)
 	l.log("will-heal")
 }
