@@ -26,15 +26,21 @@ impl Answers {
     /// Asks every node for its policy, after applying `amendment` if there is one. Fails if no node
     /// answers.
     pub fn gather(cluster: &Cluster, amendment: Option<&Amendment>) -> Result<Self> {
+        let answers = Self::gather_any(cluster, amendment)?;
+        if answers.heard.is_empty() {
+            bail!("no node accepted the request:\n{}", answers.describe_failures().trim_end());
+        }
+        Ok(answers)
+    }
+
+    /// Like [`Self::gather`], but succeeds even if no node answers.
+    pub fn gather_any(cluster: &Cluster, amendment: Option<&Amendment>) -> Result<Self> {
         let mut answers = Self { heard: Vec::new(), unheard: Vec::new() };
         for (name, answer) in block_on(client::policies(cluster, amendment))?? {
             match answer {
                 Ok(policy) => answers.heard.push((name, policy)),
                 Err(why) => answers.unheard.push((name, why)),
             }
-        }
-        if answers.heard.is_empty() {
-            bail!("no node accepted the request:\n{}", answers.describe_failures().trim_end());
         }
         Ok(answers)
     }

@@ -153,6 +153,9 @@ fn a_revocation_that_would_stop_the_ledger_needs_force() {
         dir.succeed(&format!("lab kill {name} --dir ."));
     }
     is_refused(voters);
+    // Soon the other three may have missed a revocation, and no longer tell their policies.
+    until(|| dir.spawn("certs list --cluster lab.json").finish().0 == Some(2));
+    is_refused(voters);
     dir.succeed(&format!("certs rotate {voters} --cluster lab.json"));
     is_refused(&format!("{voters} --superseded"));
 
