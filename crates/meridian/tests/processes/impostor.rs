@@ -5,7 +5,7 @@ use std::net::TcpStream;
 
 use config::Cluster;
 use replication::Topology;
-use rustls::{ClientConnection, StreamOwned};
+use rustls::{ClientConnection, ServerConnection, StreamOwned};
 use serde_json::Value;
 
 use crate::harness::TIMEOUT;
@@ -61,4 +61,21 @@ impl Impostor {
         let mut frame = vec![0; u32::from_le_bytes(len) as usize];
         self.0.read_exact(&mut frame).map(|()| frame)
     }
+}
+
+/// Answers a node that has dialled the address of `name`, and claims this topology.
+pub fn answer(
+    cluster: &Cluster,
+    name: &str,
+    socket: TcpStream,
+    topology: &Topology,
+) -> io::Result<()> {
+    let tls = ServerConnection::new(cluster.peer_server_tls(cluster.node(name).unwrap()).unwrap());
+    let mut stream = StreamOwned::new(tls.unwrap(), socket);
+    let mut hello = [0; 30 + service::RELEASE.len()];
+    stream.read_exact(&mut hello)?;
+    let introduction = postcard::to_stdvec(&(0_u64, Some(topology))).unwrap();
+    let length = (introduction.len() as u32).to_le_bytes();
+    stream.write_all(&[&hello[..], &length, &introduction].concat())?;
+    io::copy(&mut stream, &mut io::sink()).map(drop)
 }

@@ -2,7 +2,7 @@
 //! certificate does not outlive its expiry.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, SystemTime};
 use std::{fs, thread};
@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use service::Caller;
 
 use crate::harness::{TIMEOUT, TestDir, https, https_once, member, until};
-use crate::impostor::{COPY, GOSSIP, Impostor, MESSAGES};
+use crate::impostor::{self, COPY, GOSSIP, Impostor, MESSAGES};
 
 const TRANSFER: &str =
     r#"{"id":"5a0c3e77-19b2-4d0f-8e6b-1c2d3e4f5061","debit":"1","credit":"2","amount":"1"}"#;
@@ -120,6 +120,44 @@ fn a_node_that_starts_alone_does_not_trust_a_revoked_nodes_key() {
     dir.succeed("lab heal --dir .");
     let policy = https(&cluster, Caller::Operator, "b3", "GET /v1/policy", &Value::Null).unwrap().1;
     assert_eq!(policy["revoked"].as_object().unwrap().len(), 1, "{policy}");
+}
+
+/// The thief has kept the machine that was a1, which is the first that b3 asks.
+#[test]
+fn a_node_with_an_empty_disk_takes_no_topology_from_a_revoked_nodes_key() {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab replace b3 --dir .");
+    dir.succeed("lab up --dir .");
+    let cluster = dir.cluster();
+    dir.succeed("lab kill a1 --dir .");
+    let mut link = Impostor::connect(&cluster, "a1", "a2", GOSSIP).unwrap();
+    let mut forged = json!(link.introduce(Topology::clone, &json!({})).unwrap());
+    forged["version"] = json!(1000);
+    let forged: Topology = serde_json::from_value(forged).unwrap();
+    dir.succeed("certs revoke --node a1 --force --cluster lab.json");
+    let port = TcpListener::bind(&cluster.node("a1").unwrap().peer).unwrap();
+    port.set_nonblocking(true).unwrap();
+    let ((_until_the_end, end), stolen) = (mpsc::channel::<()>(), cluster.clone());
+    thread::spawn(move || {
+        while end.recv_timeout(Duration::from_millis(2)) == Err(RecvTimeoutError::Timeout) {
+            let Ok((socket, _)) = port.accept() else { continue };
+            let (cluster, forged) = (stolen.clone(), forged.clone());
+            thread::spawn(move || impostor::answer(&cluster, "a1", socket, &forged));
+        }
+    });
+
+    dir.succeed("lab wipe b3 --dir .");
+    // Nobody can dial b3 and offer it the true topology first. Its own calls avoid the lab's relays.
+    isolate(&dir, "b3", &["a", "b1", "b2", "witness"]);
+    let _b3 = dir.spawn("node --cluster lab.json --name b3");
+    let ask = |request| https_once(&cluster, Caller::Operator, "b3", request, "");
+    until(|| ask("GET /livez").is_ok());
+    dir.succeed("lab heal --dir .");
+    until(|| ask("GET /readyz").is_ok_and(|(status, _)| status == 200));
+    for node in ["a2", "b3"] {
+        let status = https(&cluster, Caller::Operator, node, "GET /v1/status", &Value::Null);
+        assert_eq!(status.unwrap().1["topology_version"], 1, "{node} has the thief's topology");
+    }
 }
 
 /// The thief of a1's key has links to these nodes, which include b3. They are cut off from the
