@@ -21,10 +21,10 @@ use crate::topology::{GroupId, Topology};
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Claim {
     /// The topology version in which the witness's machine joined. A replacement starts afresh.
-    since: u64,
-    number: u64,
+    pub(crate) since: u64,
+    pub(crate) number: u64,
     /// Breaks the tie between two processes that claim one number.
-    incarnation: u64,
+    pub(crate) incarnation: u64,
 }
 
 impl Claim {

@@ -4,6 +4,7 @@
 use bytes::Bytes;
 use raft::StateRole;
 
+use crate::claim::Claim;
 use crate::codec::decode;
 use crate::disk::NodeState;
 use crate::failover::witness::WitnessState;
@@ -79,6 +80,11 @@ impl Packet {
 
     pub fn grant_mut(&mut self) -> &mut Grant {
         &mut self.grant
+    }
+
+    /// Gives the packet a claim that no start of the witness can outbid.
+    pub fn make_greatest_claim(&mut self) {
+        self.claim = Claim { number: u64::MAX, incarnation: u64::MAX, ..self.claim };
     }
 
     pub fn body_mut(&mut self) -> &mut Body {

@@ -17,8 +17,8 @@ use crate::packet::{Body, Message, Packet};
 use crate::replica_status::ReplicaStatus;
 use crate::topology::GroupId;
 
-/// How far the witness's terms and grant numbers may be ahead of the data nodes'. They are stored
-/// and never fall, so one at the end of its range would prevent every later election or failover.
+/// How far the witness's terms, grant numbers and claims may be ahead of the data nodes'. They are
+/// stored and never fall, so one at the end of its range would prevent every later election or failover.
 const LEAD_MAX: u64 = 1 << 20;
 /// Keeps the arithmetic on the witness's fsync time from overflowing.
 const SYNC_TIME_MAX: Duration = Duration::from_secs(60);
@@ -30,7 +30,9 @@ impl Replicator {
             let known = self.cluster.data_statuses(group).map(|(_, status)| status.term).max();
             term.saturating_sub(known.unwrap_or(0)) <= LEAD_MAX
         };
-        if packet.grant.number.saturating_sub(self.cluster.grant().number) > LEAD_MAX {
+        if packet.grant.number.saturating_sub(self.cluster.grant().number) > LEAD_MAX
+            || packet.claim.number.saturating_sub(self.cluster.claim().number) > LEAD_MAX
+        {
             return None;
         }
         match &mut packet.body {

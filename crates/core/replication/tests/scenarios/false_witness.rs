@@ -145,6 +145,23 @@ fn the_witness_cannot_use_up_the_terms_or_the_grant_numbers() {
 }
 
 #[test]
+fn the_witness_cannot_use_up_the_claims() {
+    let mut world = world();
+    world.forge(|from, _, packet| {
+        if from == 7 {
+            packet.make_greatest_claim();
+        }
+    });
+    world.run(100 * MS);
+    world.forge(|_, _, _| {});
+    world.kill(WITNESS);
+    world.start(WITNESS);
+    world.run(SECOND);
+    assert_eq!(world.node(7).displaced(), None);
+    assert!(world.node(1).is_listening(NodeId(7), GROUP));
+}
+
+#[test]
 fn no_time_in_a_heartbeat_stops_a_node() {
     let mut world = world();
     world.forge(|from, _, packet| {
