@@ -11,7 +11,7 @@ use ledger::Epoch;
 use node::{Input, Message};
 use service::{Call, Caller, Reply};
 
-use super::duplicates::{quiesce_and_take_snapshot, revert};
+use super::duplicates::{clone_with_memory, quiesce_and_take_snapshot, revert};
 use super::helpers::{P0, append};
 use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
 use crate::clock::ms;
@@ -45,6 +45,7 @@ known_issues![
     corrupt_receipt_does_not_stop_a_restart => "differs from the reference's",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
     voter_is_cloned_just_before_two_others_freeze => "without the committed entry",
+    witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
 ];
 
 /// The appends are held, because the reference would try to execute four billion empty epochs.
@@ -122,6 +123,17 @@ fn voter_is_cloned_just_before_two_others_freeze(world: &mut World) {
     world.reach("the clone has joined", |world| world.p0_replica(A2).admitted);
     settle_on_three_voters_and_freeze_two(world);
     world.expect_refusal_at(B2);
+}
+
+/// The copy has the original's claim. To it and to site B, this is the same as if the only witness had
+/// been frozen and site A had died, in which case they must serve.
+fn witness_is_cloned_with_its_memory_during_a_cut(world: &mut World) {
+    let snapshot = quiesce_and_take_snapshot(world, W);
+    world.cut(B, A | W);
+    world.expect_voters(A);
+    world.pay_until_settled(A1);
+    clone_with_memory(world, snapshot, B);
+    world.expect_refusal_at(B);
 }
 
 fn settle_on_three_voters_and_freeze_two(world: &mut World) {
