@@ -17,3 +17,6 @@ status 1. systemd itself was not run.
 
 ## Cost
 A node with a wrong address now restarts until it is corrected, and reads its data each time.
+
+## Review
+A second engineer read the order in which the two ports open, also for a node that must ask for the topology, and found that every failure to listen has status 1. Nothing new was run.

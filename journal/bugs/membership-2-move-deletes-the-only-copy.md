@@ -21,3 +21,6 @@ in 8 of 8 seeds with neither rule, and `machine_that_only_looks_dead_has_its_sit
 
 ## Cost
 If all three of a partition's replicas in a site are dead, their machines cannot be removed until one has been replaced.
+
+## Review
+A second engineer read whether the neighbour could report `Vacated` before it has stored the entries, and whether a grant that begins during the last step matters, and found nothing. Nothing new was run.

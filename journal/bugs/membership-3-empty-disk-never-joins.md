@@ -19,3 +19,7 @@ In the reproduction, both b1 and the initial a1 joined.
 
 ## Cost
 One more handshake a second at each node while any peer is down. An initial node may wait a second for each machine in the cluster before it is dialled.
+
+## Review
+By reading, `Input::Topology` gives a data node's key no power that a heartbeat did not, and gives the witness's none. A node that asks for the topology
+itself believed a revoked key: see membership-7.

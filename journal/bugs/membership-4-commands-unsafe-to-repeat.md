@@ -21,3 +21,6 @@ separately. In the reproduction, a4 keeps its certificate and a1's is revoked.
 
 ## Cost
 A second replacement at one address has the same arguments as a repetition, so it needs `--again`. The Rust client's `machines::replace` has that argument too.
+
+## Review
+A second engineer read the three commands for an interruption at each step, and for records that a restore might carry into a new ledger, and found nothing. Nothing new was run.

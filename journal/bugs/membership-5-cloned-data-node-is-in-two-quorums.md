@@ -21,3 +21,6 @@ to fail. Random runs clone only the witness. On real processes, the original of 
 
 ## Cost
 A clone that runs only for a moment can leave the original down, or ignored by a peer, until it is restarted.
+
+## Review
+A second engineer looked for false alarms, and showed two in the simulator: membership-6 and membership-9.

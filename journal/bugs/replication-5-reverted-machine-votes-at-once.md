@@ -33,3 +33,7 @@ No real virtual machine was tried.
 
 ## Cost
 A heartbeat is a few bytes longer. Speed was not measured.
+
+## Review
+By reading, ordinary restarts, replacements and empty disks cannot make a node believe that it was reverted, and the witness's word stops no data node. In the
+simulator, a reverted node could stop its healthy peers: see membership-6.

@@ -22,3 +22,7 @@ That stops nothing that is serving, but it can prolong an outage.
 
 ## Cost
 Shutting out stolen keys may need `--force`. An amendment has the new field `force`.
+
+## Review
+A second engineer ran the test on the first version, and it failed because the direct request got 200. By reading, the gap in direct requests is wider than said above: a node
+also does not know the certificate that a peer has installed since their link was made. Revoking that one shuts the peer out at its next connection. The command sees both cases.

@@ -19,3 +19,7 @@ that checked only for `..`. The reproduction's bundle is refused. All of this ra
 
 ## Cost
 None.
+
+## Review
+A second engineer ran both tests on the program that checked only for `..`: it installed the link, and it changed the data directory. A first install and a rotation
+then ran as root in a chroot, with links to `/etc` planted in the data directory. The owners and modes were right, no link was followed, and the node started as the service's user. `useradd` was not run.
