@@ -27,3 +27,6 @@ The status then names the link. The script `site_dies_while_a_deposed_leader_is_
 
 ## Cost
 None is expected, and none was measured.
+
+## Review
+A second engineer read the rule by which a candidate takes appends, and found no further deadlock. Nothing was run beyond the existing scripts and fresh random seeds.

@@ -23,3 +23,7 @@ If no voter does, the site stays out, and the status says which nodes the leader
 
 ## Cost
 A missing link can cause one more transfer of the leadership, which is a pause of a few round trips.
+
+## Review
+A second engineer ran 30 failbacks in the simulator with many links cut at random, in which at least one voter reached the witness and two nodes of the returning site.
+Each released the grant, and the leadership of the first partition then stayed where it was.

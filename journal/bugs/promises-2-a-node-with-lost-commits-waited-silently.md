@@ -1,6 +1,6 @@
 # promises-2: A node that held commits which the others had lost waited silently
 
-**Status:** Partly fixed. The node cannot tell once the others have compacted their logs past its own.
+**Status:** Partly fixed. The node cannot tell once the others have compacted their logs past its own, or while their term is no later than its own.
 
 ## How it showed
 After [replication-1](replication-1-power-loss-without-one-machine.md) had lost a transfer, the machine that still had it returned. The status said `a1 to catch up` for ever.
@@ -24,3 +24,8 @@ or 256 MB of log. A fix needs the checkpoint to say where each term began. Two h
 
 ## Cost
 One more flag in a group's stored state and in its status. Each append costs one more comparison, which was not measured.
+
+## Review
+A second engineer ran the same loss with elections in the lost history. With one, the node is not noticed, and
+`known_issues::a_node_with_lost_commits_is_named_although_both_histories_have_one_term` is expected to fail. With two, the wrong nodes withdraw:
+see [replication-8](replication-8-the-wrong-nodes-withdraw.md). `meridian recover` could keep the lost history: see [replication-9](replication-9-recover-kept-the-lost-history.md).

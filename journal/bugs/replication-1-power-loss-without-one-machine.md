@@ -24,3 +24,7 @@ resumption, because the six disks are the same as after an honest power loss. Th
 ## Cost
 Availability: after a power loss, one voter or the witness that fails to boot stops the whole ledger until an operator acts. So does a voter with the longest log that reports and then dies.
 Giving the machine up with `meridian recover` changes the ledger ID. No speed is lost. A replica's status has one field less.
+
+## Review
+A second engineer ran the two scripts on the code from before the fix, with six seeds each. They failed with `a2 leads term 1003 without the committed entry` and
+`a1 and a2 both lead term 1003`. Reading the poll showed no other way to resume without a voter.

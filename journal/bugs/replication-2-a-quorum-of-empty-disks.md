@@ -14,7 +14,7 @@ Disks are rightly empty until the first commit after a bootstrap, a restore or a
 which left the bug in an idle partition.
 
 That version also let the other partitions go on with the bad disks. Mounting the volumes then took away what they had written, and they waited in their turn, as a random run with six machines a site showed.
-They now wait too. With more than three machines a site, one may still go on before the loss in another is seen, and `meridian recover` may then be needed. No transfer settles in that time.
+They now wait too.
 
 A quorum in which one disk is an earlier copy that nobody can recognize is still not noticed. [When things fail](../../docs/failures.md#how-an-acknowledged-transfer-can-be-lost) says why it cannot be.
 
@@ -28,3 +28,7 @@ A quorum in which one disk is an earlier copy that nobody can recognize is still
 
 ## Cost
 Availability: if a quorum's disks are really gone, the ledger waits for `meridian recover`, even if a surviving replica happens to have every transfer. No speed is lost.
+
+## Review
+A second engineer found by reading, and showed with two scripts, that partitions still went on beside a waiting one, even with three machines a site:
+see [replication-7](replication-7-a-partition-went-on-beside-a-waiting-one.md). Before that change, 1,500 fresh random seeds passed with three machines a site, and 198 with six.

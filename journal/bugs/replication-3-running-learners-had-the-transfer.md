@@ -20,3 +20,6 @@ A node now gives the learners one more failure timeout to answer. A learner that
 
 ## Cost
 While a learner is down, a node that must poll waits 130 ms longer. A learner may be elected first, and then hands over.
+
+## Review
+A second engineer read the poll, and found no way for a running learner to be left out, unless its heartbeat is more than 130 ms late. Fresh random seeds with bad disks passed.

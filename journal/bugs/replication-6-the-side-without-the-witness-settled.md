@@ -29,3 +29,7 @@ The first version stopped service when the only node that reached the witness wa
 - Speed: while a site serves alone and the other is out of reach, an answer takes at least the round trip to the witness, and up to 1 ms more. That is 10 to 11 ms in the contract workload.
   Its p99 under the contract load is not measured. Each node then sends the witness up to 1,000 small messages a second. Nothing changes while both sites serve.
 - The peers' protocol has two new messages.
+
+## Review
+A second engineer read the gateway and the pings, and found no transfer, opening or admin operation that is answered without contact. A change of machines does not pass
+through the gateway, and is not held. Nothing was run beyond the existing scripts.
