@@ -21,4 +21,10 @@ The simulator now runs the same timer on each node's own wall clock. It holds a 
 Both reproductions now name a time before the lost transfer.
 
 ## Cost
-A node that hears no other clock writes no note, so the named time may be earlier. Two clocks that are both ahead can still make it too late.
+A node that hears no other clock writes no note, so the named time may be earlier. It is still too late if every clock that the node hears is ahead,
+which nothing in the cluster can know. The same holds if all but one of four or more are: those readings are the same as with one clock that is behind.
+
+## Review
+A second engineer showed in the simulator that two clocks ahead, in a site that serves alone, put a note 30 minutes late (12 of 12 seeds). The note now takes the earliest clock in
+place of the median, or the second earliest of four or more. The script is `site_that_serves_alone_notes_a_true_time_although_two_of_its_clocks_are_ahead`.
+One clock that is behind, among three or fewer, now makes the named time earlier than it need be.
