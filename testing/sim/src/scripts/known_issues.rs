@@ -14,9 +14,10 @@ use service::{Call, Caller, Reply};
 use super::duplicates::{clone_with_memory, quiesce_and_take_snapshot, revert};
 use super::helpers::{P0, append};
 use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
+use super::recoveries::{has_given_up_commits, recover};
 use crate::clock::ms;
 use crate::failure::check;
-use crate::faults::FOR_EVER;
+use crate::faults::{BadDisk, FOR_EVER};
 use crate::nodes::*;
 use crate::world::World;
 
@@ -39,6 +40,7 @@ macro_rules! known_issues {
 known_issues![
     site_dies_while_a_deposed_leader_is_ahead_and_cut_from_the_witness => "0 partitions settle transfers",
     recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
+    recovery_warns_although_the_witness_lost_a_grant_that_it_had_not_noted => "nothing can be lost",
     site_with_very_slow_disks_only_slows_the_answers => "reads were not answered",
     corrupt_epoch_number_does_not_spread => "the leader has taken the epoch",
     node_with_a_corrupt_balance_does_not_report_it => "b3 has reported a wrong balance",
@@ -100,6 +102,21 @@ fn corrupt_receipt_does_not_stop_a_restart(world: &mut World) {
 fn recovery_without_the_witness_does_not_pay_a_declined_transfer(world: &mut World) {
     let declined = decline_at_b_what_a_has_logged(world);
     expect_it_to_stay_unpaid(world, declined, B | W);
+}
+
+/// The witness loses its power before its next note, and then its log is truncated to before the grant.
+fn recovery_warns_although_the_witness_lost_a_grant_that_it_had_not_noted(world: &mut World) {
+    world.back_up();
+    world.kill(B);
+    world.expect_voters(A);
+    world.pay_until_settled(A1);
+    world.kill(A | W);
+    let note = world.machine(W.id()).disk.contents.metadata.up_to_date.clone();
+    world.swap_disk(W.id(), BadDisk::Old);
+    world.machine_mut(W.id()).disk.contents.metadata.up_to_date = note;
+    let plan = recover(world, A);
+    world.require("some commits were on A alone", has_given_up_commits(world));
+    check!(plan.risk.is_some(), "the plan says that nothing can be lost");
 }
 
 /// b2 and the witness are cut off from a2 from the snapshot until after the revert. To all three, that
