@@ -15,7 +15,11 @@ linearizable read has been answered.
 
 ## Tests
 The script `recovery_does_not_execute_the_epochs_after_its_cut` failed with 12 of 12 seeds without the fix, and passed with 150 of 150. The wait for a read runs
-in every test of a recovery, but none fails without it. In the reproduction, the first transfer is now answered at once, and b1's peak memory is 47 MB.
+in every test of a recovery, and `a_recovery_does_not_report_service_until_a_read_has_been_answered` checks its decision. In the reproduction, the first transfer is now answered at once, and b1's peak memory is 47 MB.
 
 ## Cost
 A recovered log is read differently, which the data directory's format 14 covers.
+
+## Review
+A second engineer read `is_spent` for two recoveries, with the second cut before and after the first, and for a start from a checkpoint or a fallback, and found nothing. The unit test
+of the wait was added; no test has real nodes that lead and cannot read.
