@@ -33,3 +33,8 @@ The reproduction now gets `retry` at a1 and `settled` at b1. The simulator has n
 ## Cost
 The handshake has one more byte, the cluster file the field `origin`, and a backup the nodes' addresses. A stolen key of a data node can stop the cluster
 until it is revoked. A restore waits some seconds for old machines that are silent. The event loop takes one more lock in each iteration, which was not measured.
+
+## Review
+A second engineer read the chain of certificates and the steps of an abandoned recovery, and found no way to stop the real ledger without a data node's key. A rehearsal
+had such keys, which is operations-12. In a run, `certs revoke --force` with the old cluster file did not lift the stop. By reading, it could if the old witness
+still runs and no new node answers the operator first; the old nodes cannot tell that from a theft, and docs/recovery.md now warns of it.

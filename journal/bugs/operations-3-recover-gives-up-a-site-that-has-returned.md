@@ -20,3 +20,6 @@ The reproduction now ends in "is serving, so there is nothing to recover".
 
 ## Cost
 A recovery at the prompt takes at least 2 s longer. If the second check fires, the survivors stay sealed until the command is run again.
+
+## Review
+A second engineer read both checks, with `--yes` and in a resumed run, and found nothing.

@@ -19,3 +19,6 @@ snapshot, but none is long enough to fail without it, and none has a node that t
 
 ## Cost
 Every backup still copies the whole audit log, and the command holds it in memory.
+
+## Review
+A second engineer read how a backup asks for the snapshots and tries other nodes, and found nothing. The large snapshot was not run again.

@@ -17,3 +17,6 @@ site held the grant, so it still became a voter if both sites had served. A hold
 
 ## Cost
 Transfers are saved in one site until the other has its copies.
+
+## Review
+A second engineer read the choice of the holder together with the fallbacks and the emptied copies, and found nothing.

@@ -20,3 +20,6 @@ before the logs, so that a log which was merely read earlier does not look old.
 
 ## Cost
 None in service. An old disk of which no survivor has a later record still cannot be recognized.
+
+## Review
+A second engineer read the rule together with the fallbacks and the two readings of running nodes, and found nothing.

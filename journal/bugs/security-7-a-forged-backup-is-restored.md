@@ -25,3 +25,7 @@ No test plants records in an interrupted backup. The reproduction, changed to me
 ## Cost
 The backup's format is 2, and earlier backups cannot be read. `backup check` needs a cluster file or `--signer`, and the signer's certificate must be kept with
 the offline files. Revoking the last backup's signer makes the next backup a full one. Hashing was not measured. Deleting the newest backups is not detected.
+
+## Review
+A second engineer read the notes of an interrupted backup and the choice of a base, and found no forgery. Running the documents' steps found operations-13 and operations-14.
+No command can detect that the newest backups were deleted, because the directory is then exactly what it honestly was earlier, and a restore may have nothing else. The time that it prints stays true.

@@ -17,3 +17,6 @@ reproduction, which now needs `--rehearsal`, finds no readable file.
 
 ## Cost
 One fsync for each file of the new cluster. It was not measured.
+
+## Review
+A second engineer ran a restore and `pack` with umask 022. Other users could read only `cluster.json` and certificates.

@@ -108,8 +108,10 @@ impl BackupChoice {
             Ok(cluster.credentials(Caller::Operator)?.cert.clone())
         };
         let file = self.signer.clone().map_or_else(own, Ok);
-        file.and_then(|file| Ok(Trust::Signer(DocumentVerifier::load(&file)?)))
-            .context("give the certificate of the operator who took the backup with --signer")
+        file.and_then(|file| Ok(Trust::Signer(DocumentVerifier::load(&file)?))).context(
+            "give the certificate of the operator who took the backup with --signer, or \
+                 --any-signer if every copy of it is lost",
+        )
     }
 
     /// Checks the backup, and calls `then` if it is sound. A defect is reported with exit status 1.

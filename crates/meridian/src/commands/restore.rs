@@ -40,8 +40,8 @@ pub struct Args {
     /// operator then needs a new certificate
     #[arg(long, conflicts_with = "succeeds")]
     new_authority: bool,
-    /// The new cluster is only for practice, so the old one may go on serving. Keep the members
-    /// away from the new one
+    /// The new cluster is only for practice, so the old one may go on serving. It gets a
+    /// certificate authority of its own, even with --succeeds
     #[arg(long)]
     rehearsal: bool,
     /// The directory to write to
@@ -77,10 +77,18 @@ pub fn run(
             Some(_) => "Revoke again any certificate that was revoked after the backup",
             None => "Issue every member a certificate with `meridian certs issue`",
         };
+        let last_steps = if rehearsal {
+            "This is a rehearsal, so tell the members nothing. Their certificates do not work in it."
+                .to_owned()
+        } else {
+            format!(
+                "3. {certificates}.\n4. Tell the members to resend everything that they sent since \
+                 shortly before the backup began."
+            )
+        };
         let text = format!(
-            "{text}\nRestored it as cluster {}, in {}.\n\n{}3. {certificates}.\n4. Tell the \
-             members to resend everything that they sent since shortly before the backup \
-             began.\n\ndocs/operations.md has every step.",
+            "{text}\nRestored it as cluster {}, in {}.\n\n{}{last_steps}\n\ndocs/operations.md has \
+             every step.",
             cluster.id,
             dir.display(),
             bundle_steps(&cluster, &dir)

@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use service::{Call, Caller};
 
 use crate::harness::{LIGHT_LOAD, TIMEOUT, TestDir, https, member, until};
+use crate::impostor::{GOSSIP, Impostor};
 use crate::recovery::block_on;
 
 const TAKE: &str = "backup take --to backups --cluster lab.json";
@@ -385,6 +386,38 @@ fn a_restore_beside_a_cluster_that_still_answers_is_refused_unless_it_is_a_rehea
     dir.succeed(&restore("--succeeds lab.json --rehearsal"));
     let new = config::Cluster::load(&dir.path().join("new/cluster.json")).unwrap();
     assert_eq!(new.origin, Some(config::Origin::Rehearsal));
+}
+
+/// A member that reached a rehearsal would take its later ID for a restore, and pay into it.
+#[test]
+fn a_rehearsal_has_no_certificate_that_the_real_cluster_or_its_members_accept() {
+    let dir = three_banks();
+    dir.succeed(TAKE);
+    dir.succeed(&format!("restore --from backups --succeeds lab.json --rehearsal {ELSEWHERE}"));
+    let rehearsal = config::Cluster::load(&dir.path().join("new/cluster.json")).unwrap();
+    let (mut mixed, its_a2) = (dir.cluster(), rehearsal.nodes[1].clone());
+    (mixed.nodes[1].cert, mixed.nodes[1].key) = (its_a2.cert, its_a2.key);
+    let greeted = Impostor::connect(&mixed, "a2", "a1", GOSSIP);
+    assert!(greeted.is_err(), "a1 takes the rehearsal's a2 for its peer");
+    assert_ne!(fs::read(&rehearsal.ca).unwrap(), fs::read(&mixed.ca).unwrap());
+    assert!(rehearsal.members.is_empty());
+}
+
+/// A restore takes the newest backup, and tells the members that it has all that came before it.
+#[test]
+fn neither_a_rehearsal_nor_an_earlier_ledger_can_add_the_newest_backup() {
+    let (dir, practice) = (three_banks(), TestDir::new());
+    dir.succeed(TAKE);
+    let real = dir.path().display();
+    practice.succeed(&format!(
+        "lab restore --from {real}/backups --signer {real}/operator/operator.pem --dir ."
+    ));
+    practice.refuse(&format!("backup take --to {real}/backups --cluster lab.json"), "rehearsal");
+    practice.succeed(TAKE);
+    assert_eq!(practice.succeed(TAKE)["builds_on"], json!([1]));
+    let later = practice.path().join("backups");
+    dir.refuse(&format!("backup take --to {} --cluster lab.json", later.display()), "later ledger");
+    assert_eq!(dir.succeed(TAKE)["builds_on"], json!([1]));
 }
 
 #[test]

@@ -17,6 +17,9 @@ impl Cluster {
     /// `predecessor` is given, its certificate authority, operators and members are copied, so only
     /// the nodes' certificates are new.
     ///
+    /// A rehearsal only checks that it can read that authority, and gets its own. Its nodes' keys
+    /// would otherwise be valid in the real cluster, and members would take it for the real successor.
+    ///
     /// `backed_up` is the ledger that was backed up. `predecessor` may be a later ledger, if there has
     /// been a recovery since the backup. Clients may know either ID, so the new ID is greater than
     /// both.
@@ -34,7 +37,7 @@ impl Cluster {
         let mut cluster = Self::plan(file, placement.partitions, nodes)?;
         cluster.id = new_ledger_id(predecessor.map(|it| it.id).max(Some(backed_up.ledger)));
         (cluster.predecessor, cluster.origin) = (Some(backed_up), Some(origin));
-        match inherited {
+        match inherited.filter(|_| origin == Origin::Restore) {
             Some((predecessor, authority)) => {
                 cluster.inherit(predecessor)?;
                 let operator = (!cluster.operator.key.exists())

@@ -1,0 +1,18 @@
+# operations-14: The offline files of the deployment guide were not enough for a restore
+
+**Status:** Fixed.
+
+## How it showed
+With only a backup and the files that the guide copies to the vault, `restore` refused for want of the signer's certificate. Its message did not name the way out.
+
+## Cause
+The fix of security-7 made a restore need that certificate, and the guide was not changed.
+
+## Fix
+The guide copies the operators' certificates to the vault. The message and docs/operations.md name `--any-signer`.
+
+## Tests
+Both restores were run by hand on a lab's files: from the vault, and from the backup alone. No test runs the deployment guide.
+
+## Cost
+None.
