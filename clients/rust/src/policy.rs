@@ -3,7 +3,7 @@
 //! Sending an amendment to one node would be enough, because nodes spread the policy by gossip.
 //! Sending it to each node confirms that each has saved it to disk.
 
-use config::{Amendment, Cluster, Policy, Serial};
+use config::{Amendment, Cluster, Policy, Serial, Site};
 use futures_util::future::join_all;
 use hyper::Method;
 use service::Caller;
@@ -28,7 +28,10 @@ pub async fn policies(
     let endpoints = cluster.nodes.iter().map(|node| Endpoint::new(cluster, node, Caller::Operator));
     let ledger = KnownLedger::new(cluster.id);
     let answer = async |mut endpoint: Endpoint| {
-        endpoint.ledger = ledger.clone();
+        // A false witness could otherwise prevent its own revocation, by naming a later ledger.
+        if endpoint.site != Site::Witness {
+            endpoint.ledger = ledger.clone();
+        }
         let answer = ask(&endpoint, amendment).await;
         (endpoint.name, answer)
     };

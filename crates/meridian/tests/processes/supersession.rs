@@ -64,3 +64,16 @@ fn neither_the_witnesss_key_nor_a_revoked_one_can_stop_the_ledger_by_claiming_a_
     assert!(!believes(&dir, "a1"));
     dir.succeed("transfer --debit 1 --credit 2 --amount 1 --timeout 60 --cluster lab.json");
 }
+
+#[test]
+fn a_witness_that_claims_a_later_ledger_stops_neither_backups_nor_its_own_revocation() {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab kill witness --dir .");
+    let (file, id) = (dir.path().join("false.json"), config::new_ledger_id(Some(dir.cluster().id)));
+    config::Cluster { file, id, ..dir.cluster() }.save().unwrap();
+    std::fs::create_dir(dir.path().join("empty")).unwrap();
+    let _witness = dir.spawn("witness --cluster false.json --data empty");
+    until(|| https_once(&dir.cluster(), Caller::Operator, "witness", "GET /livez", "").is_ok());
+    dir.succeed("backup take --to backups --cluster lab.json");
+    dir.succeed("certs revoke --node witness --cluster lab.json");
+}
