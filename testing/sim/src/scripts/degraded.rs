@@ -170,6 +170,8 @@ fn holder_dies(world: &mut World) {
     world.wait(150..=160);
     world.repair_links();
     world.expect_refusal_at(B);
+    let committed = world.invariants.reference(P0).last_index();
+    world.require("the witness has not heard of it", world.p0_replica(W).durable.index < committed);
 }
 
 /// Site B must still refuse to serve, because no survivor can know that the grant was never used.
@@ -251,7 +253,7 @@ fn returning_site_catches_up_within_its_rate_limit(world: &mut World) {
     for _ in 0..200 {
         let transfer = world.clients.workload.probe_transfer(P0);
         world.call(A1.id(), Caller::Operator, Call::Transfer(transfer));
-        world.run_until(ms(300), |world| world.decision(transfer.id).is_some());
+        world.expect("the transfer is decided", |world| world.decision(transfer.id).is_some());
     }
     world.stop_load();
     world.wait_about_a_second();

@@ -30,6 +30,7 @@ scripts![
     recovery_drops_the_receipts_of_entries_that_another_log_has_lost,
     recovery_does_not_trust_a_lookup_in_an_archive_that_it_gave_up,
     recovery_gives_up_a_checkpoint_between_the_stable_epoch_and_the_cut,
+    recovery_with_the_witness_drops_a_fork_whole,
     recovery_does_not_pay_a_transfer_that_the_lost_site_declined,
     recovery_does_not_pay_a_declined_transfer_after_the_lost_site_changed_leaders,
     recovery_keeps_a_last_entry_that_the_lost_site_took_over,
@@ -321,6 +322,25 @@ fn recovery_gives_up_a_checkpoint_between_the_stable_epoch_and_the_cut(world: &m
     world.expect_service_at(B2);
 }
 
+/// Like the three scripts above, but the witness keeps its disk, and knows where the logs fork.
+fn recovery_with_the_witness_drops_a_fork_whole(world: &mut World) {
+    if world.rng.percent(50) {
+        stop_checkpoints(world);
+    }
+    let first = fork_the_log_of_p1(world);
+    let to = world.rng.pick(&[B, B2]);
+    reconnect_all_but_p1(world, to);
+    let credits = [(); 100].map(|()| world.clients.workload.probe_transfer_between(P1, P0));
+    credits.into_iter().for_each(|transfer| settle(world, transfer));
+    lose_site_a_alone(world);
+    let plan = recover(world, A);
+    check!(plan.risk.is_some(), "the plan says that nothing can be lost");
+    let is_decided = |transfer: &Transfer| world.decision(transfer.id).is_some();
+    check!(!is_decided(&first), "a transfer of the fork is decided");
+    check!(!credits.iter().any(is_decided), "a transfer whose debit was lost is decided");
+    world.expect_service_at(B2);
+}
+
 /// Cuts site B off while it leads partition 1. It logs hundreds of epochs that never commit, and
 /// site A goes on from where they began. Returns the first of site B's transfers.
 fn fork_the_log_of_p1(world: &mut World) -> Transfer {
@@ -363,9 +383,13 @@ fn reconnect_all_but_p1(world: &mut World, to: Nodes) {
 
 /// The witness loses its disk too. Otherwise the recovery would cut the logs where they fork.
 fn lose_site_a(world: &mut World) {
+    lose_site_a_alone(world);
+    world.swap_disk(W.id(), BadDisk::Empty);
+}
+
+fn lose_site_a_alone(world: &mut World) {
     world.wait(500..=600);
     world.kill(A);
-    world.swap_disk(W.id(), BadDisk::Empty);
     world.hold(|_| false);
     world.reconnect(A, B);
 }

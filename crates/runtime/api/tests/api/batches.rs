@@ -91,6 +91,17 @@ async fn an_independent_payroll_runs_all_at_once_but_for_a_repeated_id() {
 }
 
 #[tokio::test]
+async fn an_unrelated_item_splits_an_ordered_payroll_and_changes_no_outcome() {
+    let world = World::start();
+    let mut transfers: Vec<_> = (0..1_000).map(|id| order(id, 1, 2 + id as u64 % 2, 2)).collect();
+    transfers[200] = order(200, 5, 6, 1);
+    let results = submit(&world, &transfers).await;
+    assert_eq!(results[201..501], ["settled"; 300]);
+    assert_eq!(results[501..], ["insufficient_funds"; 499]);
+    assert_eq!(world.nodes[0].rounds(), 3);
+}
+
+#[tokio::test]
 async fn an_ordered_payroll_is_one_call_whatever_malformed_items_it_contains() {
     let world = World::start();
     world.nodes[0].behave(Behaviour::Hold);

@@ -78,6 +78,19 @@ fn a_node_that_has_lost_a_checkpoint_keeps_its_log_and_its_other_partitions() {
     }
 }
 
+#[test]
+fn a_node_that_has_lost_every_archive_keeps_its_log_and_no_checkpoint() {
+    let (mut machine, ..) = Machine::with_history(50);
+    machine.log([GroupWrite { compact_below: Some(10), ..entries(0, 1..12, 1) }]);
+    machine.crash();
+    fs::remove_dir_all(machine.path("archive")).unwrap();
+    for stored in [machine.start(), machine.restart()] {
+        assert!(stored.checkpoints.is_empty() && !stored.log.bootstrap);
+        assert!(stored.log.groups[0].entries == entries(0, 10..12, 1).entries);
+    }
+    assert!(machine.path("damaged/1/checkpoints/0").exists());
+}
+
 /// Its log was cleared for a fetched checkpoint, so nothing else shows that it ever had data.
 #[test]
 fn a_founder_that_has_lost_a_checkpoint_never_founds_the_partition_again() {
@@ -189,6 +202,9 @@ fn changes_that_are_damaged_or_lost_cost_only_themselves_and_those_above() {
         assert_eq!(checkpoint_index(&stored), Some(20));
         assert!(stored.log.groups[0].entries == entries(0, 23..25, 1).entries);
         assert!(!stored.log.bootstrap);
+        // Above a missing file it is only passed over. It is never deleted.
+        let places = ["damaged/1/checkpoints/0.2", "checkpoints/0.2"];
+        assert!(places.iter().any(|place| machine.path(place).exists()));
     }
 }
 
