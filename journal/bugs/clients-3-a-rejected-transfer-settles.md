@@ -26,3 +26,7 @@ reproduction now gets `Unknown`.
 ## Cost
 One more read for a forbidden transfer that is in doubt, and a set entry for each unknown outcome until it is resolved. A transfer in doubt whose
 debit account is never opened stays unknown in that client, until it is corrected under the same ID. Speed was not measured.
+
+## Review
+A second engineer found by reading, and showed in each client, that a concurrent call or a corrected debit account still got a final refusal. That is
+[clients-14](clients-14-forbidden-beside-another-attempt.md), which is fixed.

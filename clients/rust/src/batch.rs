@@ -61,7 +61,7 @@ impl Client {
         reply: Reply,
     ) -> Result<Option<Result<TransferAnswer, NoAnswer>>, LedgerChanged> {
         if reply == Reply::Retry(RetryReason::OutcomeUnknown) {
-            self.doubts.add(&[transfer]);
+            self.doubts.open(&[transfer]);
         }
         let Some(answer) = TransferAnswer::of(reply) else { return Ok(None) };
         match self.confirm(transfer, answer).await {

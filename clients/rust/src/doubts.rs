@@ -4,51 +4,60 @@
 //! that waits in a frozen node would settle once it does, and a bank that had been told "not paid"
 //! would pay twice. Only another member's account is forbidden for good.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use ledger::{Transfer, TransferId};
+use ledger::{AccountId, Transfer, TransferId};
 
 use crate::{BalanceAnswer, CallError, Client, NoAnswer, TransferAnswer};
 
 const IN_DOUBT: &str = "the transfer was forbidden, but an earlier attempt has no answer, and can \
     settle if the debit account is opened; if the account is wrong, correct it and keep the ID";
 
-/// The IDs of undecided transfers that have an attempt which may still be waiting in a node.
+/// For each undecided ID, the debit accounts of its attempts that may still be waiting in a node.
+/// An attempt counts from when it is sent, because another call with the same ID may be answered
+/// meanwhile. It stays if the caller drops the call's future.
 #[derive(Default)]
-pub(crate) struct Doubts(Mutex<HashSet<TransferId>>);
+pub(crate) struct Doubts(Mutex<HashMap<TransferId, Vec<Attempts>>>);
 
-/// An attempt that a node has been sent. Dropping it leaves its transfers in doubt, which covers a
-/// caller that drops the call's future too.
-pub(crate) struct OpenAttempt<'a> {
-    doubts: &'a Doubts,
-    transfers: &'a [Transfer],
+struct Attempts {
+    debit: AccountId,
+    count: u64,
 }
 
 impl Doubts {
-    pub fn open<'a>(&'a self, transfers: &'a [Transfer]) -> OpenAttempt<'a> {
-        OpenAttempt { doubts: self, transfers }
+    pub fn open(&self, transfers: &[Transfer]) {
+        let mut ids = self.ids();
+        for &Transfer { id, debit, .. } in transfers {
+            let all = ids.entry(id).or_default();
+            match all.iter_mut().find(|it| it.debit == debit) {
+                Some(attempts) => attempts.count += 1,
+                None => all.push(Attempts { debit, count: 1 }),
+            }
+        }
     }
 
-    pub fn add(&self, transfers: &[Transfer]) {
-        self.ids().extend(transfers.iter().map(|transfer| transfer.id));
-    }
-
-    fn ids(&self) -> MutexGuard<'_, HashSet<TransferId>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-impl OpenAttempt<'_> {
     /// The call has its answer, or the node has said that it does no more with this attempt.
-    pub fn close(self) {
-        std::mem::forget(self);
+    pub fn close(&self, transfers: &[Transfer]) {
+        let mut ids = self.ids();
+        for Transfer { id, debit, .. } in transfers {
+            let Some(all) = ids.get_mut(id) else { continue };
+            all.retain_mut(|it| {
+                it.count -= u64::from(it.debit == *debit);
+                it.count > 0
+            });
+            if all.is_empty() {
+                ids.remove(id);
+            }
+        }
     }
-}
 
-impl Drop for OpenAttempt<'_> {
-    fn drop(&mut self) {
-        self.doubts.add(self.transfers);
+    fn debits(&self, id: TransferId) -> Vec<AccountId> {
+        self.ids().get(&id).into_iter().flatten().map(|it| it.debit).collect()
+    }
+
+    fn ids(&self) -> MutexGuard<'_, HashMap<TransferId, Vec<Attempts>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -63,9 +72,10 @@ impl Client {
             self.doubts.ids().remove(&transfer.id);
             return Ok(answer);
         }
-        let is_in_doubt = self.doubts.ids().contains(&transfer.id);
-        if is_in_doubt && self.balance(transfer.debit).await? != BalanceAnswer::Forbidden {
-            return Err(NoAnswer { deadline: self.deadline, last: IN_DOUBT.into() }.into());
+        for debit in self.doubts.debits(transfer.id) {
+            if self.balance(debit).await? != BalanceAnswer::Forbidden {
+                return Err(NoAnswer { deadline: self.deadline, last: IN_DOUBT.into() }.into());
+            }
         }
         Ok(answer)
     }

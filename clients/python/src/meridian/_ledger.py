@@ -11,6 +11,7 @@ from contextlib import suppress
 from datetime import datetime
 from uuid import UUID
 
+from meridian._doubts import Doubts
 from meridian._model import LedgerChanged, Loss
 
 LEDGER_HEADER = "meridian-ledger"
@@ -26,8 +27,7 @@ class Ledger:
         self.id = id  # None until the first node has answered.
         self._newest: UUID | None = None  # Set once this ledger is known to have been replaced.
         self._loss = ""  # The `meridian-loss` header that a node of the newest ledger sent.
-        # The IDs of undecided transfers that have an attempt which may still be waiting in a node.
-        self.in_doubt: set[bytes] = set()
+        self.doubts = Doubts()
 
     def metadata(self) -> tuple[tuple[str, str], ...]:
         return ((LEDGER_HEADER, str(self.id)),) if self.id else ()

@@ -121,6 +121,28 @@ async fn forbidden_is_final_unless_a_call_was_dropped_before_its_answer() {
     assert!(matches!(bank.transfer(payment).await, Err(CallError::NoAnswer(_))));
 }
 
+#[tokio::test(start_paused = true)]
+async fn forbidden_is_not_final_while_another_call_with_its_id_waits() {
+    let _clock = stop_the_clock();
+    let world = World::start();
+    let (bank, payment) = (client(&world, member(7)), transfer(1, 50, 3, 5));
+    assert_eq!(bank.transfer(payment).await.unwrap(), TransferAnswer::Forbidden);
+    let mut waiting = Box::pin(bank.transfer(payment));
+    assert!(waiting.as_mut().now_or_never().is_none());
+    assert!(matches!(bank.transfer(payment).await, Err(CallError::NoAnswer(_))));
+    assert_eq!(waiting.await.unwrap(), TransferAnswer::Forbidden);
+}
+
+#[tokio::test(start_paused = true)]
+async fn forbidden_is_not_final_while_an_attempt_from_another_account_can_settle() {
+    let _clock = stop_the_clock();
+    let world = World::start();
+    let (bank, foreign) = (client(&world, member(7)), transfer(1, 2, 3, 5));
+    assert_eq!(bank.transfer(foreign).await.unwrap(), TransferAnswer::Forbidden);
+    assert!(bank.transfer(transfer(1, 50, 3, 5)).now_or_never().is_none());
+    assert!(matches!(bank.transfer(foreign).await, Err(CallError::NoAnswer(_))));
+}
+
 #[tokio::test]
 async fn it_leaves_a_site_that_refuses_and_comes_back_later() {
     let world = World::start();

@@ -268,9 +268,6 @@ public final class Client implements AutoCloseable {
       Wire.Reply reply = replies.get(i);
       if (reply.hasRetry()) {
         pauseMillis = Math.max(pauseMillis, reply.getRetry().getRetryAfterMs());
-        if (!RetryCause.of(reply.getRetry()).isRefusal()) {
-          pinnedTo.inDoubt.add(batch.getTransfers(i).getId());
-        }
       } else {
         finals.put(places[i], outcome(batch.getTransfers(i), reply).exceptionally(Client::unknown));
       }
@@ -287,15 +284,15 @@ public final class Client implements AutoCloseable {
    * forbidden for good.
    */
   private CompletableFuture<Outcome> outcome(Wire.Transfer sent, Wire.Reply reply) {
-    if (reply.hasForbidden() && pinnedTo.inDoubt.contains(sent.getId())) {
-      var query = Wire.AccountQuery.newBuilder().setAccount(sent.getDebit());
-      return call(Wire.Call.newBuilder().setAccount(query))
-          .thenApply(read -> read.hasForbidden() ? Codec.outcome(reply) : IN_DOUBT);
+    var outcome = CompletableFuture.completedFuture(Codec.outcome(reply));
+    if (reply.hasForbidden()) {
+      for (long debit : pinnedTo.doubts.debits(sent.getId())) {
+        var query = Wire.AccountQuery.newBuilder().setAccount(debit);
+        var read = call(Wire.Call.newBuilder().setAccount(query));
+        outcome = outcome.thenCombine(read, (soFar, it) -> it.hasForbidden() ? soFar : IN_DOUBT);
+      }
     }
-    if (reply.hasSettled() || reply.hasDeclined() || reply.hasConflict()) {
-      pinnedTo.inDoubt.remove(sent.getId());
-    }
-    return CompletableFuture.completedFuture(Codec.outcome(reply));
+    return outcome;
   }
 
   /** Returns the outcome of a call that has failed, unless the ledger has changed. */

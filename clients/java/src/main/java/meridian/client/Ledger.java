@@ -1,13 +1,10 @@
 package meridian.client;
 
-import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import meridian.client.MeridianException.LedgerChanged;
 import meridian.client.MeridianException.Loss;
 
@@ -25,8 +22,7 @@ final class Ledger {
   static final Metadata.Key<String> LOSS_HEADER =
       Metadata.Key.of("meridian-loss", Metadata.ASCII_STRING_MARSHALLER);
 
-  /** The IDs of undecided transfers that have an attempt which may still be waiting in a node. */
-  final Set<ByteString> inDoubt = ConcurrentHashMap.newKeySet();
+  final Doubts doubts = new Doubts();
 
   /** Null until the first node has answered. */
   private UUID id;

@@ -98,6 +98,7 @@ final class Link {
     if (unsent.isEmpty()) {
       loop.execute(this::write);
     }
+    attempt.ledger().doubts.open(attempt.call());
     unanswered.put(tag, attempt);
     unsent.put(tag, attempt);
     attempt.answer().whenComplete((reply, error) -> forget(tag));
@@ -194,9 +195,13 @@ final class Link {
     probe.complete(null);
     for (Wire.Reply reply : batch.getRepliesList()) {
       Attempt attempt = unanswered.remove(reply.getTag());
-      if (attempt != null && reply.hasRetry()) {
+      if (attempt == null) {
+        continue;
+      }
+      attempt.ledger().doubts.close(attempt.call(), reply);
+      if (reply.hasRetry()) {
         attempt.cause().complete(RetryCause.of(reply.getRetry()));
-      } else if (attempt != null) {
+      } else {
         attempt.answer().complete(reply);
       }
     }

@@ -6,23 +6,21 @@ import meridian.v1.Wire;
 
 /**
  * The reason why an attempt has no final reply yet. {@code retryAfter} is zero unless the node
- * asked the client to wait. {@code isRefusal} is true if the node has said that it does no more
- * with the attempt.
+ * asked the client to wait.
  */
-record RetryCause(String why, boolean wholeSite, Duration retryAfter, boolean isRefusal) {
+record RetryCause(String why, boolean wholeSite, Duration retryAfter) {
   static final RetryCause SILENCE = of("it does not answer");
   static final RetryCause CLOSED = of("the client is closed");
 
   static RetryCause of(String why) {
-    return new RetryCause(why, false, Duration.ZERO, false);
+    return new RetryCause(why, false, Duration.ZERO);
   }
 
   static RetryCause of(Wire.Retry retry) {
     return new RetryCause(
         retry.getReason().name().replace("REASON_", "").toLowerCase(Locale.ROOT),
         retry.getReason() == Wire.Retry.Reason.REASON_OTHER_SITE_SERVES,
-        Duration.ofMillis(Integer.toUnsignedLong(retry.getRetryAfterMs())),
-        retry.getReason() != Wire.Retry.Reason.REASON_OUTCOME_UNKNOWN);
+        Duration.ofMillis(Integer.toUnsignedLong(retry.getRetryAfterMs())));
   }
 
   /** Keeps only the innermost cause, which is the most informative one. */

@@ -188,7 +188,6 @@ final class Router {
     private Route failed;
     private String lastError = "no node has replied";
     private Future<?> nextStep;
-    private CompletableFuture<RetryCause> latestCause;
 
     PendingCall(Wire.Call call, Duration timeout, Ledger ledger) {
       this.call = call;
@@ -221,17 +220,7 @@ final class Router {
           });
     }
 
-    /** Records that an attempt has been left without an answer. A node may yet carry it out. */
-    private void leaveInDoubt() {
-      var transfers =
-          call.hasTransfer() ? List.of(call.getTransfer()) : call.getBatch().getTransfersList();
-      transfers.forEach(transfer -> ledger.inDoubt.add(transfer.getId()));
-    }
-
     void abandon(String why) {
-      if (latestCause != null && !latestCause.isDone()) {
-        leaveInDoubt();
-      }
       ledger.change().ifPresent(answer::completeExceptionally);
       answer.completeExceptionally(new NoAnswer(why));
     }
@@ -248,7 +237,6 @@ final class Router {
       }
       Route route = choose(failed);
       var cause = new CompletableFuture<RetryCause>();
-      latestCause = cause;
       attempts++;
       nextStep =
           loop.schedule(() -> cause.complete(RetryCause.SILENCE), ATTEMPT_TIMEOUT.toNanos(), NANOSECONDS);
@@ -257,9 +245,6 @@ final class Router {
     }
 
     private void retry(Route route, RetryCause cause) {
-      if (!cause.isRefusal() && !answer.isDone()) {
-        leaveInDoubt();
-      }
       lastError = route.link.address + ": " + cause.why();
       long pause = cause.retryAfter().toNanos();
       if (pause > 0) {

@@ -215,6 +215,27 @@ class ClientTest {
   }
 
   @Test
+  void forbiddenIsNotFinalWhileAnotherCallWithItsIdWaits() {
+    forbidAfter(null, "unknown_account {}");
+    client.transfer(PAYMENT);
+    assertInstanceOf(Outcome.Unknown.class, pay());
+  }
+
+  @Test
+  void forbiddenIsNotFinalWhileAnAttemptFromAnotherAccountCanSettle() {
+    forbidAfter(reply("retry {reason: REASON_OUTCOME_UNKNOWN}"), "unknown_account {}");
+    assertInstanceOf(Outcome.Unknown.class, pay());
+    home.script =
+        other.script =
+            call ->
+                call.getAccount().getAccount() == PAYMENT.debit()
+                    ? reply("unknown_account {}")
+                    : reply("forbidden {reason: 'forbidden'}");
+    var foreign = new Transfer(PAYMENT.id(), 3, 2, 1);
+    assertInstanceOf(Outcome.Unknown.class, client.transfer(foreign).join());
+  }
+
+  @Test
   void anotherMembersAccountIsForbiddenForGood() {
     forbidAfter(reply("retry {reason: REASON_OUTCOME_UNKNOWN}"), "forbidden {}");
     assertInstanceOf(Outcome.Rejected.class, pay());

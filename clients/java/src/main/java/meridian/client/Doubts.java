@@ -1,0 +1,58 @@
+package meridian.client;
+
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import meridian.v1.Wire;
+
+/**
+ * Remembers the attempts at undecided transfers that may still be waiting in a node.
+ *
+ * <p>An attempt counts from when it is sent, because another call with the same ID may be answered
+ * meanwhile.
+ */
+final class Doubts {
+  /** For each ID, how many attempts debit each account. */
+  private final Map<ByteString, Map<Long, Long>> debits = new HashMap<>();
+
+  synchronized void open(Wire.Call call) {
+    for (Wire.Transfer transfer : transfers(call)) {
+      var counts = debits.computeIfAbsent(transfer.getId(), id -> new HashMap<>(2));
+      counts.merge(transfer.getDebit(), 1L, Long::sum);
+    }
+  }
+
+  /** Takes a node's reply to one attempt. */
+  synchronized void close(Wire.Call call, Wire.Reply reply) {
+    List<Wire.Transfer> transfers = transfers(call);
+    List<Wire.Reply> replies =
+        reply.hasBatch()
+            ? reply.getBatch().getRepliesList()
+            : Collections.nCopies(transfers.size(), reply);
+    for (int i = 0; i < Math.min(transfers.size(), replies.size()); i++) {
+      close(transfers.get(i), replies.get(i));
+    }
+  }
+
+  /** Returns the accounts that an unanswered attempt with this ID could still debit. */
+  synchronized List<Long> debits(ByteString id) {
+    return List.copyOf(debits.getOrDefault(id, Map.of()).keySet());
+  }
+
+  private void close(Wire.Transfer transfer, Wire.Reply reply) {
+    Map<Long, Long> counts = debits.get(transfer.getId());
+    if (counts == null || reply.getRetry().getReason() == Wire.Retry.Reason.REASON_OUTCOME_UNKNOWN) {
+      return;
+    }
+    counts.computeIfPresent(transfer.getDebit(), (debit, count) -> count > 1 ? count - 1 : null);
+    if (counts.isEmpty() || reply.hasSettled() || reply.hasDeclined() || reply.hasConflict()) {
+      debits.remove(transfer.getId());
+    }
+  }
+
+  private static List<Wire.Transfer> transfers(Wire.Call call) {
+    return call.hasTransfer() ? List.of(call.getTransfer()) : call.getBatch().getTransfersList();
+  }
+}
