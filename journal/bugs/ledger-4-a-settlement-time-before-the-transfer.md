@@ -25,3 +25,7 @@ A machine whose monotonic clock stands still during a pause, while its wall cloc
 ## Cost
 The message with a node's progress is a little longer, within protocol version 12. After a pause, a leader logs no transfer until it has a fresh reading.
 A leader that reaches no other data node within a round trip of 200 ms logs none at all. Speed was not measured.
+
+## Review
+A second engineer slowed the links in the simulator. The ledger waited, as it must, but the status said `normal`. That is
+[ledger-9](ledger-9-a-leader-without-a-time-looks-healthy.md), which is fixed.

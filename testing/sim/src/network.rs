@@ -80,6 +80,8 @@ impl Envelope {
 pub struct Link {
     pub cut: bool,
     pub loss_percent: u32,
+    /// Each packet takes this much longer, and they keep their order.
+    pub detour: Duration,
     /// Each packet is delayed by up to this much, which also reorders packets.
     pub lag: Duration,
     /// The percentage of packets that arrive a second time, up to a second later.
@@ -131,7 +133,7 @@ impl Network {
             return self.held.push(envelope);
         }
         let last = &mut self.links[nodes::index(from)][nodes::index(to)].1;
-        *last = (now + delay + rng.up_to(JITTER)).max(*last);
+        *last = (now + delay + link.detour + rng.up_to(JITTER)).max(*last);
         let arrives = *last;
         if rng.percent(link.duplicate_percent) {
             self.launch_late(arrives + rng.up_to(DUPLICATE_DELAY_MAX), envelope.clone());

@@ -1,14 +1,14 @@
 //! Builds the [`Status`] that operators see, from replication's overview and the progress of state
 //! transfers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledger::PartitionId;
 use replication::{Location, Machine, NodeId, Overview, Topology};
 use service::{CatchUp, DrainState, MachineStatus, Mode, NodeStatus, PartitionStatus, Status};
 
-use crate::clocks::Clocks;
+use crate::clocks::{Clocks, ROUND_TRIP_MAX};
 use crate::outbox::Outbox;
 use crate::{Message, Time};
 
@@ -132,9 +132,16 @@ pub(crate) fn status(
         voters: group.voters.iter().copied().map(name).collect(),
         replicas: topology.replicas(group.group).into_iter().map(name).collect(),
     });
+    let leaders = overview.groups.iter().filter_map(|group| group.leader);
+    let timeless: BTreeSet<_> = leaders.filter(|&it| clocks.lacks_time(it, me, now)).collect();
+    let awaited_clocks = timeless.iter().map(|&leader| {
+        let (leader, limit) = (name(leader), ROUND_TRIP_MAX.as_millis());
+        format!("{leader} to hear another data node's clock within a round trip of {limit} ms")
+    });
     Status {
         seen_by: name(me),
         mode: match overview.mode {
+            _ if !timeless.is_empty() => Mode::Unavailable,
             replication::Mode::Normal => Mode::Normal,
             replication::Mode::Degraded => Mode::Degraded,
             replication::Mode::Recovering => Mode::Recovering,
@@ -148,7 +155,7 @@ pub(crate) fn status(
         moving: overview.moving,
         nodes: nodes.collect(),
         partitions: partitions.collect(),
-        waiting_for: overview.waiting_for,
+        waiting_for: awaited_clocks.chain(overview.waiting_for).collect(),
     }
 }
 

@@ -47,7 +47,8 @@ pub enum Mode {
     Degraded,
     /// One site serves under the grant, and the other is catching up.
     Recovering,
-    /// Some partition has no leader that the reporting node can use.
+    /// Some partition has no leader that the reporting node can use, or its leader has no time to
+    /// give to a transfer.
     Unavailable,
 }
 
