@@ -28,3 +28,7 @@ The charges are estimates. Not charged are a connection's own buffers, which the
 ## Cost
 A few atomic operations for each call, and a lock and sometimes a further poll for each read of a socket. That was not measured. When two or more
 members use their whole budgets at once, a third's shrinks, to no less than 1 MiB. A client that leaves one stream unread for a minute may lose the connection.
+
+## Review
+A second engineer ran 140 banks with two Python clients each, with full batches and feeds, and no connection was closed. Reading found that idle streams could
+keep a member over its budget, which is [security-15](security-15-idle-streams-keep-a-member-refused.md). The estimates were read, and not measured again.

@@ -5,9 +5,9 @@
 //! node's memory with bodies that never end, or with replies that it never reads. `bodies` counts
 //! what passes through the routes, and `buffers` what waits inside the HTTP/2 library.
 //!
-//! A member that is over its budget is told to retry. If it takes still more, its connections are
-//! closed, which to a client also means `retry`. Operators have no budget, because a backup's
-//! snapshot may have any size.
+//! A member that is over its budget is told to retry. If it takes still more, or stays over it for a
+//! minute, its connections are closed, which to a client also means `retry`. Operators have no
+//! budget, because a backup's snapshot may have any size.
 
 mod bodies;
 mod budget;
@@ -91,10 +91,16 @@ impl Memory {
     ///
     /// TCP's own timeout does not notice a client that holds its replies back by HTTP/2 flow control.
     pub async fn abused(&self) -> &'static str {
-        let mut stall = Stall::default();
+        let (mut stall, mut checks_over) = (Stall::default(), 0);
         while timeout(SEND_TIMEOUT / CHECKS_PER_TIMEOUT, self.overdrawn.notified()).await.is_err() {
             if stall.has_lasted(self) {
                 return "it takes no replies";
+            }
+            // Idle streams keep their buffers. If the budget has shrunk below what those hold, nothing
+            // else would bring the member back within it.
+            checks_over = if self.has_room() { 0 } else { checks_over + 1 };
+            if checks_over > CHECKS_PER_TIMEOUT {
+                break;
             }
         }
         "its member holds too much memory"
@@ -150,6 +156,22 @@ mod tests {
     use futures_util::{FutureExt, StreamExt};
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_connection_is_closed_if_its_member_stays_over_its_budget() {
+        let pool = Pool::default();
+        let memory = Memory::new(Some(Budget::new(pool.clone())));
+        let _idle_streams = memory.charge(100 << 20);
+        let mut abused = Box::pin(memory.abused());
+        let mut is_closed_within = async |time| timeout(time, &mut abused).await.is_ok();
+        for _ in 0..3 {
+            assert!(!is_closed_within(2 * SEND_TIMEOUT).await, "the member is within its budget");
+            let _others = Memory::new(Some(Budget::new(pool.clone()))).charge(600 << 20);
+            assert!(!memory.has_room() && !is_closed_within(SEND_TIMEOUT / 2).await);
+        }
+        let _others = Memory::new(Some(Budget::new(pool))).charge(600 << 20);
+        assert!(is_closed_within(2 * SEND_TIMEOUT).await, "the member is refused for ever");
+    }
 
     #[test]
     fn a_client_that_takes_no_reply_is_closed_and_one_that_takes_a_long_reply_slowly_is_not() {
