@@ -23,3 +23,7 @@ The example does not reach a `conflict` in step 3, or a second change of ledger.
 
 ## Cost
 None.
+
+## Review
+A second engineer walked through the steps on paper. They paid twice if an invoice had been replaced twice and its first attempt had settled, because only one
+replacement was used up. They also did not say what a second change of ledger means for used-up IDs. The text now covers both, but the example reaches neither.

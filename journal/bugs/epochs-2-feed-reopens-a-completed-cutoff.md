@@ -29,3 +29,7 @@ Either shows on the first request to the new ledger, so a member meets the refus
 
 The cursor's format and a message between nodes changed. A reader that moves to a replica which has not yet executed its cut-off waits for one barrier.
 A member that had read no lost posting may now have to read its feed again.
+
+## Review
+A second engineer read both checks, and found no gap in them. The guide still said that a feed continues whenever no posting was lost, and not that a posting
+can come back in another cut-off. Both are corrected.
