@@ -33,3 +33,8 @@ transfer, and assert what they did before.
 A client keeps a connection to every node, and not only to one. If a node is silent, the first call waits up to a second, and so does each run of a
 command. A call after a pause waits for one round trip to every node, or 125 ms if one has just gone silent. The wait is never more than half of the
 call's timeout. Throughput was not measured.
+
+## Review
+A second engineer read the probes of all three clients, and ran 280 Python clients of 140 banks against a lab, all of which were served. By reading, an idle
+client can also send a payment to the old site, if its connection to the new one died silently: the broken stream ends the wait for that probe. A later call
+then gets `LedgerChanged`, as for a busy client.

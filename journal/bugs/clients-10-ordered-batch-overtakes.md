@@ -28,3 +28,7 @@ looks up the remaining IDs, and starts the decided steps at once. They can have 
 
 An ordered batch takes one round, about 4 ms in the lab, for each change of the debit account, where unrelated transfers used to run together.
 The lookups count against the member's limit on reads. If they are refused, the replays run one after another.
+
+## Review
+A second engineer read the schedule for a way to overtake, with repeated IDs, partly admitted chains and refused lookups, and found none. In a lab, 280 ordered
+batches that changed the debit account at every row all settled.

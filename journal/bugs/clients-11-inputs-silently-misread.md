@@ -21,3 +21,6 @@ A file that is cut off inside an amount without quotes is still valid CSV, so it
 
 ## Cost
 A caller that adds a query parameter of its own to those routes now gets 400.
+
+## Review
+A second engineer read the command's CSV reader and the check for parameters, and found no gap.

@@ -18,3 +18,6 @@ client. It failed without the fix. The reproduction passes. The two clients' hig
 
 ## Cost
 A node computes each reply's length once more. That was not measured.
+
+## Review
+A second engineer read the packing of replies, and found no gap.

@@ -20,3 +20,6 @@ demands exactly 200 ms; it got 1.6 s with the first fix. It replaces a test that
 ## Cost
 With a deadline of a second or less, a quiet feed returns `NoAnswer` between its keepalives. `meridian feed --follow` therefore waits at least three
 seconds.
+
+## Review
+A second engineer read the follower together with the new probes, which stay within its deadline, and found no gap.

@@ -19,3 +19,6 @@ outcome nor an ID. The reproduction passes.
 
 ## Cost
 None.
+
+## Review
+A second engineer read the reports of `transfer`, `batch` and the admin operations for a change of ledger, and found no gap.

@@ -18,3 +18,6 @@ now demand 503 exactly when every result is `retry`. The reproduction passes.
 
 ## Cost
 The status of such a batch changes from 200 to 503.
+
+## Review
+A second engineer read how the status is chosen for a mix of refusals, and found no gap.

@@ -27,3 +27,6 @@ Spreading the reports over several epochs would need no limit, but changes how e
 ## Cost
 A new limit: 21,845 members in a partition if there are six, and 512 if there are 256. It is a new result of an opening and a new rule of execution, within
 entry version 6. Cut-offs that arrive together take one epoch each. A data node, which is trusted anyway, can make a peer buffer a frame of up to 4 GiB.
+
+## Review
+A second engineer read the limit and the deferring of cut-offs, and found no gap. The lowest limit, 512 members, is well above 140.

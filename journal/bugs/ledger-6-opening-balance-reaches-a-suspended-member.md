@@ -25,3 +25,6 @@ A repeat of an opening that took effect still gets `already_open`. The refusal i
 ## Cost
 
 The API has a new result. A rule of execution changed, so the log entry's version is 6. Speed was not measured.
+
+## Review
+A second engineer read the rule for repeats and for both signs of the balance, and found no gap.

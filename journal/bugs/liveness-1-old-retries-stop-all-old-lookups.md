@@ -27,3 +27,6 @@ work. A batch, or a backup's read, that is waiting ends with its request. Scans 
 
 ## Cost
 A lookup's request names its caller, within protocol version 12. A node has 15 more threads. Speed was not measured.
+
+## Review
+A second engineer read the queue's turns and its expiry, and found no gap. The replica's table of lookups was not read again.

@@ -27,3 +27,7 @@ connections took over 1 s, and an open connection's median went from 4 ms to at 
 ## Cost
 A bank that opens 1,000 connections at once waits up to a second for the last. While the port is full, it keeps at most about 256 handshakes in progress.
 Behind a proxy that hides addresses, all clients are one source. Speed was not measured.
+
+## Review
+A second engineer read the rules, and ran 280 clients from one address against all nodes, all of which were served. By reading, a flood from five or more
+addresses still displaces a member whose handshake takes over 250 ms.

@@ -27,3 +27,7 @@ is lost if the node is killed, or if its log cannot be written at all.
 ## Cost
 One line for each attempt at a transfer by an operator, so a benchmark whose banks have no certificates logs every transfer. That was not measured.
 An operator cannot pay or take a backup at a node whose log is stuck.
+
+## Review
+A second engineer ran a node whose log was a pipe that nobody read. The operator got `overloaded` after 16,382 transfers, a member was still served, and every
+settled ID was in the log once the pipe was read. Neither the refusal nor `/readyz` names the log as the reason.
