@@ -1,6 +1,7 @@
 # security-1: A revoked certificate still worked at a node that had missed the revocation
 
-**Status:** Partly fixed. A revoked node's key can still deceive two or more nodes that were cut off together before the revocation.
+**Status:** Partly fixed. A revoked node's key can still deceive two or more nodes that were cut off together before the revocation,
+or one node of its own site while that site holds the grant.
 
 ## How it showed
 After `certs revoke` had succeeded, a member emptied its account through a node that had been frozen. An operator used a node that had been down to
@@ -39,3 +40,10 @@ The member's reproduction moves no money, and the operator's three cases leave t
 `certs revoke` takes 4 s longer if a data node does not answer. It exits with 1 if two nodes of a site and the witness do not. Two nodes that reach no
 third do not connect. A node without a leader needs one more round of handshakes for a link, and up to 400 ms if a majority is unreachable.
 After a pause of 2 s a node always reconnects. A transfer's path is unchanged. Speed was not measured.
+
+## Review
+A second engineer read the peer port's code, and found three ways round the fix: membership-7, security-11 and security-12. The exception for two nodes that
+serve under the grant is a further gap, which `known_issues::a_node_of_the_site_that_holds_the_grant_gives_up_its_only_link_to_a_revoked_nodes_key` shows.
+Removing it would keep a site's last two machines from reading, or from replacing a machine, while the witness is down. By reading, `machines replace` and `remove`
+count a revocation as done once one node has it, which docs/security.md now says. Honest labs were served through pauses, cuts, power losses and
+rotations, also with only two machines and the witness.

@@ -17,3 +17,7 @@ Without the fix the link was still open after 60 s. The reproduction now prints 
 
 ## Cost
 A cluster's first certificates expire together. One that ignores the alert now stops at that second, and not at its next broken link. Speed was not measured.
+
+## Review
+A second engineer read every path that keeps a peer's connection, and found the watch on each. The test passes. The time left is computed once, so
+a wall clock that is set forward later does not shorten it.

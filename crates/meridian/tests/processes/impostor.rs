@@ -1,7 +1,8 @@
 //! Speaks the peer protocol with a node's key, as its thief would.
 
 use std::io::{self, Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::thread;
 
 use config::Cluster;
 use replication::Topology;
@@ -13,6 +14,26 @@ use crate::harness::TIMEOUT;
 pub const MESSAGES: u8 = 1;
 pub const COPY: u8 = 2;
 pub const GOSSIP: u8 = 3;
+
+/// Listens with the key of `name`, and answers the first node that dials with this policy.
+pub fn answer_a_survey(cluster: &Cluster, name: &str, policy: &Value) -> SocketAddr {
+    let (port, policy) = (TcpListener::bind("127.0.0.1:0").unwrap(), policy.to_string());
+    let tls = ServerConnection::new(cluster.peer_server_tls(cluster.node(name).unwrap()).unwrap());
+    let address = port.local_addr().unwrap();
+    thread::spawn(move || {
+        let mut stream = StreamOwned::new(tls.unwrap(), port.accept()?.0);
+        let mut hello = [0; 30 + service::RELEASE.len()];
+        stream.read_exact(&mut hello)?;
+        let length = (policy.len() as u32).to_le_bytes();
+        stream.write_all(&[&hello[..], &length, policy.as_bytes()].concat())?;
+        io::copy(&mut stream, &mut io::sink())
+    });
+    address
+}
+
+pub fn introduction(topology: &Topology) -> Vec<u8> {
+    postcard::to_stdvec(&(0_u64, Some(topology))).unwrap()
+}
 
 pub struct Impostor(pub StreamOwned<ClientConnection, TcpStream>);
 
@@ -40,7 +61,7 @@ impl Impostor {
     ) -> io::Result<Topology> {
         let (_, theirs): (u64, Option<Topology>) = postcard::from_bytes(&self.read()?).unwrap();
         let theirs = theirs.unwrap();
-        self.send(&postcard::to_stdvec(&(0_u64, Some(forge(&theirs)))).unwrap())?;
+        self.send(&introduction(&forge(&theirs)))?;
         self.send(news.to_string().as_bytes())?;
         self.read().map(|_| theirs)
     }

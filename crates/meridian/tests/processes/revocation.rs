@@ -160,14 +160,97 @@ fn a_node_with_an_empty_disk_takes_no_topology_from_a_revoked_nodes_key() {
     }
 }
 
+fn topology(cluster: &Cluster) -> Topology {
+    let mut link = Impostor::connect(cluster, "witness", "a2", GOSSIP).unwrap();
+    link.introduce(Topology::clone, &json!({})).unwrap()
+}
+
+fn false_limit() -> Value {
+    let set = json!({ "at_ms": 1, "by": "alice" });
+    json!({ "limits": { "7": { "set": set, "limit": { "reads_per_s": 1 } } } })
+}
+
+/// Heals the network, and returns whether b3 has a rate limit.
+fn has_taken_a_limit(dir: &TestDir) -> bool {
+    dir.succeed("lab heal --dir .");
+    let answer = https(&dir.cluster(), Caller::Operator, "b3", "GET /v1/policy", &Value::Null);
+    answer.unwrap().1["limits"] != json!({})
+}
+
+#[test]
+fn a_revoked_key_cannot_vouch_for_itself_under_another_spelling_of_its_name() {
+    let dir = TestDir::with_lab();
+    let cluster = dir.cluster();
+    let true_one = topology(&cluster);
+    dir.succeed("lab kill b3 --dir .");
+    dir.succeed("certs revoke --node a3 --cluster lab.json");
+    isolate(&dir, "b3", &["a", "b1", "b2", "witness"]);
+    dir.succeed("lab start b3 --dir .");
+
+    // TLS ignores the case of a name, so the thief can answer as A3, and b3 itself as B3.
+    let thief = impostor::answer_a_survey(&cluster, "a3", &false_limit());
+    let aliases =
+        [("1", "A3", thief.to_string()), ("2", "B3", cluster.node("b3").unwrap().peer.clone())];
+    let mut forged = json!(true_one);
+    for (id, name, peer) in aliases {
+        forged["machines"][id]["name"] = json!(name);
+        forged["machines"][id]["address"] = json!({ "api": "", "peer": peer });
+    }
+    let connect = || Impostor::connect(&cluster, "a3", "b3", GOSSIP);
+    until(|| connect().is_ok());
+    let forge = |_: &_| serde_json::from_value(forged).unwrap();
+    connect().unwrap().introduce(forge, &json!({})).unwrap_err();
+    assert!(!has_taken_a_limit(&dir));
+}
+
+#[test]
+fn a_connection_that_was_begun_before_a_revocation_is_not_finished_after_it() {
+    /// A state transfer's request for the header of partition 0's checkpoint.
+    const OFFER: &[u8] = b"MRD\x01\x02\0\0\0\xa8\0\x0a\xfc\0\0\0\0\0\0\x4b\xb8\x7f\xe7";
+    const NEWS_LEN: usize = 4096;
+    let dir = TestDir::with_lab();
+    let cluster = dir.cluster();
+    let introduction = impostor::introduction(&topology(&cluster));
+    dir.succeed("lab kill a1 --dir .");
+    let connect = |purpose| Impostor::connect(&cluster, "a1", "b3", purpose).unwrap();
+    let is_served = |Impostor(mut copy)| {
+        copy.write_all(OFFER).and_then(|()| copy.flush()).and_then(|()| copy.read_exact(&mut [0]))
+    };
+    let (copy, mut gossip) = (connect(COPY), connect(GOSSIP));
+    is_served(connect(COPY)).unwrap();
+    let (until_revoked, revoked) = mpsc::channel::<()>();
+    // The thief keeps the exchange open by sending its policy a space at a time.
+    let thief = thread::spawn(move || {
+        gossip.read().and_then(|_| gossip.send(&introduction))?;
+        gossip.0.write_all(&(NEWS_LEN as u32).to_le_bytes())?;
+        let mut left = NEWS_LEN;
+        while revoked.recv_timeout(Duration::from_millis(50)) == Err(RecvTimeoutError::Timeout) {
+            gossip.0.write_all(b" ").and_then(|()| gossip.0.flush())?;
+            left -= 1;
+        }
+        gossip.0.write_all(format!("{:left$}", false_limit().to_string()).as_bytes())?;
+        gossip.0.flush().and_then(|()| gossip.read())
+    });
+    isolate(&dir, "b3", &["a", "b1", "b2", "witness"]);
+    hide(&dir, &["b3"]);
+    dir.succeed("certs revoke --node a1 --force --cluster partial.json");
+    drop(until_revoked);
+    drop(thief.join().unwrap());
+    assert_eq!((is_served(copy).is_ok(), has_taken_a_limit(&dir)), (false, false));
+}
+
 /// The thief of a1's key has links to these nodes, which include b3. They are cut off from the
 /// others, and a1's certificate is revoked. Returns whether b3 then takes the thief's policy.
 fn is_deceived_over_an_old_link(nodes: &[&str], others: &[&str]) -> bool {
     let dir = TestDir::with_lab();
-    let cluster = dir.cluster();
     dir.succeed("lab kill a1 --dir .");
+    is_deceived_by("a1", &dir, nodes, others)
+}
+
+fn is_deceived_by(stolen: &str, dir: &TestDir, nodes: &[&str], others: &[&str]) -> bool {
+    let cluster = dir.cluster();
     let steal = |node: &&str| {
-        let mut link = Impostor::connect(&cluster, "a1", node, MESSAGES).unwrap();
+        let mut link = Impostor::connect(&cluster, stolen, node, MESSAGES).unwrap();
         link.introduce(Topology::clone, &json!({})).unwrap();
         let (until_revoked, revoked) = mpsc::channel::<()>();
         let thief = thread::spawn(move || {
@@ -175,24 +258,19 @@ fn is_deceived_over_an_old_link(nodes: &[&str], others: &[&str]) -> bool {
             while wait() == Err(RecvTimeoutError::Timeout) {
                 link.tell(&json!({}))?;
             }
-            let set = json!({ "at_ms": 1, "by": "alice" });
-            link.tell(
-                &json!({ "limits": { "7": { "set": set, "limit": { "reads_per_s": 1 } } } }),
-            )?;
+            link.tell(&false_limit())?;
             // The link ends after a silence, if not before.
             io::copy(&mut link.0, &mut io::sink())
         });
         (until_revoked, thief)
     };
     let (until_revoked, thieves): (Vec<_>, Vec<_>) = nodes.iter().map(steal).unzip();
-    nodes.iter().for_each(|node| isolate(&dir, node, others));
-    hide(&dir, nodes);
-    dir.succeed("certs revoke --node a1 --force --cluster partial.json");
+    nodes.iter().for_each(|node| isolate(dir, node, others));
+    hide(dir, nodes);
+    dir.succeed(&format!("certs revoke --node {stolen} --force --cluster partial.json"));
     drop(until_revoked);
     thieves.into_iter().for_each(|thief| drop(thief.join().unwrap()));
-    dir.succeed("lab heal --dir .");
-    let policy = https(&cluster, Caller::Operator, "b3", "GET /v1/policy", &Value::Null).unwrap().1;
-    policy["limits"] != json!({})
+    has_taken_a_limit(dir)
 }
 
 #[test]
@@ -201,6 +279,20 @@ fn a_node_that_is_cut_off_gives_up_its_link_to_a_revoked_nodes_key() {
 }
 
 mod known_issues {
+    #[test]
+    #[should_panic(expected = "b3 has taken the thief's policy")]
+    fn a_node_of_the_site_that_holds_the_grant_gives_up_its_only_link_to_a_revoked_nodes_key() {
+        // On a busy machine the thief may lose its link to a stall, so it gets several tries.
+        let attack = |_| {
+            let dir = super::TestDir::with_lab();
+            dir.succeed("evict a --cluster lab.json");
+            dir.succeed("lab cut b1:b3 --dir .");
+            super::is_deceived_by("b1", &dir, &["b3"], &["a", "b2", "witness"])
+        };
+        let is_deceived = (0..3).any(attack);
+        assert!(!is_deceived, "b3 has taken the thief's policy");
+    }
+
     #[test]
     #[should_panic(expected = "b3 has taken the thief's policy")]
     fn two_nodes_that_are_cut_off_together_give_up_their_links_to_a_revoked_nodes_key() {

@@ -13,13 +13,14 @@
 //! its last real contact. The failure detector's clock stops during a pause, so [`Stalls`] makes a
 //! node that was paused give up its links, and with them its routes.
 
-use std::io;
+use std::io::{self, Read, Write};
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
 use config::{Policy, Serial};
 use replication::{Location, NodeSet, Site};
 
+use crate::link::RevocationGuard;
 use crate::peers::Host;
 use crate::spawn;
 
@@ -39,6 +40,8 @@ const ONLY_LINK_KEPT_FOR: Duration = Duration::from_secs(1);
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(400);
 /// All the connections that a starting node makes at once share one survey.
 const SURVEY_KEPT_FOR: Duration = Duration::from_millis(100);
+/// How long a connection that is not yet a link may rely on the last check of its certificate.
+const TRUSTED_FOR: Duration = Duration::from_millis(500);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Notices that the event loop has hardly run for a while.
@@ -109,6 +112,53 @@ impl OnlyLink {
     }
 }
 
+/// A stream that checks its peer's certificate again, if something arrives long after the last check.
+/// A thief could otherwise hold a connection open until this node is cut off or paused, and use it
+/// after the revocation.
+pub(crate) struct Wary<'a, Stream> {
+    host: &'a Arc<Host>,
+    peer: &'a str,
+    serial: Serial,
+    checked_at: Instant,
+    stream: Stream,
+}
+
+impl<'a, Stream> Wary<'a, Stream> {
+    /// Call it as soon as `Host::trust` has returned the guard.
+    pub fn new(
+        host: &'a Arc<Host>,
+        peer: &'a str,
+        guard: &RevocationGuard,
+        stream: Stream,
+    ) -> Self {
+        Self { host, peer, serial: guard.serial, checked_at: Instant::now(), stream }
+    }
+}
+
+impl<Stream: Read> Read for Wary<'_, Stream> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let len = self.stream.read(into)?;
+        if self.checked_at.elapsed() >= TRUSTED_FOR {
+            self.host.ask_about(self.peer, Vec::new)?;
+            self.checked_at = Instant::now();
+        }
+        if self.host.gossip.policy().is_revoked(self.serial) {
+            return Err(io::Error::other("its certificate has been revoked"));
+        }
+        Ok(len)
+    }
+}
+
+impl<Stream: Write> Write for Wary<'_, Stream> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.stream.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.stream.flush()
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Contact {
     had_leader_at: Mutex<Option<Instant>>,
@@ -142,6 +192,12 @@ fn credible(opinions: &[Opinion]) -> Vec<&Opinion> {
         accusers(it.serial).all(|by| accusers(by.serial).count() > accusers(it.serial).count())
     };
     opinions.iter().filter(is_credible).collect()
+}
+
+/// Whether a survey need wait for nobody else. One of the opinions may be the thief's own, so the
+/// others must be a majority without it.
+fn is_conclusive(opinions: &[Opinion], majority: usize) -> bool {
+    credible(opinions).len() > majority
 }
 
 impl Host {
@@ -215,9 +271,9 @@ impl Host {
         is_confirmed.then_some(()).ok_or_else(|| io::Error::other(why))
     }
 
-    /// Asks these nodes for their policies, until `enough` credible ones have answered or time is
+    /// Asks these nodes for their policies, until the answers are conclusive or time is
     /// up. Merges those policies and returns the nodes' names, unless one stands alone.
-    fn survey(self: &Arc<Self>, routes: &[(String, String)], enough: usize) -> Vec<String> {
+    fn survey(self: &Arc<Self>, routes: &[(String, String)], majority: usize) -> Vec<String> {
         let (done, answers) = mpsc::channel();
         for route in routes {
             let (host, done, route) = (self.clone(), done.clone(), route.clone());
@@ -225,7 +281,7 @@ impl Host {
         }
         drop(done);
         let (mut opinions, began) = (Vec::<Opinion>::new(), Instant::now());
-        while credible(&opinions).len() < enough {
+        while !is_conclusive(&opinions, majority) {
             // Fewer than two opinions are of no use, so slow nodes then get more time.
             let patience = if opinions.len() < 2 { 3 * SURVEY_TIMEOUT } else { SURVEY_TIMEOUT };
             let Ok(answer) = answers.recv_timeout(patience.saturating_sub(began.elapsed())) else {
@@ -262,6 +318,17 @@ mod tests {
             });
             assert_eq!(is_lost, expected, "{case}");
         }
+    }
+
+    #[test]
+    fn a_thief_and_two_nodes_that_are_out_of_date_do_not_end_a_survey_by_answering_first() {
+        let opinion = |node: u8| Opinion {
+            name: node.to_string(),
+            serial: format!("{node:032}").parse().unwrap(),
+            policy: Policy::default(),
+        };
+        assert!(!is_conclusive(&[0, 1, 2].map(opinion), 3));
+        assert!(is_conclusive(&[0, 1, 2, 3].map(opinion), 3));
     }
 
     #[test]
