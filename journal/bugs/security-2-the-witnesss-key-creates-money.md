@@ -31,3 +31,8 @@ With a data node's key in place of the witness's, all three attacks succeed, so 
 ## Cost
 The peer protocol has a new kind of frame, and the witness has a new file, `statements`. It fsyncs that file at each change of the policy or the topology.
 A change of the policy that is sent only to the witness is refused. A transfer's path is unchanged. Speed was not measured.
+
+## Review
+A second engineer read what was added beside this fix: claims, pings, term ends, `Grant::first` and the news of a successor. That found security-13, and a power
+that docs/security.md now lists: false term ends shorten a recovery. In 150 scenarios with extreme numbers in
+the witness's heartbeats and answers, no node stopped, and service returned. The reproduction's three attacks fail with the witness's key, and succeed with a data node's.

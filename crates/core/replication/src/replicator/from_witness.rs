@@ -32,6 +32,8 @@ impl Replicator {
         };
         if packet.grant.number.saturating_sub(self.cluster.grant().number) > LEAD_MAX
             || packet.claim.number.saturating_sub(self.cluster.claim().number) > LEAD_MAX
+            // A fallback that was named after a far later outage would never make way for another.
+            || packet.grant.first > packet.grant.number
         {
             return None;
         }

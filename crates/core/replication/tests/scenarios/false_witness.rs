@@ -144,6 +144,22 @@ fn the_witness_cannot_use_up_the_terms_or_the_grant_numbers() {
     assert!(world.serves());
 }
 
+/// A fallback is named after its outage, and is kept until a later outage begins.
+#[test]
+fn the_witness_cannot_use_up_the_numbers_of_the_outages() {
+    let mut world = world();
+    world.forge(|from, _, packet| {
+        if from == 7 {
+            *packet.grant_mut() = Grant { first: u64::MAX, ..packet.grant() };
+        }
+    });
+    world.cut(SITE_A, SITE_B);
+    world.run(500 * MS);
+    for &node in [SITE_A, SITE_B].concat().iter() {
+        assert!(world.node(node).fallbacks().outage < 100);
+    }
+}
+
 #[test]
 fn the_witness_cannot_use_up_the_claims() {
     let mut world = world();
