@@ -12,7 +12,7 @@ The recovery cut the logs at the last epoch that they all reached. That included
 ## Fix
 A leader now tells the witness where the last four committed terms of its log end, with each position that it sends. The witness keeps the last 32 for
 each group. The recovery cuts the logs before the first entry that these rule out, so the new ledger executes only epochs that the old one could have.
-An end is sent only once the next term has committed an entry, since until then a later leader could still commit more of it. An empty or older
+An end is sent only once the next term has committed an entry, since until then a later leader could still commit more of it. A recovery carries the ends over to the new ledger, apart from those that its kept log contradicts. An empty or older
 witness knows of fewer ends, and the recovery then keeps more, as it used to.
 
 **No fix is possible without the witness.** In both of these histories, site A's leaders log a transfer, and A is cut off before it hears anything more.
@@ -37,3 +37,9 @@ The other site must also have the deposed leader's last entries, and their epoch
 ## Cost
 The witness stores about 100 to 300 more bytes with each write of a group, and learns a few more log positions. The message to it, its stored state and the plan
 have new fields. Speed was not measured.
+
+## Review
+A second engineer found a third case with an intact witness, and showed it in the simulator. A recovery cleared the witness's ends, although a site that was
+still cut off kept its replaced entries, so a second recovery paid the declined transfer. That is fixed:
+`second_recovery_does_not_pay_a_transfer_that_was_declined_before_the_first` failed in 20 of 36 runs before. By reading, the ends of a true witness rule out no
+committed entry, even if its disk is old. Those of a false witness could move the cut back over entries that no survivor knows to be committed, and the verdict then warns of a loss.

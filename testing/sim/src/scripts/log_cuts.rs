@@ -33,6 +33,7 @@ scripts![
     recovery_with_the_witness_drops_a_fork_whole,
     recovery_does_not_pay_a_transfer_that_the_lost_site_declined,
     recovery_does_not_pay_a_declined_transfer_after_the_lost_site_changed_leaders,
+    second_recovery_does_not_pay_a_transfer_that_was_declined_before_the_first,
     recovery_keeps_a_last_entry_that_the_lost_site_took_over,
 ];
 
@@ -46,13 +47,30 @@ fn recovery_does_not_pay_a_declined_transfer_after_the_lost_site_changed_leaders
     world: &mut World,
 ) {
     let declined = decline_at_b_what_a_has_logged(world);
+    change_leaders_at_b(world);
+    expect_it_to_stay_unpaid(world, declined, B);
+}
+
+/// The first recovery gives up one machine of site B. Site A is still cut off, and keeps the entry.
+fn second_recovery_does_not_pay_a_transfer_that_was_declined_before_the_first(world: &mut World) {
+    let declined = decline_at_b_what_a_has_logged(world);
+    change_leaders_at_b(world);
+    let logged = world.p0_replica(A1).last;
+    world.kill(B3);
+    recover(world, B3);
+    world.expect_service_at(B1 | B2);
+    world.require("site A still has the entry", world.p0_replica(A1).last == logged);
+    expect_it_to_stay_unpaid(world, declined, B);
+}
+
+/// There are more changes than a leader reports to the witness.
+fn change_leaders_at_b(world: &mut World) {
     for _ in 0..6 {
         let leader = world.leader(P0).expect("site B serves");
         world.restart(leader.into());
         world.wait_about_a_second();
         world.pay_until_settled(B1);
     }
-    expect_it_to_stay_unpaid(world, declined, B);
 }
 
 /// Site A's disks are as they are in the scripts above, but here site B had the entry too.
