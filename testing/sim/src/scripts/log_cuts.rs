@@ -78,7 +78,10 @@ fn recovery_keeps_a_last_entry_that_the_lost_site_took_over(world: &mut World) {
     world.quiesce();
     world.hold(|packet| raft(packet, B, A) && packet.kind() != Some(PacketKind::Append));
     let transfer = world.clients.workload.probe_transfer(P0);
+    let before = world.p0_replica(A1).last;
     send(world, A1, transfer);
+    // The lookup of its ID comes first, and may wait for the disk.
+    world.reach("a1 has logged it", |world| world.p0_replica(A1).last > before);
     world.wait(30..=40);
     world.cut(A, B | W);
     world.expect_service_at(B);
