@@ -72,19 +72,21 @@ pub fn keep(storage: &Storage, partition: PartitionId, old: Option<&Stack>) -> i
         // A killed process may have renamed its log into place, and not yet made that durable.
         return sync_dir(&dir);
     }
-    let dir = data_dir.fallbacks().join(outage.to_string()).join(partition.0.to_string());
-    remove_dir(&dir)?;
-    create_dir(&dir)?;
-    link(&data_dir.checkpoints(), &dir, partition, old)?;
-
     // The note is read before the log, so that it never speaks for entries that the copy lacks.
     let up_to_date = {
         let _whole = storage.noting.lock();
         read_note(data_dir)?
     };
     let checkpoint_index = old.map(|stack| stack.header().applied.index);
-    let StoredGroup { state, entries, .. } =
-        storage.log.copy(GroupId(partition.0), checkpoint_index)?;
+    // A log that follows a gap is of use only with the checkpoint that is about to close it. A fallback
+    // without its entries would keep that one from being made.
+    let copy = storage.log.copy(GroupId(partition.0), checkpoint_index)?;
+    let Some(StoredGroup { state, entries, .. }) = copy else { return Ok(()) };
+
+    let dir = data_dir.fallbacks().join(outage.to_string()).join(partition.0.to_string());
+    remove_dir(&dir)?;
+    create_dir(&dir)?;
+    link(&data_dir.checkpoints(), &dir, partition, old)?;
     let header = Header { checkpoint_index, up_to_date, state, entries: entries.len() };
     let draft = dir.join(LOG).with_extension("draft");
     let mut frames = FrameWriter::new(File::create(&draft)?)?;

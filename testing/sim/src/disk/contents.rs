@@ -90,15 +90,12 @@ impl Contents {
         if self.checkpoint_index(group) > file.applied.index {
             return false;
         }
-        if wanted.are_needed && self.files(partition).fallback.is_none() {
-            let mut log = self.load_group(group);
-            if self.has_gap_in(group) {
-                log.entries.clear();
-            }
+        if wanted.are_needed && self.files(partition).fallback.is_none() && !self.has_gap_in(group)
+        {
             let fallback = Fallback {
                 outage: wanted.outage,
                 checkpoint: self.checkpoint(partition).cloned(),
-                log,
+                log: self.load_group(group),
                 up_to_date: self.metadata.up_to_date.clone(),
             };
             self.files(partition).fallback = Some(fallback.into());

@@ -93,3 +93,22 @@ fn a_damaged_fallback_is_passed_over() {
     std::fs::remove_file(machine.path("fallback/5/0/0.1")).unwrap();
     assert_eq!(fallback_of(&machine), None);
 }
+
+/// The entries may be the site's only copy, and are of use once a peer's checkpoint is before them.
+#[test]
+fn a_log_that_follows_a_damaged_checkpoint_gets_its_fallback_once_the_gap_is_closed() {
+    let (mut machine, ..) = Machine::with_history(10);
+    machine.log([GroupWrite { compact_below: Some(11), ..entries(0, 2..3000, 1) }]);
+    machine.crash();
+    flip(&machine.path("checkpoints/0"), 1_000);
+    assert!(machine.start().checkpoints.is_empty());
+    keep(&machine, 5, true);
+
+    let (source, books, _) = Machine::with_history(10);
+    machine.connect_to(&source);
+    assert!(machine.fetch().is_some());
+    machine.checkpoint(&books, 2000);
+    let fallback = offline::read_fallbacks(&machine.path("")).unwrap().pop().unwrap();
+    assert!(fallback.log.entries == entries(0, 11..3000, 1).entries, "it lacks the entries");
+    assert_eq!(fallback.checkpoint.unwrap().0.index, 10);
+}

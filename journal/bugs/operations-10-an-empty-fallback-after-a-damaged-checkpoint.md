@@ -1,0 +1,21 @@
+# operations-10: A replica that repaired a damaged checkpoint while its site was behind got an empty fallback
+
+**Status:** Fixed.
+
+## How it showed
+By reading, where the fixes of operations-1 and storage-4 meet, and then in a test of the store. A replica with a damaged checkpoint fetched a peer's,
+and so had its whole log again. Its next checkpoint replaced that state, and its fallback had no entries. They may have been the site's only copy of
+the last transfers that both sites saved.
+
+## Cause
+The fetch that closed the gap counted as the outage's first replacement of the checkpoint. The fallback was made then, without the entries after the
+gap, and a fallback is never replaced within an outage.
+
+## Fix
+No fallback is made while there is a gap before the log. The next replacement makes it, of the fetched checkpoint and the entries after that.
+
+## Tests
+`a_log_that_follows_a_damaged_checkpoint_gets_its_fallback_once_the_gap_is_closed` fails without the fix, with "it lacks the entries".
+
+## Cost
+None. If it is a log entry that is damaged, the fallback still ends before that entry.
