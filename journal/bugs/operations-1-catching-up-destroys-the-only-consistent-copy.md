@@ -24,11 +24,17 @@ grant. So a grant now carries the number of the first one since the last release
   the refusal, as `recovery_is_refused_while_the_other_site_catches_up` did. If a renewal replaces the fallbacks, two fail.
 - Random runs now make a dry run whenever the site without the grant replaces a checkpoint. It must keep every entry that committed while both
   sites served, unless that site has had a bad disk. Without fallbacks, 2 of the first 100 seeds fail.
-- `fallbacks.rs` in the store's scenarios tests the real files. No test in CI puts a fallback back through `meridian recover`, which needs millions of accounts.
-- Both reproductions do, on real processes. Each now recovers and finds the transfer. One run of them also called two reverted disks incomplete, because
+- `fallbacks.rs` in the store's scenarios tests the real files. Its first three tests fail, in turn, if the checkpoint is not linked back, if a fallback is replaced
+  within its outage, and if its checksums are not read.
+- `a_site_whose_partitions_have_caught_up_unevenly_is_recovered_from_its_fallbacks` puts fallbacks back through `meridian recover`, and fails if the checkpoint is not linked back.
+- Both reproductions do so too, on real processes. Each now recovers and finds the transfer. One run of them also called two reverted disks incomplete, because
   their peers had recorded later commits. `a_copy_that_goes_back_to_its_fallback_states_that_time_and_is_not_taken_for_an_old_disk` catches that.
 
 ## Cost
 Until the grant is released, the site that is behind stores one more checkpoint and log for each partition. Its log writes wait while a partition's entries
 are read for the copy, once in each outage. A recovery also reads the fallbacks. None of this was measured. The grant, on disk and between
 peers, and the stored plan have new fields. The data directory must be on a file system that has hard links.
+
+## Review
+A second engineer added the test of `meridian recover`, saw the store's tests fail, and found operations-10 and security-13. Reading found nothing wrong with a
+power loss while a fallback is made or put back, a damaged checkpoint that is linked into one, or a checkpoint that precedes the news of the grant. None of those was run.

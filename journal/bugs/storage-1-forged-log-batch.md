@@ -20,3 +20,6 @@ The reproduction on six nodes still reaches a reused file, and no node sets anyt
 
 ## Cost
 8 bytes and one more copy for each entry that is written or read; the time was not measured. The data directory's format is 14.
+
+## Review
+A second engineer read the mask and the log's writes, and found no stored bytes that a member chooses. Nothing new was run.

@@ -24,3 +24,6 @@ Both reproductions on six nodes now pass.
 
 ## Cost
 A start writes up to 64 MiB for each of the log's two queues, and about as much for each archive. The time was not measured.
+
+## Review
+A second engineer read the other writes that a start relies on (checkpoints, fallbacks, the index and the note), and found none that trusts a failed fsync. Nothing new was run.

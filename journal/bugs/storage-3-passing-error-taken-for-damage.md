@@ -24,3 +24,6 @@ Both reproductions on six nodes now pass.
 
 ## Cost
 A read error that lasts keeps the node down until an operator replaces the disk. Before, the node emptied itself and carried on.
+
+## Review
+A second engineer read how a start and a recovery classify each error, and found no passing error that counts as damage. Nothing new was run.

@@ -36,3 +36,7 @@ fails, because a site that serves alone no longer answers without it.
 ## Cost
 A start that finds damage reads its files up to three times. After a restart, old entries stay on disk until the peers' checkpoints pass them. A
 heartbeat has one more field. Nothing was measured.
+
+## Review
+A second engineer read the rule for giving up stranded entries, with a move, with a source whose checkpoint is corrupt, and with a power loss while files are set aside,
+and found no way to lose a commit. Those cases were not run. A stranded replica did get an empty fallback, which a test showed: see operations-10.

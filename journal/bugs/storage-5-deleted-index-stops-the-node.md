@@ -17,3 +17,6 @@ The reproduction on real processes now passes.
 
 ## Cost
 None.
+
+## Review
+A second engineer read the flush, the merge and the truncation of an index whose files are gone, and found nothing. Nothing new was run.
