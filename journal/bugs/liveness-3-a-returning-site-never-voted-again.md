@@ -27,3 +27,4 @@ A missing link can cause one more transfer of the leadership, which is a pause o
 ## Review
 A second engineer ran 30 failbacks in the simulator with many links cut at random, in which at least one voter reached the witness and two nodes of the returning site.
 Each released the grant, and the leadership of the first partition then stayed where it was.
+But the leadership could bounce when heartbeats were late: see [liveness-6](liveness-6-the-leadership-bounced.md).
