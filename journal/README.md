@@ -185,6 +185,98 @@ These ten decisions explain the system, and are best read in this order.
 - [85 A review and a model of early acknowledgement](reports/85-review-of-early-acknowledgement.md)
 - [117 A review of the tests that the epoch commit replaced](reports/117-review-of-the-replaced-tests.md)
 - [115 Attacks on the epoch commit: four faults, and what held](reports/115-attacks-on-the-epoch-commit.md)
+- [123 A review of the tests that the fixes changed](reports/123-review-of-the-tests-that-the-fixes-changed.md)
+
+## Bugs
+
+A review of `eb8aab4` found 62 bugs, and the reviews of their fixes found more. Each file says how the bug showed, its cause, the fix, the tests and the cost.
+Those that are not fixed are among the README's [known issues](../README.md#known-issues).
+
+| Bug | What happened | Status |
+|---|---|---|
+| [clients-1](bugs/clients-1-paying-into-an-obsolete-site.md) | A client went on paying into an obsolete site, although it could reach the new ledger | Fixed |
+| [clients-2](bugs/clients-2-the-guide-pays-twice.md) | A bank that followed the guide's steps after a restore paid an invoice twice | Fixed |
+| [clients-3](bugs/clients-3-a-rejected-transfer-settles.md) | A client returned the final `Rejected`, and an earlier attempt of that call then settled | Fixed |
+| [clients-4](bugs/clients-4-an-empty-key-file-aborts-python.md) | The Python client aborted the bank's process during a certificate rotation | Fixed |
+| [clients-5](bugs/clients-5-unwritten-output-exits-with-0.md) | Commands exited with 0 although their output was not written | Fixed |
+| [clients-6](bugs/clients-6-an-invalid-query-breaks-streams.md) | One invalid query broke the Rust client's streams to every node | Fixed |
+| [clients-7](bugs/clients-7-a-command-hides-an-unknown-outcome.md) | `meridian transfer` reported only an outdated cluster file, although its transfer had settled | Fixed |
+| [clients-8](bugs/clients-8-the-guide-loses-its-cursor.md) | The guide's feed reader overwrote its cursor with an error | Fixed |
+| [clients-9](bugs/clients-9-a-refused-http-batch-gets-200.md) | A wholly refused HTTP batch got 200, so the guide's client never failed over | Fixed |
+| [clients-10](bugs/clients-10-ordered-batch-overtakes.md) | A later row of an ordered batch fell into an earlier cut-off | Fixed |
+| [clients-11](bugs/clients-11-inputs-silently-misread.md) | Four inputs were silently misread, and two of them paid a wrong amount | Fixed |
+| [clients-12](bugs/clients-12-replies-exceed-4-mib.md) | A message of replies could exceed the 4 MiB that gRPC clients accept | Fixed |
+| [clients-13](bugs/clients-13-rust-deadlines.md) | The Rust client panicked on a very long deadline, and its follower overran a short one | Fixed |
+| [clients-14](bugs/clients-14-forbidden-beside-another-attempt.md) | `forbidden` still passed for final beside a concurrent call, or after the debit account was corrected | Fixed |
+| [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
+| [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
+| [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
+| [ledger-2](bugs/ledger-2-cutoffs-stop-the-ledger.md) | Many cut-offs in one epoch stopped the ledger for good | Fixed |
+| [ledger-4](bugs/ledger-4-a-settlement-time-before-the-transfer.md) | After a freeze or a cut, a settlement time was up to a minute before the transfer was sent | Fixed |
+| [ledger-5](bugs/ledger-5-statement-shows-money-before-the-opening.md) | A statement through a cut-off showed money in an account that was opened later | Fixed |
+| [ledger-6](bugs/ledger-6-opening-balance-reaches-a-suspended-member.md) | An opening balance moved money to a suspended member | Fixed |
+| [ledger-7](bugs/ledger-7-flipped-bit-is-answered.md) | A node with one flipped bit in a balance answers from it | Open |
+| [ledger-8](bugs/ledger-8-corrupt-epoch-number-is-believed.md) | A corrupt epoch number is believed, and stops the ledger for good | Open |
+| [ledger-9](bugs/ledger-9-a-leader-without-a-time-looks-healthy.md) | A leader without a second clock logged no transfer, while every node said `normal` and ready | Fixed |
+| [liveness-1](bugs/liveness-1-old-retries-stop-all-old-lookups.md) | One member's old retries on a cold disk stopped all old lookups at that node | Fixed |
+| [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Partly fixed |
+| [liveness-3](bugs/liveness-3-a-returning-site-never-voted-again.md) | A site that returned never voted again, if only the usual leader lacked one link | Fixed |
+| [liveness-4](bugs/liveness-4-a-site-with-very-slow-disks.md) | A site whose fsyncs take just under a second stops answers for seconds at a time | Open |
+| [liveness-5](bugs/liveness-5-start-before-the-network.md) | A node that started before its address existed was never started again | Fixed |
+| [liveness-6](bugs/liveness-6-the-leadership-bounced.md) | With one link cut, the leadership bounced between two nodes | Fixed |
+| [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Partly fixed |
+| [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
+| [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
+| [membership-4](bugs/membership-4-commands-unsafe-to-repeat.md) | `machines add`, `replace` and `remove` were not safe to run again | Fixed |
+| [membership-5](bugs/membership-5-cloned-data-node-is-in-two-quorums.md) | A cloned data node and its original can be in different quorums | Partly fixed |
+| [membership-6](bugs/membership-6-reverted-node-stops-its-peers.md) | A reverted node made every peer that had restarted since its snapshot exit, and stay down | Fixed |
+| [membership-7](bugs/membership-7-topology-from-a-revoked-key.md) | A node with an empty disk took its topology from a revoked key, and passed it on | Fixed |
+| [membership-8](bugs/membership-8-witness-cloned-with-its-memory.md) | A witness that is cloned with its memory can give the other site the grant | Open |
+| [membership-9](bugs/membership-9-late-heartbeats-look-like-a-clone.md) | Late heartbeats made an ordinary restart look like a clone | Fixed |
+| [operations-1](bugs/operations-1-catching-up-destroys-the-only-consistent-copy.md) | A site that was catching up overwrote its only consistent copy, so losing the other site lost what both had saved | Fixed |
+| [operations-2](bugs/operations-2-a-given-up-site-goes-on-settling.md) | A site that was given up went on settling, although it had met the new ledger | Fixed |
+| [operations-3](bugs/operations-3-recover-gives-up-a-site-that-has-returned.md) | `recover` gave up a site that came back while the command waited at its prompt | Fixed |
+| [operations-4](bugs/operations-4-one-fast-clock-falsifies-the-time-to-resend-from.md) | One fast clock made the time from which members must resend false | Fixed |
+| [operations-5](bugs/operations-5-a-long-audit-log-stops-all-backups.md) | Once the audit log passed 64 MiB, no backup ever succeeded again | Fixed |
+| [operations-6](bugs/operations-6-a-truncated-witness-log-hides-the-grant.md) | `recover` said that nothing can be lost after the witness's log was truncated | Partly fixed |
+| [operations-7](bugs/operations-7-a-recovery-waits-for-the-empty-site.md) | A recovery gave the grant to the site with empty disks, and service waited for a full copy | Fixed |
+| [operations-8](bugs/operations-8-corrupt-receipt-halts-a-partition.md) | One corrupt bit in a receipt, and then a power loss, halts a partition for good | Open |
+| [operations-10](bugs/operations-10-an-empty-fallback-after-a-damaged-checkpoint.md) | A replica that repaired a damaged checkpoint while its site was behind got an empty fallback | Fixed |
+| [operations-12](bugs/operations-12-a-rehearsal-has-the-real-clusters-keys.md) | A rehearsal's machines got keys that were valid in the real cluster | Fixed |
+| [operations-13](bugs/operations-13-a-rehearsal-writes-the-newest-backup.md) | A rehearsal could write the newest backup of the real ledger | Fixed |
+| [operations-14](bugs/operations-14-the-vault-lacks-the-signers-certificate.md) | The offline files of the deployment guide were not enough for a restore | Fixed |
+| [operations-15](bugs/operations-15-the-witness-prevents-its-revocation.md) | A witness that claimed a later ledger stopped backups and revocations | Fixed |
+| [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
+| [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
+| [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Partly fixed |
+| [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
+| [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |
+| [replication-3](bugs/replication-3-running-learners-had-the-transfer.md) | A leader was elected without a transfer that running learners held | Fixed |
+| [replication-4](bugs/replication-4-recover-trusts-disks-seen-to-be-old.md) | `recover` said that nothing can be lost, although the disks proved that two were old | Fixed |
+| [replication-5](bugs/replication-5-reverted-machine-votes-at-once.md) | A virtual machine that was reverted with its memory voted at once, on its old disk | Partly fixed |
+| [replication-6](bugs/replication-6-the-side-without-the-witness-settled.md) | During a cut, the site that held the grant settled transfers although it reached no witness | Fixed |
+| [replication-7](bugs/replication-7-a-partition-went-on-beside-a-waiting-one.md) | A partition went on with bad disks while another waited for the right ones | Fixed |
+| [replication-8](bugs/replication-8-the-wrong-nodes-withdraw.md) | A node that returns with lost commits of a later term makes all the others withdraw | Open |
+| [replication-9](bugs/replication-9-recover-kept-the-lost-history.md) | A recovery kept a lost history in place of the one that had gone on | Partly fixed |
+| [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Partly fixed |
+| [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
+| [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
+| [security-4](bugs/security-4-an-outsider-keeps-members-from-connecting.md) | One outsider without a certificate kept members from connecting | Fixed |
+| [security-5](bugs/security-5-revoking-nodes-stops-the-ledger.md) | `certs revoke --node` stopped the ledger without asking | Fixed |
+| [security-6](bugs/security-6-an-operator-leaves-no-trace.md) | An operator's transfers and backups left no trace | Fixed |
+| [security-7](bugs/security-7-a-forged-backup-is-restored.md) | A forged backup was called sound, and was restored | Fixed |
+| [security-8](bugs/security-8-a-restore-is-readable-by-all-users.md) | `restore` left every payment and the placement key readable by all users | Fixed |
+| [security-9](bugs/security-9-bundle-writes-outside.md) | An edited install bundle wrote any file under /etc, as root | Fixed |
+| [security-10](bugs/security-10-expired-node-keeps-its-links.md) | A node whose certificate had expired kept its links to its peers | Fixed |
+| [security-11](bugs/security-11-a-revoked-key-vouches-for-itself.md) | A revoked key could vouch for itself at a node that was out of touch | Fixed |
+| [security-12](bugs/security-12-a-held-connection-outlasts-a-revocation.md) | A connection that a thief held open outlasted the revocation | Fixed |
+| [security-13](bugs/security-13-the-witness-uses-up-the-outages.md) | The witness's key could use up the numbers by which fallbacks are named | Fixed |
+| [security-15](bugs/security-15-idle-streams-keep-a-member-refused.md) | Idle streams could keep an honest member over its memory budget for ever | Fixed |
+| [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
+| [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
+| [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
+| [storage-4](bugs/storage-4-one-flipped-bit-discards-every-log.md) | One flipped bit in a checkpoint cost a node its intact log, for every partition | Partly fixed |
+| [storage-5](bugs/storage-5-deleted-index-stops-the-node.md) | Deleting the ID index under a running node stopped the node later | Fixed |
 
 ## How to read an entry
 

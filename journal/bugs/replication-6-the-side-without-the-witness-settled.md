@@ -27,8 +27,18 @@ The first version stopped service when the only node that reached the witness wa
 ## Cost
 - Availability: "a site dies, and then the witness" is now a wait, for transfers.
 - Speed: while a site serves alone and the other is out of reach, an answer takes at least the round trip to the witness, and up to 1 ms more. That is 10 to 11 ms in the contract workload.
-  Its p99 under the contract load is not measured. Each node then sends the witness up to 1,000 small messages a second. Nothing changes while both sites serve.
+  Each node then sends the witness up to 1,000 small messages a second. Nothing changes while both sites serve.
 - The peers' protocol has two new messages.
+
+We measured site A alone under the contract load, with site B killed before the run: `meridian bench --cluster lab.json --seconds 30`, three times each and alternately,
+on an otherwise idle 32-core machine. The exact rule stays, because its p99 is under 20 ms.
+
+| Commit | p50, ms | p99, ms | p99.9, ms |
+|---|---|---|---|
+| `eb8aab4` | 4.5, 3.7, 5.8 | 9.6, 5.8, 18.1 | 18.8, 8.0, 26.3 |
+| `0aadb4f`, which has this fix among others | 12.1, 12.3, 12.3 | 13.6, 14.4, 14.2 | 14.5, 16.2, 16.2 |
+
+The host was short of CPU during the third run of `eb8aab4`.
 
 ## Review
 A second engineer read the gateway and the pings, and found no transfer, opening or admin operation that is answered without contact. A change of machines does not pass

@@ -17,6 +17,9 @@ A first version counted machines instead of each partition's voters, and saw nei
 A node knows only the certificates that it has been shown since it started. So a direct request can still revoke that of a node which has been down all that time.
 That stops nothing that is serving, but it can prolong an outage.
 
+Together with the fix of security-1, the command could at first fail as unable to run, instead of giving its reason, because nodes that are out of touch do not tell
+their policies. That made the test below fail now and then. The command now treats them as nodes that do not answer, and the test waits for that state.
+
 ## Tests
 `a_revocation_that_would_stop_the_ledger_needs_force` failed on the first version, which accepted the direct request. In the reproduction, the command exits with 1 and the ledger serves.
 
