@@ -44,7 +44,7 @@ impl Plan {
         let (mut rng, (mut trace, _logging)) = (SimRng::new(seed), Trace::begin(detail));
         let mut setup =
             if self.script.is_some() { Setup::standard(&mut rng) } else { Setup::random(&mut rng) };
-        if let Some(machines) = self.machines {
+        if let Some(machines) = self.machines.or(self.script.and_then(Script::machines)) {
             setup = setup.enlarged(machines, &mut rng);
         }
         setup.rotates_roles &= !self.production_roles;
