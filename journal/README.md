@@ -224,6 +224,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [liveness-4](bugs/liveness-4-a-site-with-very-slow-disks.md) | A site whose fsyncs take just under a second stops answers for seconds at a time | Open |
 | [liveness-5](bugs/liveness-5-start-before-the-network.md) | A node that started before its address existed was never started again | Fixed |
 | [liveness-6](bugs/liveness-6-the-leadership-bounced.md) | With one link cut, the leadership bounced between two nodes | Fixed |
+| [liveness-10](bugs/liveness-10-starved-machines-queue-epochs.md) | With six machines in a site and too little CPU, every call waits behind a queue of epochs until its deadline | Open |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Partly fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |

@@ -12,7 +12,7 @@ so the lost history may have the later one.
 
 ## Fix
 None was tried. The node that has not rejoined should be the one to withdraw, and the others must then leave its log and its commits out of their polls and records.
-The runbook now says to empty no disk in this state.
+The runbook now says to empty no disk in this state. We kept the fix that causes this, because the old bug was worse: it led an operator to erase the only record of lost transfers.
 
 ## Tests
 `known_issues::the_ledger_goes_on_although_the_lost_commits_have_a_later_term` is expected to fail.
