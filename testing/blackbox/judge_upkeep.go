@@ -9,19 +9,16 @@ import (
 )
 
 const resumesByItself = "P7: service resumes although a machine or the link stays down"
-const waitsForVoters = "P1: after a power loss, the cluster waits until every voter is back"
+const waitsForVoters = "P1: after a power loss, nothing is answered until every voter is back"
 
 // judgeRefusal requires that a period in which the cluster must wait had transfers and reads, and that all were refused.
-// A partition that has all its voters may replay an outcome or answer a read, and the other rules judge those answers.
 func (v *Verdict) judgeRefusal(cut Cut) {
 	for _, kind := range []string{"transfer", "read"} {
 		sent := 0
 		for _, c := range v.byKind[kind] {
 			if c.Sent > cut.From && c.Answered < cut.To {
 				sent++
-				fate := v.fates[key{true, c.Ask.ID}]
-				isOld := kind == "read" || c.Got.Replayed && fate != nil && fate.sent < cut.From
-				v.require(c.HTTP != 200 || cut.IsPartial && isOld, waitsForVoters, cut, c)
+				v.require(c.HTTP != 200, waitsForVoters, cut, c)
 			}
 		}
 		v.require(sent > 0, waitsForVoters, cut, "no "+kind+" was sent")

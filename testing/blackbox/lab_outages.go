@@ -41,44 +41,26 @@ func (l *Lab) losePowerWithout(absent string) {
 	votes := l.votes(absent)
 	l.do("kill", "all")
 	l.doToAllBut(absent, "start")
-	if votes != inNone {
-		l.expectRefusal(votes, absent)
+	if votes {
+		l.expectRefusal("without-" + absent)
 	} else {
 		l.expectService("without-" + absent)
 	}
 }
 
-// Votes says in how many partitions a machine is a voter.
-type Votes int
-
-const (
-	inNone Votes = iota
-	inSome
-	inAll
-)
-
-// votes waits until the voters have stopped changing.
-func (l *Lab) votes(name string) Votes {
+// votes says whether the machine is a voter of some partition, once the voters have stopped changing.
+func (l *Lab) votes(name string) bool {
 	time.Sleep(2 * time.Second)
-	partitions := l.status().Partitions
-	isVoter := func(it partitionStatus) bool { return slices.Contains(it.Voters, name) }
-	switch {
-	case !slices.ContainsFunc(partitions, func(it partitionStatus) bool { return !isVoter(it) }):
-		return inAll
-	case slices.ContainsFunc(partitions, isVoter):
-		return inSome
-	}
-	return inNone
+	return slices.ContainsFunc(l.status().Partitions, func(it partitionStatus) bool { return slices.Contains(it.Voters, name) })
 }
 
 // losePowerAroundTheLeader restarts all other machines while the leader is frozen. The leader then returns with
 // acknowledgements from before the power loss. All are frozen first, so that no site gets the grant between the kills.
 func (l *Lab) losePowerAroundTheLeader(leader string) {
-	votes := l.votes(leader)
 	l.do("pause", "all")
 	l.doToAllBut(leader, "kill")
 	l.doToAllBut(leader, "start")
-	l.expectRefusal(votes, leader)
+	l.expectRefusal("without-" + leader)
 	l.expectServiceWith("resume", leader)
 }
 
@@ -95,8 +77,8 @@ func (l *Lab) losePowerAndTheLastWrites(leader string) {
 		check(os.Rename(snapshots[i], l.data(name)))
 	}
 	l.doToAllBut(leader, "start")
-	if votes != inNone {
-		l.expectRefusal(votes, leader)
+	if votes {
+		l.expectRefusal("without-" + leader)
 	}
 	l.expectServiceWith("start", leader)
 }
@@ -110,14 +92,9 @@ func (l *Lab) restartTheWitnessAmidACut(string) {
 	l.do("heal")
 }
 
-// expectRefusal marks a period in which the record must show calls, and no answer to any of them but `retry`. If the
-// absent machine votes in only some partitions, that holds only for new transfers.
-func (l *Lab) expectRefusal(votes Votes, absent string) {
-	if votes == inSome {
-		l.log("must-refuse-new", "without-"+absent)
-	} else {
-		l.log("must-refuse", "without-"+absent)
-	}
+// expectRefusal marks a period in which the record must show calls, and no answer to any of them but `retry`.
+func (l *Lab) expectRefusal(circumstance string) {
+	l.log("must-refuse", circumstance)
 	time.Sleep(4 * time.Second)
 	l.log("will-heal")
 }

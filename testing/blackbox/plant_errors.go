@@ -64,10 +64,6 @@ var plantings = []Planting{
 	{resumesByItself, func(p *EditedRecord) { p.stallService("transfer") }},
 	{resumesByItself, func(p *EditedRecord) { p.stallService("read") }},
 	{waitsForVoters, func(p *EditedRecord) {
-		settled := p.edit("transfer", func(c *Call) bool { return isRingPayment(c) && !c.Got.Replayed })
-		p.cuts = []Cut{{From: settled.Sent - 1e9, To: settled.Answered + 1e9, MustRefuse: "planted", IsPartial: true}}
-	}},
-	{waitsForVoters, func(p *EditedRecord) {
 		settled := p.edit("transfer", isRingPayment)
 		p.cuts = []Cut{{From: settled.Sent - 1, To: settled.Answered + 1, MustRefuse: "planted"}}
 	}},

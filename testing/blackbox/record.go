@@ -147,8 +147,6 @@ func riskBegins(loss, resendSince string) int64 {
 type Cut struct {
 	From, To                         int64
 	Site, Out, MustServe, MustRefuse string
-	// Whether some partitions have all their voters, so that only new transfers must be refused.
-	IsPartial bool
 }
 
 // The HTTP statuses that are allowed with each outcome of a transfer.
@@ -207,8 +205,8 @@ func readRecord(dir string) (calls []*Call, cuts []Cut) {
 			cuts = append(cuts, Cut{From: at, To: at, Out: site})
 		case "must-serve":
 			cuts = append(cuts, Cut{From: at, To: at, MustServe: site})
-		case "must-refuse", "must-refuse-new":
-			cuts = append(cuts, Cut{From: at, To: at, MustRefuse: site, IsPartial: event == "must-refuse-new"})
+		case "must-refuse":
+			cuts = append(cuts, Cut{From: at, To: at, MustRefuse: site})
 		case "will-heal":
 			for i := len(cuts) - 1; i >= 0 && cuts[i].To == cuts[i].From; i-- { // A cut may contain a period of service.
 				cuts[i].To = at
