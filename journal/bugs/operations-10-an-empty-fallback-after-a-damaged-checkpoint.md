@@ -19,3 +19,9 @@ No fallback is made while there is a gap before the log. The next replacement ma
 
 ## Cost
 None. If it is a log entry that is damaged, the fallback still ends before that entry.
+
+## Review
+A second engineer read that the fix lets an intact checkpoint be deleted, if a gap follows it and the replica fetches one beyond the end of its log.
+A damaged entry does not cause that: `a_checkpoint_that_a_damaged_entry_follows_is_kept_when_a_far_newer_one_is_fetched` passed as the code was.
+The loss of a checkpoint's second file does: `a_checkpoint_that_a_gap_follows_is_kept_when_a_far_newer_one_is_fetched` failed with "the intact checkpoint is gone".
+That is fixed too. Such a checkpoint now becomes the fallback, without entries. The simulator's disk still makes no fallback across any gap.

@@ -62,7 +62,12 @@ pub struct Keeper {
 
 /// Makes a fallback of a checkpoint that is about to be replaced, if one is needed. The caller
 /// keeps the checkpoint from changing meanwhile, and so the log from being compacted beyond it.
-pub fn keep(storage: &Storage, partition: PartitionId, old: Option<&Stack>) -> io::Result<()> {
+pub fn keep(
+    storage: &Storage,
+    partition: PartitionId,
+    old: Option<&Stack>,
+    new_index: u64,
+) -> io::Result<()> {
     let Fallbacks { outage, are_needed } = *storage.fallbacks.wanted.lock();
     if !are_needed {
         return Ok(());
@@ -79,8 +84,9 @@ pub fn keep(storage: &Storage, partition: PartitionId, old: Option<&Stack>) -> i
     };
     let checkpoint_index = old.map(|stack| stack.header().applied.index);
     // A log that follows a gap is of use only with the checkpoint that is about to close it. A fallback
-    // without its entries would keep that one from being made.
-    let copy = storage.log.copy(GroupId(partition.0), checkpoint_index)?;
+    // without its entries would keep that one from being made. But if the new checkpoint is beyond the
+    // whole log, the old one is all that can be kept.
+    let copy = storage.log.copy(GroupId(partition.0), checkpoint_index, new_index)?;
     let Some(StoredGroup { state, entries, .. }) = copy else { return Ok(()) };
 
     let dir = data_dir.fallbacks().join(outage.to_string()).join(partition.0.to_string());

@@ -6,7 +6,7 @@ use node::disk::{Job, LookupResult};
 use replication::disk::{Fallbacks, GroupWrite};
 
 use crate::books::Books;
-use crate::machine::{Machine, PARTITION, entries, flip, len_of, wait_until};
+use crate::machine::{Machine, PARTITION, entries, files_in, flip, len_of, wait_until};
 
 fn keep(machine: &Machine, outage: u64, are_needed: bool) {
     machine.submit(Job::KeepFallbacks(Fallbacks { outage, are_needed }));
@@ -111,4 +111,42 @@ fn a_log_that_follows_a_damaged_checkpoint_gets_its_fallback_once_the_gap_is_clo
     let fallback = offline::read_fallbacks(&machine.path("")).unwrap().pop().unwrap();
     assert!(fallback.log.entries == entries(0, 11..3000, 1).entries, "it lacks the entries");
     assert_eq!(fallback.checkpoint.unwrap().0.index, 10);
+}
+
+#[test]
+fn a_checkpoint_that_a_damaged_entry_follows_is_kept_when_a_far_newer_one_is_fetched() {
+    let (mut machine, ..) = Machine::with_history(10);
+    (0..8).for_each(|write| machine.log([entries(0, 2 + write * 100..102 + write * 100, 1)]));
+    machine.crash();
+    flip(&files_in(&machine.path("log"))[0], 50_000);
+    let stored = machine.start();
+    assert_eq!(
+        (stored.checkpoints[0].applied.index, stored.log.groups[0].entries[0].index),
+        (10, 102)
+    );
+    keep(&machine, 5, true);
+    expect_checkpoint_10_to_outlast_a_fetch(&machine);
+}
+
+/// The log was compacted up to the checkpoint's second file, so a gap follows the first.
+#[test]
+fn a_checkpoint_that_a_gap_follows_is_kept_when_a_far_newer_one_is_fetched() {
+    let (mut machine, _) = falling_behind();
+    machine.log([GroupWrite { compact_below: Some(21), ..entries(0, 3000..3100, 1) }]);
+    machine.crash();
+    std::fs::remove_file(machine.path("checkpoints/0.1")).unwrap();
+    assert_eq!(machine.start().checkpoints[0].applied.index, 10);
+    keep(&machine, 5, true);
+    expect_checkpoint_10_to_outlast_a_fetch(&machine);
+}
+
+/// The fetched checkpoint is beyond the end of the log, so no later fallback could stand in for this one.
+fn expect_checkpoint_10_to_outlast_a_fetch(machine: &Machine) {
+    let (source, books, _) = Machine::with_history(10);
+    source.checkpoint(&books, 5000);
+    machine.connect_to(&source);
+    assert!(machine.fetch().is_some());
+    let fallback = offline::read_fallbacks(&machine.path("")).unwrap().pop();
+    let fallback = fallback.expect("the intact checkpoint is gone");
+    assert_eq!((fallback.checkpoint.unwrap().0.index, fallback.log.entries.len()), (10, 0));
 }
