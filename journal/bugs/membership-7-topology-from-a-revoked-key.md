@@ -1,6 +1,6 @@
 # membership-7: A node with an empty disk took its topology from a revoked key, and passed it on
 
-**Status:** Fixed.
+**Status:** Partly fixed. A thief who also accuses the witness still succeeds, if the only data node that can be reached has missed the revocation.
 
 ## How it showed
 A thief with a1's revoked key listened at a1's address. b3 lost its disk, asked a1 first, and started on a forged topology, which the other nodes then adopted from b3.
@@ -17,3 +17,13 @@ This one asks them too. A node without a topology asks the nodes in its cluster 
 
 ## Cost
 A new machine does not finish starting until it reaches two nodes. It could make no link with fewer anyway.
+
+## Review
+A second engineer read that the survey of a node without a topology left out the witness, so that the thief and one node that knew of no revocation were enough.
+With a2, a3 and b1 down and b2 out of date, `a_node_with_an_empty_disk_asks_the_witness_before_it_takes_a_topology` failed with "b3 has the thief's topology".
+The survey now includes the witness, and the test passes.
+
+**Still open:** the thief can answer that the witness is revoked, and give it a false address in the forged topology. The two accusations cancel out, and the second
+survey, at the thief's addresses, hears only the thief and b2. `a_node_with_an_empty_disk_takes_no_topology_from_a_thief_who_accuses_the_witness` shows it, and is
+expected to fail. By reading, a node that has a topology makes the same second survey, and the thief and b2 are also enough while the witness is down.
+Asking at the node's own addresses in the second survey too may close the first case. That was not tried.

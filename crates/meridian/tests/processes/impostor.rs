@@ -14,6 +14,7 @@ use crate::harness::TIMEOUT;
 pub const MESSAGES: u8 = 1;
 pub const COPY: u8 = 2;
 pub const GOSSIP: u8 = 3;
+const SURVEY: u8 = 4;
 
 /// Listens with the key of `name`, and answers the first node that dials with this policy.
 pub fn answer_a_survey(cluster: &Cluster, name: &str, policy: &Value) -> SocketAddr {
@@ -84,19 +85,22 @@ impl Impostor {
     }
 }
 
-/// Answers a node that has dialled the address of `name`, and claims this topology.
+/// Answers a node that has dialled the address of `name`, and claims this topology. In a survey it
+/// claims this policy.
 pub fn answer(
     cluster: &Cluster,
     name: &str,
     socket: TcpStream,
     topology: &Topology,
+    policy: &Value,
 ) -> io::Result<()> {
     let tls = ServerConnection::new(cluster.peer_server_tls(cluster.node(name).unwrap()).unwrap());
     let mut stream = StreamOwned::new(tls.unwrap(), socket);
     let mut hello = [0; 30 + service::RELEASE.len()];
     stream.read_exact(&mut hello)?;
-    let introduction = postcard::to_stdvec(&(0_u64, Some(topology))).unwrap();
-    let length = (introduction.len() as u32).to_le_bytes();
-    stream.write_all(&[&hello[..], &length, &introduction].concat())?;
+    let is_survey = hello[4 + service::RELEASE.len()] == SURVEY;
+    let frame = if is_survey { policy.to_string().into_bytes() } else { introduction(topology) };
+    let length = (frame.len() as u32).to_le_bytes();
+    stream.write_all(&[&hello[..], &length, &frame].concat())?;
     io::copy(&mut stream, &mut io::sink()).map(drop)
 }

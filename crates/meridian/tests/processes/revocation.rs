@@ -135,16 +135,7 @@ fn a_node_with_an_empty_disk_takes_no_topology_from_a_revoked_nodes_key() {
     forged["version"] = json!(1000);
     let forged: Topology = serde_json::from_value(forged).unwrap();
     dir.succeed("certs revoke --node a1 --force --cluster lab.json");
-    let port = TcpListener::bind(&cluster.node("a1").unwrap().peer).unwrap();
-    port.set_nonblocking(true).unwrap();
-    let ((_until_the_end, end), stolen) = (mpsc::channel::<()>(), cluster.clone());
-    thread::spawn(move || {
-        while end.recv_timeout(Duration::from_millis(2)) == Err(RecvTimeoutError::Timeout) {
-            let Ok((socket, _)) = port.accept() else { continue };
-            let (cluster, forged) = (stolen.clone(), forged.clone());
-            thread::spawn(move || impostor::answer(&cluster, "a1", socket, &forged));
-        }
-    });
+    let _thief = listen_as_a1(&cluster, forged, json!({}));
 
     dir.succeed("lab wipe b3 --dir .");
     // Nobody can dial b3 and offer it the true topology first. Its own calls avoid the lab's relays.
@@ -158,6 +149,55 @@ fn a_node_with_an_empty_disk_takes_no_topology_from_a_revoked_nodes_key() {
         let status = https(&cluster, Caller::Operator, node, "GET /v1/status", &Value::Null);
         assert_eq!(status.unwrap().1["topology_version"], 1, "{node} has the thief's topology");
     }
+}
+
+#[test]
+fn a_node_with_an_empty_disk_asks_the_witness_before_it_takes_a_topology() {
+    expect_the_witness_to_expose_a1(|_, _| json!({}));
+}
+
+/// The only other data node that runs is b2, which has missed the revocation. `lie` may forge more of
+/// the topology, and returns the thief's policy.
+fn expect_the_witness_to_expose_a1(lie: impl FnOnce(&Cluster, &mut Value) -> Value) {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab replace b3 --dir .");
+    dir.succeed("lab up --dir .");
+    let cluster = dir.cluster();
+    let mut forged = json!(topology(&cluster));
+    forged["version"] = json!(1000);
+    let policy = lie(&cluster, &mut forged);
+    let kill = |node| drop(dir.succeed(&format!("lab kill {node} --dir .")));
+    ["a1", "b2"].into_iter().for_each(kill);
+    dir.succeed("certs revoke --node a1 --force --cluster lab.json");
+    ["a2", "a3", "b1"].into_iter().for_each(kill);
+    dir.succeed("lab wipe b3 --dir .");
+    isolate(&dir, "b2", &["a", "witness"]);
+    isolate(&dir, "b3", &["a", "b2", "witness"]);
+    dir.succeed("lab start b2 --dir .");
+    let ask = |node, request| https_once(&cluster, Caller::Operator, node, request, "");
+    until(|| ask("b2", "GET /livez").is_ok());
+
+    let _thief = listen_as_a1(&cluster, serde_json::from_value(forged).unwrap(), policy);
+    // Its own calls avoid the lab's relays.
+    let _b3 = dir.spawn("node --cluster lab.json --name b3");
+    until(|| ask("b3", "GET /livez").is_ok());
+    let status = https(&cluster, Caller::Operator, "b3", "GET /v1/status", &Value::Null);
+    assert_eq!(status.unwrap().1["topology_version"], 1, "b3 has the thief's topology");
+}
+
+/// Offers this topology and policy at a1's address, until the result is dropped.
+fn listen_as_a1(cluster: &Cluster, forged: Topology, policy: Value) -> mpsc::Sender<()> {
+    let port = TcpListener::bind(&cluster.node("a1").unwrap().peer).unwrap();
+    port.set_nonblocking(true).unwrap();
+    let ((until_the_end, end), stolen) = (mpsc::channel::<()>(), cluster.clone());
+    thread::spawn(move || {
+        while end.recv_timeout(Duration::from_millis(2)) == Err(RecvTimeoutError::Timeout) {
+            let Ok((socket, _)) = port.accept() else { continue };
+            let (cluster, forged, policy) = (stolen.clone(), forged.clone(), policy.clone());
+            thread::spawn(move || impostor::answer(&cluster, "a1", socket, &forged, &policy));
+        }
+    });
+    until_the_end
 }
 
 fn topology(cluster: &Cluster) -> Topology {
@@ -279,6 +319,23 @@ fn a_node_that_is_cut_off_gives_up_its_link_to_a_revoked_nodes_key() {
 }
 
 mod known_issues {
+    use config::Certificate;
+    use serde_json::json;
+
+    /// The two accusations cancel out, and b3 then asks only at the addresses that the thief gives.
+    #[test]
+    #[should_panic(expected = "b3 has the thief's topology")]
+    fn a_node_with_an_empty_disk_takes_no_topology_from_a_thief_who_accuses_the_witness() {
+        super::expect_the_witness_to_expose_a1(|cluster, forged| {
+            let mut machines = forged["machines"].as_object_mut().unwrap().values_mut();
+            let witness = machines.find(|it| it["name"] == "witness").unwrap();
+            witness["since"] = json!(2);
+            witness["address"] = json!({ "api": "127.0.0.1:1", "peer": "127.0.0.1:2" });
+            let serial = Certificate::load(&cluster.node("witness").unwrap().cert).unwrap().serial;
+            json!({ "revoked": { serial.to_string(): { "at_ms": 1, "by": "alice" } } })
+        });
+    }
+
     #[test]
     #[should_panic(expected = "b3 has taken the thief's policy")]
     fn a_node_of_the_site_that_holds_the_grant_gives_up_its_only_link_to_a_revoked_nodes_key() {

@@ -247,7 +247,7 @@ impl Host {
             return Ok(());
         }
         let routes = self.directory.topology().map(|it| self.directory.routes(&it));
-        let routes = routes.unwrap_or_else(|| self.directory.listed().collect());
+        let routes = routes.unwrap_or_else(|| self.directory.listed_with_witness());
         let majority = routes.len().div_ceil(2).max(2);
         let mut last = self.contact.survey.lock().unwrap_or_else(PoisonError::into_inner);
         last.take_if(|(at, _)| at.elapsed() >= SURVEY_KEPT_FOR);

@@ -115,6 +115,12 @@ impl PeerDirectory {
         others.map(|node| self.route(&node.name, &node.peer))
     }
 
+    /// The same, with the witness.
+    pub fn listed_with_witness(&self) -> Vec<(String, String)> {
+        let others = self.cluster.nodes.iter().filter(|node| node.name != self.me.name);
+        others.map(|node| self.route(&node.name, &node.peer)).collect()
+    }
+
     pub fn note_certificate(&self, certificate: Option<Certificate>) {
         if let Some(Certificate { identity: Identity::Node(name), serial, .. }) = certificate {
             self.holders.write().unwrap_or_else(PoisonError::into_inner).insert(serial, name);
