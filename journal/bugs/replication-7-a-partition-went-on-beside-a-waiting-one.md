@@ -1,6 +1,6 @@
 # replication-7: A partition went on with bad disks while another waited for the right ones
 
-**Status:** Fixed.
+**Status:** Partly fixed. The other partitions still go on if one replica of the waiting partition never stopped.
 
 ## How it showed
 After a power loss, some machines started on old or empty disks. One partition waited, and the others elected leaders. Mounting the right volumes would take away what those
@@ -22,3 +22,8 @@ settled anything. The status names the partition. The simulator's exception is d
 ## Cost
 After a power loss, no partition answers reads while another waits for a voter, a disk or a checkpoint. A machine that stays down
 delays every partition's poll by 130 ms, and not only those of its own partitions. Nothing was measured.
+
+## Review
+A second engineer read that one surviving replica that has rejoined makes `must_poll` false. Its partition then does not count as stalled, although it waits for the log
+that the witness knows of. `no_partition_goes_on_while_one_with_a_surviving_replica_waits` leaves b3 running, and failed in 8 of 10 runs with "a partition has gone on".
+It is expected to fail. It stops there, so it has not shown that mounting the right volumes then needs `meridian recover`. No fix was tried.
