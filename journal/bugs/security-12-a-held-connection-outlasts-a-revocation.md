@@ -1,6 +1,6 @@
 # security-12: A connection that a thief held open outlasted the revocation
 
-**Status:** Fixed.
+**Status:** Partly fixed. The node that fetches a checkpoint does not ask again about its source.
 
 ## How it showed
 A review of the fix of security-1 found it by reading. With a1's key, a test opened a state transfer to b3 and asked for nothing. It also began an exchange of
@@ -18,3 +18,8 @@ A request that came before the revocation is still answered in full.
 
 ## Cost
 A node without a leader may need up to 400 ms more for a request of a state transfer, and ends the transfer if it reaches no third node. Speed was not measured.
+
+## Review
+A second engineer read that only the serving side of a state transfer reads through `Wary`. `Host::dial` checks the source's certificate once, and `Peers::connect` returns
+a stream that knows only of the revocations that reach this node. So a thief who trickles a checkpoint to a node that is cut off could finish after `certs revoke`
+has succeeded. This was not run, and has neither a test nor a fix yet.
