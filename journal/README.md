@@ -154,6 +154,7 @@ These ten decisions explain the system, and are best read in this order.
 - [94 The disaster recovery drill](reports/94-recovery-drill.md)
 - [100 Speed before and after the safety work](reports/100-speed-after-the-safety-work.md)
 - [104 The benchmarks run by run, from the baseline to `c75a2ae`](reports/104-performance-run-by-run.md)
+- [124 What the fixes of the first review cost at the contract load](reports/124-cost-of-the-first-fixes.md)
 - [118 Drills and benchmarks of the epoch commit](reports/118-drills-and-benchmarks-of-the-epoch-commit.md)
 - [119 The old and the new commit on separate machines](reports/119-old-and-new-commit-on-separate-machines.md)
 
@@ -231,7 +232,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [membership-4](bugs/membership-4-commands-unsafe-to-repeat.md) | `machines add`, `replace` and `remove` were not safe to run again | Fixed |
 | [membership-5](bugs/membership-5-cloned-data-node-is-in-two-quorums.md) | A cloned data node and its original can be in different quorums | Partly fixed |
 | [membership-6](bugs/membership-6-reverted-node-stops-its-peers.md) | A reverted node made every peer that had restarted since its snapshot exit, and stay down | Fixed |
-| [membership-7](bugs/membership-7-topology-from-a-revoked-key.md) | A node with an empty disk took its topology from a revoked key, and passed it on | Fixed |
+| [membership-7](bugs/membership-7-topology-from-a-revoked-key.md) | A node with an empty disk took its topology from a revoked key, and passed it on | Partly fixed |
 | [membership-8](bugs/membership-8-witness-cloned-with-its-memory.md) | A witness that is cloned with its memory can give the other site the grant | Open |
 | [membership-9](bugs/membership-9-late-heartbeats-look-like-a-clone.md) | Late heartbeats made an ordinary restart look like a clone | Fixed |
 | [operations-1](bugs/operations-1-catching-up-destroys-the-only-consistent-copy.md) | A site that was catching up overwrote its only consistent copy, so losing the other site lost what both had saved | Fixed |
@@ -256,7 +257,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [replication-4](bugs/replication-4-recover-trusts-disks-seen-to-be-old.md) | `recover` said that nothing can be lost, although the disks proved that two were old | Fixed |
 | [replication-5](bugs/replication-5-reverted-machine-votes-at-once.md) | A virtual machine that was reverted with its memory voted at once, on its old disk | Partly fixed |
 | [replication-6](bugs/replication-6-the-side-without-the-witness-settled.md) | During a cut, the site that held the grant settled transfers although it reached no witness | Fixed |
-| [replication-7](bugs/replication-7-a-partition-went-on-beside-a-waiting-one.md) | A partition went on with bad disks while another waited for the right ones | Fixed |
+| [replication-7](bugs/replication-7-a-partition-went-on-beside-a-waiting-one.md) | A partition went on with bad disks while another waited for the right ones | Partly fixed |
 | [replication-8](bugs/replication-8-the-wrong-nodes-withdraw.md) | A node that returns with lost commits of a later term makes all the others withdraw | Open |
 | [replication-9](bugs/replication-9-recover-kept-the-lost-history.md) | A recovery kept a lost history in place of the one that had gone on | Partly fixed |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Partly fixed |
@@ -270,7 +271,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [security-9](bugs/security-9-bundle-writes-outside.md) | An edited install bundle wrote any file under /etc, as root | Fixed |
 | [security-10](bugs/security-10-expired-node-keeps-its-links.md) | A node whose certificate had expired kept its links to its peers | Fixed |
 | [security-11](bugs/security-11-a-revoked-key-vouches-for-itself.md) | A revoked key could vouch for itself at a node that was out of touch | Fixed |
-| [security-12](bugs/security-12-a-held-connection-outlasts-a-revocation.md) | A connection that a thief held open outlasted the revocation | Fixed |
+| [security-12](bugs/security-12-a-held-connection-outlasts-a-revocation.md) | A connection that a thief held open outlasted the revocation | Partly fixed |
 | [security-13](bugs/security-13-the-witness-uses-up-the-outages.md) | The witness's key could use up the numbers by which fallbacks are named | Fixed |
 | [security-15](bugs/security-15-idle-streams-keep-a-member-refused.md) | Idle streams could keep an honest member over its memory budget for ever | Fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
