@@ -149,6 +149,8 @@ pub struct ReplicaProbe {
     /// The voters, including the outgoing ones if the configuration is joint.
     pub voters: Vec<NodeId>,
     pub joint: bool,
+    /// The nodes that it would poll after a restart, which include those that have only just lost their votes.
+    pub possible_voters: NodeSet,
     /// Whether raft-rs counts other voters than those.
     pub miscounts: bool,
     /// The grant number in the newest committed `Close`.
@@ -228,6 +230,7 @@ impl Replicator {
             up: status.up,
             voters: status.voters.all().iter().collect(),
             joint: status.voters.is_joint(),
+            possible_voters: status.possible_voters,
             miscounts: self.replicas.get(group).is_some_and(|replica| {
                 let counts =
                     |node: NodeId| replica.raft.prs().conf().voters().contains(node.0.into());
