@@ -1,6 +1,7 @@
 //! One simulated machine: its disk, its clocks, and the node's process while that is running.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use node::disk::Done;
 use node::{CallId, Input, Node, Time};
@@ -33,8 +34,9 @@ pub struct Machine {
     /// The last drains and eviction that the machine heard of. They survive a restart.
     pub maintenance: Maintenance,
     /// The contents of the disks that were swapped for an old or an empty one. No system can
-    /// prevent that loss, so these still count towards P1 until the node has caught up.
-    pub lost: Vec<Contents>,
+    /// prevent that loss, so these still count towards P1 until the node has caught up. A machine
+    /// shares them with its clones.
+    pub lost: Vec<Rc<Contents>>,
 }
 
 pub struct Process {
@@ -100,7 +102,12 @@ impl Machine {
     }
 
     pub fn disks(&self) -> impl Iterator<Item = &Contents> {
-        [&self.disk.contents].into_iter().chain(&self.lost)
+        [&self.disk.contents].into_iter().chain(self.lost.iter().map(Rc::as_ref))
+    }
+
+    /// The same disks, for another machine of this node to count as lost.
+    pub fn disks_as_lost(&self) -> Vec<Rc<Contents>> {
+        [Rc::new(self.disk.contents.clone())].into_iter().chain(self.lost.clone()).collect()
     }
 }
 

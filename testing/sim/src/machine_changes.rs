@@ -254,7 +254,7 @@ impl World<'_> {
         let (old, view): (_, NodeView) =
             (mem::replace(self.machine_mut(node), blank), self.take_view(node));
         if goes && comes {
-            self.machine_mut(node).lost = old.disks().cloned().collect();
+            self.machine_mut(node).lost = old.disks_as_lost();
         }
         if goes {
             let reachable = self.setup.nodes.those(|other| self.network.connects(node, other));

@@ -8,6 +8,7 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::rc::Rc;
 use std::time::Duration;
 
 use node::{Input, Time};
@@ -63,7 +64,7 @@ impl World<'_> {
             backup: original.backup.clone(),
             volumes: original.volumes.clone(),
             maintenance: original.maintenance.clone(),
-            lost: original.disks().cloned().collect(),
+            lost: original.disks_as_lost(),
             ..blank
         };
         clone.wall_clock.lead_max_ms = original.wall_clock.lead_max_ms;
@@ -120,7 +121,10 @@ impl World<'_> {
         if let Some(Zombie { machine, .. }) = self.zombie.take() {
             let other = self.machine_mut(machine.id);
             if !other.lost.is_empty() || !cloned.is_empty() {
-                other.lost.extend(machine.disks().cloned());
+                // A clone has its original's lost disks already, and each round would double them.
+                let mut disks = machine.disks_as_lost();
+                disks.retain(|disk| !other.lost.iter().any(|it| Rc::ptr_eq(it, disk)));
+                other.lost.extend(disks);
             }
             other.disk.contents.metadata.is_earlier_copy |= !cloned.is_empty();
         }

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::rc::Rc;
 
 use recovery::{Roster, Step};
 use replication::{NodeId, Topology};
@@ -59,7 +60,7 @@ pub(super) struct Records {
     pub calls: Vec<Sent>,
     pub readers: Readers,
     /// Indexed by machine.
-    pub lost: Vec<Vec<Contents>>,
+    pub lost: Vec<Vec<Rc<Contents>>>,
 }
 
 impl Ledgers {
@@ -181,7 +182,7 @@ impl World<'_> {
             let (ledger, topology) = (self.ledgers.current, self.topology.clone());
             let machine = self.machine_mut(node);
             (machine.ledger, machine.topology) = (ledger, topology);
-            machine.lost.push(Contents::default());
+            machine.lost.push(Rc::default());
         }
     }
 

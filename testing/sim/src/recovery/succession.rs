@@ -97,7 +97,7 @@ impl World<'_> {
     /// ledger's commits still count as stored there.
     pub(super) fn note_conversion(&mut self, node: NodeId, plan: &Plan) {
         let disk = self.machine(node).disk.contents.clone();
-        self.within(self.ledger_of(node), |world| world.machine_mut(node).lost.push(disk));
+        self.within(self.ledger_of(node), |world| world.machine_mut(node).lost.push(disk.into()));
         if plan.ledger > self.ledgers.current {
             self.move_on_to(plan.ledger);
         }
@@ -295,8 +295,9 @@ impl World<'_> {
             }
             disk
         };
-        let lost =
-            |node| (survivors | W).has(node).then(|| placeholder(node)).into_iter().collect();
+        let lost = |node| {
+            (survivors | W).has(node).then(|| placeholder(node).into()).into_iter().collect()
+        };
         let records = Records {
             invariants,
             nodes: topology.nodes().collect(),
