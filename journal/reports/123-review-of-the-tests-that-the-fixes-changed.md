@@ -88,4 +88,17 @@ One failed. `a_revocation_that_would_stop_the_ledger_needs_force` raced with the
 | `two_nodes_that_are_cut_off_together_give_up_their_links_to_a_revoked_nodes_key` | It is expected to fail, and a stall can defeat the attack. It tries three times |
 | `test_the_same_run_catches_a_log_that_is_not_fsynced` | It needs a wrong answer. If the kills are far enough apart that a disk is seen to be old, the cluster waits instead. We only read this one |
 
-We read the Python, Java and fault-disk tests, and did not run them. Our own changes need another reader.
+We read the Python, Java and fault-disk tests, and did not run them.
+
+## Later changes
+
+Other readers checked the changes that came after this review, and those that it made itself.
+
+| Change | Verdict |
+|---|---|
+| The tests that this review restored | As strict, or stricter |
+| Both outside checkers let some partitions read during a wait | Weaker, and it hid a real bug. It was taken out again |
+| `recovery_keeps_a_last_entry_that_the_lost_site_took_over` cuts the link once the entry is logged, and not after a fixed time | Its setup failed with seed 7. The seeds and checks are unchanged |
+| `replay_of_a_recovery_after_a_move_gives_the_same_voters` waits 300 ms before its forced election | Its setup failed with seed 16, because the leader was still appending. As strict, although waiting for a state would be better |
+| A random power loss starts a node that has only just lost its vote | Seed 6271 demanded service while the ledger rightly waited for that node |
+| A cloned machine shares its original's lost disks | They doubled with each clone, so seed 6195 ran for minutes. The same disks count |
