@@ -100,5 +100,5 @@ Other readers checked the changes that came after this review, and those that it
 | Both outside checkers let some partitions read during a wait | Weaker, and it hid a real bug. It was taken out again |
 | `recovery_keeps_a_last_entry_that_the_lost_site_took_over` cuts the link once the entry is logged, and not after a fixed time | Its setup failed with seed 7. The seeds and checks are unchanged |
 | `replay_of_a_recovery_after_a_move_gives_the_same_voters` waits 300 ms before its forced election | Its setup failed with seed 16, because the leader was still appending. As strict, although waiting for a state would be better |
-| A random power loss starts a node that has only just lost its vote | Seed 6271 demanded service while the ledger rightly waited for that node |
+| A random power loss first waits until a node that has lost its vote is no longer polled | Seed 6271 demanded service while the ledger rightly waited for that node. A first version started the node instead, which the reader found weaker |
 | A cloned machine shares its original's lost disks | They doubled with each clone, so seed 6195 ran for minutes. The same disks count |
