@@ -29,7 +29,7 @@ needs_rust() {
 }
 
 test_rust() {
-  cargo test --workspace --locked
+  cargo test --workspace --locked --no-fail-fast
 }
 
 needs_python() {

@@ -41,20 +41,18 @@ impl Process {
     /// A shell waits for a line from the parent, and then becomes the program, with the same
     /// process ID. If the parent dies first, the pipe closes and the shell exits. Only the program
     /// and arguments of `command` are used.
+    ///
+    /// The process leads a group of its own. Linux may send SIGHUP to a whole group when one member
+    /// exits while another is stopped, so in a shared group one machine's end could kill the rest.
     pub fn spawn_recorded(
         command: &Command,
         dir: &Path,
-        group: i32,
         log: &Path,
         record: impl FnOnce(&Self) -> Result<()>,
     ) -> Result<Self> {
         let mut shell = Command::new("/bin/sh");
         shell.args(["-c", r#"read -r line && exec "$0" "$@" </dev/null"#]);
-        shell
-            .arg(command.get_program())
-            .args(command.get_args())
-            .current_dir(dir)
-            .process_group(group);
+        shell.arg(command.get_program()).args(command.get_args()).current_dir(dir).process_group(0);
         let (input, mut pipe) = io::pipe()?;
         let process = Self::spawn_with_input(&mut shell, input.into(), log)?;
         record(&process)?;
@@ -140,7 +138,7 @@ mod tests {
             };
             let (dir, log) = (directory.path(), directory.path().join("log"));
             let spawned =
-                Process::spawn_recorded(Command::new("touch").arg("it ran"), dir, 0, &log, record);
+                Process::spawn_recorded(Command::new("touch").arg("it ran"), dir, &log, record);
             process.unwrap().await_exit().unwrap();
             assert_eq!([spawned.is_ok(), dir.join("it ran").exists()], [is_recorded; 2]);
         }

@@ -115,7 +115,7 @@ pub fn run_watchdog(directory: &Path, remove: bool) -> Result<()> {
     if let Err(error) = stopped.and(removed.map_err(Into::into)) {
         let _ = writeln!(io::stderr(), "cannot clean up {}: {error:#}", directory.display());
     }
-    // The owner may have died between starting a process and recording it. Such a process is in our
+    // The commands that the owner started are not recorded in the lab's state, but are in our
     // process group.
     Ok(kill_current_process_group(Signal::KILL)?)
 }

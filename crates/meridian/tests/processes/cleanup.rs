@@ -1,9 +1,10 @@
-//! Tests that a command that creates a temporary lab leaves nothing behind, however it ends.
+//! Tests that a command that creates a temporary lab leaves nothing behind, however it ends, and
+//! that the end of one machine takes no other with it.
 
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, getpgid, kill_process};
 
 use crate::harness::{LIGHT_LOAD, TIMEOUT, TestDir};
 
@@ -36,5 +37,16 @@ fn a_benchmark_that_is_killed_outright_is_cleaned_up_after() {
     while !leftovers(&dir).is_empty() {
         assert!(killed.elapsed() < TIMEOUT, "{:?}", leftovers(&dir));
         thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Linux can send SIGHUP to a whole process group when one member exits while another is stopped.
+/// In a shared group, killing one machine could therefore kill the paused ones, and the relay.
+#[test]
+fn no_two_machines_of_a_lab_share_a_process_group() {
+    let dir = TestDir::with_lab();
+    for node in dir.cluster().nodes {
+        let pid = Pid::from_raw(node.pid.unwrap() as i32);
+        assert_eq!(getpgid(pid).ok(), pid, "{} does not lead its own group", node.name);
     }
 }
