@@ -2,8 +2,9 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use crate::Figures;
+use crate::figures::ms;
 use crate::overload::SurgeFigures;
+use crate::{Figures, LATENCY_LIMIT};
 
 impl Display for Figures {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
@@ -17,7 +18,28 @@ impl Display for Figures {
         }
         self.missed.iter().try_for_each(|words| writeln!(out, "MISSED   {words}"))?;
         self.failures.iter().try_for_each(|words| writeln!(out, "FAILED   {words}"))?;
-        write!(out, "{}", if self.passed() { "Passed." } else { "Did not pass." })
+        let times = [self.p50_ms, self.p99_ms, self.p999_ms, self.max_ms];
+        // A run with a fault has limits of its own.
+        let slow = too_slow(times).filter(|_| self.fault.is_none());
+        write!(out, "{}", conclusion(self.passed(), slow))
+    }
+}
+
+/// Says how many transfers missed the limit on latency, given p50, p99, p99.9 and the maximum.
+fn too_slow(times: [Option<f64>; 4]) -> Option<&'static str> {
+    let shares = ["half", "1%", "0.1%", "one"];
+    let is_late = |time: Option<f64>| time.is_some_and(|time| time >= ms(LATENCY_LIMIT));
+    times.into_iter().zip(shares).find_map(|(time, share)| is_late(time).then_some(share))
+}
+
+fn conclusion(passed: bool, slow: Option<&str>) -> String {
+    let missed =
+        |share| format!("MISSED the 20 ms: at least {share} of the transfers took longer.");
+    match (passed, slow.map(missed)) {
+        (true, None) => "Passed.".to_owned(),
+        (true, Some(missed)) => format!("Passed its checks, but {missed}"),
+        (false, None) => "Did not pass.".to_owned(),
+        (false, Some(missed)) => format!("Did not pass, and {missed}"),
     }
 }
 
@@ -168,4 +190,20 @@ impl Figures {
 
 pub(crate) fn millis(time: Option<f64>) -> String {
     time.map_or("-".to_owned(), |time| format!("{time:.1} ms"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_says_so_if_even_one_transfer_missed_the_limit() {
+        let says = |times: [f64; 4]| conclusion(true, too_slow(times.map(Some)));
+        assert_eq!(says([6.0, 9.0, 13.0, 19.9]), "Passed.");
+        let missed = "Passed its checks, but MISSED the 20 ms: at least";
+        let one = format!("{missed} one of the transfers took longer.");
+        assert_eq!(says([6.0, 9.0, 13.0, 20.1]), one);
+        let many = format!("{missed} 1% of the transfers took longer.");
+        assert_eq!(says([6.0, 21.0, 30.0, 40.0]), many);
+    }
 }
