@@ -1,0 +1,20 @@
+# security-19: A false witness can make a recovery give up acknowledged transfers
+
+**Status:** Open. The verdict warns of the loss.
+
+## How it showed
+A review of security-2 found it by reading. Site A is lost, and site B has last entries that it does not yet know to be committed. A witness whose disk says that their term ended
+earlier makes the recovery cut them off. Entries that a survivor knows to be committed are safe.
+
+## Cause
+Since promises-4, a recovery believes the ends of terms that the witness has stored. Nothing proves that a leader sent them.
+
+## Fix
+None yet. Ignoring the ends would bring promises-4 back. Checking them against the grant gains nothing, because the record of the grant is the witness's too. The leaders would have to
+sign them, and the core signs nothing. An operator who doubts the witness can recover with an empty one, which keeps those entries.
+
+## Tests
+`known_issues::a_false_witness_cannot_shorten_a_recovery`, in the `recovery` crate, is expected to fail. It also checks the warning.
+
+## Cost
+None.
