@@ -14,18 +14,15 @@ counts a node that is down as using any certificate that was issued to it, also 
 
 A first version counted machines instead of each partition's voters, and saw neither a node that was down nor a direct request.
 
-A node knows only the certificates that it has been shown since it started. So a direct request can still revoke that of a node which has been down all that time.
-That stops nothing that is serving, but it can prolong an outage.
+A node knew only the certificates that it had been shown since it started, so a direct request could still revoke that of a node which was down, or one that a peer had
+installed since their link was made. A node's serial number now ends in a checksum of its other bits and the node's name, so any node can tell whose it is.
+Certificates that were issued earlier have none until they are rotated.
 
 Together with the fix of security-1, the command could at first fail as unable to run, instead of giving its reason, because nodes that are out of touch do not tell
 their policies. That made the test below fail now and then. The command now treats them as nodes that do not answer, and the test waits for that state.
 
 ## Tests
-`a_revocation_that_would_stop_the_ledger_needs_force` failed on the first version, which accepted the direct request. In the reproduction, the command exits with 1 and the ledger serves.
+`a_revocation_that_would_stop_the_ledger_needs_force` failed on the first version, which accepted the direct request. Without the checksum, it got 200 for certificates that nobody had seen. In the reproduction, the command exits with 1 and the ledger serves.
 
 ## Cost
-Shutting out stolen keys may need `--force`. An amendment has the new field `force`.
-
-## Review
-A second engineer ran the test on the first version, and it failed because the direct request got 200. By reading, the gap in direct requests is wider than said above: a node
-also does not know the certificate that a peer has installed since their link was made. Revoking that one shuts the peer out at its next connection. The command sees both cases.
+Shutting out stolen keys may need `--force`. An amendment has the new field `force`. A node's serial number has 94 random bits, and not 126.

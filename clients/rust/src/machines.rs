@@ -8,7 +8,7 @@ use config::Cluster;
 use service::{Caller, Status};
 
 #[cfg(feature = "authority")]
-pub use self::changes::{add, remove, replace};
+pub use self::changes::{Changed, add, remove, replace};
 use crate::{LedgerChanged, NoAnswer, status};
 
 /// The reason why a request about the machines failed.

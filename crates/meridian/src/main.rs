@@ -13,6 +13,7 @@ mod memory;
 mod policy;
 mod progress;
 mod report;
+mod revocation;
 mod runtime;
 
 use clap::Parser;

@@ -2,16 +2,17 @@
 
 use std::time::UNIX_EPOCH;
 
-use anyhow::Result;
-use client::machines::{self, MachinesError};
-use config::{Cluster, Node, NodePlan, Site};
-use serde_json::json;
+use anyhow::{Context, Result};
+use client::machines::{self, Changed, MachinesError};
+use config::{Cluster, Node, NodePlan, Serial, Site};
+use serde_json::{Value, json};
 use service::{NodeStatus, Status};
 
 use super::init::{Machine, machine};
 use crate::arguments::{CallerArgs, ClusterArgs};
 use crate::progress::Progress;
 use crate::report::Report;
+use crate::revocation::{self, Patience};
 use crate::runtime::block_on;
 
 const EXAMPLE: &str = "\
@@ -26,7 +27,9 @@ Example:
 
 /// Replace, add and remove machines while the cluster is running
 ///
-/// If the cluster refuses a change, nothing is changed and the exit status is 1.
+/// If the cluster refuses a change, nothing is changed and the exit status is 1. It is also 1 if the
+/// change is made, but a node has neither saved the revocation of the old machine's certificate nor is
+/// named with --stopped.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
@@ -76,6 +79,8 @@ enum Action {
         /// The node's name, such as a1
         name: String,
         #[command(flatten)]
+        patience: Patience,
+        #[command(flatten)]
         cluster: ClusterArgs,
     },
     /// Update the cluster file with the cluster's current machines. Members may run this too
@@ -101,6 +106,8 @@ struct NewMachine {
     #[arg(long, value_name = "MACHINE", value_parser = machine)]
     at: Machine,
     #[command(flatten)]
+    patience: Patience,
+    #[command(flatten)]
     cluster: ClusterArgs,
 }
 
@@ -110,43 +117,77 @@ pub fn run(Args { action }: Args) -> Result<Report> {
             Ok(Report::new(&json!({ "refused": why }), format!("Refused: {why}.")).answer(false))
         }
         Err(MachinesError::Files(error)) => Err(error.into()),
-        report => Ok(report?),
+        done => done?.finish(),
     }
 }
 
-async fn act(action: Action) -> Result<Report, MachinesError> {
+/// What a command has done, and the revocation that it must still see succeed.
+struct Done {
+    json: Value,
+    text: String,
+    revocation: Option<(Cluster, Vec<Serial>, Patience)>,
+}
+
+impl Done {
+    fn new(json: Value, text: String) -> Self {
+        Self { json, text, revocation: None }
+    }
+
+    fn revoking(
+        self,
+        cluster: Cluster,
+        Changed { revoked, .. }: Changed,
+        patience: Patience,
+    ) -> Self {
+        Self { revocation: (!revoked.is_empty()).then_some((cluster, revoked, patience)), ..self }
+    }
+
+    fn finish(self) -> Result<Report> {
+        let Self { mut json, mut text, revocation } = self;
+        let Some((cluster, serials, patience)) = revocation else {
+            return Ok(Report::new(&json, text));
+        };
+        let outcome = revocation::revoke(&cluster, serials, true, &patience).context(
+            "the change is made, but the old certificate may not be revoked; run this again",
+        )?;
+        json["revocation"] = outcome.json;
+        text += &format!("\nThe old machine's certificate is revoked. {}", outcome.text);
+        if !outcome.has_succeeded {
+            text += " The change of machines itself is done, so leave out any --again.";
+        }
+        Ok(Report::new(&json, text).answer(outcome.has_succeeded))
+    }
+}
+
+async fn act(action: Action) -> Result<Done, MachinesError> {
     match action {
         Action::List(QueryArgs { caller, cluster }) => list(cluster.load()?, &caller).await,
         Action::Replace { new_machine, for_recovery: true, .. } => {
             replace_for_recovery(new_machine)
         }
-        Action::Replace { new_machine: NewMachine { name, at, cluster }, again, .. } => {
+        Action::Replace {
+            new_machine: NewMachine { name, at, patience, cluster }, again, ..
+        } => {
             let mut cluster = cluster.load()?;
-            if !machines::replace(&mut cluster, &name, at.api, at.peer, again).await? {
-                let done = "was already replaced by the machine at this address, which keeps \
-                    its place. If that machine has failed too, repeat this with --again";
-                return Ok(next_steps(&cluster, cluster.node(&name)?, done));
-            }
-            Ok(next_steps(
-                &cluster,
-                cluster.node(&name)?,
-                "is replaced, and the cluster now rejects the old machine",
-            ))
+            let changed = machines::replace(&mut cluster, &name, at.api, at.peer, again).await?;
+            let done = if changed.is_repetition {
+                "was already replaced by the machine at this address, which keeps its place. If \
+                that machine has failed too, repeat this with --again"
+            } else {
+                "is replaced, and the cluster now rejects the old machine"
+            };
+            Ok(next_steps(&cluster, cluster.node(&name)?, done)
+                .revoking(cluster, changed, patience))
         }
-        Action::Add { new_machine: NewMachine { name, at, cluster }, site } => {
+        Action::Add { new_machine: NewMachine { name, at, patience, cluster }, site } => {
             let mut cluster = cluster.load()?;
-            machines::add(
-                &mut cluster,
-                NodePlan { name: name.clone(), site, api: at.api, peer: at.peer },
-            )
-            .await?;
-            Ok(next_steps(
-                &cluster,
-                cluster.node(&name)?,
-                "is added, and gets its partitions once it runs",
-            ))
+            let plan = NodePlan { name: name.clone(), site, api: at.api, peer: at.peer };
+            let changed = machines::add(&mut cluster, plan).await?;
+            let done = "is added, and gets its partitions once it runs";
+            Ok(next_steps(&cluster, cluster.node(&name)?, done)
+                .revoking(cluster, changed, patience))
         }
-        Action::Remove { name, cluster } => {
+        Action::Remove { name, patience, cluster } => {
             let (mut cluster, progress) = (cluster.load()?, Progress::start());
             let show = |status: &Status| {
                 let left = held_by(status, &name).len();
@@ -155,15 +196,13 @@ async fn act(action: Action) -> Result<Report, MachinesError> {
                     status.waiting_for.join("; ")
                 ));
             };
-            machines::remove(&mut cluster, &name, show).await?;
+            let changed = machines::remove(&mut cluster, &name, show).await?;
             let text = format!(
                 "{name} is removed, and its process will exit by itself. {}",
                 rewritten(&cluster)
             );
-            Ok(Report::new(
-                &json!({ "removed": name, "topology_version": cluster.topology_version }),
-                text,
-            ))
+            let json = json!({ "removed": name, "topology_version": cluster.topology_version });
+            Ok(Done::new(json, text).revoking(cluster, changed, patience))
         }
         Action::Refresh(QueryArgs { caller, cluster }) => {
             let mut cluster = cluster.load()?;
@@ -184,14 +223,14 @@ async fn act(action: Action) -> Result<Report, MachinesError> {
                     cluster.file.display()
                 );
             }
-            Ok(Report::new(&json, text))
+            Ok(Done::new(json, text))
         }
     }
 }
 
 fn replace_for_recovery(
-    NewMachine { name, at, cluster }: NewMachine,
-) -> Result<Report, MachinesError> {
+    NewMachine { name, at, cluster, .. }: NewMachine,
+) -> Result<Done, MachinesError> {
     let mut cluster = cluster.load()?;
     let earlier = cluster.file_of_earlier_topology(cluster.latest_version());
     let plan = NodePlan { name: name.clone(), site: Site::Witness, api: at.api, peer: at.peer };
@@ -210,10 +249,10 @@ If you do not recover after all, put {} back as {file}.",
         earlier.display(),
         file = cluster.file.display(),
     );
-    Ok(Report::new(&json!({ "node": node, "topology_version": cluster.topology_version }), text))
+    Ok(Done::new(json!({ "node": node, "topology_version": cluster.topology_version }), text))
 }
 
-fn next_steps(cluster: &Cluster, node: &Node, done: &str) -> Report {
+fn next_steps(cluster: &Cluster, node: &Node, done: &str) -> Done {
     let text = format!(
         "\
 {name} {done}. {}
@@ -225,7 +264,7 @@ Next, start it at {}, with an empty data directory:
         node.api,
         name = node.name,
     );
-    Report::new(&json!({ "node": node, "topology_version": cluster.topology_version }), text)
+    Done::new(json!({ "node": node, "topology_version": cluster.topology_version }), text)
 }
 
 fn rewritten(cluster: &Cluster) -> String {
@@ -235,7 +274,7 @@ fn rewritten(cluster: &Cluster) -> String {
     )
 }
 
-async fn list(mut cluster: Cluster, caller: &CallerArgs) -> Result<Report, MachinesError> {
+async fn list(mut cluster: Cluster, caller: &CallerArgs) -> Result<Done, MachinesError> {
     let in_file = cluster.nodes.clone();
     let status = machines::survey(&mut cluster, caller.caller()).await?;
     let (mut json, mut text) = (
@@ -258,8 +297,8 @@ async fn list(mut cluster: Cluster, caller: &CallerArgs) -> Result<Report, Machi
         text += "The cluster file is out of date: `meridian machines refresh` rewrites it.\n";
     }
     let Status { topology_version, waiting_for, .. } = status;
-    Ok(Report::new(
-        &json!({ "topology_version": topology_version, "machines": json, "waiting_for": waiting_for }),
+    Ok(Done::new(
+        json!({ "topology_version": topology_version, "machines": json, "waiting_for": waiting_for }),
         text,
     ))
 }

@@ -4,7 +4,7 @@
 use std::{fs, thread};
 
 use client::Endpoint;
-use config::{Certificate, Cluster};
+use config::{Certificate, Cluster, Identity};
 use serde_json::{Value, json};
 use service::{Caller, Status};
 
@@ -160,8 +160,22 @@ fn a_revocation_that_would_stop_the_ledger_needs_force() {
     is_refused(&format!("{voters} --superseded"));
 
     dir.succeed("lab up --dir .");
+    // Nobody has seen these certificates, which the nodes may be about to present.
+    let unseen = ["a1", "a2", "b1", "b2"].map(|name| Identity::Node(name.to_owned()));
+    let mut offline = Cluster { file: dir.path().join("offline.json"), ..dir.cluster() };
+    for node in &mut offline.nodes {
+        (node.cert, node.key) =
+            (node.cert.with_extension("next"), node.key.with_extension("next-key"));
+    }
+    offline.issue(&unseen.clone().into(), 1).unwrap();
+    let unseen =
+        unseen.map(|it| Certificate::load(&offline.files_of(&it).unwrap().cert).unwrap().serial);
+    let (status, _) =
+        https(&cluster, Caller::Operator, "a3", "POST /v1/policy", &json!({ "revoke": unseen }))
+            .unwrap();
+    assert_eq!(status, 409);
     let revoked = || dir.succeed("certs list --cluster lab.json").to_string().contains("at_ms");
     assert!(!revoked());
-    dir.spawn(&format!("certs revoke {voters} --force --cluster lab.json")).finish();
+    dir.spawn(&format!("certs revoke {voters} --force --timeout 0 --cluster lab.json")).finish();
     assert!(revoked());
 }

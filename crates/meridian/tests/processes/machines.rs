@@ -165,7 +165,15 @@ fn a_change_that_is_run_again_finishes_its_work_and_undoes_nothing() {
     ask(&dir, &format!("machines add a4 --site a --at {}", at("a4")));
     assert!(serial("a4") == a4 && !is_revoked(a4), "a4 is locked out");
     let replace = format!("machines replace b3 --at {}", at("b3"));
-    assert_eq!(ask(&dir, &replace)["node"]["since"], since, "the new b3 is replaced too");
+    // The old b3's key could deceive a4, unless the operator knows that a4 is stopped.
+    until(|| {
+        let (exit, report) =
+            dir.spawn(&format!("{replace} --timeout 0 --cluster lab.json")).finish();
+        assert_ne!(exit, Some(0), "{report}");
+        report["revocation"]["waiting_for"] == json!(["a4"])
+    });
+    let repeated = ask(&dir, &format!("{replace} --stopped a4"));
+    assert_eq!(repeated["node"]["since"], since, "the new b3 is replaced too");
     assert!(serial("b3") == b3 && !is_revoked(b3));
     dir.succeed("lab start a4 --dir .");
     assert_ne!(ask(&dir, &format!("{replace} --again"))["node"]["since"], since);
@@ -180,7 +188,13 @@ fn a_change_that_is_run_again_finishes_its_work_and_undoes_nothing() {
     };
     until(|| dir.cluster().nodes.iter().any(accepts));
     until(|| ask(&dir, "machines refresh").is_object() && dir.cluster().node("a3").is_err());
-    until(|| dir.spawn("machines remove a3 --cluster lab.json").finish().0 == Some(0));
+    until(|| {
+        let (exit, report) =
+            dir.spawn("machines remove a3 --timeout 0 --cluster lab.json").finish();
+        assert_ne!(exit, Some(0), "{report}");
+        report["revocation"]["waiting_for"] == json!(["b3"])
+    });
+    ask(&dir, "machines remove a3 --stopped b3");
     assert!(is_revoked(a3));
     dir.refuse("machines remove a9 --cluster lab.json", "no node named");
 }

@@ -319,7 +319,7 @@ fn a_site_and_the_witness_are_lost_together_and_a_new_witness_at_another_address
     assert!(verdict.contains("may have served alone") && refusal.contains(verdict), "{verdict}");
     assert_eq!(machines.succeed(RECOVER)["grant"], "b");
     assert_eq!(machines.pay(0)["replayed"], true);
-    machines.succeed("certs revoke --node witness --superseded");
+    machines.succeed("certs revoke --node witness --superseded --stopped a1,a2,a3");
 
     // The lost machines return as they were. Site B loses power, and the new witness its disk.
     machines.systemctl("start", &["old", "a1", "a2", "a3"]);

@@ -1,8 +1,9 @@
 //! Tests that a revocation that has succeeded holds at a node that has missed it, and that a peer's
 //! certificate does not outlive its expiry.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::process::Command;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, SystemTime};
 use std::{fs, thread};
@@ -14,6 +15,7 @@ use rustls::{ClientConnection, StreamOwned};
 use serde_json::{Value, json};
 use service::Caller;
 
+use crate::fake::{Behaviour, World};
 use crate::harness::{TIMEOUT, TestDir, https, https_once, member, until};
 use crate::impostor::{self, COPY, GOSSIP, Impostor, MESSAGES};
 
@@ -43,15 +45,31 @@ fn hide(dir: &TestDir, nodes: &[&str]) {
     fs::write(dir.path().join("partial.json"), file).unwrap();
 }
 
-/// An HTTP/1.1 connection to a1 whose handshake is over.
-fn open(cluster: &Cluster, caller: Caller) -> StreamOwned<ClientConnection, TcpStream> {
-    let address: SocketAddr = cluster.node("a1").unwrap().api.parse().unwrap();
+/// Repeats an attempt that a node refuses while it is out of touch, as it may be on a busy machine.
+#[track_caller]
+fn persist<T>(mut attempt: impl FnMut() -> io::Result<T>) -> T {
+    let mut result = None;
+    until(|| {
+        result = attempt().ok();
+        result.is_some()
+    });
+    result.unwrap()
+}
+
+/// An HTTP/1.1 connection on which the node has answered, and so has admitted the caller.
+fn open(cluster: &Cluster, caller: Caller, node: &str) -> StreamOwned<ClientConnection, TcpStream> {
+    let address: SocketAddr = cluster.node(node).unwrap().api.parse().unwrap();
     let mut config = (*cluster.api_client_tls(caller).unwrap()).clone();
     config.alpn_protocols.clear();
     let tls = ClientConnection::new(config.into(), address.ip().into()).unwrap();
     let mut stream = StreamOwned::new(tls, TcpStream::connect(address).unwrap());
     stream.sock.set_read_timeout(Some(TIMEOUT)).unwrap();
-    stream.flush().unwrap();
+    write!(stream, "HEAD /livez HTTP/1.1\r\nhost: {node}\r\n\r\n").unwrap();
+    BufReader::new(&mut stream)
+        .lines()
+        .find(|line| line.as_ref().unwrap().is_empty())
+        .unwrap()
+        .unwrap();
     stream
 }
 
@@ -62,11 +80,18 @@ fn a_leader_that_slept_through_a_revocation_does_nothing_for_the_thief_and_shows
     dir.succeed(&format!("certs issue --member {owner} --cluster lab.json"));
     let (thief, bank) = (mallory(&dir), member(owner.parse().unwrap()));
     let ask = |caller, request, body: &str| {
-        https(&dir.cluster(), caller, "a2", request, &body.parse().unwrap_or_default()).unwrap()
+        https(&dir.cluster(), caller, "b3", request, &body.parse().unwrap_or_default()).unwrap()
     };
     assert_eq!(ask(bank, "POST /v1/transfers", TRANSFER).0, 200);
     let before = ask(Caller::Operator, "GET /v1/accounts/1", "").1;
     let another = TRANSFER.replace("5a0c", "6b1d");
+    let leader = persist(|| {
+        let status = ask(Caller::Operator, "GET /v1/status", "").1;
+        status["partitions"][0]["leader"]
+            .as_str()
+            .map(str::to_owned)
+            .ok_or(ErrorKind::NotFound.into())
+    });
     let mut requests = [
         (bank, "POST /v1/transfers", &another[..]),
         (bank, "POST /v1/transfers", TRANSFER),
@@ -75,16 +100,17 @@ fn a_leader_that_slept_through_a_revocation_does_nothing_for_the_thief_and_shows
         (Caller::Operator, "GET /v1/policy", ""),
         (Caller::Operator, RECORDS, ""),
     ]
-    .map(|(caller, request, body)| (open(&thief, caller), request, body));
+    .map(|(caller, request, body)| (open(&thief, caller, &leader), request, body));
 
-    dir.succeed("lab pause a1 --dir .");
-    isolate(&dir, "a1", &["a2", "a3", "b", "witness"]);
+    dir.succeed(&format!("lab pause {leader} --dir ."));
+    let others = thief.nodes.iter().map(|node| &node.name[..]).filter(|name| *name != leader);
+    isolate(&dir, &leader, &others.collect::<Vec<_>>());
     dir.succeed(&format!("certs revoke --member {owner} --operator mallory --cluster lab.json"));
     for (stream, request, body) in &mut requests {
         let head = format!("host: a1\r\nconnection: close\r\ncontent-length: {}", body.len());
         write!(stream, "{request} HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
     }
-    dir.succeed("lab resume a1 --dir .");
+    dir.succeed(&format!("lab resume {leader} --dir ."));
     for (stream, request, _) in requests {
         let answer = io::read_to_string(stream).unwrap_or_default();
         assert!(answer.is_empty() || answer.starts_with("HTTP/1.1 503"), "{request}: {answer}");
@@ -92,7 +118,7 @@ fn a_leader_that_slept_through_a_revocation_does_nothing_for_the_thief_and_shows
     }
 
     dir.succeed("lab heal --dir .");
-    until(|| https_once(&thief, bank, "a1", "GET /livez", "").is_ok_and(|it| it.0 == 401));
+    until(|| https_once(&thief, bank, &leader, "GET /livez", "").is_ok_and(|it| it.0 == 401));
     assert_eq!(ask(Caller::Operator, "GET /v1/accounts/1", "").1, before);
     assert_eq!(ask(Caller::Operator, "GET /v1/policy", "").1["limits"], json!({}));
 }
@@ -102,18 +128,17 @@ fn a_node_that_starts_alone_does_not_trust_a_revoked_nodes_key() {
     let dir = TestDir::with_lab();
     let cluster = dir.cluster();
     dir.succeed("lab kill b3 --dir .");
-    dir.succeed("certs revoke --node a3 --cluster lab.json");
+    dir.succeed("certs revoke --node a3 --force --stopped b3 --cluster lab.json");
     isolate(&dir, "b3", &["a", "b1", "b2", "witness"]);
     dir.succeed("lab start b3 --dir .");
 
-    let connect = |purpose| Impostor::connect(&cluster, "a3", "b3", purpose);
-    until(|| connect(GOSSIP).is_ok());
+    let connect = |purpose| persist(|| Impostor::connect(&cluster, "a3", "b3", purpose));
     let operator = Certificate::load(&cluster.operator.cert).unwrap().serial;
     let news = json!({ "revoked": { operator.to_string(): { "at_ms": 1, "by": "alice" } } });
-    let exchange = connect(GOSSIP).unwrap().introduce(Topology::clone, &news);
+    let exchange = connect(GOSSIP).introduce(Topology::clone, &news);
     assert!(exchange.is_err(), "b3 has taken the thief's policy");
     // A node that accepts a state transfer waits for its request for twice as long as this.
-    let Impostor(mut copy) = connect(COPY).unwrap();
+    let Impostor(mut copy) = connect(COPY);
     copy.sock.set_read_timeout(Some(TIMEOUT / 4)).unwrap();
     assert!(!copy.read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock));
 
@@ -130,8 +155,7 @@ fn a_node_with_an_empty_disk_takes_no_topology_from_a_revoked_nodes_key() {
     dir.succeed("lab up --dir .");
     let cluster = dir.cluster();
     dir.succeed("lab kill a1 --dir .");
-    let mut link = Impostor::connect(&cluster, "a1", "a2", GOSSIP).unwrap();
-    let mut forged = json!(link.introduce(Topology::clone, &json!({})).unwrap());
+    let mut forged = json!(topology(&cluster));
     forged["version"] = json!(1000);
     let forged: Topology = serde_json::from_value(forged).unwrap();
     dir.succeed("certs revoke --node a1 --force --cluster lab.json");
@@ -151,43 +175,90 @@ fn a_node_with_an_empty_disk_takes_no_topology_from_a_revoked_nodes_key() {
     }
 }
 
-#[test]
-fn a_node_with_an_empty_disk_asks_the_witness_before_it_takes_a_topology() {
-    expect_the_witness_to_expose_a1(|_, _| json!({}));
-}
-
-/// The only other data node that runs is b2, which has missed the revocation. `lie` may forge more of
-/// the topology, and returns the thief's policy.
-fn expect_the_witness_to_expose_a1(lie: impl FnOnce(&Cluster, &mut Value) -> Value) {
+/// b3 is a new machine with an empty disk. The only other data node that runs is b2, which was stopped
+/// while a1's key was revoked. Returns a forged topology, too.
+fn with_only_the_witness_informed() -> (TestDir, Value) {
     let dir = TestDir::with_lab();
     dir.succeed("lab replace b3 --dir .");
     dir.succeed("lab up --dir .");
-    let cluster = dir.cluster();
-    let mut forged = json!(topology(&cluster));
+    let mut forged = json!(topology(&dir.cluster()));
     forged["version"] = json!(1000);
-    let policy = lie(&cluster, &mut forged);
     let kill = |node| drop(dir.succeed(&format!("lab kill {node} --dir .")));
     ["a1", "b2"].into_iter().for_each(kill);
-    dir.succeed("certs revoke --node a1 --force --cluster lab.json");
+    dir.succeed("certs revoke --node a1 --force --stopped b2 --cluster lab.json");
     ["a2", "a3", "b1"].into_iter().for_each(kill);
     dir.succeed("lab wipe b3 --dir .");
     isolate(&dir, "b2", &["a", "witness"]);
     isolate(&dir, "b3", &["a", "b2", "witness"]);
-    dir.succeed("lab start b2 --dir .");
-    let ask = |node, request| https_once(&cluster, Caller::Operator, node, request, "");
-    until(|| ask("b2", "GET /livez").is_ok());
+    start(&dir, "b2");
+    (dir, forged)
+}
 
-    let _thief = listen_as_a1(&cluster, serde_json::from_value(forged).unwrap(), policy);
+/// Returns once the node listens for its peers.
+fn start(dir: &TestDir, node: &str) {
+    dir.succeed(&format!("lab start {node} --dir ."));
+    persist(|| TcpStream::connect(&dir.cluster().node(node).unwrap().peer));
+}
+
+/// Runs b3 until it has either taken a topology, whose version is returned, or refused the thief.
+fn topology_taken_by_b3(dir: &TestDir, forged: &Value, policy: Value) -> Option<Value> {
+    let cluster = dir.cluster();
+    let _thief = listen_as_a1(&cluster, serde_json::from_value(forged.clone()).unwrap(), policy);
+    until(|| TcpStream::connect(&cluster.node("b3").unwrap().peer).is_err());
     // Its own calls avoid the lab's relays.
-    let _b3 = dir.spawn("node --cluster lab.json --name b3");
-    until(|| ask("b3", "GET /livez").is_ok());
-    let status = https(&cluster, Caller::Operator, "b3", "GET /v1/status", &Value::Null);
-    assert_eq!(status.unwrap().1["topology_version"], 1, "b3 has the thief's topology");
+    let mut b3 = dir.spawn("node --cluster lab.json --name b3");
+    let log = BufReader::new(b3.0.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
+    let mut log = log.inspect(|line| println!("{line}"));
+    let verdict = log.find(|line| line.contains("started") || line.contains("peer: a1: neither"));
+    verdict.unwrap().contains("started").then(|| {
+        let status = https(&cluster, Caller::Operator, "b3", "GET /v1/status", &Value::Null);
+        status.unwrap().1["topology_version"].clone()
+    })
+}
+
+#[test]
+fn a_node_with_an_empty_disk_asks_the_witness_before_it_takes_a_topology() {
+    let (dir, forged) = with_only_the_witness_informed();
+    let version = persist(|| {
+        topology_taken_by_b3(&dir, &forged, json!({})).ok_or(ErrorKind::TimedOut.into())
+    });
+    assert_eq!(version, 1, "b3 has the thief's topology");
+}
+
+#[test]
+fn a_node_with_an_empty_disk_takes_no_topology_from_a_thief_who_accuses_the_witness() {
+    let (dir, mut forged) = with_only_the_witness_informed();
+    let mut machines = forged["machines"].as_object_mut().unwrap().values_mut();
+    let witness = machines.find(|it| it["name"] == "witness").unwrap();
+    witness["since"] = json!(2);
+    witness["address"] = json!({ "api": "127.0.0.1:1", "peer": "127.0.0.1:2" });
+    let serial = Certificate::load(&dir.cluster().node("witness").unwrap().cert).unwrap().serial;
+    let policy = json!({ "revoked": { serial.to_string(): { "at_ms": 1, "by": "alice" } } });
+    let version = topology_taken_by_b3(&dir, &forged, policy);
+    assert!(version.is_none_or(|it| it == 1), "b3 has the thief's topology");
+}
+
+#[test]
+fn a_node_with_an_empty_disk_waits_while_the_witness_is_down_or_has_an_empty_disk_too() {
+    let (dir, forged) = with_only_the_witness_informed();
+    dir.succeed("lab wipe witness --dir .");
+    assert_eq!(
+        topology_taken_by_b3(&dir, &forged, json!({})),
+        None,
+        "b2 has vouched for the thief"
+    );
+    dir.succeed("lab kill b2 --dir .");
+    start(&dir, "witness");
+    assert_eq!(
+        topology_taken_by_b3(&dir, &forged, json!({})),
+        None,
+        "the witness has vouched for it"
+    );
 }
 
 /// Offers this topology and policy at a1's address, until the result is dropped.
 fn listen_as_a1(cluster: &Cluster, forged: Topology, policy: Value) -> mpsc::Sender<()> {
-    let port = TcpListener::bind(&cluster.node("a1").unwrap().peer).unwrap();
+    let port = persist(|| TcpListener::bind(&cluster.node("a1").unwrap().peer));
     port.set_nonblocking(true).unwrap();
     let ((until_the_end, end), stolen) = (mpsc::channel::<()>(), cluster.clone());
     thread::spawn(move || {
@@ -201,8 +272,8 @@ fn listen_as_a1(cluster: &Cluster, forged: Topology, policy: Value) -> mpsc::Sen
 }
 
 fn topology(cluster: &Cluster) -> Topology {
-    let mut link = Impostor::connect(cluster, "witness", "a2", GOSSIP).unwrap();
-    link.introduce(Topology::clone, &json!({})).unwrap()
+    let connect = || Impostor::connect(cluster, "witness", "a2", GOSSIP);
+    persist(|| connect()?.introduce(Topology::clone, &json!({})))
 }
 
 fn false_limit() -> Value {
@@ -223,7 +294,7 @@ fn a_revoked_key_cannot_vouch_for_itself_under_another_spelling_of_its_name() {
     let cluster = dir.cluster();
     let true_one = topology(&cluster);
     dir.succeed("lab kill b3 --dir .");
-    dir.succeed("certs revoke --node a3 --cluster lab.json");
+    dir.succeed("certs revoke --node a3 --force --stopped b3 --cluster lab.json");
     isolate(&dir, "b3", &["a", "b1", "b2", "witness"]);
     dir.succeed("lab start b3 --dir .");
 
@@ -236,10 +307,9 @@ fn a_revoked_key_cannot_vouch_for_itself_under_another_spelling_of_its_name() {
         forged["machines"][id]["name"] = json!(name);
         forged["machines"][id]["address"] = json!({ "api": "", "peer": peer });
     }
-    let connect = || Impostor::connect(&cluster, "a3", "b3", GOSSIP);
-    until(|| connect().is_ok());
+    let mut link = persist(|| Impostor::connect(&cluster, "a3", "b3", GOSSIP));
     let forge = |_: &_| serde_json::from_value(forged).unwrap();
-    connect().unwrap().introduce(forge, &json!({})).unwrap_err();
+    link.introduce(forge, &json!({})).unwrap_err();
     assert!(!has_taken_a_limit(&dir));
 }
 
@@ -252,12 +322,12 @@ fn a_connection_that_was_begun_before_a_revocation_is_not_finished_after_it() {
     let cluster = dir.cluster();
     let introduction = impostor::introduction(&topology(&cluster));
     dir.succeed("lab kill a1 --dir .");
-    let connect = |purpose| Impostor::connect(&cluster, "a1", "b3", purpose).unwrap();
+    let connect = |purpose| persist(|| Impostor::connect(&cluster, "a1", "b3", purpose));
     let is_served = |Impostor(mut copy)| {
         copy.write_all(OFFER).and_then(|()| copy.flush()).and_then(|()| copy.read_exact(&mut [0]))
     };
+    persist(|| is_served(connect(COPY)));
     let (copy, mut gossip) = (connect(COPY), connect(GOSSIP));
-    is_served(connect(COPY)).unwrap();
     let (until_revoked, revoked) = mpsc::channel::<()>();
     // The thief keeps the exchange open by sending its policy a space at a time.
     let thief = thread::spawn(move || {
@@ -271,16 +341,33 @@ fn a_connection_that_was_begun_before_a_revocation_is_not_finished_after_it() {
         gossip.0.write_all(format!("{:left$}", false_limit().to_string()).as_bytes())?;
         gossip.0.flush().and_then(|()| gossip.read())
     });
-    isolate(&dir, "b3", &["a", "b1", "b2", "witness"]);
-    hide(&dir, &["b3"]);
-    dir.succeed("certs revoke --node a1 --force --cluster partial.json");
+    revoke_across_a_cut(&dir, "a1", &["b3"], &["a", "b1", "b2", "witness"]);
     drop(until_revoked);
     drop(thief.join().unwrap());
     assert_eq!((is_served(copy).is_ok(), has_taken_a_limit(&dir)), (false, false));
 }
 
-/// The thief of a1's key has links to these nodes, which include b3. They are cut off from the
-/// others, and a1's certificate is revoked. Returns whether b3 then takes the thief's policy.
+/// Cuts `nodes` off from the others and from the operator, and revokes a node's key. That must not
+/// succeed until the cut has healed. Once it has succeeded, the cut returns.
+fn revoke_across_a_cut(dir: &TestDir, stolen: &str, nodes: &[&str], others: &[&str]) {
+    let cut = || nodes.iter().for_each(|node| isolate(dir, node, others));
+    let revoke = format!("certs revoke --node {stolen} --force");
+    cut();
+    hide(dir, nodes);
+    // On a busy machine the others may not answer at the first try either.
+    until(|| {
+        let (exit, report) =
+            dir.spawn(&format!("{revoke} --timeout 0 --cluster partial.json")).finish();
+        assert_ne!(exit, Some(0), "{report}");
+        report["waiting_for"] == json!(nodes)
+    });
+    dir.succeed("lab heal --dir .");
+    dir.succeed(&format!("{revoke} --cluster lab.json"));
+    cut();
+}
+
+/// The thief of a1's key has links to these nodes, which include b3, when they are cut off. Returns
+/// whether b3 takes a policy that the thief sends once the revocation has succeeded.
 fn is_deceived_over_an_old_link(nodes: &[&str], others: &[&str]) -> bool {
     let dir = TestDir::with_lab();
     dir.succeed("lab kill a1 --dir .");
@@ -290,8 +377,10 @@ fn is_deceived_over_an_old_link(nodes: &[&str], others: &[&str]) -> bool {
 fn is_deceived_by(stolen: &str, dir: &TestDir, nodes: &[&str], others: &[&str]) -> bool {
     let cluster = dir.cluster();
     let steal = |node: &&str| {
-        let mut link = Impostor::connect(&cluster, stolen, node, MESSAGES).unwrap();
-        link.introduce(Topology::clone, &json!({})).unwrap();
+        let mut link = persist(|| {
+            let mut link = Impostor::connect(&cluster, stolen, node, MESSAGES)?;
+            link.introduce(Topology::clone, &json!({})).map(|_| link)
+        });
         let (until_revoked, revoked) = mpsc::channel::<()>();
         let thief = thread::spawn(move || {
             let wait = || revoked.recv_timeout(Duration::from_millis(50));
@@ -305,9 +394,7 @@ fn is_deceived_by(stolen: &str, dir: &TestDir, nodes: &[&str], others: &[&str]) 
         (until_revoked, thief)
     };
     let (until_revoked, thieves): (Vec<_>, Vec<_>) = nodes.iter().map(steal).unzip();
-    nodes.iter().for_each(|node| isolate(dir, node, others));
-    hide(dir, nodes);
-    dir.succeed(&format!("certs revoke --node {stolen} --force --cluster partial.json"));
+    revoke_across_a_cut(dir, stolen, nodes, others);
     drop(until_revoked);
     thieves.into_iter().for_each(|thief| drop(thief.join().unwrap()));
     has_taken_a_limit(dir)
@@ -318,47 +405,31 @@ fn a_node_that_is_cut_off_gives_up_its_link_to_a_revoked_nodes_key() {
     assert!(!is_deceived_over_an_old_link(&["b3"], &["a", "b1", "b2", "witness"]));
 }
 
-mod known_issues {
-    use config::Certificate;
-    use serde_json::json;
+#[test]
+fn two_nodes_that_are_cut_off_together_give_up_their_links_to_a_revoked_nodes_key() {
+    assert!(!is_deceived_over_an_old_link(&["b2", "b3"], &["a", "b1", "witness"]));
+}
 
-    /// The two accusations cancel out, and b3 then asks only at the addresses that the thief gives.
-    #[test]
-    #[should_panic(expected = "b3 has the thief's topology")]
-    fn a_node_with_an_empty_disk_takes_no_topology_from_a_thief_who_accuses_the_witness() {
-        super::expect_the_witness_to_expose_a1(|cluster, forged| {
-            let mut machines = forged["machines"].as_object_mut().unwrap().values_mut();
-            let witness = machines.find(|it| it["name"] == "witness").unwrap();
-            witness["since"] = json!(2);
-            witness["address"] = json!({ "api": "127.0.0.1:1", "peer": "127.0.0.1:2" });
-            let serial = Certificate::load(&cluster.node("witness").unwrap().cert).unwrap().serial;
-            json!({ "revoked": { serial.to_string(): { "at_ms": 1, "by": "alice" } } })
-        });
-    }
+#[test]
+fn a_node_of_the_site_that_holds_the_grant_gives_up_its_only_link_to_a_revoked_nodes_key() {
+    let dir = TestDir::with_lab();
+    dir.succeed("evict a --cluster lab.json");
+    dir.succeed("lab cut b1:b3 --dir .");
+    assert!(!is_deceived_by("b1", &dir, &["b3"], &["a", "b2", "witness"]));
+}
 
-    #[test]
-    #[should_panic(expected = "b3 has taken the thief's policy")]
-    fn a_node_of_the_site_that_holds_the_grant_gives_up_its_only_link_to_a_revoked_nodes_key() {
-        // On a busy machine the thief may lose its link to a stall, so it gets several tries.
-        let attack = |_| {
-            let dir = super::TestDir::with_lab();
-            dir.succeed("evict a --cluster lab.json");
-            dir.succeed("lab cut b1:b3 --dir .");
-            super::is_deceived_by("b1", &dir, &["b3"], &["a", "b2", "witness"])
-        };
-        let is_deceived = (0..3).any(attack);
-        assert!(!is_deceived, "b3 has taken the thief's policy");
-    }
-
-    #[test]
-    #[should_panic(expected = "b3 has taken the thief's policy")]
-    fn two_nodes_that_are_cut_off_together_give_up_their_links_to_a_revoked_nodes_key() {
-        // On a busy machine the thief may lose its links to a stall, so it gets several tries.
-        let attack =
-            |_| super::is_deceived_over_an_old_link(&["b2", "b3"], &["a", "b1", "witness"]);
-        let is_deceived = (0..3).any(attack);
-        assert!(!is_deceived, "b3 has taken the thief's policy");
-    }
+/// The machine need not have heard of the revocation, and its predecessor's key may be the stolen one.
+#[test]
+fn a_node_takes_nothing_from_a_key_with_its_own_name() {
+    let dir = TestDir::with_lab();
+    let cluster = dir.cluster();
+    let mut forged = json!(topology(&cluster));
+    forged["version"] = json!(1000);
+    let forge = |_: &_| serde_json::from_value(forged).unwrap();
+    let greeted = Impostor::connect(&cluster, "a1", "a1", GOSSIP);
+    let greeted = greeted.map(|mut link| drop(link.introduce(forge, &json!({}))));
+    let status = https(&cluster, Caller::Operator, "a1", "GET /v1/status", &Value::Null);
+    assert_eq!((greeted.is_ok(), &status.unwrap().1["topology_version"]), (false, &json!(0)));
 }
 
 #[test]
@@ -370,8 +441,35 @@ fn a_revocation_does_not_succeed_while_the_nodes_that_missed_it_serve() {
     let status = || https(&dir.cluster(), member(1), "a1", "GET /v1/status", &Value::Null).unwrap();
     until(|| status().1["mode"] == "unavailable");
     hide(&dir, &["b1", "b2", "b3"]);
-    let (exit, report) = dir.spawn("certs revoke --member 1 --cluster partial.json").finish();
-    assert_eq!(exit, Some(1), "{report}");
+    until(|| {
+        let (exit, report) =
+            dir.spawn("certs revoke --member 1 --timeout 0 --cluster partial.json").finish();
+        assert_ne!(exit, Some(0), "{report}");
+        exit == Some(1) && report["saved_at"] == json!(["a1", "a2", "a3", "witness"])
+    });
+}
+
+/// Site B holds the grant, and was cut off a moment ago. The nodes are scripted, to hold that moment.
+#[test]
+fn a_revocation_does_not_succeed_on_the_word_of_nodes_that_have_not_noticed_a_cut_yet() {
+    let mut world = World::start();
+    world.start_witness();
+    for (port, node) in (1..).zip(&mut world.cluster.nodes[3..6]) {
+        node.api = format!("127.0.0.1:{port}");
+    }
+    world.cluster.save().unwrap();
+    let revoke = || {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_meridian"));
+        command.args("certs revoke --member 7 --timeout 0 --json --cluster".split(' '));
+        let output = command.arg(&world.cluster.file).output().unwrap();
+        (output.status.success(), serde_json::from_slice::<Value>(&output.stdout).unwrap())
+    };
+    world.nodes.iter().for_each(|node| node.behave(Behaviour::BelieveInLeader));
+    until(|| {
+        let (has_succeeded, report) = revoke();
+        assert!(!has_succeeded, "{report}");
+        report["waiting_for"] == json!(["b1", "b2", "b3"])
+    });
 }
 
 /// Returns a cluster file in which the witness's certificate expires at this time.
@@ -393,16 +491,21 @@ fn with_witness_until(dir: &TestDir, expiry: Duration) -> Cluster {
 fn a_link_ends_when_the_peers_certificate_expires() {
     let dir = TestDir::with_lab();
     dir.succeed("lab kill witness --dir .");
-    // On a busy machine a certificate may expire before the link is made.
-    let link = |seconds| {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
-        let cluster = with_witness_until(&dir, now + Duration::from_secs(seconds));
-        let mut link = Impostor::connect(&cluster, "witness", "a1", MESSAGES).ok()?;
-        link.introduce(Topology::clone, &json!({})).ok().map(|_| link)
-    };
-    let mut link = [2, 8, 32].into_iter().find_map(link).unwrap();
+    // On a busy machine the certificate may expire before the link is made, or a stall may end the link.
     until(|| {
-        thread::sleep(Duration::from_millis(100));
-        link.tell(&json!({})).is_err()
+        let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap();
+        let expiry = Duration::from_secs(now().as_secs() + 3);
+        let cluster = with_witness_until(&dir, expiry);
+        let Ok(mut link) = Impostor::connect(&cluster, "witness", "a1", MESSAGES) else {
+            return false;
+        };
+        if link.introduce(Topology::clone, &json!({})).is_err() {
+            return false;
+        }
+        until(|| {
+            thread::sleep(Duration::from_millis(100));
+            link.tell(&json!({})).is_err()
+        });
+        now() >= expiry
     });
 }

@@ -6,21 +6,22 @@
 //!
 //! - Its gateway starts no call, because it has no route.
 //! - It acts for an operator only after it has exchanged policies with enough nodes.
-//! - It trusts a peer only after it has asked the others about that peer's certificate, and it
-//!   gives up a link when no others are left to ask.
+//! - It trusts a peer only after it has asked the others about that peer's certificate. That is for
+//!   a node that was stopped or has lost its disk. A node that runs needs no such help, because the
+//!   revocation of a node's key does not succeed until that node has saved it.
 //!
 //! Invariant: a node counts as in touch for less than [`config::REVOCATION_SPREADS_WITHIN`] after
 //! its last real contact. The failure detector's clock stops during a pause, so [`Stalls`] makes a
 //! node that was paused give up its links, and with them its routes.
 
-use std::io::{self, Read, Write};
+use std::collections::BTreeSet;
+use std::io;
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
 use config::{Policy, Serial};
 use replication::{Location, NodeSet, Site};
 
-use crate::link::RevocationGuard;
 use crate::peers::Host;
 use crate::spawn;
 
@@ -35,13 +36,9 @@ const STALLED_MAX: Duration = Duration::from_secs(2);
 /// Stalls are added up until the node has run for this long without one, which is long enough for
 /// the failure detector to notice a cut.
 const RECOVERED_AFTER: Duration = Duration::from_millis(300);
-/// Long enough for a node's second link to follow its first.
-const ONLY_LINK_KEPT_FOR: Duration = Duration::from_secs(1);
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(400);
 /// All the connections that a starting node makes at once share one survey.
 const SURVEY_KEPT_FOR: Duration = Duration::from_millis(100);
-/// How long a connection that is not yet a link may rely on the last check of its certificate.
-const TRUSTED_FOR: Duration = Duration::from_millis(500);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Notices that the event loop has hardly run for a while.
@@ -70,100 +67,11 @@ impl Stalls {
     }
 }
 
-/// Watches a node's only link. Its peer may have been revoked since the link was made, and nobody is
-/// left to say so. The peer could then feed this node a policy or a log to spread when it returns.
-pub(crate) struct OnlyLink {
-    /// When the node last gained a link, or had no reason for doubt.
-    trusted_at: Instant,
-    /// Whether the node's site held the grant while it still had several links.
-    holds_grant: bool,
-}
-
-impl OnlyLink {
-    pub fn new(now: Instant) -> Self {
-        Self { trusted_at: now, holds_grant: false }
-    }
-
-    pub fn note_new_link(&mut self, now: Instant) {
-        self.trusted_at = now;
-    }
-
-    /// Whether the node has one link, to a data node with which it could not serve.
-    pub fn is_doubtful(
-        &mut self,
-        mut peers: impl ExactSizeIterator<Item = Location>,
-        here: Location,
-        grant_holder: Option<Site>,
-        now: Instant,
-    ) -> bool {
-        if peers.len() > 1 {
-            self.holds_grant = grant_holder.map(Location::Site) == Some(here);
-        }
-        let is_doubtful = peers.len() == 1
-            && peers.all(|it| it != Location::Witness && !(it == here && self.holds_grant));
-        if !is_doubtful {
-            self.trusted_at = now;
-        }
-        is_doubtful
-    }
-
-    pub fn must_close(&self, now: Instant) -> bool {
-        now >= self.trusted_at + ONLY_LINK_KEPT_FOR
-    }
-}
-
-/// A stream that checks its peer's certificate again, if something arrives long after the last check.
-/// A thief could otherwise hold a connection open until this node is cut off or paused, and use it
-/// after the revocation.
-pub(crate) struct Wary<'a, Stream> {
-    host: &'a Arc<Host>,
-    peer: &'a str,
-    serial: Serial,
-    checked_at: Instant,
-    stream: Stream,
-}
-
-impl<'a, Stream> Wary<'a, Stream> {
-    /// Call it as soon as `Host::trust` has returned the guard.
-    pub fn new(
-        host: &'a Arc<Host>,
-        peer: &'a str,
-        guard: &RevocationGuard,
-        stream: Stream,
-    ) -> Self {
-        Self { host, peer, serial: guard.serial, checked_at: Instant::now(), stream }
-    }
-}
-
-impl<Stream: Read> Read for Wary<'_, Stream> {
-    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        let len = self.stream.read(into)?;
-        if self.checked_at.elapsed() >= TRUSTED_FOR {
-            self.host.ask_about(self.peer, Vec::new)?;
-            self.checked_at = Instant::now();
-        }
-        if self.host.gossip.policy().is_revoked(self.serial) {
-            return Err(io::Error::other("its certificate has been revoked"));
-        }
-        Ok(len)
-    }
-}
-
-impl<Stream: Write> Write for Wary<'_, Stream> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.stream.write(bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.stream.flush()
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Contact {
     had_leader_at: Mutex<Option<Instant>>,
     /// When the last survey ended, and the names of the nodes whose answers it believed.
-    survey: Mutex<Option<(Instant, Vec<String>)>>,
+    survey: Mutex<Option<(Instant, BTreeSet<String>)>>,
 }
 
 impl Contact {
@@ -178,6 +86,7 @@ impl Contact {
 }
 
 /// What a node answered in a survey, and the certificate that it presented.
+#[derive(Clone)]
 pub(crate) struct Opinion {
     pub name: String,
     pub serial: Serial,
@@ -194,10 +103,22 @@ fn credible(opinions: &[Opinion]) -> Vec<&Opinion> {
     opinions.iter().filter(is_credible).collect()
 }
 
+/// The opinions on which a survey may act. `ours` may have revoked a certificate since its holder was
+/// asked, and a thief can hold its answer back until then.
+fn believed(mut opinions: Vec<Opinion>, ours: &Policy) -> Vec<Opinion> {
+    opinions.retain(|it| !ours.is_revoked(it.serial));
+    let credible = credible(&opinions);
+    if count_nodes(&credible) >= 2 { credible.into_iter().cloned().collect() } else { Vec::new() }
+}
+
+fn count_nodes(opinions: &[&Opinion]) -> usize {
+    opinions.iter().map(|it| &it.name).collect::<BTreeSet<_>>().len()
+}
+
 /// Whether a survey need wait for nobody else. One of the opinions may be the thief's own, so the
 /// others must be a majority without it.
 fn is_conclusive(opinions: &[Opinion], majority: usize) -> bool {
-    credible(opinions).len() > majority
+    count_nodes(&credible(opinions)) > majority
 }
 
 impl Host {
@@ -236,8 +157,11 @@ impl Host {
     /// revoked. Check for that afterwards.
     ///
     /// A majority is enough. So are one third node and the peer's answer at its own address, because
-    /// three nodes can serve. `claimed` has the addresses in the peer's topology, for a node that
-    /// has been away so long that its own are of no use.
+    /// three nodes can serve. A data node without a topology cannot be one of those three, and knows
+    /// of no revocation itself, so one of its two must be the witness.
+    ///
+    /// `claimed` has the addresses in the peer's topology, for a node that has been away so long that
+    /// its own are of no use. Its own are still asked, or a thief would choose who is heard.
     pub(crate) fn ask_about(
         self: &Arc<Self>,
         peer: &str,
@@ -247,6 +171,7 @@ impl Host {
             return Ok(());
         }
         let routes = self.directory.topology().map(|it| self.directory.routes(&it));
+        let needs_witness = routes.is_none() && !self.gossip.is_witness;
         let routes = routes.unwrap_or_else(|| self.directory.listed_with_witness());
         let majority = routes.len().div_ceil(2).max(2);
         let mut last = self.contact.survey.lock().unwrap_or_else(PoisonError::into_inner);
@@ -257,23 +182,27 @@ impl Host {
         };
         let mut heard = last.get_or_insert_with(survey).1.clone();
         drop(last);
-        let is_enough = |heard: &[String]| {
-            heard.len() >= majority || heard.len() >= 2 && heard.iter().any(|it| it == peer)
+        let is_enough = |heard: &BTreeSet<String>| {
+            let lacks_witness = needs_witness && !heard.contains(&self.gossip.statements.witness);
+            heard.len() >= majority || heard.len() >= 2 && heard.contains(peer) && !lacks_witness
         };
         if !is_enough(&heard)
-            && let claimed = claimed()
+            && let mut claimed = claimed()
             && claimed.iter().any(|route| !routes.contains(route))
         {
-            heard = self.survey(&claimed, majority);
+            claimed.retain(|route| !routes.contains(route));
+            heard = self.survey(&[routes, claimed].concat(), majority);
         }
-        let why = "no third node can be reached to confirm that its certificate is not revoked";
+        let who =
+            if needs_witness { "neither the witness nor a majority" } else { "no third node" };
+        let why = format!("{who} can be reached to confirm that its certificate is not revoked");
         let is_confirmed = is_enough(&heard) || self.contact.is_in_touch();
         is_confirmed.then_some(()).ok_or_else(|| io::Error::other(why))
     }
 
     /// Asks these nodes for their policies, until the answers are conclusive or time is
     /// up. Merges those policies and returns the nodes' names, unless one stands alone.
-    fn survey(self: &Arc<Self>, routes: &[(String, String)], majority: usize) -> Vec<String> {
+    fn survey(self: &Arc<Self>, routes: &[(String, String)], majority: usize) -> BTreeSet<String> {
         let (done, answers) = mpsc::channel();
         for route in routes {
             let (host, done, route) = (self.clone(), done.clone(), route.clone());
@@ -287,12 +216,13 @@ impl Host {
             let Ok(answer) = answers.recv_timeout(patience.saturating_sub(began.elapsed())) else {
                 break;
             };
-            opinions.retain(|it| it.name != answer.name);
+            // The key of a machine's predecessor must not displace the machine's own answer.
+            opinions.retain(|it| it.serial != answer.serial);
             opinions.push(answer);
         }
-        let believed = Some(credible(&opinions)).filter(|it| it.len() >= 2).unwrap_or_default();
+        let believed = believed(opinions, &self.gossip.policy());
         believed.iter().for_each(|it| self.gossip.merge(it.policy.clone()));
-        believed.into_iter().map(|it| it.name.clone()).collect()
+        believed.into_iter().map(|it| it.name).collect()
     }
 }
 
@@ -301,6 +231,11 @@ mod tests {
     use config::{Amendment, Stamp};
 
     use super::*;
+
+    fn without_revocations(node: u8) -> Opinion {
+        let serial = format!("{node:032}").parse().unwrap();
+        Opinion { name: node.to_string(), serial, policy: Policy::default() }
+    }
 
     #[test]
     fn a_node_loses_touch_in_one_long_pause_or_in_a_run_of_short_ones() {
@@ -322,13 +257,18 @@ mod tests {
 
     #[test]
     fn a_thief_and_two_nodes_that_are_out_of_date_do_not_end_a_survey_by_answering_first() {
-        let opinion = |node: u8| Opinion {
-            name: node.to_string(),
-            serial: format!("{node:032}").parse().unwrap(),
-            policy: Policy::default(),
-        };
-        assert!(!is_conclusive(&[0, 1, 2].map(opinion), 3));
-        assert!(is_conclusive(&[0, 1, 2, 3].map(opinion), 3));
+        assert!(!is_conclusive(&[0, 1, 2].map(without_revocations), 3));
+        assert!(is_conclusive(&[0, 1, 2, 3].map(without_revocations), 3));
+    }
+
+    #[test]
+    fn an_answer_that_was_held_back_until_its_key_was_revoked_is_not_believed() {
+        let opinions = [0, 1, 2].map(without_revocations);
+        let (mut ours, revoke) = (Policy::default(), vec![opinions[0].serial]);
+        let stamp = Stamp { at_ms: 0, by: Default::default() };
+        ours.amend(Amendment { revoke, ..Amendment::default() }, stamp);
+        let names = believed(opinions.into(), &ours).into_iter().map(|it| it.name);
+        assert_eq!(names.collect::<Vec<_>>(), ["1", "2"]);
     }
 
     #[test]

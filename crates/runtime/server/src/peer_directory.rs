@@ -127,12 +127,17 @@ impl PeerDirectory {
         }
     }
 
-    /// The nodes that have been seen with any of these certificates, this one included.
+    /// The nodes that hold any of these certificates, as far as this one can tell. It includes itself.
     pub fn nodes_with(&self, serials: &[Serial]) -> Vec<String> {
         self.note_certificate(Certificate::load(&self.me.cert).ok());
         let holders = self.holders.read().unwrap_or_else(PoisonError::into_inner);
-        let names: BTreeSet<_> = serials.iter().filter_map(|it| holders.get(it)).collect();
-        names.into_iter().cloned().collect()
+        let mut names: BTreeSet<_> =
+            serials.iter().filter_map(|it| holders.get(it).cloned()).collect();
+        if let Some(topology) = self.topology() {
+            let all = topology.nodes().map(|node| topology.name(node).to_owned());
+            names.extend(all.filter(|name| serials.iter().any(|it| it.is_of_node(name))));
+        }
+        names.into_iter().collect()
     }
 
     fn route(&self, name: &str, address: &str) -> (String, String) {

@@ -57,10 +57,24 @@ pub struct Serial(pub(crate) u128);
 
 impl Serial {
     /// Returns a random serial number. The top two bits are fixed, so that every tool shows it as
-    /// 32 digits with no sign.
+    /// 32 digits with no sign. A node's ends in a checksum: see [`Self::is_of_node`].
     #[cfg(feature = "authority")]
-    pub(crate) fn random() -> Self {
-        Self(rand::random::<u128>() >> 2 | 1 << 126)
+    pub(crate) fn random(holder: &Identity) -> Self {
+        let random = Self(rand::random::<u128>() >> 2 | 1 << 126);
+        if let Identity::Node(name) = holder { random.with_checksum(name) } else { random }
+    }
+
+    /// Whether the number itself shows that it was issued to this node. A node that is asked to revoke
+    /// it can then tell whom that would shut out, although it has never seen the certificate. This
+    /// proves nothing to anyone, and is false for certificates from before numbers were made so.
+    pub fn is_of_node(self, name: &str) -> bool {
+        self == self.with_checksum(name)
+    }
+
+    fn with_checksum(self, name: &str) -> Self {
+        let random = self.0 >> 32 << 32;
+        let checksum = crc32fast::hash(&[&random.to_be_bytes(), name.as_bytes()].concat());
+        Self(random | u128::from(checksum))
     }
 }
 

@@ -88,6 +88,13 @@ impl World {
         Self { nodes: nodes.collect(), cluster, successor, book, _directory: directory }
     }
 
+    /// Starts a node under the witness's name, as the last of `nodes`.
+    pub fn start_witness(&mut self) {
+        let port = TcpListener::bind("127.0.0.1:0").unwrap();
+        self.cluster.nodes[6].api = port.local_addr().unwrap().to_string();
+        self.nodes.push(FakeNode::start(&self.cluster, &self.cluster.nodes[6], port, &self.book));
+    }
+
     pub fn balance(&self, number: u64) -> i64 {
         self.book.lock().unwrap().accounts[&account(number)].balance.0
     }
@@ -97,6 +104,8 @@ impl World {
 pub enum Behaviour {
     Serve,
     Refuse(RetryReason),
+    /// Has just been cut off: it can answer no call, and its status does not show that yet.
+    BelieveInLeader,
     /// Does the work, and drops the responder.
     LoseReplies,
     /// Keeps calls until it is told to do something else.
@@ -217,6 +226,9 @@ impl State {
             match (desk.behaviour, call) {
                 (behaviour, Call::Status) => responder.send(self.status(behaviour)),
                 (Behaviour::Refuse(reason), _) => responder.send(Reply::Retry(reason)),
+                (Behaviour::BelieveInLeader, _) => {
+                    responder.send(Reply::Retry(RetryReason::NoQuorum))
+                }
                 (_, Call::Feed(_)) => responder.send(self.empty_page()),
                 (_, Call::Statement(query)) => responder.send(full_page(&query)),
                 (Behaviour::LoseReplies, call) => {
@@ -242,7 +254,7 @@ impl State {
         let (name, site) = (self.name.clone(), self.name[..1].to_owned());
         Reply::Status(Box::new(Status {
             seen_by: name.clone(),
-            mode: if matches!(behaviour, Behaviour::Serve) {
+            mode: if matches!(behaviour, Behaviour::Serve | Behaviour::BelieveInLeader) {
                 Mode::Normal
             } else {
                 Mode::Unavailable

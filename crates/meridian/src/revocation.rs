@@ -1,0 +1,182 @@
+//! Revokes certificates for `certs revoke` and `machines`, and decides when that has succeeded.
+//!
+//! A member's or an operator's key is harmless at a node that is cut off, because such a node serves
+//! nobody. A node's key is not. Its thief can pose as a peer, so that the node believes that it is
+//! still in touch, and can give it a log, a topology or a policy to spread when it returns. No node can
+//! tell that from a true cut, in which any three nodes may be the ones that serve.
+//!
+//! Invariant: the revocation of a node's key succeeds only once every other node has saved it, or
+//! the operator has said that the node is stopped. No timeout ever counts as a success.
+
+use std::collections::BTreeSet;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use client::Endpoint;
+use config::{Amendment, Cluster, Identity, Node, REVOCATION_SPREADS_WITHIN, Serial, Site};
+use serde_json::{Value, json};
+use service::{Call, Caller, Reply};
+use tokio::task::JoinSet;
+
+use crate::policy::{Answers, NO_MAJORITY};
+use crate::progress::Progress;
+use crate::runtime::block_on;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Patience {
+    /// Nodes that need not save the revocation of a node's key, because you know that their processes
+    /// do not run. A node that is only paused or cut off is not stopped
+    #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
+    stopped: Vec<String>,
+    /// How long to keep trying, until enough nodes have saved the revocation
+    #[arg(long, value_name = "SECONDS", default_value_t = 20)]
+    timeout: u16,
+}
+
+pub struct Outcome {
+    pub json: Value,
+    pub text: String,
+    pub has_succeeded: bool,
+}
+
+pub fn revoke(
+    cluster: &Cluster,
+    serials: Vec<Serial>,
+    force: bool,
+    patience: &Patience,
+) -> Result<Outcome> {
+    // A certificate that was issued elsewhere may be anybody's.
+    let issued = cluster.issued().unwrap_or_default();
+    let holder = |serial: &Serial| Some(&issued.iter().find(|it| it.serial == *serial)?.identity);
+    let holders: Vec<_> = serials.iter().map(holder).collect();
+    let may_be_a_node = |it: &&Option<&Identity>| it.is_none_or(|it| it.caller().is_none());
+    let nodes: Vec<_> = holders.iter().filter(may_be_a_node).copied().collect();
+    let may_be_a_caller = holders.iter().any(|it| it.is_none_or(|it| it.caller().is_some()));
+
+    let amendment = Amendment { revoke: serials, force, ..Amendment::default() };
+    let (mut cluster, progress) = (cluster.clone(), Progress::start());
+    let mut answers = Answers::gather(&cluster, Some(&amendment))?;
+    let give_up_at = Instant::now() + Duration::from_secs(patience.timeout.into());
+    // A node takes nothing from a key with its own name.
+    let could_be_deceived =
+        |name: &String| nodes.iter().any(|&it| it != Some(&Identity::Node(name.clone())));
+    let (missing, doubt) = loop {
+        let version = cluster.topology_version;
+        let mut missing = unconfirmed(&mut cluster, &answers)?;
+        if cluster.topology_version != version {
+            // An answer may have come from a machine that has been replaced.
+            answers = Answers::gather(&cluster, Some(&amendment))?;
+            continue;
+        }
+        let is_awaited =
+            |name: &String| could_be_deceived(name) && !patience.stopped.contains(name);
+        let doubt = if missing.iter().any(is_awaited) {
+            missing.retain(is_awaited);
+            Some(format!(
+                "The revocation has not succeeded yet. It is not known to be saved at {}, where the \
+                key's thief could still be believed. Run this again once each can be reached and has \
+                a valid certificate. Or make sure that each is stopped, and name it with --stopped.",
+                list(&missing)
+            ))
+        } else if may_be_a_caller {
+            await_spreading(&cluster, &missing)?.map(str::to_owned)
+        } else {
+            None
+        };
+        if doubt.is_none() {
+            break (BTreeSet::new(), None);
+        } else if Instant::now() >= give_up_at {
+            break (missing, doubt);
+        }
+        progress.show(&format!("waiting for {} to save the revocation", list(&missing)));
+        sleep(POLL_INTERVAL);
+        answers.update(Answers::gather_any(&cluster, Some(&amendment))?);
+    };
+
+    let (mut json, mut text) = answers.describe(&amendment, doubt.as_deref());
+    json["waiting_for"] = json!(missing);
+    let has_missed = |name: &String| could_be_deceived(name) && !answers.has_heard(name);
+    if doubt.is_none() && patience.stopped.iter().any(has_missed) {
+        text += "If the key was stolen, see \"Revoking a node's key\" in docs/security.md before you \
+            start a node that was stopped.";
+    }
+    Ok(Outcome { json, text, has_succeeded: doubt.is_none() })
+}
+
+/// Returns the nodes that are not known to have saved the revocation. The cluster file may lack a
+/// machine, so this also brings `cluster` up to date, and counts no node until it has.
+fn unconfirmed(cluster: &mut Cluster, answers: &Answers) -> Result<BTreeSet<String>> {
+    // Whoever answers with a revoked certificate may be its thief.
+    let policy = answers.merged(cluster).unwrap_or_default();
+    let credible = answers.heard.iter().filter(|(_, answer)| !policy.is_revoked(answer.serial));
+    let saved: BTreeSet<_> = credible.map(|(name, _)| name).collect();
+    let nodes: Vec<_> =
+        cluster.data_nodes().filter(|it| saved.contains(&it.name)).cloned().collect();
+    let views = if nodes.is_empty() {
+        Vec::new()
+    } else {
+        block_on(client::views(&Cluster { nodes, ..cluster.clone() }, Caller::Operator))??
+    };
+    let Some(view) = views.iter().max_by_key(|view| view.topology_version) else {
+        return Ok(cluster.nodes.iter().map(|node| node.name.clone()).collect());
+    };
+    cluster.follow(view)?;
+    let names = cluster.nodes.iter().map(|it| &it.name);
+    let is_current = view.topology_version >= cluster.topology_version;
+    let names = names.chain(view.nodes.iter().filter(|_| is_current).map(|it| &it.name));
+    Ok(names.filter(|name| !saved.contains(name)).cloned().collect())
+}
+
+/// Waits until the `missing` nodes serve no member or operator whose certificate the others have
+/// revoked. If they may go on doing so, it says why instead.
+fn await_spreading(cluster: &Cluster, missing: &BTreeSet<String>) -> Result<Option<&'static str>> {
+    let saved: Vec<_> = cluster.nodes.iter().filter(|it| !missing.contains(&it.name)).collect();
+    if saved.len() <= missing.len() {
+        return Ok(Some(NO_MAJORITY));
+    }
+    let missing_in = |site| {
+        let is_in_site = |name: &&String| cluster.node(name).ok().is_none_or(|it| it.site == site);
+        missing.iter().filter(is_in_site).count()
+    };
+    let most_missing = missing_in(Site::A).max(missing_in(Site::B));
+    // Nothing commits without two nodes of one site, and only one set of nodes can serve. But two such
+    // nodes take the witness's word for it that they have missed nothing.
+    if most_missing >= 2 && !(missing_in(Site::Witness) == 0 && is_serving(cluster, &saved)?) {
+        return Ok(Some(
+            "The others may be serving without it. Run this again from where they can be reached, \
+            or once the witness and the nodes that serve are among those that answer.",
+        ));
+    }
+    if most_missing > 0 {
+        sleep(REVOCATION_SPREADS_WITHIN);
+    }
+    Ok(None)
+}
+
+/// Whether one of these nodes reaches a leader that can commit, which then has that node's policy.
+/// Only a read proves that. A status may rest on what the node heard before it was cut off.
+fn is_serving(cluster: &Cluster, nodes: &[&Node]) -> Result<bool> {
+    let any_account = Call::Balance(1.try_into().expect("it is an account's number"));
+    Ok(block_on(async {
+        let mut reads = JoinSet::new();
+        for node in nodes.iter().filter(|node| node.site != Site::Witness) {
+            let (endpoint, call) =
+                (Endpoint::new(cluster, node, Caller::Operator)?, any_account.clone());
+            reads.spawn(async move { endpoint.ask(call, READ_TIMEOUT).await });
+        }
+        while let Some(reply) = reads.join_next().await {
+            if matches!(reply, Ok(Ok(Reply::Account(_) | Reply::UnknownAccount))) {
+                return Ok(true);
+            }
+        }
+        Ok::<_, config::Error>(false)
+    })??)
+}
+
+fn list(names: &BTreeSet<String>) -> String {
+    Vec::from_iter(names.iter().map(String::as_str)).join(", ")
+}
