@@ -30,10 +30,11 @@ pub struct TermEnd {
 impl TermEnd {
     /// The latest ones in a log that is committed through this index.
     pub(crate) fn latest_in(log: &Log, committed: u64) -> Vec<Self> {
-        let ends = log.terms().windows(2).rev().filter(|pair| pair[1].index <= committed);
-        let end = |pair: &[LogId]| Self {
-            last: LogId { term: pair[0].term, index: pair[1].index - 1 },
-            next_term: pair[1].term,
+        let terms = || log.history().terms().rev();
+        let ends = terms().skip(1).zip(terms()).filter(|(_, next)| next.index <= committed);
+        let end = |(first, next): (LogId, LogId)| Self {
+            last: LogId { term: first.term, index: next.index - 1 },
+            next_term: next.term,
         };
         ends.take(SENT).map(end).collect()
     }

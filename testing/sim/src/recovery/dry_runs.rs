@@ -177,5 +177,5 @@ fn kept_log(plan: &Plan, partition: PartitionId) -> Option<LogSummary> {
     let after = plan.start.groups[partition.index()].after;
     let disks = plan.survivors.keys().filter_map(|name| plan.reverted_disk(name));
     let mut logs = disks.filter_map(|mut disk| disk.logs.remove(&group(partition)));
-    logs.find(|log| log.last == after && !log.terms.is_empty())
+    logs.find(|log| log.last == after && log.history.terms().len() > 0)
 }

@@ -10,6 +10,7 @@ use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
 use crate::grant::Grant;
+use crate::log::history::History;
 use crate::log_id::LogId;
 use crate::topology::group_config::GroupConfig;
 use crate::topology::voters::{NodeSet, Voters};
@@ -37,6 +38,9 @@ pub enum Control {
     Vacated { begun: u64 },
     /// The next version of the topology. Only the first group's log has these.
     Topology(Arc<Topology>),
+    /// The empty entry with which a leader begins its term. It changes only the log's `History`, so
+    /// nothing waits for it to take effect.
+    Elected { incarnation: u64 },
 }
 
 impl Control {
@@ -76,7 +80,7 @@ impl LogConfig {
         match *control {
             Control::Open { number, site } => self.opened = Some((number, site, index)),
             Control::Close { number } => self.closed = number,
-            Control::RecoveryEntry { .. } => {}
+            Control::RecoveryEntry { .. } | Control::Elected { .. } => {}
             Control::Voters(incoming) => {
                 self.voters = Voters { incoming, outgoing: self.voters.incoming };
                 self.possible_voters = self.possible_voters | incoming;
@@ -109,6 +113,7 @@ pub struct Applied {
     pub index: u64,
     pub(crate) term: u64,
     pub(crate) log_config: LogConfig,
+    pub(crate) history: History,
 }
 
 impl Applied {
@@ -119,6 +124,7 @@ impl Applied {
             index,
             term,
             log_config: LogConfig { voters, possible_voters: voters.all(), ..LogConfig::default() },
+            history: History::starting_at(LogId::ORIGIN),
         }
     }
 
@@ -130,7 +136,8 @@ impl Applied {
 
     /// A value that has only an index, for tests of code that just stores it.
     pub fn placeholder(index: u64) -> Self {
-        Self { index, term: 0, log_config: LogConfig::default() }
+        let history = History::starting_at(LogId { term: 0, index });
+        Self { index, term: 0, log_config: LogConfig::default(), history }
     }
 
     pub fn log_id(&self) -> LogId {

@@ -14,6 +14,7 @@
 //! Invariant: the window holds every entry that has not been applied.
 
 pub mod config;
+pub mod history;
 
 use std::collections::VecDeque;
 
@@ -22,6 +23,7 @@ use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use crate::log::config::{Applied, Control, LogConfig};
+use crate::log::history::History;
 use crate::log_id::LogId;
 use crate::topology::voters::NodeSet;
 
@@ -38,10 +40,11 @@ pub struct Log {
     /// The entries up to and including this one have been compacted away.
     base: LogId,
     last: LogId,
-    applied: Applied,
+    applied: LogId,
+    /// The configuration as of `applied`.
+    applied_config: LogConfig,
     handed_out: u64,
-    /// The first position of each term, from one at or before `base`.
-    terms: Vec<LogId>,
+    history: History,
     window: VecDeque<Entry>,
     /// The control entries that have not been applied.
     controls: VecDeque<(LogId, Control)>,
@@ -60,9 +63,10 @@ impl Log {
         Self {
             base,
             last: base,
-            applied,
+            applied: base,
+            applied_config: applied.log_config,
             handed_out: base.index,
-            terms: vec![base],
+            history: applied.history,
             window: VecDeque::new(),
             controls: VecDeque::new(),
             applied_bytes: 0,
@@ -80,8 +84,8 @@ impl Log {
         self.last
     }
 
-    pub fn applied(&self) -> &Applied {
-        &self.applied
+    pub fn applied(&self) -> LogId {
+        self.applied
     }
 
     /// The index of the last entry that `hand_out_next` has returned.
@@ -99,8 +103,7 @@ impl Log {
 
     pub fn position(&self, index: u64) -> Option<LogId> {
         let within = (self.base.index..=self.last.index).contains(&index);
-        let term = || self.terms[self.terms.partition_point(|first| first.index <= index) - 1].term;
-        within.then(|| LogId { term: term(), index })
+        Some(LogId { term: self.history.term_at(index).filter(|_| within)?, index })
     }
 
     pub fn holds(&self, position: LogId) -> bool {
@@ -124,7 +127,7 @@ impl Log {
 
     /// The configuration as of `index`, which must not be below the applied index.
     pub fn config_at(&self, index: u64) -> LogConfig {
-        let mut log_config = self.applied.log_config;
+        let mut log_config = self.applied_config;
         for (position, control) in
             self.controls.iter().take_while(|(position, _)| position.index <= index)
         {
@@ -144,9 +147,8 @@ impl Log {
             .fold(self.config_at(committed).possible_voters, |possible, voters| possible | voters)
     }
 
-    /// The first position of each term, beginning with the term of the base.
-    pub fn terms(&self) -> &[LogId] {
-        &self.terms
+    pub fn history(&self) -> &History {
+        &self.history
     }
 
     /// Replaces whatever the log holds from this entry's index on.
@@ -156,14 +158,16 @@ impl Log {
         if entry.index <= self.last.index {
             let replaced = self.window.drain((entry.index - self.window_start()) as usize..);
             self.unapplied_bytes -= replaced.map(|entry| weight(&entry)).sum::<u64>();
-            self.terms.retain(|first| first.index < entry.index);
             self.controls.retain(|(position, _)| position.index < entry.index);
         }
         self.last = LogId::of(&entry);
-        if self.terms.last().is_none_or(|first| first.term != entry.term) {
-            self.terms.push(self.last);
+        match Control::of(&entry) {
+            Some(Control::Elected { incarnation }) => self.history.append(self.last, incarnation),
+            control => {
+                self.history.append(self.last, 0);
+                self.controls.extend(control.map(|control| (self.last, control)));
+            }
         }
-        self.controls.extend(Control::of(&entry).map(|control| (self.last, control)));
         self.unapplied_bytes += weight(&entry);
         self.appended_bytes += weight(&entry);
         self.window.push_back(entry);
@@ -180,13 +184,13 @@ impl Log {
     pub fn apply_next(&mut self, window_bytes: u64) {
         assert!(self.applied.index < self.handed_out, "there is no entry to apply");
         let entry = &self.window[(self.applied.index + 1 - self.window_start()) as usize];
-        (self.applied.term, self.applied.index) = (entry.term, entry.index);
+        self.applied = LogId::of(entry);
         self.unapplied_bytes -= weight(entry);
         self.applied_bytes += weight(entry);
         if let Some((position, control)) =
             self.controls.pop_front_if(|(at, _)| at.index == entry.index)
         {
-            self.applied.log_config.note(position.index, &control);
+            self.applied_config.note(position.index, &control);
         }
         while let Some(oldest) = self.window.pop_front_if(|_| self.applied_bytes > window_bytes) {
             self.applied_bytes -= weight(&oldest);
@@ -197,7 +201,7 @@ impl Log {
     pub fn compact(&mut self, index: u64) {
         assert!(index <= self.applied.index, "compacting what is not applied");
         self.base = self.position(index).expect("compacting backwards");
-        self.terms.drain(..self.terms.partition_point(|first| first.index <= index) - 1);
+        self.history.compact(index);
     }
 }
 

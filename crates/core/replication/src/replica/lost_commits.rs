@@ -1,50 +1,68 @@
-//! Notices that the rest of the group has lost entries which this replica knows to be committed.
+//! Notices that the group has two histories, and decides which nodes withdraw.
 //!
-//! That happens only after a whole quorum has lost its disks, and this disk may then have the only
-//! copies of some acknowledged transfers. Raft would leave the replica behind for ever without a
-//! word, or replace its log with a checkpoint. Instead the node keeps its disk as it is, takes no
-//! further part in any group, and is named in every node's status.
+//! That happens only after a whole quorum has lost its disks and resumed. A node that was away may
+//! then have the only copies of some acknowledged transfers. Raft would leave it behind for ever
+//! without a word, replace its log with a checkpoint, or even elect it.
 //!
-//! Only committed entries are compared, and two committed logs never differ otherwise. So a stale
-//! leader cannot raise a false alarm.
+//! Instead, nodes of different histories ignore each other, and nobody finishes restart recovery while
+//! both run. Terms do not show which history went on, because the old disks take the term back too. So
+//! a node withdraws only if it sees the other history serve. It then keeps its disk as it is, takes no
+//! further part in any group, and is named in every node's status. If neither history serves, the
+//! ledger waits for an operator to choose.
+//!
+//! Invariant: only what Raft promises is compared, so a stale leader cannot raise a false alarm.
+//!
+//! See "Two histories" in docs/design/replication.md.
 
 use super::Replica;
 use crate::cluster_view::ClusterView;
 use crate::failover::restart_recovery::RestartRecovery;
-use crate::log_id::LogId;
-use crate::packet::Append;
+use crate::replica_status::ReplicaStatus;
+use crate::topology::NodeId;
+use crate::topology::voters::NodeSet;
 
 impl Replica {
     pub fn holds_lost_commits(&self) -> bool {
         self.storage.holds_lost_commits
     }
 
-    /// Compares this log with what the other replicas say that they have committed.
-    pub fn compare_commits(&mut self, cluster: &ClusterView) {
-        for (_, status) in cluster.data_statuses(self.group) {
-            self.compare_commit(status.committed);
-        }
+    /// Compares this log with the peers' statuses, and returns the peers that are of another history.
+    pub fn compare_histories(&mut self, cluster: &ClusterView) -> NodeSet {
+        let differs =
+            |node| cluster.status(node, self.group).is_some_and(|it| self.contradicts(it));
+        let peers = self.group_config.data().without(self.me);
+        self.diverged = peers.those(|node| !self.holds_lost_commits() && differs(node));
+        self.diverged
     }
 
-    /// A log that has grown past this one shows the difference only in an append.
-    pub(super) fn compare_append(&mut self, append: &Append) {
-        if append.previous.index <= append.committed {
-            self.compare_commit(append.previous);
-        }
+    fn contradicts(&self, status: &ReplicaStatus) -> bool {
+        let (history, theirs) = (self.log().history(), status.committed);
+        // What a leader has committed in its own term is in the log of every later leader.
+        let is_later =
+            status.leads && theirs.term == status.term && self.log().last().term > theirs.term;
+        let lacks_a_commit = (theirs.index <= self.committed_here() || is_later)
+            && history.term_at(theirs.index).is_some_and(|term| term != theirs.term);
+        lacks_a_commit
+            || history.differs_in(theirs.term, status.committed_fingerprint)
+            || history.differs_in(status.last.term, status.last_fingerprint)
     }
 
-    /// Of two histories, the one with the later term is the one that went on.
-    fn compare_commit(&mut self, theirs: LogId) {
-        let own = self.committed_position();
-        let term_here = self.log().position(theirs.index).unwrap_or(self.log().base()).term;
-        if theirs.index <= own.index && theirs.term > term_here && !self.holds_lost_commits() {
-            tracing::error!(
-                event = "lost_commits",
-                group = self.group.0,
-                index = theirs.index,
-                "the other replicas have replaced an entry that is committed here: this node \
-                 takes no further part, and its data directory must be kept"
-            );
+    /// Whether this group has a leader of another history, which could commit with the nodes of that
+    /// history alone. One that has just woken up still counts on the nodes of ours.
+    pub fn has_rival_leader(&self, cluster: &ClusterView) -> bool {
+        let rivals = cluster.diverged() & cluster.peers.alive();
+        let leads = |node: NodeId| {
+            cluster.status(node, self.group).is_some_and(|status| {
+                let up = status.up & rivals.with(self.group_config.witness);
+                status.serves
+                    && cluster.could_commit(self.group, node, &ReplicaStatus { up, ..*status })
+            })
+        };
+        rivals.iter().any(leads)
+    }
+
+    pub fn note_lost_commits(&mut self) {
+        if !self.holds_lost_commits() {
             (self.storage.holds_lost_commits, self.storage.commit_matters) = (true, true);
             self.has_news = true;
         }

@@ -1,0 +1,43 @@
+//! Which nodes have logs of different histories: see `replica::lost_commits`.
+
+use super::ClusterView;
+use crate::topology::NodeId;
+use crate::topology::voters::NodeSet;
+
+impl ClusterView {
+    /// Records the peers that this node's own replicas have found to be of another history. Only the
+    /// longer of two logs can tell, so a peer's word counts as well.
+    pub fn note_divergence(&mut self, found: NodeSet) {
+        let peers = self.topology.nodes().collect::<NodeSet>().without(self.me);
+        self.diverged = found | peers.those(|peer| self.found_by(peer).has(self.me));
+        self.disputed = NodeSet::EMPTY;
+        for node in self.peers.alive().iter() {
+            let rivals = if node == self.me { found } else { self.found_by(node) };
+            let rivals = rivals & self.peers.alive();
+            if !rivals.is_empty() {
+                self.disputed = self.disputed | rivals.with(node);
+            }
+        }
+    }
+
+    fn found_by(&self, node: NodeId) -> NodeSet {
+        let statuses = self.topology.groups().filter_map(|group| self.status(node, group));
+        statuses.fold(NodeSet::EMPTY, |found, status| found | status.diverged)
+    }
+
+    /// The peers of another history than this node's. Their statuses and messages are ignored.
+    pub fn diverged(&self) -> NodeSet {
+        self.diverged
+    }
+
+    /// The live nodes that are of another history than some other live node. A node that has
+    /// withdrawn disputes nothing.
+    pub fn disputed(&self) -> NodeSet {
+        self.disputed
+    }
+
+    /// The disputed nodes that are of another history than this one.
+    pub fn rivals_of(&self, node: NodeId) -> NodeSet {
+        self.disputed.those(|it| self.found_by(node).has(it) || self.found_by(it).has(node))
+    }
+}

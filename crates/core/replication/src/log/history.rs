@@ -1,0 +1,137 @@
+//! Where each term of a log began, and a fingerprint of who led it. A checkpoint keeps this for the
+//! entries that it replaces, so any two logs of a group can be compared.
+//!
+//! Raft takes two entries with one term and index to be the same. That fails once a whole quorum has
+//! gone back to earlier disks, because the quorum then uses the same terms again. Its new leaders are
+//! other processes than the forgotten ones, so their incarnation numbers tell the two histories apart.
+//!
+//! Invariant: logs that have the same fingerprint at an index have the same entries up to it.
+//!
+//! See "Two histories" in docs/design/replication.md.
+
+use serde::{Deserialize, Serialize};
+
+use crate::log_id::LogId;
+
+/// How many terms a checkpoint keeps. Each takes about 15 bytes of its header, which is limited to
+/// 256 KiB. A replica that has missed more leaders than this is not compared.
+const KEPT: usize = 8_000;
+
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct History(Vec<Term>);
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+struct Term {
+    first: LogId,
+    fingerprint: Fingerprint,
+}
+
+/// A hash of a term's first position and its leader's incarnation, and of all the terms before it.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Fingerprint(u64);
+
+impl Fingerprint {
+    /// One step of SplitMix64. Checkpoints store the result, so it is part of their format.
+    fn mix(self, value: u64) -> Self {
+        let mut bits = (self.0 ^ value).wrapping_add(0x9e37_79b9_7f4a_7c15);
+        bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        Self(bits ^ (bits >> 31))
+    }
+}
+
+impl History {
+    pub fn starting_at(first: LogId) -> Self {
+        Self(vec![Term { first, fingerprint: Fingerprint::default() }])
+    }
+
+    /// Notes an entry that replaces everything from its index on. If it is the first of its term,
+    /// `leader` is the incarnation that wrote it, or 0 if a disaster recovery did.
+    pub fn append(&mut self, entry: LogId, leader: u64) {
+        while self.0.pop_if(|term| term.first.index >= entry.index).is_some() {}
+        let before = self.0.last();
+        if before.is_none_or(|term| term.first.term != entry.term) {
+            let earlier = before.map(|term| term.fingerprint).unwrap_or_default();
+            let fingerprint = earlier.mix(entry.term).mix(entry.index).mix(leader);
+            self.0.push(Term { first: entry, fingerprint });
+        }
+    }
+
+    /// What a checkpoint at this index keeps.
+    pub(crate) fn through(&self, index: u64) -> Self {
+        let terms = self.terms_through(index);
+        Self(terms[terms.len().saturating_sub(KEPT)..].to_vec())
+    }
+
+    /// Drops the terms that a checkpoint at this index would not keep.
+    pub(crate) fn compact(&mut self, index: u64) {
+        self.0.drain(..self.terms_through(index).len().saturating_sub(KEPT));
+    }
+
+    fn terms_through(&self, index: u64) -> &[Term] {
+        &self.0[..self.0.partition_point(|term| term.first.index <= index)]
+    }
+
+    /// The term of the entry at this index, if the log reaches that far.
+    pub(crate) fn term_at(&self, index: u64) -> Option<u64> {
+        Some(self.terms_through(index).last()?.first.term)
+    }
+
+    /// It is `None` if the log has no entry of this term.
+    pub(crate) fn fingerprint(&self, term: u64) -> Option<Fingerprint> {
+        let place = self.0.binary_search_by_key(&term, |it| it.first.term).ok()?;
+        Some(self.0[place].fingerprint)
+    }
+
+    /// Whether another log, which has this fingerprint for the term, got the term from another leader,
+    /// or after other entries.
+    pub(crate) fn differs_in(&self, term: u64, theirs: Fingerprint) -> bool {
+        self.fingerprint(term).is_some_and(|own| own != theirs)
+    }
+
+    /// The first position of each term, oldest first.
+    pub fn terms(&self) -> impl DoubleEndedIterator<Item = LogId> + ExactSizeIterator {
+        self.0.iter().map(|term| term.first)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each entry is given by its term, its index and its leader.
+    fn history(entries: &[(u64, u64, u64)]) -> History {
+        let mut history = History::starting_at(LogId::ORIGIN);
+        for &(term, index, leader) in entries {
+            history.append(LogId { term, index }, leader);
+        }
+        history
+    }
+
+    #[test]
+    fn a_checkpoints_history_fits_its_header_after_any_number_of_leaders() {
+        let entries: Vec<_> = (2..100_000).map(|term| (term << 20, term << 40, term)).collect();
+        let (mut history, (term, index, _)) = (history(&entries), entries[90_000]);
+        let kept = history.through(index);
+        assert!(crate::codec::encode(&kept).len() < 250 << 10);
+        assert_eq!((kept.term_at(index), kept.term_at(1)), (Some(term), None));
+        history.compact(index);
+        assert_eq!(history.through(index), kept);
+    }
+
+    #[test]
+    fn a_fingerprint_depends_on_every_leader_so_far_and_on_no_replaced_entry() {
+        let own = history(&[(2, 2, 71), (2, 3, 0), (4, 4, 72)]);
+        let cases: [(_, &[_], _); 5] = [
+            ("the same entries", &[(2, 2, 71), (2, 3, 0), (4, 4, 72)], false),
+            ("a term that was replaced", &[(2, 2, 71), (2, 3, 0), (3, 4, 73), (4, 4, 72)], false),
+            ("another leader of the last term", &[(2, 2, 71), (2, 3, 0), (4, 4, 73)], true),
+            ("another leader of an earlier term", &[(2, 2, 73), (2, 3, 0), (4, 4, 72)], true),
+            ("the earlier term ends sooner", &[(2, 2, 71), (4, 3, 72)], true),
+        ];
+        for (case, entries, differs) in cases {
+            let theirs = history(entries).fingerprint(4).unwrap();
+            assert_eq!(own.differs_in(4, theirs), differs, "{case}");
+        }
+    }
+}

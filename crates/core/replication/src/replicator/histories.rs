@@ -1,0 +1,62 @@
+//! What a node does on meeting another history: see `replica::lost_commits`. The partitions execute
+//! together, so one lost entry sets all of a node's replicas apart.
+
+use super::Replicator;
+use crate::replica::Replica;
+use crate::topology::NodeId;
+use crate::topology::voters::NodeSet;
+
+impl Replicator {
+    /// Whether this node has committed entries that the others have lost. Its state is then of
+    /// another history than theirs, and it must neither answer from it nor pass it on.
+    pub fn holds_lost_commits(&self) -> bool {
+        self.replicas.iter().any(Replica::holds_lost_commits)
+    }
+
+    /// Whether the peer's state is of another history than this node's, so that nothing it says about
+    /// the ledger may be believed.
+    pub fn has_diverged_from(&self, peer: NodeId) -> bool {
+        self.cluster.diverged().has(peer)
+    }
+
+    pub(super) fn compare_histories(&mut self) {
+        let compare =
+            |found, replica: &mut Replica| found | replica.compare_histories(&self.cluster);
+        let found = self.replicas.iter_mut().fold(NodeSet::EMPTY, compare);
+        let before = self.cluster.diverged();
+        self.cluster.note_divergence(found);
+        if !before.covers(self.cluster.diverged()) {
+            let nodes = self.cluster.topology().names(self.cluster.diverged() - before);
+            tracing::error!(
+                event = "diverged",
+                nodes,
+                "their logs are of another history than ours"
+            );
+        }
+    }
+
+    /// Withdraws this node for good if the ledger serves from another history.
+    pub(super) fn yield_to_another_history(&mut self) {
+        if !self.holds_lost_commits() {
+            if !self.is_outlived() {
+                return;
+            }
+            tracing::error!(
+                event = "lost_commits",
+                "the other nodes serve without entries that are committed here: this node takes no \
+                 further part, and its data directory must be kept"
+            );
+        }
+        self.replicas.iter_mut().for_each(Replica::note_lost_commits);
+    }
+
+    /// A leader in only some groups proves nothing, because no transfer settles until all have one.
+    fn is_outlived(&self) -> bool {
+        let has_rival = |group| {
+            self.replicas.get(group).is_some_and(|replica| replica.has_rival_leader(&self.cluster))
+        };
+        let is_led = |group| has_rival(group) || self.cluster.serving_leader(group).is_some();
+        let groups = || self.cluster.topology().groups();
+        groups().any(has_rival) && groups().all(is_led)
+    }
+}
