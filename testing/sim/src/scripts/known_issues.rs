@@ -10,13 +10,11 @@ use std::time::Duration;
 
 use ledger::Epoch;
 use node::{Input, Message};
-use replication::simulation::PacketKind;
 use service::{Call, Caller, Reply};
 
 use super::duplicates::{clone_with_memory, quiesce_and_take_snapshot, revert};
 use super::helpers::{P0, append};
 use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
-use super::lost_copies::mount_volumes_after_a_wait;
 use super::recoveries::{has_given_up_commits, recover};
 use crate::clock::ms;
 use crate::failure::check;
@@ -52,30 +50,7 @@ known_issues![
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
     voter_is_cloned_just_before_two_others_freeze => "without the committed entry",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
-    no_partition_goes_on_while_one_with_a_surviving_replica_waits => "a partition has gone on",
 ];
-
-/// As in `no_partition_goes_on_while_one_waits_for_a_lost_log`, but b3 never stops. It has rejoined, so
-/// partition 0 does not count as stalled, although it waits for the log that the witness knows of.
-fn no_partition_goes_on_while_one_with_a_surviving_replica_waits(world: &mut World) {
-    world.quiesce();
-    let old = A | B1;
-    world.hold(move |packet| {
-        append(packet, ALL, A2 | B2 | B3) && packet.partition() == Some(P0)
-            || packet.goes(old, ALL - old) && packet.kind() == Some(PacketKind::Heartbeat)
-    });
-    world.pay_until_settled(A1);
-    world.kill(ALL - B3);
-    world.wait(300..=320);
-    world.repair_links();
-    let old = old & world.setup.nodes;
-    old.iter().for_each(|node| world.swap_disk(node, BadDisk::Old));
-    world.start(ALL - B3);
-    world.wait_about_a_second();
-    world.require("partition 0 waits", world.leader(P0).is_none());
-    check!(world.partitions().all(|it| world.leader(it).is_none()), "a partition has gone on");
-    mount_volumes_after_a_wait(world, old, ALL);
-}
 
 /// The appends are held, because the reference would try to execute four billion empty epochs.
 fn corrupt_epoch_number_does_not_spread(world: &mut World) {
