@@ -14,11 +14,10 @@ use serde::{Deserialize, Serialize};
 use crate::log::Log;
 use crate::log_id::LogId;
 
-/// How many the witness keeps for each group. It drops the oldest.
-const KEPT: usize = 32;
-/// How many a leader sends. The terms just before its own may have ended before the witness heard
-/// of them.
-const SENT: usize = 4;
+/// How many are kept although every replica has passed them, in case a disk goes back.
+const SPARE: usize = 32;
+/// The most that the witness keeps for a group, however long a replica stays away.
+const KEPT_MAX: usize = 8_000;
 
 /// In the committed log, the entry after `last` has the term `next_term`.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -28,15 +27,23 @@ pub struct TermEnd {
 }
 
 impl TermEnd {
-    /// The latest ones in a log that is committed through this index.
-    pub(crate) fn latest_in(log: &Log, committed: u64) -> Vec<Self> {
+    /// Those in a log that is committed through this index, newest first.
+    fn all_in(log: &Log, committed: u64) -> impl Iterator<Item = Self> {
         let terms = || log.history().terms().rev();
-        let ends = terms().skip(1).zip(terms()).filter(|(_, next)| next.index <= committed);
+        let ends = terms().skip(1).zip(terms()).filter(move |(_, next)| next.index <= committed);
         let end = |(first, next): (LogId, LogId)| Self {
             last: LogId { term: first.term, index: next.index - 1 },
             next_term: next.term,
         };
-        ends.take(SENT).map(end).collect()
+        ends.map(end)
+    }
+
+    /// Those after the start of the term `known`, without the ones that `TermEnds::forget_before` would
+    /// drop at the index `passed`.
+    pub(crate) fn needed(log: &Log, committed: u64, known: u64, passed: u64) -> Vec<Self> {
+        let unknown = || Self::all_in(log, committed).take_while(|end| end.next_term > known);
+        let unpassed = unknown().take_while(|end| end.last.index >= passed).count();
+        unknown().take(unpassed + SPARE).collect()
     }
 
     /// Whether this proves that the entry was never committed.
@@ -46,20 +53,29 @@ impl TermEnd {
     }
 }
 
-/// Oldest first. The unused places come before the others, and rule nothing out.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct TermEnds([TermEnd; KEPT]);
+/// Oldest first.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct TermEnds(Vec<TermEnd>);
 
 impl TermEnds {
     pub(crate) fn add(&mut self, end: TermEnd) {
-        if end > self.0[0] && !self.0.contains(&end) {
-            self.0[0] = end;
-            self.0.sort();
+        if let Err(place) = self.0.binary_search(&end) {
+            self.0.insert(place, end);
         }
     }
 
-    pub(crate) fn to_vec(self) -> Vec<TermEnd> {
-        self.0.into_iter().filter(|&end| end != TermEnd::default()).collect()
+    /// Drops the ends that come before this index, apart from the last few.
+    pub(crate) fn forget_before(&mut self, index: u64) {
+        let before = self.0.iter().take_while(|end| end.last.index < index).count();
+        self.0.drain(..before.saturating_sub(SPARE).max(self.0.len().saturating_sub(KEPT_MAX)));
+    }
+
+    pub(crate) fn newest_term(&self) -> u64 {
+        self.0.last().map_or(0, |end| end.next_term)
+    }
+
+    pub(crate) fn into_vec(self) -> Vec<TermEnd> {
+        self.0
     }
 }
 
@@ -97,16 +113,22 @@ mod tests {
         for (term, index) in [(2, 11), (2, 12), (5, 13)] {
             log.append(Entry { term, index, ..Entry::default() });
         }
-        let last_known = |committed| TermEnd::latest_in(&log, committed)[0];
+        let last_known = |committed| TermEnd::all_in(&log, committed).next().unwrap();
         assert_eq!(last_known(12), TermEnd { last: at(0, 10), next_term: 2 });
         assert_eq!(last_known(13), TermEnd { last: at(2, 12), next_term: 5 });
     }
 
     #[test]
-    fn the_witness_keeps_the_latest_ends_once_each() {
+    fn the_witness_keeps_the_latest_ends_once_each_and_all_that_a_replica_has_not_passed() {
         let end = |term| TermEnd { last: at(term, 10 * term), next_term: term + 1 };
         let mut ends = TermEnds::default();
         (1..=40).chain([40, 20, 3]).for_each(|term| ends.add(end(term)));
-        assert_eq!(ends.to_vec(), (9..=40).map(end).collect::<Vec<_>>());
+        for (passed, oldest) in [(0, 1), (351, 4), (401, 9)] {
+            ends.forget_before(passed);
+            assert_eq!(ends.0, (oldest..=40).map(end).collect::<Vec<_>>());
+        }
+        (41..10_000).for_each(|term| ends.add(end(term)));
+        ends.forget_before(0);
+        assert_eq!(ends.0.len(), KEPT_MAX);
     }
 }

@@ -33,6 +33,9 @@ scripts![
     recovery_with_the_witness_drops_a_fork_whole,
     recovery_does_not_pay_a_transfer_that_the_lost_site_declined,
     recovery_does_not_pay_a_declined_transfer_after_the_lost_site_changed_leaders,
+    recovery_does_not_pay_a_declined_transfer_after_forty_changes_of_leader,
+    recovery_does_not_pay_a_transfer_that_was_declined_just_after_a_change_of_leader,
+    recovery_does_not_pay_a_declined_transfer_although_the_witness_missed_some_leaders,
     second_recovery_does_not_pay_a_transfer_that_was_declined_before_the_first,
     recovery_keeps_a_last_entry_that_the_lost_site_took_over,
 ];
@@ -49,6 +52,77 @@ fn recovery_does_not_pay_a_declined_transfer_after_the_lost_site_changed_leaders
     let declined = decline_at_b_what_a_has_logged(world);
     change_leaders_at_b(world);
     expect_it_to_stay_unpaid(world, declined, B);
+}
+
+/// There are more changes than the witness remembers while both sites serve.
+fn recovery_does_not_pay_a_declined_transfer_after_forty_changes_of_leader(world: &mut World) {
+    let declined = decline_at_b_what_a_has_logged(world);
+    // One partition's record would be enough to cut all the logs before the transfer.
+    for partition in world.partitions() {
+        (0..40).for_each(|_| elect_another_leader(world, partition, B));
+    }
+    expect_it_to_stay_unpaid(world, declined, B);
+}
+
+/// The new leader commits without the witness, which answers pings but has yet to finish a write.
+/// The site is lost as soon as it has answered.
+fn recovery_does_not_pay_a_transfer_that_was_declined_just_after_a_change_of_leader(
+    world: &mut World,
+) {
+    let [first, other] = log_an_entry_that_only_site_b_gets(world);
+    world.hang_disk(W.id(), ms(600));
+    world.reach("a2 or a3 leads", |world| world.leader(P0).is_some());
+    let call = send(world, A2, other);
+    if !world.run_until(ms(200), |world| world.is_answered(call)) {
+        world.expect_reason(A2, "the witness or the other site to store the change of leader");
+    }
+    decline_at(world, A2, [first, other]);
+    world.kill(W);
+    expect_it_to_stay_unpaid(world, first, A);
+}
+
+fn recovery_does_not_pay_a_declined_transfer_although_the_witness_missed_some_leaders(
+    world: &mut World,
+) {
+    let transfers = log_an_entry_that_only_site_b_gets(world);
+    world.kill(W);
+    (0..6).for_each(|_| elect_another_leader(world, P0, A2 | A3));
+    world.start(W);
+    world.pay_until_settled(A2);
+    decline_at(world, A2, transfers);
+    world.wait_about_a_second();
+    expect_it_to_stay_unpaid(world, transfers[0], A);
+}
+
+/// Site A serves alone with three voters. The entry has the first of two transfers, of which only one
+/// can settle. Site B is then cut off, and the leader a1 dies.
+fn log_an_entry_that_only_site_b_gets(world: &mut World) -> [Transfer; 2] {
+    world.evict(Site::B);
+    world.expect_voters(A);
+    world.quiesce();
+    world.require("a1 leads", world.p0_replica(A1).leads);
+    let transfers = spend_twice(world);
+    world.hold(|packet| append(packet, A1, A) && packet.partition() == Some(P0));
+    let before = world.p0_replica(A1).last;
+    send(world, A1, transfers[0]);
+    world.reach("site B has the entry", |world| world.p0_replica(B1).last > before);
+    world.wait(30..=40);
+    world.cut(A, B);
+    world.kill(A1);
+    transfers
+}
+
+/// A campaign fails if the leader has just logged something, so it is repeated.
+fn elect_another_leader(world: &mut World, partition: PartitionId, among: Nodes) {
+    let leader = |world: &World| world.leader(partition).filter(|&it| among.has(it));
+    world.reach("the site has a leader", |world| leader(world).is_some());
+    let next = (among - Nodes::from_iter(leader(world))).iter().next().expect("there are two");
+    let has_won = (0..10).any(|_| {
+        world.campaign(next.into(), partition);
+        world.run_until(ms(100), |world| leader(world) == Some(next))
+    });
+    world.require("another replica leads", has_won);
+    world.wait(20..=30);
 }
 
 /// The first recovery gives up one machine of site B. Site A is still cut off, and keeps the entry.
@@ -103,21 +177,28 @@ fn recovery_keeps_a_last_entry_that_the_lost_site_took_over(world: &mut World) {
 /// declines the first.
 pub fn decline_at_b_what_a_has_logged(world: &mut World) -> Transfer {
     world.quiesce();
-    let balance = probe_balance(world, P0) as u64;
-    let [first, other] =
-        [(); 2].map(|()| world.clients.workload.spend_probe_account(P0, P1, balance));
+    let [first, other] = spend_twice(world);
     world.hold(|packet| append(packet, A, B));
     send(world, A1, first);
     world.wait(30..=40);
     world.cut(A, B | W);
     world.expect_voters(B);
+    decline_at(world, B1, [first, other]);
+    first
+}
+
+fn spend_twice(world: &mut World) -> [Transfer; 2] {
+    let balance = probe_balance(world, P0) as u64;
+    [(); 2].map(|()| world.clients.workload.spend_probe_account(P0, P1, balance))
+}
+
+fn decline_at(world: &mut World, gateway: Nodes, [first, other]: [Transfer; 2]) {
     for transfer in [other, first] {
-        let call = send(world, B1, transfer);
-        world.reach("site B answers", |world| world.is_answered(call));
+        let call = send(world, gateway, transfer);
+        world.reach("the serving site answers", |world| world.is_answered(call));
     }
     let outcome = world.decision(first.id).map(|(_, decision)| decision.outcome);
-    world.require("site B has declined it", matches!(outcome, Some(Outcome::Declined(_))));
-    first
+    world.require("that site has declined it", matches!(outcome, Some(Outcome::Declined(_))));
 }
 
 /// The simulated members resend what they were told to, so this looks before they can.

@@ -41,10 +41,12 @@ impl Replicator {
             // A witness that reported a checkpoint could be asked for it, and supply any balances.
             Body::Heartbeat(heartbeat) => {
                 let believed = |(group, status): (GroupId, &Option<ReplicaStatus>)| {
-                    let ReplicaStatus { rejoined, term, durable, .. } = (*status)?;
+                    let ReplicaStatus { rejoined, term, term_known_outside, durable, .. } =
+                        (*status)?;
                     is_plausible(group, term).then(|| ReplicaStatus {
                         rejoined,
                         term,
+                        term_known_outside,
                         durable,
                         ..ReplicaStatus::default()
                     })
