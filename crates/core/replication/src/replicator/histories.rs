@@ -55,7 +55,10 @@ impl Replicator {
         let has_rival = |group| {
             self.replicas.get(group).is_some_and(|replica| replica.has_rival_leader(&self.cluster))
         };
-        let is_led = |group| has_rival(group) || self.cluster.serving_leader(group).is_some();
+        let is_led = |group| {
+            let mut live = self.cluster.peers.alive().iter();
+            live.any(|node| self.cluster.status(node, group).is_some_and(|it| it.serves))
+        };
         let groups = || self.cluster.topology().groups();
         groups().any(has_rival) && groups().all(is_led)
     }

@@ -132,8 +132,18 @@ impl Replicator {
         }
     }
 
+    /// A log that has moved away may hold commits that the others have lost. So it is kept until a
+    /// leader counts this node as caught up in some other group, or its place is needed again.
     pub(super) fn clear_logs(&mut self) -> Vec<GroupWrite> {
-        let logs = self.remains.iter_mut().filter(|(_, remains)| **remains == Remains::Log);
+        let (cluster, replicas) = (&self.cluster, &self.replicas);
+        let is_caught_up = |replica: &Replica| cluster.is_caught_up(cluster.me(), replica.group);
+        let may_go = |group| {
+            replicas.iter().any(is_caught_up)
+                || replicas.iter().next().is_none()
+                || cluster.group_config(group).data().has(cluster.me())
+                    && !replicas.iter().any(Replica::holds_lost_commits)
+        };
+        let logs = self.remains.iter_mut().filter(|(at, it)| **it == Remains::Log && may_go(**at));
         let clear = |(&group, remains): (&GroupId, &mut Remains)| {
             *remains = Remains::LogBeingCleared;
             replica::clearing(group)

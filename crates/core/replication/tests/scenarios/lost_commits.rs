@@ -1,6 +1,7 @@
 //! A learner returns with commits that the rest of the cluster has lost, which no protocol could
 //! have prevented. Its disk is the only record of them.
 
+use meridian_replication::NodeId;
 use meridian_replication::disk::Entry;
 
 use crate::SECOND;
@@ -107,6 +108,20 @@ fn a_node_with_lost_commits_keeps_them_although_the_others_have_compacted_their_
     grow_the_logs(&mut world, 2);
     restart_the_others(&mut world);
     assert_a3_keeps_its_disk_and_is_named(&mut world);
+}
+
+#[test]
+fn a_node_with_lost_commits_keeps_the_logs_of_replicas_that_have_moved_away_meanwhile() {
+    let mut world = resume_without_the_last_commits();
+    world.add_a4();
+    world.run(3 * SECOND);
+    let topology = world.node(1).topology().clone();
+    assert!(topology.groups().any(|it| !topology.group_config(it).data().has(NodeId(3))));
+    let before = last_entries(&world.machine(3).disk);
+    world.start(&[3]);
+    world.run(SECOND);
+    assert!(last_entries(&world.machine(3).disk) == before, "a3 has lost its log");
+    assert!(world.node(1).overview().waiting_for[0].starts_with("a3 to be examined"));
 }
 
 /// The others' logs are shorter than a3's, and then longer.

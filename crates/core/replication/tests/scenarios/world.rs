@@ -80,6 +80,8 @@ enum Event {
     Write(Time, LogWrite),
     Read(LogRead),
     Fetch(GroupId, NodeId),
+    Hold(GroupId),
+    Release(GroupId),
 }
 
 /// A test of a packet, given its sender and its receiver.
@@ -190,6 +192,17 @@ impl World {
         }
     }
 
+    /// Adds a4 as node 8, and starts it.
+    pub fn add_a4(&mut self) {
+        let address = Address { api: "a4:1".into(), peer: "a4:2".into() };
+        let change = Change::Add { name: "a4".into(), site: Site::A, address };
+        self.node(1).change_machines(&change).unwrap();
+        self.run(100 * MS);
+        self.topology = Topology::clone(self.node(1).topology());
+        self.machines.push(Machine { sync_time: MS / 2, ..Machine::default() });
+        self.start(&[8]);
+    }
+
     pub fn kill(&mut self, nodes: &[u8]) {
         nodes.iter().for_each(|&node| self.machine(node).replicator = None);
     }
@@ -227,7 +240,7 @@ impl World {
         let start = self.now;
         while self.now < start + time {
             self.now += STEP;
-            ALL.iter().for_each(|&node| self.turn(NodeId(node)));
+            (1..=self.machines.len() as u8).for_each(|node| self.turn(NodeId(node)));
         }
         let silences = self.ledgers.values().flat_map(|ledger| {
             let commits = ledger.iter().map(|&(_, at)| at).filter(|&at| at > start);
@@ -303,6 +316,7 @@ impl World {
             (self.forger)(me.0, to.0, packet);
         }
         let (at, delay, event) = match effect {
+            Effect::Send(to, _) if self.topology.machine(to).is_none() => return,
             Effect::Send(to, _) if self.cuts.contains(&(me.0, to.0)) => return,
             Effect::Send(to, packet) if (self.is_lost)(me.0, to.0, &packet) => return,
             Effect::Send(to, packet) => {
@@ -318,7 +332,8 @@ impl World {
             Effect::FetchCheckpoint { group, from } => {
                 (me, self.fetch_time, Event::Fetch(group, from))
             }
-            Effect::Hold(_) | Effect::Release(_) => return,
+            Effect::Hold(group) => (me, MS, Event::Hold(group)),
+            Effect::Release(group) => (me, MS, Event::Release(group)),
         };
         self.schedule(at, delay, event);
     }
@@ -347,6 +362,12 @@ impl World {
                     .skip_while(|entry| entry.index != read.from)
                     .take_while(|entry| entry.index < read.to);
                 replicator.log_read(read, wanted.take(50).cloned().collect());
+            }
+            Event::Hold(group) => _ = replicator.held(group),
+            Event::Release(group) => {
+                self.machine(me.0).disk.checkpoints.remove(&group);
+                self.machine(me.0).applied.remove(&group);
+                replicator.released(group);
             }
             Event::Fetch(group, from) => {
                 self.fetches.push((me, from));
