@@ -1,6 +1,6 @@
 # promises-4: A disaster recovery paid a transfer that had been answered `declined`
 
-**Status:** Partly fixed. It remains if the witness's record is lost together with the site, where no fix is possible, and in two narrow cases below.
+**Status:** Partly fixed. It remains if the witness's record is lost together with the site, where no fix is possible.
 
 ## How it showed
 Site A logged a transfer just as it was cut off. Site B served alone, and declined the same transfer. Site B was then lost. The recovery kept A's last
@@ -10,8 +10,9 @@ entries, and the transfer settled although nobody had sent it again. Its bank ma
 The recovery cut the logs at the last epoch that they all reached. That included entries which the other site's leaders had replaced.
 
 ## Fix
-A leader now tells the witness where the last four committed terms of its log end, with each position that it sends. The witness keeps the last 32 for
-each group. The recovery cuts the logs before the first entry that these rule out, so the new ledger executes only epochs that the old one could have.
+A leader now tells the witness where the committed terms of its log end. The witness keeps every end that some replica has not passed, and all of them while a site holds the grant,
+up to 8,000 for each group. A new leader whose site can commit by itself logs no request until the witness or the other site has stored where its term began.
+Our first attempt at that used the leader's appends, and five existing scripts lost service, because a witness in restart recovery ignores those. The ends now travel in heartbeats too. The recovery cuts the logs before the first entry that these rule out, so the new ledger executes only epochs that the old one could have.
 An end is sent only once the next term has committed an entry, since until then a later leader could still commit more of it. A recovery carries the ends over to the new ledger, apart from those that its kept log contradicts. An empty or older
 witness knows of fewer ends, and the recovery then keeps more, as it used to.
 
@@ -23,12 +24,12 @@ witness knows of fewer ends, and the recovery then keeps more, as it used to.
 Site B and the witness are then destroyed. Site A's disks are the same in both. The first transfer is on disk in both sites and was acknowledged, so
 the recovery must keep it, and therefore keeps the second too.
 
-**Two cases remain with an intact witness,** found by reasoning and not run. One is more than 32 changes of leader in a partition since the logs parted. The other is
-a change of leader inside the serving site, which needs no witness if it has three voters, followed by the loss of that site before the next report, which is due every 250 ms.
-The other site must also have the deposed leader's last entries, and their epoch in every other log.
+The same holds if the witness has not yet heard of a change of leader, and the only replicas of the other site that have are lost too. A leader that always waited for the witness could not take over while it is down.
 
 ## Tests
 - `recovery_does_not_pay_a_transfer_that_the_lost_site_declined`, and the same after six changes of leader. Without the fix both end in "the recovery has paid a declined transfer".
+- The first fix sent four ends, kept 32, and did not wait. One script in `log_cuts.rs` shows each gap: `..._although_the_witness_missed_some_leaders`, `..._after_forty_changes_of_leader` and
+  `..._just_after_a_change_of_leader`. With each gap put back, its script paid the transfer in 10 of 10 runs.
 - `recovery_keeps_a_last_entry_that_the_lost_site_took_over` is the first history, with the witness. Every dry run in the simulator now also checks that the cut keeps each epoch that it must.
 - `recovery_without_the_witness_does_not_pay_a_declined_transfer` is the second history, and is expected to fail.
 - Three scripts in `log_cuts.rs` need the recovery to keep a forked log, and two of them no longer reached that. All three now empty the witness first, and check what they did.
@@ -36,7 +37,8 @@ The other site must also have the deposed leader's last entries, and their epoch
 
 ## Cost
 The witness stores about 100 to 300 more bytes with each write of a group, and learns a few more log positions. The message to it, its stored state and the plan
-have new fields. Speed was not measured.
+have new fields. While a replica is away, that state grows by a few bytes with each leader. After a change of leader in a site that serves alone, transfers wait for one more round trip to the witness and its fsync.
+They wait for longer if the witness's disk is hung and no replica of the other site keeps up, and the status then says so. Speed was not measured.
 
 ## Review
 A second engineer found a third case with an intact witness, and showed it in the simulator. A recovery cleared the witness's ends, although a site that was

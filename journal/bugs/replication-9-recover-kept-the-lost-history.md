@@ -1,6 +1,6 @@
 # replication-9: A recovery kept a lost history in place of the one that had gone on
 
-**Status:** Fixed, where the history that went on has the later term.
+**Status:** Fixed.
 
 ## How it showed
 The ledger had resumed from old disks and committed again, while a3 was away with the lost commits. a3's checkpoint was beyond the end of the other logs. With every machine as a
@@ -10,11 +10,12 @@ survivor, the plan kept a3's log, and so gave up everything that had settled sin
 A checkpoint was taken to hold every committed entry with a lower index, whatever that entry's term.
 
 ## Fix
-A checkpoint holds no entry of a later term than its own. The recovery now refuses, and says to name the node with the lost commits as lost.
-It still cannot tell the histories apart if the checkpoint's term is at least that of the others' last commit: see [replication-8](replication-8-the-wrong-nodes-withdraw.md).
+The first fix compared the checkpoint's term, which told nothing if that was at least the term of the others' last commit. The recovery now compares the fingerprints that
+[promises-2](promises-2-a-node-with-lost-commits-waited-silently.md) added. It refuses survivors of different histories, and points to the runbook, where the operator chooses one.
 
 ## Tests
-`a_checkpoint_of_lost_commits_does_not_replace_what_the_others_have_committed_since` kept a3's log without the fix. It was not run on real processes.
+`a_checkpoint_of_lost_commits_does_not_replace_what_the_others_have_committed_since` gives a3 an earlier term, the same one and a later one, and then keeps each history in turn.
+It fails with the first fix. The refusal was not run on real processes.
 
 ## Cost
-None.
+See promises-2.
