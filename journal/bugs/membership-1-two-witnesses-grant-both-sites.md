@@ -13,7 +13,7 @@ Each start of the witness makes a claim that has an order, and every packet and 
 only the witness with that claim. Of two running witnesses, one exits after they have outbid each other 16 times.
 
 A first attempt counted the witness as down once two nodes had disagreed about it for 390 ms. It left two gaps: those 390 ms, and a site that had restarted
-and first reached the original during the cut. Claims close both. That check now serves only for data nodes: see membership-5.
+and first reached the original during the cut. Claims close both. Data nodes now have claims too, and all claims travel in the heartbeats: see membership-5.
 
 **One second witness cannot be fenced.** After a disaster recovery, a site that was given up may restart and reach only a copy of the witness that still has
 the old cluster file. To all of them that is the same as a history with no recovery, in which the other site is dead and the witness has restarted on an earlier

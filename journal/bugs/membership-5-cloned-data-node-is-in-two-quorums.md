@@ -1,26 +1,32 @@
-# membership-5: A cloned data node and its original can be in different quorums
+# membership-5: A cloned data node and its original could be in different quorums
 
-**Status:** Partly fixed. A clone is noticed within 390 ms if the nodes on either side are in contact, and a transfer that it helps to commit before then can be lost.
+**Status:** Fixed for a clone that starts. One that is cloned with its memory makes no new claim: see replication-5.
 
 ## How it showed
 In the simulator, the clone of a2 committed a transfer with a1 and b1. Those two froze, and the original helped to elect b2 without the transfer.
 
 ## Cause
-As in membership-1: incarnations have no order, so b2 cannot know that the process which answers it is out of date.
+As in membership-1: incarnations had no order, so b2 could not know that the process which answered it was out of date.
 
 ## Fix
-The original exits once a peer that had accepted it accepts the clone. A node also counts a peer as down once another data node has been in contact with a different
-incarnation of it for three failure timeouts, and says so in its status.
+Every start of every node now makes a claim (`replication/src/claim.rs`), and each heartbeat lists the greatest that its sender knows for each node. A node acts on no
+Raft message before it has seen its sender's list. This replaces three mechanisms: the 390 ms check for rivals, the list of replaced incarnations, and the doubt that a
+round trip ended.
 
-Giving data nodes claims, as the witness has, is left to try. Every answer would have to carry all the nodes' claims. A quorum that overlaps the clone's only in the
-witness would remain a problem, because a data node must not be fenced on the witness's word.
+Two attempts fell short:
+- Claims among data nodes alone lost a transfer when the voters were a1, a2 and the witness, because the original and the witness were a quorum. The witness now goes on
+  naming the claims that data nodes have told it, and is not counted together with a node that it calls outbid. Its word still stops no data node.
+- With claims that only counted starts, a node that returned after a quorum had lost its disks brought back greater claims, and all its peers exited. A data node's
+  claim is now at least its wall clock.
 
 ## Tests
-`cloned_voter_and_its_original_do_not_both_count` failed in 8 of 8 seeds without `Rule::RefuseClones`. `voter_is_cloned_just_before_two_others_freeze` is expected
-to fail. Random runs clone only the witness. On real processes, the original of a cloned a1 exited, and no call at another node waited over 40 ms (one run).
+`voter_is_cloned_just_before_two_others_freeze` failed in 3 of 3 seeds without `Rule::RefuseClones`, and `quorums_of_a_clone_and_its_original_share_only_the_witness`
+without `Rule::CompareIncarnations`, each with a leader that lacked a committed entry. `claim_from_a_lost_disk_turns_up_after_the_next_start_has_rejoined` covers the
+clock. Random runs now clone data nodes too. For that, the check of consistent quorums lets the witness's acknowledgement stand beside that of an original which is
+seen to outlive the witness's meeting with its clone. For a restart it is unchanged.
 
 ## Cost
-A clone that runs only for a moment can leave the original down, or ignored by a peer, until it is restarted.
-
-## Review
-A second engineer looked for false alarms, and showed two in the simulator: membership-6 and membership-9.
+A heartbeat has about 16 bytes for each node where it had 9, and every other packet is about 12 bytes shorter. A node is silent for one fsync after it starts, and
+each start costs every peer one write. A poll also waits until another data voter has stored the claim, and until a data node has told the witness.
+A clone that reaches only the witness takes the witness out of service. A clone that runs only for a moment leaves the original down until it is started again, and
+so can a node's own earlier start, if both its disk and its clock have gone back. Speed was not measured.

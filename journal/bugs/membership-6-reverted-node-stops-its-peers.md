@@ -10,7 +10,8 @@ while. On its first heartbeats, healthy nodes exited with `another process has t
 The fix of replication-5 caused it. A process took it for proof of a successor if a peer addressed another incarnation. The reverted node addressed the predecessors.
 
 ## Fix
-A heartbeat names an incarnation of its receiver that the sender has replaced, and a process exits only if that is its own.
+A heartbeat names an incarnation of its receiver that the sender has replaced, and a process exits only if that is its own. Claims have since replaced that: a process exits only
+if a data node knows of a greater claim than its own (membership-5).
 
 ## Tests
 `reverted_voter_does_not_stop_the_peers_that_have_restarted_since` failed without the fix with "a1 stops for no reason", or the same of another node.

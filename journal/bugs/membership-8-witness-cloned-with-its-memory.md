@@ -1,20 +1,25 @@
 # membership-8: A witness that is cloned with its memory can give the other site the grant
 
-**Status:** Open. The nodes cannot tell this from a history in which they must serve.
+**Status:** Partly fixed. In the case that remains, no node can tell it from a history in which they must serve, so no change to the protocol is left to try.
 
 ## How it showed
 In the simulator, site B was cut off from everyone after a snapshot of the witness, and site A served alone. A copy of the witness was resumed from the snapshot, and
 reached only site B. Both sites committed.
 
 ## Cause
-No process starts, so the copy has the original's claim and incarnation. It notices only if a peer has had an answer from the original since the snapshot, and has not restarted.
+No process starts, so the copy has the original's claim and incarnation.
 
 ## Fix
-None. The copy and site B have the same memory and disks, and get the same packets, as if the only witness had been frozen while site A died. Site B must serve then.
-A new claim for each grant would not help, because nothing passes between the two sides. Only the hypervisor knows.
+The first argument that nothing could be done covered too much. It assumed that site B learns nothing after the snapshot. But if only its links to the witness were cut
+at first, site A's heartbeats showed that the witness was answering. Site B now passes that on to the copy, which begins restart recovery again: see replication-5.
+
+**What cannot be fixed.** If site B is cut off from everyone from the snapshot on, it and the copy have the same memory and disks, and get the same packets, as if the
+only witness had been frozen while site A died. Site B must serve then. A new claim for each grant would not help, because nothing passes between the two sides.
+A witness that waited after any pause would break that promise, and a pause has no least length. Only the hypervisor knows.
 
 ## Tests
-`witness_is_cloned_with_its_memory_during_a_cut` is expected to fail. No real virtual machine was tried.
+`copy_of_the_witness_meets_a_site_that_has_heard_of_the_originals_answers` failed in 3 of 3 seeds without `Rule::PassOnAnswers`, with two different commits.
+`witness_is_cloned_with_its_memory_during_a_cut` is the remaining case, and is expected to fail. No real virtual machine was tried.
 
 ## Cost
-None.
+See replication-5.

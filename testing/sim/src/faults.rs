@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledger::PartitionId;
 use node::{Input, Node, Time};
-use replication::NodeId;
+use replication::{NodeId, Start};
 
 use crate::clock::{Clock, ms};
 use crate::coverage::Seen;
@@ -109,10 +109,11 @@ impl World<'_> {
         let (now, incarnation, reading) = (self.now, self.rng.nonce(), self.rng.up_to(ms(5000)));
         let (stored, topology) =
             (self.machine(id).disk.contents.load(), self.machine(id).topology.clone());
+        let unix_ms = self.machine_mut(id).wall_clock.read(now).0;
         let node = Node::start(
             self.setup.config(id, self.machine(id).ledger),
             topology,
-            incarnation,
+            Start { incarnation, unix_ms },
             stored,
             reading,
         );

@@ -26,6 +26,7 @@ pub struct Machine {
     pub wall_clock: WallClock,
     /// Whether either clock has ever jumped or drifted.
     pub has_had_a_wrong_clock: bool,
+    pub has_had_a_bad_disk: bool,
     pub disk: Disk,
     pub backup: Contents,
     /// Every disk that was swapped out and every snapshot of a disk, oldest first. The first is the
@@ -69,6 +70,7 @@ impl Machine {
             clock,
             wall_clock: WallClock::synchronized(id.0),
             has_had_a_wrong_clock: false,
+            has_had_a_bad_disk: false,
             volumes: vec![disk.contents.clone()],
             disk,
             backup: Contents::default(),

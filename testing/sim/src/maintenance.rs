@@ -5,7 +5,7 @@
 //! update, which is a harsher test.
 
 use node::Input;
-use replication::{Maintenance, NodeId, Site};
+use replication::{Displaced, Maintenance, NodeId, Site};
 
 use crate::coverage::Seen;
 use crate::failure::check;
@@ -36,8 +36,22 @@ impl World<'_> {
     pub fn exit_if_stopped(&mut self, node: NodeId) {
         if let Some(why) = self.node(node).and_then(|node| node.replicator().displaced()) {
             say!(self, Events, "{} stops: {why:?}", name(node));
-            check!(self.duplicated.has(node), "{} stops for no reason: {why:?}", name(node));
+            // A claim can outlive the disk that stored it. If the clock has gone back too, it looks
+            // like a clone's, and the operator starts the node again as its log asks.
+            let machine = self.machine(node);
+            let may_be_own_claim = why == Displaced::ByAnotherProcess
+                && machine.has_had_a_bad_disk
+                && machine.has_had_a_wrong_clock;
+            let is_duplicated = self.duplicated.has(node);
+            check!(
+                is_duplicated || may_be_own_claim,
+                "{} stops for no reason: {why:?}",
+                name(node)
+            );
             self.kill(node.into());
+            if !is_duplicated {
+                self.start(node.into());
+            }
         } else if self.node(node).is_some_and(|node| node.has_stopped()) {
             say!(self, Events, "{} has stopped", name(node));
             self.trace.coverage.note(Seen::Stopped);

@@ -47,7 +47,8 @@ impl Plan {
         if let Some(machines) = self.machines.or(self.script.and_then(Script::machines)) {
             setup = setup.enlarged(machines, &mut rng);
         }
-        setup.rotates_roles &= !self.production_roles;
+        setup.rotates_roles &=
+            !self.production_roles && !self.script.is_some_and(Script::needs_production_roles);
         setup.tuning.replication.removed = self.removed;
         let mut world = World::new(setup, rng, &mut trace);
         say!(world, Events, "{:?}", world.setup);

@@ -1,46 +1,81 @@
-//! The claim: which process is the witness, if several run under its name.
+//! The claim: which process speaks for a node, if several run under its name.
 //!
-//! A witness may be cloned, or installed again while the old one runs on. If each site then
-//! listened to a different one, each could be given the grant. So every start of the witness claims
-//! a greater number than any that it knows of. Like the grant, the greatest claim is carried by
-//! every packet and stored by every node. Unlike incarnation numbers, claims have an order, so a
-//! node can tell that its witness is out of date without ever reaching the other one.
+//! A machine may be cloned, or installed again while the old one runs on. Two quorums could then
+//! overlap in that name and in no process. Two witnesses could give each site the grant, and a data
+//! node's original could help to overwrite what its clone has committed. So every start claims a
+//! greater number than any that it knows of. Every heartbeat lists the greatest claim that its sender
+//! knows for each node, and every data node stores them. Unlike incarnation numbers, claims have an
+//! order, so a node can tell that a peer is out of date without ever reaching the other process.
 //!
-//! Invariant: a node counts the witness's answers only if the witness has the greatest claim that
-//! the node knows of, and that claim is on the node's disk. A witness finishes restart recovery
-//! only with the help of a quorum that has therefore stored its claim. After that no quorum can
-//! include a witness with a lower claim, because some member would tell the others.
+//! Invariant: a data node counts a peer's answers only if the peer has the greatest claim that the
+//! node knows of. It acts on no Raft message before it has learnt the claims that the sender knew.
+//!
+//! A process finishes restart recovery only with the help of a quorum that excludes it, and that has
+//! therefore learnt its claim. Any later quorum with an earlier process includes one of those
+//! helpers, which tells the others. That helper may be the witness, which is not believed about
+//! other nodes' claims. But it is not counted together with a process that it calls outbid, which is
+//! just as safe.
 //!
 //! See "Two processes under one name" in docs/design/replication.md.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-use crate::topology::{GroupId, Topology};
+use crate::topology::NodeId;
 
 /// The order of the fields matters, because the derived `Ord` decides which claim is the greater.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Claim {
-    /// The topology version in which the witness's machine joined. A replacement starts afresh.
-    pub(crate) since: u64,
     pub(crate) number: u64,
     /// Breaks the tie between two processes that claim one number.
     pub(crate) incarnation: u64,
 }
 
 impl Claim {
-    /// This claim if it is about the topology's witness, or else the least claim about that one.
-    pub fn within(self, topology: &Topology) -> Self {
-        let witness = topology.machine(topology.group_config(GroupId::FIRST).witness);
-        let since = witness.map_or(0, |machine| machine.since);
-        if self.since == since { self } else { Self { since, ..Self::default() } }
-    }
-
-    pub fn is_about_the_machine_of(self, other: Self) -> bool {
-        self.since == other.since
-    }
-
     /// The claim with which `incarnation` takes this one's place.
     pub fn outbid_by(self, incarnation: u64) -> Self {
-        Self { number: self.number.saturating_add(1), incarnation, ..self }
+        Self { number: self.number.saturating_add(1), incarnation }
+    }
+
+    /// The first claim of a data node's process. The clock puts it above the claims of earlier starts
+    /// that this disk has lost. A peer that was away could otherwise bring one back, and stop this
+    /// process. Safety does not depend on the clock.
+    pub fn outbid_at(self, start: Start) -> Self {
+        let claim = self.outbid_by(start.incarnation);
+        Self { number: claim.number.max(start.unix_ms), ..claim }
+    }
+}
+
+/// What sets one start of a node apart from the others.
+#[derive(Clone, Copy, Debug)]
+pub struct Start {
+    /// A random number that this node has never used.
+    pub incarnation: u64,
+    /// The wall clock.
+    pub unix_ms: u64,
+}
+
+/// One claim for each node, in order of node ID. A node of which nothing is known has the default.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Claims(Arc<[Claim]>);
+
+impl Claims {
+    pub fn of(&self, node: NodeId) -> Claim {
+        self.0.get(usize::from(node.0) - 1).copied().unwrap_or_default()
+    }
+
+    pub fn set(&mut self, node: NodeId, claim: Claim) {
+        let mut claims = self.0.to_vec();
+        claims.resize(claims.len().max(node.0.into()), Claim::default());
+        claims[usize::from(node.0) - 1] = claim;
+        self.0 = claims.into();
+    }
+
+    /// The claims of these nodes alone.
+    pub fn only(&self, nodes: impl Iterator<Item = NodeId>) -> Self {
+        let mut kept = Self::default();
+        nodes.for_each(|node| kept.set(node, self.of(node)));
+        kept
     }
 }

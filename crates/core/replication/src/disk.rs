@@ -6,7 +6,7 @@ use std::sync::Arc;
 pub use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
-use crate::claim::Claim;
+use crate::claim::Claims;
 use crate::codec::decode;
 use crate::grant::Grant;
 use crate::topology::{GroupId, Topology};
@@ -102,7 +102,7 @@ impl StoredGroup {
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct NodeState {
     pub grant: Grant,
-    pub claim: Claim,
+    pub claims: Claims,
     /// `None` until the first write.
     pub topology: Option<Arc<Topology>>,
 }

@@ -82,9 +82,12 @@ impl Packet {
         &mut self.grant
     }
 
-    /// Gives the packet a claim that no start of the witness can outbid.
-    pub fn make_greatest_claim(&mut self) {
-        self.claim = Claim { number: u64::MAX, incarnation: u64::MAX, ..self.claim };
+    /// Gives a heartbeat a claim for `node` that no start can outbid.
+    pub fn make_greatest_claim(&mut self, node: NodeId) {
+        if let Body::Heartbeat(heartbeat) = &mut self.body {
+            let claim = Claim { number: u64::MAX, incarnation: u64::MAX };
+            heartbeat.claims.set(node, claim);
+        }
     }
 
     pub fn body_mut(&mut self) -> &mut Body {

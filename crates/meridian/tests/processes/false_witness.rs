@@ -19,8 +19,13 @@ fn without_a1(topology: &Topology) -> Topology {
 /// The first heartbeat for a1 from a witness with this topology, which it passes on.
 fn heartbeat(topology: Topology) -> Vec<u8> {
     let (log, tuning, mut effects) = (StoredLog::default(), Tuning::default(), Vec::new());
-    Replicator::start(NodeId(7), topology, tuning, 1, log, Vec::new(), Time::ZERO)
-        .poll(Time::ZERO, &mut effects);
+    let start = replication::Start { incarnation: 1, unix_ms: 0 };
+    let mut witness =
+        Replicator::start(NodeId(7), topology, tuning, start, log, Vec::new(), Time::ZERO);
+    // It is silent until it has stored its claim.
+    witness.poll(Time::ZERO, &mut Vec::new());
+    witness.log_written(Time::ZERO, Time::ZERO);
+    witness.poll(Time::ZERO, &mut effects);
     let Some(Effect::Send(_, packet)) = effects.first() else { panic!("no heartbeat") };
     postcard::to_stdvec(&(0_u8, packet)).unwrap()
 }

@@ -13,7 +13,7 @@ use replication::simulation::{Assertion, ReplicaProbe};
 use replication::{NodeId, Packet};
 
 use super::logs::voters;
-use crate::nodes::Nodes;
+use crate::nodes::{Nodes, W};
 
 #[derive(Default)]
 pub struct Quorums {
@@ -25,6 +25,8 @@ pub struct Quorums {
     /// For a pair of incarnations, the value of `sent` when the first one first addressed a packet
     /// to the second.
     met_at: BTreeMap<(u64, u64), u64>,
+    /// For each incarnation, the value of `sent` at its last packet.
+    last_sent_at: BTreeMap<u64, u64>,
     /// For each partition and term, the acknowledgements that may still count towards a commit.
     acknowledgements: BTreeMap<(PartitionId, u64), Vec<Acknowledgement>>,
 }
@@ -44,6 +46,7 @@ impl Quorums {
             ((from, packet.since()), packet.incarnation_pair());
         let incarnations = self.incarnations.entry(machine).or_default();
         incarnations.extend((!incarnations.contains(&incarnation)).then_some(incarnation));
+        self.last_sent_at.insert(incarnation, self.sent);
         self.met_at.entry((incarnation, to_incarnation)).or_insert(self.sent);
         if let (Some(group), Some((term, Assertion::Acknowledgement(index)))) =
             (packet.group(), packet.assertion())
@@ -112,13 +115,19 @@ impl Quorums {
 
     /// Whether `one` was sent after its sender had met a later incarnation of the sender of
     /// `other`.
+    ///
+    /// If the earlier incarnation has outlived that meeting, the later one is a clone. The witness's
+    /// word must not shut a running node out, and a clone cannot rejoin with its help alone.
     fn outdates(&self, one: &Acknowledgement, other: &Acknowledgement) -> bool {
         let mut later_incarnations = self.incarnations[&other.machine]
             .iter()
             .rev()
             .take_while(|&&incarnation| incarnation != other.incarnation);
+        let has_outlived = |at| W.has(one.machine.0) && self.last_sent_at[&other.incarnation] > at;
         later_incarnations.any(|&later| {
-            self.met_at.get(&(one.incarnation, later)).is_some_and(|&at| at < one.sent_at)
+            self.met_at
+                .get(&(one.incarnation, later))
+                .is_some_and(|&at| at < one.sent_at && !has_outlived(at))
         })
     }
 }

@@ -12,13 +12,15 @@ use ledger::Epoch;
 use node::{Input, Message};
 use service::{Call, Caller, Reply};
 
-use super::duplicates::{clone_with_memory, quiesce_and_take_snapshot, revert};
+use super::duplicates::{
+    clone_with_memory, quiesce_and_take_snapshot, revert, settle_on_three_voters_and_freeze_two,
+};
 use super::helpers::{P0, append};
 use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
 use super::recoveries::{has_given_up_commits, recover};
 use crate::clock::ms;
 use crate::failure::check;
-use crate::faults::{BadDisk, FOR_EVER};
+use crate::faults::BadDisk;
 use crate::nodes::*;
 use crate::world::World;
 
@@ -48,7 +50,6 @@ known_issues![
     node_with_a_corrupt_balance_does_not_report_it => "b3 has reported a wrong balance",
     corrupt_receipt_does_not_stop_a_restart => "differs from the reference's",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
-    voter_is_cloned_just_before_two_others_freeze => "without the committed entry",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
 ];
 
@@ -121,26 +122,14 @@ fn recovery_warns_although_the_witness_lost_a_grant_that_it_had_not_noted(world:
     check!(plan.risk.is_some(), "the plan says that nothing can be lost");
 }
 
-/// b2 and the witness are cut off from a2 from the snapshot until after the revert. To all three, that
-/// is the same as if a2 had only been frozen, in which case they must serve.
+/// From the snapshot until after the revert, the others hear nothing from a1, a2 and b1. To them and to
+/// a2, that is the same as if a2 had only been frozen, in which case they must serve.
 fn reverted_voter_meets_only_peers_that_it_never_answered_since(world: &mut World) {
     let (snapshot, others) = (quiesce_and_take_snapshot(world, A2), A3 | B2 | B3 | W);
-    world.cut(A2, others);
+    world.cut(A1 | A2 | B1, others);
     settle_on_three_voters_and_freeze_two(world);
     revert(world, snapshot);
     world.reconnect(A2, others);
-    world.expect_refusal_at(B2);
-}
-
-/// The clone of a2 helps to commit a transfer before anyone has noticed that there are two. The
-/// original then helps to elect a leader.
-fn voter_is_cloned_just_before_two_others_freeze(world: &mut World) {
-    let others = A3 | B2 | B3 | W;
-    world.quiesce();
-    world.clone_machine(A2.id(), false, others);
-    world.cut(A2, others);
-    world.reach("the clone has joined", |world| world.p0_replica(A2).admitted);
-    settle_on_three_voters_and_freeze_two(world);
     world.expect_refusal_at(B2);
 }
 
@@ -153,13 +142,6 @@ fn witness_is_cloned_with_its_memory_during_a_cut(world: &mut World) {
     world.pay_until_settled(A1);
     clone_with_memory(world, snapshot, B);
     world.expect_refusal_at(B);
-}
-
-fn settle_on_three_voters_and_freeze_two(world: &mut World) {
-    world.hold(|packet| append(packet, A1, A3 | B2 | B3 | W) && packet.partition() == Some(P0));
-    world.pay_until_settled(A1);
-    world.pause(A1 | B1, FOR_EVER);
-    world.wait(20..=30);
 }
 
 /// a2 reaches a quorum, but needs the vote of a1, whose log is longer. a1 no longer leads, so it

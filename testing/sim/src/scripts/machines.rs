@@ -19,6 +19,7 @@ scripts![
     replaced_witness_runs_on_beside_the_other_site,
     replaced_leader_runs_on_with_a_peer_that_has_not_heard,
     replaced_node_returns_to_peers_with_old_disks,
+    replaced_node_starts_again_beside_its_successor,
     machine_that_a_partition_waits_for_is_not_replaced,
     two_operators_replace_one_machine_at_two_leaders,
     whole_site_is_replaced_while_the_other_serves_alone,
@@ -80,6 +81,17 @@ fn replaced_node_returns_to_peers_with_old_disks(world: &mut World) {
     world.start(B1 | B2);
     world.connect_zombie(B1 | B2);
     world.expect_refusal_at(B1 | B2);
+}
+
+/// A start outbids every claim that it hears of, so only the topology keeps the old machine out.
+fn replaced_node_starts_again_beside_its_successor(world: &mut World) {
+    world.kill(A1);
+    replace(world, A1);
+    world.reach("the replacement has caught up", World::is_normal);
+    world.connect_zombie(ALL);
+    world.wait_about_a_second();
+    check!(world.running().has(A1.id()), "the replaced machine has displaced its successor");
+    world.expect_service_at(A1);
 }
 
 /// Partition 0 serves, and partition 1 has lost three of its five voters.

@@ -24,6 +24,7 @@ scripts![
     two_voters_forget_acknowledgements_that_the_leader_has,
     two_voters_forget_acknowledgements_that_arrive_late,
     voter_and_candidate_forget_an_election,
+    only_the_witness_tells_a_candidate_that_a_late_vote_is_forgotten,
     read_at_a_leader_that_slept,
     read_at_the_losing_site,
     read_confirmed_by_a_witness_that_forgot,
@@ -239,30 +240,48 @@ fn two_voters_acknowledge_and_forget(world: &mut World, are_late: bool) {
     world.resume();
 }
 
+fn voter_and_candidate_forget_an_election(world: &mut World) {
+    a2_and_b1_forget_an_election(world, false);
+}
+
+fn only_the_witness_tells_a_candidate_that_a_late_vote_is_forgotten(world: &mut World) {
+    a2_and_b1_forget_an_election(world, true);
+}
+
 /// a2 votes for b1 and forgets it. The witness answers the poll of a2's new incarnation, and only
 /// then votes for b1 too. b1 then loses its own disk, so a2 never learns of that term, and could
-/// vote in it again.
-fn voter_and_candidate_forget_an_election(world: &mut World) {
+/// vote in it again. If a2's vote is late, b1 hears nothing else from any data node.
+fn a2_and_b1_forget_an_election(world: &mut World, is_late: bool) {
     world.quiesce();
     world.campaign(B1, P0);
     world.reach("b1 is a candidate", |world| world.p0_replica(B1).candidate);
     let term = world.p0_replica(B1).term;
-    world.hold(|packet| raft(packet, B1, ALL - A2) || raft(packet, A1, ALL - B2));
+    let muffles = move |packet: &Envelope| is_late && packet.goes(DATA, B1);
+    world.hold(move |packet| {
+        raft(packet, B1, ALL - A2) || raft(packet, A1, ALL - B2) || muffles(packet)
+    });
     world.reach("a2 votes for b1", |world| world.p0_replica(A2).vote == Some(B1.id()));
     world.wait(3..=4);
 
-    let hides_the_term = |packet: &Envelope| raft(packet, B1, ALL) || raft(packet, A1, ALL - B2);
+    let hides_the_term = move |packet: &Envelope| {
+        raft(packet, B1, ALL) || raft(packet, A1, ALL - B2) || muffles(packet)
+    };
     world.hold(move |packet| hides_the_term(packet) || packet.goes(A2 | B1, A2 | B1));
     world.restart_on_bad_disk(A2);
     world.wait(45..=50);
     world.hold(move |packet| {
         hides_the_term(packet) || packet.goes(A2 | B1 | W, A2 | B1) && !raft(packet, W, B1)
     });
+    if is_late {
+        world.release(|packet| raft(packet, A2, B1));
+    }
     world.release(|packet| raft(packet, B1, W));
     world.wait(12..=13);
     world.require("the witness votes for b1", world.p0_replica(W).vote == Some(B1.id()));
 
-    world.hold(move |packet| hides_the_term(packet) || packet.goes(W, A2 | B1));
+    world.hold(move |packet| {
+        raft(packet, B1, ALL) || raft(packet, A1, ALL - B2) || packet.goes(W, A2 | B1)
+    });
     world.restart_on_bad_disk(B1);
     world.reach("a2 has finished restart recovery", |world| world.p0_replica(A2).admitted);
     world.require("a2 does not know of b1's term", world.p0_replica(A2).term < term);

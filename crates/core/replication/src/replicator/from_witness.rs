@@ -12,6 +12,7 @@
 use std::time::Duration;
 
 use super::Replicator;
+use crate::claim::Claims;
 use crate::log_id::LogId;
 use crate::packet::{Body, Message, Packet};
 use crate::replica_status::ReplicaStatus;
@@ -31,7 +32,6 @@ impl Replicator {
             term.saturating_sub(known.unwrap_or(0)) <= LEAD_MAX
         };
         if packet.grant.number.saturating_sub(self.cluster.grant().number) > LEAD_MAX
-            || packet.claim.number.saturating_sub(self.cluster.claim().number) > LEAD_MAX
             // A fallback that was named after a far later outage would never make way for another.
             || packet.grant.first > packet.grant.number
         {
@@ -40,6 +40,12 @@ impl Replicator {
         match &mut packet.body {
             // A witness that reported a checkpoint could be asked for it, and supply any balances.
             Body::Heartbeat(heartbeat) => {
+                let number = |claims: &Claims| claims.of(self.cluster.witness()).number;
+                let lead =
+                    number(&heartbeat.claims).saturating_sub(number(self.cluster.peers.claims()));
+                if lead > LEAD_MAX {
+                    return None;
+                }
                 let believed = |(group, status): (GroupId, &Option<ReplicaStatus>)| {
                     let ReplicaStatus { rejoined, term, term_known_outside, durable, .. } =
                         (*status)?;

@@ -165,7 +165,7 @@ fn the_witness_cannot_use_up_the_claims() {
     let mut world = world();
     world.forge(|from, _, packet| {
         if from == 7 {
-            packet.make_greatest_claim();
+            packet.make_greatest_claim(NodeId(7));
         }
     });
     world.run(100 * MS);

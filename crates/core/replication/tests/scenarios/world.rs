@@ -179,7 +179,7 @@ impl World {
                 NodeId(node),
                 topology,
                 tuning,
-                self.serial,
+                Start { incarnation: self.serial, unix_ms: self.now.as_millis() as u64 },
                 disk.stored(),
                 checkpoints,
                 self.now,
