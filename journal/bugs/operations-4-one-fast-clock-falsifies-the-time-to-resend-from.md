@@ -12,7 +12,7 @@ The `up-to-date` note and a backup's `begun_at` each came from one wall clock. T
 The note takes the earlier of the node's own clock and the median of the data nodes' clocks. `begun_at` is at most the settlement time of the backup's cut.
 The first attempt corrected the note a second later by the offset at that moment, which is wrong for a clock that has moved meanwhile.
 
-The simulator now runs the same timer on each node's own wall clock. It holds a verdict to the true time, unless two clocks have been wrong in that run.
+The simulator now runs the same timer on each node's own wall clock. It holds every verdict to the true time.
 
 ## Tests
 - The script `recovery_states_that_time_although_a_survivors_clock_is_wild`. With the node's own clock alone, 8 of 12 seeds lost an acknowledged transfer.

@@ -5,7 +5,7 @@ use ledger::{Decision, Posting, Record, Timestamp};
 use node::Time;
 
 use super::Reference;
-use crate::clock::{WallClock, ms};
+use crate::clock::WallClock;
 use crate::failure::check;
 use crate::world::World;
 
@@ -23,13 +23,6 @@ impl World<'_> {
             lead <= allowed + LEAD_MAX_MS,
             "a settlement time is {lead} ms ahead, and no two clocks were over {allowed} ms ahead"
         );
-    }
-
-    /// The simulation's time that a recovery's verdict stands for. The verdict is exact unless two
-    /// wall clocks have been wrong, and then it is as good as the better of them.
-    pub fn true_time_of(&self, since: Option<u64>) -> Time {
-        let error_ms = (self.second_greatest_lead_ms() - WallClock::ERROR_MAX_MS).max(0);
-        WallClock::when(since.unwrap_or(0)).saturating_sub(ms(error_ms as u64))
     }
 
     fn second_greatest_lead_ms(&self) -> i64 {

@@ -12,6 +12,7 @@ use replication::{LogId, NodeId, Site};
 use uuid::Uuid;
 
 use super::command::roster;
+use crate::clock::WallClock;
 use crate::coverage::Seen;
 use crate::failure::check;
 use crate::invariants::{Reference, group};
@@ -147,7 +148,7 @@ impl World<'_> {
 
     pub fn check_dry_run(&mut self, plan: &Plan, survivors: Nodes) {
         let safe_before = match &plan.risk {
-            Some(risk) => self.true_time_of(risk.since),
+            Some(risk) => WallClock::when(risk.since.unwrap_or(0)),
             None if survivors.iter().any(|node| self.is_rolled_back(node)) => return,
             None => Time::MAX,
         };

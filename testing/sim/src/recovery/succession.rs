@@ -19,6 +19,7 @@ use uuid::Uuid;
 use super::command::node_named;
 use super::ledgers::Records;
 use crate::clients::Sent;
+use crate::clock::WallClock;
 use crate::coverage::Seen;
 use crate::disk::Contents;
 use crate::failure::check;
@@ -75,7 +76,7 @@ impl World<'_> {
             let is_rolled_back =
                 sealed.any_is_rolled_back || survivors.iter().any(|it| self.is_rolled_back(it));
             let void_from = match plan.risk {
-                Some(Risk { since, .. }) => self.true_time_of(since),
+                Some(Risk { since, .. }) => WallClock::when(since.unwrap_or(0)),
                 None if is_rolled_back => Time::ZERO,
                 None => Time::MAX,
             };
