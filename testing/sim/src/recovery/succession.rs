@@ -230,7 +230,7 @@ impl World<'_> {
 
     /// Whether the node's disk has been rolled back to an earlier copy, and the node has not caught
     /// up since.
-    pub(super) fn is_rolled_back(&mut self, node: NodeId) -> bool {
+    pub fn is_rolled_back(&mut self, node: NodeId) -> bool {
         self.machine(node).disk.contents.metadata.is_earlier_copy
             && self.within(self.ledger_of(node), |world| !world.machine(node).lost.is_empty())
     }
