@@ -11,7 +11,7 @@ A start tells a torn write from damage by searching the rest of the log file for
 A transfer ID is 16 raw bytes, as long as a batch's header, and a second ID can supply the checksum. Every replica stores the same entries.
 
 ## Fix
-Each stored payload is XORed with a random 8-byte word that is kept in front of it (`store/src/log/mask.rs`), so no caller chooses the stored
+Each stored payload is XORed with a random 8-byte word that is kept in front of it (`store/src/log/record.rs`), so no caller chooses the stored
 bytes. Control entries are masked too, since they hold machines' names. Not reusing files would not do: a torn last write can hold a forgery.
 
 ## Tests

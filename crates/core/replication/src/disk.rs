@@ -1,6 +1,7 @@
 //! The interface to the write-ahead log (WAL), which the caller implements. The byte strings are
 //! opaque to it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use raft::eraftpb::{Entry, EntryType};
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::claim::Claims;
 use crate::codec::decode;
 use crate::grant::Grant;
+use crate::log_id::LogId;
 use crate::topology::{GroupId, Topology};
 
 /// A write that must be atomic, and fsynced before it is reported as done. Only one is in flight at
@@ -73,6 +75,9 @@ pub struct StoredLog {
     pub node_state: Option<Vec<u8>>,
     /// Only the groups for which something was written.
     pub groups: Vec<StoredGroup>,
+    /// Where a group's log ended before damage took its last entries. They may have been acknowledged,
+    /// so this must outlive restarts, until the log reaches as far again.
+    pub lost_ends: BTreeMap<GroupId, LogId>,
 }
 
 impl StoredLog {

@@ -111,9 +111,13 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
             indexes.insert(group, header.map(|header| header.applied.index));
             checkpoints.extend(header.map(|header| (group, header.applied.clone(), header.epoch)));
         }
+        if data_dir.salvaged_log().try_exists()? {
+            return Err(damage("a start has not finished the salvage of its log"));
+        }
         let control = Control::new(data_dir.dir.clone(), drop, drop);
         let log =
             Log::read_only(&std::path::absolute(data_dir.log())?, scratch.path(), control, reaper)?;
+        let up_to_date = up_to_date.filter(|_| !log.was_truncated);
         let ((log, gaps), plan) = (log.load(&indexes)?, read_if_present(&data_dir.recovery())?);
         if let Some(GroupId(partition)) = gaps.first() {
             return Err(damage(format!(
@@ -167,8 +171,11 @@ impl Claim {
         let control = Control::new(self.0.dir.clone(), drop, move |error| drop(failed.send(error)));
         let file_len = if is_witness { WITNESS_LOG_FILE_LEN } else { LOG_FILE_LEN };
         let write = || {
-            Log::open(&self.0.log(), file_len, control, Reaper::start()?)?
-                .write(write, &mut LogBatch::default())
+            let log = Log::open(&self.0.log(), file_len, control, Reaper::start()?)?;
+            if log.was_truncated {
+                self.0.remove_up_to_date()?;
+            }
+            log.write(write, &mut LogBatch::default())
         };
         on_its_own_thread(write).map_err(|cause| self.error(cause))?;
         failure.try_recv().map_or(Ok(()), Err)

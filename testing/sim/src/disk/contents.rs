@@ -9,7 +9,7 @@ use node::disk::{Checkpoint, Stored};
 use replication::disk::{Entry, Fallbacks, GroupWrite, LogRead, LogWrite, StoredGroup, StoredLog};
 use replication::offline::{UpToDate, clearing};
 use replication::simulation::{Grant, stored_grant};
-use replication::{Applied, GroupId};
+use replication::{Applied, GroupId, LogId};
 
 use super::archive::Archive;
 use crate::failure::check;
@@ -22,6 +22,7 @@ pub struct Contents {
     pub metadata: Metadata,
     pub node_state: Option<Vec<u8>>,
     pub logs: BTreeMap<GroupId, Log>,
+    pub lost_ends: BTreeMap<GroupId, LogId>,
     pub partitions: BTreeMap<PartitionId, PartitionFiles>,
 }
 
@@ -62,6 +63,7 @@ impl Contents {
                 bootstrap: self.bootstrap,
                 node_state: self.node_state.clone(),
                 groups: self.logs.keys().map(|&group| self.load_group(group)).collect(),
+                lost_ends: self.lost_ends.clone(),
             },
             checkpoints: self
                 .partitions
@@ -151,6 +153,30 @@ impl Contents {
         contents
     }
 
+    /// Returns what the real store loads when the entries from `index` to the last are corrupt.
+    pub fn after_a_damaged_end(&self, group: GroupId, index: u64) -> Self {
+        let mut contents = self.clone();
+        let entries = contents.logs.get_mut(&group).map(|log| &mut log.entries);
+        if let Some(entries) = entries.filter(|it| it.back().is_some_and(|it| it.index >= index)) {
+            let last = entries.back().map(|it| LogId { term: it.term, index: it.index });
+            entries.retain(|entry| entry.index < index);
+            let lost_end = last.max(self.lost_ends.get(&group).copied());
+            contents.lost_ends.extend(lost_end.map(|end| (group, end)));
+            (contents.bootstrap, contents.metadata.up_to_date) = (false, None);
+        }
+        contents
+    }
+
+    /// Returns what the real store loads when its log has been truncated to what it was in `earlier`.
+    /// The node's state has a second copy, which shows the loss if it has changed since.
+    pub fn after_truncation_to(&self, earlier: &Self) -> Self {
+        let mut contents = Self { logs: earlier.logs.clone(), ..self.clone() };
+        if self.node_state != earlier.node_state {
+            (contents.bootstrap, contents.metadata.up_to_date) = (false, None);
+        }
+        contents
+    }
+
     /// Whether some log begins beyond its checkpoint. A disaster recovery refuses such a disk.
     pub fn has_gap(&self) -> bool {
         self.logs.keys().any(|&group| self.has_gap_in(group))
@@ -164,7 +190,10 @@ impl Contents {
     pub fn write(&mut self, write: LogWrite) {
         self.node_state = write.node_state.or(self.node_state.take());
         for write in write.groups {
-            self.logs.entry(write.group).or_default().write(write);
+            let (group, last) = (write.group, write.entries.last());
+            let last = last.map(|it| LogId { term: it.term, index: it.index });
+            self.lost_ends.retain(|&of, end| of != group || Some(*end) > last);
+            self.logs.entry(group).or_default().write(write);
         }
     }
 

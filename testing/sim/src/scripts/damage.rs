@@ -1,11 +1,13 @@
-//! Scripts in which a start finds one checkpoint or one log entry corrupt.
+//! Scripts in which a start finds one checkpoint or some of the log corrupt.
 //!
 //! The rest of that disk is intact, and may have the last copy of an acknowledged transfer. The
 //! cluster must use it, and must not merely wait.
 
 use super::helpers::{P0, P1, append, raft};
+use super::recoveries::{has_given_up_commits, recover};
 use super::scripts;
-use crate::faults::BadDisk::{DamagedCheckpoint, DamagedEntry};
+use crate::failure::check;
+use crate::faults::BadDisk::{DamagedCheckpoint, DamagedEnd, DamagedEntry, Earlier, Truncated};
 use crate::invariants::group;
 use crate::nodes::*;
 use crate::world::World;
@@ -18,6 +20,9 @@ scripts![
     every_voter_has_a_damaged_checkpoint,
     leader_with_a_damaged_entry_does_not_hold_up_the_others,
     two_voters_with_damaged_entries_catch_up_from_the_third,
+    last_copies_are_both_at_a_damaged_end,
+    last_copy_is_beside_a_damaged_end,
+    recovery_warns_although_the_witness_lost_a_grant_that_it_had_not_noted,
 ];
 
 fn last_copies_are_beside_damaged_checkpoints_of_different_partitions(world: &mut World) {
@@ -104,6 +109,55 @@ fn two_voters_with_damaged_entries_catch_up_from_the_third(world: &mut World) {
     world.expect_service();
 }
 
+/// The power fails just as an entry commits, so no record of that commit shows that the logs are short.
+fn last_copies_are_both_at_a_damaged_end(world: &mut World) {
+    log_without_checkpoints(world);
+    super::degraded::lose_site_b(world);
+    world.quiesce_among_the_running();
+    world.kill(A3);
+    world.hold(|packet| raft(packet, ALL, W));
+    world.pay_until_settled(A1);
+    world.quiesce_among_the_running();
+    let index = world.disk(A1).last_index(group(P0)) + 1;
+    world.pay(A1);
+    world.reach("it commits", |world| world.p0_replica(A1).committed >= index);
+    world.kill(ALL);
+    world.repair_links();
+    (A1 | A2).iter().for_each(|node| world.swap_disk(node, DamagedEnd(P0, index)));
+    world.start(A | W);
+    world.expect_refusal_at(A);
+    world.restart(A1 | A2);
+    world.expect_refusal_at(A);
+    world.expect_reason(A1, "a1, a2");
+    world.kill(ALL);
+    for node in (A1 | A2).iter() {
+        world.swap_disk(node, Earlier(world.machine(node).volumes.len() - 1));
+    }
+    world.start(ALL);
+    world.expect_service();
+}
+
+fn last_copy_is_beside_a_damaged_end(world: &mut World) {
+    settle_on_two_voters_and_lose_power(world);
+    let index = world.disk(A3).last_index(group(P0)) + 1;
+    world.swap_disk(A1.id(), DamagedEnd(P0, index));
+    world.start(A | W);
+    world.expect_service();
+}
+
+/// The witness loses its power before its next note, and then its log is truncated to before the grant.
+fn recovery_warns_although_the_witness_lost_a_grant_that_it_had_not_noted(world: &mut World) {
+    world.back_up();
+    world.kill(B);
+    world.expect_voters(A);
+    world.pay_until_settled(A1);
+    world.kill(A | W);
+    world.swap_disk(W.id(), Truncated);
+    let plan = recover(world, A);
+    world.require("some commits were on A alone", has_given_up_commits(world));
+    check!(plan.risk.is_some(), "the plan says that nothing can be lost");
+}
+
 fn settle_on_two_voters_and_lose_power(world: &mut World) {
     reach_compacted_logs(world);
     super::degraded::lose_site_b(world);
@@ -140,7 +194,7 @@ fn damage_checkpoints(world: &mut World, nodes: Nodes) {
     nodes.iter().for_each(|node| world.swap_disk(node, DamagedCheckpoint(P0)));
 }
 
-fn log_without_checkpoints(world: &mut World) {
+pub(super) fn log_without_checkpoints(world: &mut World) {
     world.setup.tuning.checkpoint_after_bytes = u64::MAX / 4;
     world.restart(ALL);
     world.reach("a1 leads", |world| world.leader(P0) == Some(A1.id()));
@@ -149,7 +203,7 @@ fn log_without_checkpoints(world: &mut World) {
 }
 
 impl World<'_> {
-    fn quiesce_among_the_running(&mut self) {
+    pub(super) fn quiesce_among_the_running(&mut self) {
         self.stop_load();
         self.wait(300..=320);
     }

@@ -17,10 +17,9 @@ use super::duplicates::{
 };
 use super::helpers::{P0, append};
 use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
-use super::recoveries::{has_given_up_commits, recover};
 use crate::clock::ms;
 use crate::failure::check;
-use crate::faults::BadDisk;
+use crate::invariants::group;
 use crate::nodes::*;
 use crate::world::World;
 
@@ -43,9 +42,9 @@ macro_rules! known_issues {
 known_issues![
     site_dies_while_a_deposed_leader_is_ahead_and_cut_from_the_witness => "0 partitions settle transfers",
     recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
-    recovery_warns_although_the_witness_lost_a_grant_that_it_had_not_noted => "nothing can be lost",
     site_with_very_slow_disks_only_slows_the_answers => "reads were not answered",
     twelve_starved_machines_answer_most_reads => "reads were answered by the starved machines",
+    last_copies_have_different_damaged_entries => "partitions settle transfers",
     corrupt_epoch_number_does_not_spread => "the leader has taken the epoch",
     node_with_a_corrupt_balance_does_not_report_it => "b3 has reported a wrong balance",
     corrupt_receipt_does_not_stop_a_restart => "differs from the reference's",
@@ -107,19 +106,22 @@ fn recovery_without_the_witness_does_not_pay_a_declined_transfer(world: &mut Wor
     expect_it_to_stay_unpaid(world, declined, B | W);
 }
 
-/// The witness loses its power before its next note, and then its log is truncated to before the grant.
-fn recovery_warns_although_the_witness_lost_a_grant_that_it_had_not_noted(world: &mut World) {
-    world.back_up();
-    world.kill(B);
-    world.expect_voters(A);
+/// a3 has the entries that a1 and a2 have lost, and they have the later ones. Only a checkpoint can close
+/// a gap, and there is none.
+fn last_copies_have_different_damaged_entries(world: &mut World) {
+    super::damage::log_without_checkpoints(world);
+    super::degraded::lose_site_b(world);
+    world.quiesce_among_the_running();
+    let shared = world.disk(A3).last_index(group(P0));
+    world.kill(A3);
     world.pay_until_settled(A1);
-    world.kill(A | W);
-    let note = world.machine(W.id()).disk.contents.metadata.up_to_date.clone();
-    world.swap_disk(W.id(), BadDisk::Old);
-    world.machine_mut(W.id()).disk.contents.metadata.up_to_date = note;
-    let plan = recover(world, A);
-    world.require("some commits were on A alone", has_given_up_commits(world));
-    check!(plan.risk.is_some(), "the plan says that nothing can be lost");
+    world.kill(ALL);
+    for (node, damaged) in [(A1, shared - 1), (A2, shared - 2)] {
+        let log = world.machine_mut(node.id()).disk.contents.logs.get_mut(&group(P0));
+        log.expect("it has a log").entries.retain(|entry| entry.index > damaged);
+    }
+    world.start(ALL);
+    world.expect_service();
 }
 
 /// From the snapshot until after the revert, the others hear nothing from a1, a2 and b1. To them and to

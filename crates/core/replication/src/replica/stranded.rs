@@ -77,7 +77,7 @@ impl Replica {
         let stored = StoredGroup { group, state, entries };
         let again = Self::start(cluster, group, false, Some(stored), Some(checkpoint));
         let before = std::mem::replace(self, again);
-        self.newcomers = before.newcomers;
+        (self.newcomers, self.lost_end) = (before.newcomers, before.lost_end);
         self.storage.commit_matters |= before.storage.commit_matters;
         self.has_news = true;
     }

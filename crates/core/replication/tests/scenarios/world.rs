@@ -60,6 +60,7 @@ impl Disk {
             bootstrap: self.founding,
             node_state: self.node_state.clone(),
             groups: groups.collect(),
+            ..StoredLog::default()
         }
     }
 }

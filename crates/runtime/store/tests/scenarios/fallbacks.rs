@@ -122,7 +122,7 @@ fn a_checkpoint_that_a_damaged_entry_follows_is_kept_when_a_far_newer_one_is_fet
     let stored = machine.start();
     assert_eq!(
         (stored.checkpoints[0].applied.index, stored.log.groups[0].entries[0].index),
-        (10, 102)
+        (10, 51)
     );
     keep(&machine, 5, true);
     expect_checkpoint_10_to_outlast_a_fetch(&machine);
