@@ -29,7 +29,9 @@ pub(crate) struct Superseded {
 
 impl Superseded {
     pub fn load(data: &Path) -> Result<Option<Self>> {
-        let stored = store::offline::superseded(data)?;
+        let stored = store::offline::superseded(data).context(
+            "this node was told that its ledger had been replaced; see docs/recovery.md",
+        )?;
         let parsed = stored.map(|json| serde_json::from_slice(&json)).transpose();
         parsed.context("the file `superseded` in the data directory is damaged")
     }

@@ -17,6 +17,12 @@ pub enum Error {
         "{0} holds files that are not Meridian's; give this node its own data directory, or an empty one"
     )]
     Foreign(PathBuf),
+    #[error(
+        "the file `identity` in {0} is damaged, so it is unknown whose data that is and whether a recovery \
+         has sealed it; a start mends the file if it can. Otherwise move everything out of the directory, \
+         and the node will copy the data from its peers"
+    )]
+    Unidentified(PathBuf),
     #[error("{0} already holds a node's data; a new cluster needs an empty directory")]
     Occupied(PathBuf),
     #[error(

@@ -23,7 +23,7 @@ use crate::data_dir::DataDir;
 use crate::error::{damage, is_damage};
 use crate::fallback;
 pub use crate::fallback::Fallback;
-use crate::files::{Reaper, give_to_owner_of, replace, sync_dir};
+use crate::files::{Reaper, checked, give_to_owner_of, replace, sync_dir, with_checksum};
 use crate::frame::{FrameReader, FrameWriter, read_value, write_value};
 use crate::log::{LOG_FILE_LEN, Log, WITNESS_LOG_FILE_LEN};
 use crate::{Error, Identity};
@@ -118,7 +118,7 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
         let log =
             Log::read_only(&std::path::absolute(data_dir.log())?, scratch.path(), control, reaper)?;
         let up_to_date = up_to_date.filter(|_| !log.was_truncated);
-        let ((log, gaps), plan) = (log.load(&indexes)?, read_if_present(&data_dir.recovery())?);
+        let ((log, gaps), plan) = (log.load(&indexes)?, read_checked(&data_dir.recovery())?);
         if let Some(GroupId(partition)) = gaps.first() {
             return Err(damage(format!(
                 "partition {partition} has a gap between its checkpoint and its log"
@@ -163,7 +163,7 @@ impl Claim {
     }
 
     pub fn store_plan(&self, plan: &[u8]) -> Result<(), Error> {
-        replace(&self.0.recovery(), plan).map_err(|cause| self.error(cause))
+        replace(&self.0.recovery(), &with_checksum(plan)).map_err(|cause| self.error(cause))
     }
 
     pub fn write_log(&self, write: LogWrite, is_witness: bool) -> Result<(), Error> {
@@ -222,17 +222,14 @@ impl Claim {
 
 /// What [`set_superseded`] was last given.
 pub fn superseded(dir: &Path) -> io::Result<Option<Vec<u8>>> {
-    match fs_err::read(DataDir::unlocked(dir).superseded()) {
-        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
-        read => read.map(Some),
-    }
+    read_checked(&DataDir::unlocked(dir).superseded())
 }
 
 /// Durably stores or removes the news that another ledger has replaced this directory's.
 pub fn set_superseded(dir: &Path, news: Option<&[u8]>) -> io::Result<()> {
     let file = DataDir::unlocked(dir).superseded();
     match news {
-        Some(news) => replace(&file, news),
+        Some(news) => replace(&file, &with_checksum(news)),
         None => fs_err::remove_file(&file).and_then(|()| sync_dir(dir)),
     }
 }
@@ -258,6 +255,12 @@ pub(crate) fn read_note(data_dir: &DataDir) -> io::Result<Option<UpToDate>> {
 /// The end of an earlier, longer note may follow.
 fn parse_note(bytes: &[u8]) -> io::Result<UpToDate> {
     read_value(&mut FrameReader::new(bytes)?)
+}
+
+fn read_checked(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    let damaged = || damage(format!("{} does not match its checksum", path.display()));
+    let check = |file: Vec<u8>| checked(&file).map(Vec::from).ok_or_else(damaged);
+    read_if_present(path)?.map(check).transpose()
 }
 
 fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {

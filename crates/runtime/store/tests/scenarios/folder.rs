@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use meridian_store::offline::{self, Claim};
 use meridian_store::{Error, Store, format};
 
-use crate::machine::{Machine, PARTITION, identity};
+use crate::machine::{Machine, PARTITION, flip, identity, len_of};
 
 #[test]
 fn an_empty_disk_never_founds_a_cluster() {
@@ -73,4 +74,54 @@ fn a_folder_in_use_is_refused() {
         drop,
     );
     assert!(matches!(second, Err(Error::InUse(_))));
+}
+
+#[test]
+fn a_flipped_bit_in_the_identity_is_mended() {
+    let mut machine = Machine::founder_in_memory();
+    let file = machine.path("identity");
+    let whole = fs::read(&file).unwrap();
+    for offset in 0..len_of(&file) {
+        machine.crash();
+        flip(&file, offset);
+        assert!(machine.start().log.bootstrap && fs::read(&file).unwrap() == whole, "at {offset}");
+    }
+}
+
+#[test]
+fn no_flipped_bit_removes_a_seal_or_gives_a_folder_to_another_node() {
+    for (owner, sealed) in [("a1", true), ("a0", false)] {
+        let mut machine = Machine::founder(&[]);
+        machine.crash();
+        let (claim, owner) = (Claim::new(&machine.path("")).unwrap(), identity("ours", owner));
+        if sealed { claim.seal(&owner) } else { claim.unseal_as(&owner) }.unwrap();
+        drop(claim);
+        let file = machine.path("identity");
+        let whole = fs::read(&file).unwrap();
+        for offset in 0..whole.len() {
+            flip(&file, offset as u64);
+            let started = machine.try_start(&identity("ours", "a1"));
+            assert!(started.is_err(), "at {offset}");
+            assert!(offline::read(&machine.path("")).is_err(), "at {offset}");
+            fs::write(&file, &whole).unwrap();
+        }
+    }
+}
+
+#[test]
+fn no_flipped_bit_changes_the_news_of_a_successor_or_the_plan_of_a_recovery() {
+    let mut machine = Machine::founder(&[]);
+    machine.crash();
+    let dir = machine.path("");
+    offline::set_superseded(&dir, Some(b"7")).unwrap();
+    Claim::new(&dir).unwrap().store_plan(b"7").unwrap();
+    let read = || Some((offline::superseded(&dir).ok()??, offline::read(&dir).ok()?.plan?));
+    assert_eq!(read(), Some((b"7".into(), b"7".into())));
+    for file in ["superseded", "recovery"].map(|name| machine.path(name)) {
+        for offset in 0..len_of(&file) {
+            flip(&file, offset);
+            assert_eq!(read(), None, "{} at {offset}", file.display());
+            flip(&file, offset);
+        }
+    }
 }
