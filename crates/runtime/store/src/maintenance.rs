@@ -36,8 +36,7 @@ pub fn scrub_and_repair(storage: &Storage) -> io::Result<()> {
         if let Some(archive) = turn.checked_rem(held.len()).map(|place| &held[place].archive) {
             let cursor = cursors.entry(archive.partition).or_insert(ArchiveOffset(0));
             let is_done = *cursor >= archive.confirmed();
-            *cursor =
-                if is_done { ArchiveOffset(0) } else { archive.read_confirmed(*cursor)?.end() };
+            *cursor = if is_done { ArchiveOffset(0) } else { archive.scrub(*cursor) };
         }
         let mut gap = SCRUB_GAP;
         for partition_files in held {

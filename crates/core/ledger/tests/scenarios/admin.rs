@@ -236,3 +236,25 @@ fn a_cutoff_holds_both_legs_of_the_transfers_through_its_epoch_and_leaves_out_wh
     let cutoffs = [1, 2, 3].map(|it| Vec::from_iter(bank.postings(it).map(|it| it.cutoff.0)));
     assert_eq!(cutoffs, [vec![1, 2, 3], vec![1], vec![2, 3]]);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// A checkpoint is what a partition has in memory.
+    #[test]
+    #[should_panic(expected = "every cut-off stays in memory")]
+    fn old_cutoffs_and_audit_entries_leave_the_memory() {
+        let (mut bank, mut ids) = (Bank::with(&[(100, 0)]), 1..);
+        let [early, late] = [(); 2].map(|()| {
+            for id in ids.by_ref().take(1_000) {
+                bank.send_op(id, CutOff);
+                bank.run_epoch();
+            }
+            bank.finish();
+            let mut bytes = Vec::new();
+            bank.images().remove(ADMIN.index()).write_to(&mut bytes).unwrap();
+            bytes.len()
+        });
+        assert!(late < early + early / 2, "every cut-off stays in memory");
+    }
+}

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ledger::{ArchiveOffset, CallRef, FeedRequest, Record, Scan, ScanResult};
 use node::disk::{ArchiveRead, Done, Job, Lookup, LookupResult};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use service::Caller;
 
 use crate::books::Settled;
@@ -302,4 +303,74 @@ fn no_repair_is_taken_from_an_archive_that_nothing_has_confirmed() {
     // It asks a second time only if the first answer has not repaired it.
     wait_until("it has asked twice", || machine.wire.connections() > 1);
     assert!(machine.archive_bytes() != peer.archive_bytes());
+}
+
+/// A folder in a segment's place can be opened and not read, like a file with a bad sector.
+#[test]
+fn a_read_error_in_the_scrub_does_not_stop_the_node() {
+    let (machine, _, decisions) = Machine::with_history(500);
+    machine.expect_to_recall(&decisions);
+    // The peer answers, but has no records, so that nothing is written over the folder.
+    let peer = Machine::founder(&[PARTITION]);
+    machine.connect_to(&peer);
+    let (segment, folder) = (machine.path(FIRST_SEGMENT), machine.path("folder"));
+    fs::create_dir(&folder).unwrap();
+    let swap = || renameat_with(CWD, &segment, CWD, &folder, RenameFlags::EXCHANGE).unwrap();
+    swap();
+    wait_until("it asks for a repair", || {
+        machine.expect_no_failure();
+        machine.wire.connections() > 0
+    });
+    swap();
+    machine.expect_to_recall(&decisions);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The scrub has passed over the whole archive once it has repaired the same place twice.
+    #[test]
+    #[should_panic(expected = "the next checkpoint builds on the damaged one")]
+    fn the_scrub_finds_a_damaged_checkpoint() {
+        let ((machine, mut books, _), (peer, ..)) =
+            (Machine::with_history(10), Machine::with_history(10));
+        machine.connect_to(&peer);
+        flip(&machine.path("checkpoints/0"), 1_000);
+        for _ in 0..2 {
+            flip(&machine.path(FIRST_SEGMENT), 100);
+            wait_until("it is repaired", || machine.archive_bytes() == peer.archive_bytes());
+        }
+        machine.settle(&mut books, 1);
+        machine.checkpoint(&books, 20);
+        let verified = meridian_store::offline::verify_checkpoints(&machine.path(""));
+        assert!(verified.is_ok(), "the next checkpoint builds on the damaged one");
+    }
+
+    /// The scrub stays at damage that it cannot repair, so that shows how far it has come.
+    #[test]
+    #[should_panic(expected = "the scrub has begun again")]
+    fn the_scrub_goes_on_where_it_was_before_a_restart() {
+        // This many leave their IDs in a file, so that a start reads none of the archive's beginning.
+        let ((mut machine, ..), (peer, ..)) =
+            (Machine::with_history(MANY), Machine::with_history(MANY));
+        wait_until("the index has a file", || {
+            files_in(&machine.path("index")).iter().any(|it| it.extension() == Some("run".as_ref()))
+        });
+        let (segment, empty) = (machine.path(FIRST_SEGMENT), Machine::founder(&[PARTITION]));
+        machine.expect_archive_end(ArchiveOffset(len_of(&segment)));
+        machine.connect_to(&empty);
+        flip(&segment, 600_000);
+        wait_until("it has come that far", || machine.wire.connections() > 0);
+        machine.crash();
+        flip(&segment, 100);
+
+        // A repair takes 256 KiB, so this byte belongs to the second.
+        let (sender, after_one_repair) = std::sync::mpsc::channel();
+        let look = move |_: &mut u8| fs::read(segment).map(|bytes| drop(sender.send(bytes)));
+        machine.wire.after(300_000, look);
+        machine.connect_to(&peer);
+        machine.start();
+        let repaired = after_one_repair.recv_timeout(Duration::from_secs(120)).unwrap();
+        assert!(repaired[600_000] == peer.archive_bytes()[600_000], "the scrub has begun again");
+    }
 }
