@@ -2,9 +2,10 @@
 
 import os
 import random
+import subprocess
 
 import pytest
-from disk import FREEZE, IGNORE
+from disk import FREEZE, IGNORE, Disk
 from faultlab import ALL, DATA_NODES, SITE_A, SITE_B, Books, BrokenPromise, wait_until
 
 # The calls just before which the power is cut.
@@ -52,3 +53,23 @@ def test_the_same_run_catches_a_log_that_is_not_fsynced(lab):
     lab.each("start", ALL)
     with pytest.raises(BrokenPromise):
         cut_the_power_under_load(lab, 1)
+
+
+def test_a_power_loss_just_after_a_restore_costs_none_of_its_files(lab):
+    lab.up(partitions=1)
+    backups, host = lab.dir / "backups", lab.dir / "admin-host"
+    assert lab.operate("backup", "take", "--to", backups).returncode == 0
+    lab.lab("kill", "all")
+    (host / "data").mkdir(parents=True)
+    disk = Disk(host)
+    machines = ["--site-a", "h1,h2,h3", "--site-b", "h4,h5,h6", "--witness", "h7"]
+    restore = ["restore", "--from", backups, "--succeeds", lab.dir / "lab.json", "--dir", disk.data / "new"]
+    subprocess.run([lab.program, *restore, *machines], env=lab.env | {"FAULTDISK_FOLDER": host}, check=True)
+
+    def files():
+        return {it: it.read_bytes() for it in disk.data.rglob("*") if it.is_file()}
+
+    restored = files()
+    disk.lose_power(random.Random(1), keep=0)
+    kept = files()
+    assert [str(it) for it in restored if kept.get(it) != restored[it]] == []

@@ -80,3 +80,50 @@ fn read_note(path: &Path) -> Option<(u64, Vec<u8>)> {
     let (end, signature) = text.split_once(' ')?;
     Some((end.parse().ok()?, from_hex(signature)?))
 }
+
+#[cfg(test)]
+mod tests {
+    use config::{Cluster, NodePlan, Site};
+    use ledger::{ArchiveBatch, Record};
+
+    use super::*;
+
+    fn signer_of_a_new_cluster(dir: &Path) -> DocumentSigner {
+        let plan = |name: &str| NodePlan {
+            name: name.into(),
+            site: name[..1].parse().unwrap_or(Site::Witness),
+            api: format!("{name}:7400"),
+            peer: format!("{name}:7401"),
+        };
+        let plans = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"].map(plan).into();
+        let cluster = Cluster::create(&dir.join("cluster.json"), 1.try_into().unwrap(), plans);
+        DocumentSigner::load(&cluster.unwrap().operator).unwrap()
+    }
+
+    #[test]
+    fn an_interrupted_backup_keeps_only_records_that_its_own_signer_has_noted() {
+        let dir = tempfile::tempdir().unwrap();
+        let [ours, forger] =
+            ["ours", "forger"].map(|it| signer_of_a_new_cluster(&dir.path().join(it)));
+        let partial = Subdirectory(dir.path().into());
+        let nothing = Copied::nothing(PartitionId(0), Default::default());
+        // Every record has a valid checksum, as a forger's would.
+        let leave_records = |content| {
+            let (mut batch, mut copied) = (ArchiveBatch::default(), nothing.clone());
+            batch.push(&Record::Index(std::array::from_fn(|_| content)));
+            std::fs::write(partial.records(PartitionId(0)), &batch.bytes).unwrap();
+            copied.add(&batch.bytes);
+            copied
+        };
+        let kept = || Some(nothing.clone().resumed(&partial, &ours, ArchiveOffset(1_000))?.end);
+
+        let copied = leave_records(1);
+        assert_eq!(kept(), None, "there is no note");
+        copied.note(&partial, &ours).unwrap();
+        assert_eq!(kept(), Some(copied.end));
+        let forged = leave_records(2);
+        assert_eq!(kept(), None, "the note is of other records");
+        forged.note(&partial, &forger).unwrap();
+        assert_eq!(kept(), None, "the note is the forger's");
+    }
+}

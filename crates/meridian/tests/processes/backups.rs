@@ -1,8 +1,10 @@
 //! Tests taking, checking and restoring backups, including damaged backups and operators' mistakes.
 
 use std::fs;
+use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::process::Command;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant, SystemTime};
@@ -13,7 +15,7 @@ use ledger::{AdminAction, AdminOp, Change, TransferId};
 use serde_json::{Value, json};
 use service::{Call, Caller};
 
-use crate::harness::{LIGHT_LOAD, TIMEOUT, TestDir, https, member, until};
+use crate::harness::{LIGHT_LOAD, TIMEOUT, TestDir, https, https_stream, member, until};
 use crate::impostor::{GOSSIP, Impostor};
 use crate::recovery::block_on;
 
@@ -453,6 +455,41 @@ fn a_restore_needs_only_a_backup_and_the_offline_files_and_does_not_copy_the_aut
             node.name
         );
     }
+}
+
+#[test]
+fn what_the_deployment_guide_puts_in_the_vault_is_enough_for_a_restore() {
+    let dir = three_banks();
+    dir.succeed(TAKE);
+    dir.succeed("lab down --dir .");
+    let guide = include_str!("../../../../docs/deployment.md");
+    let steps = guide.lines().filter(|line| line.contains("~/prod") && line.contains("/mnt/vault"));
+    let steps = Vec::from_iter(steps).join("\n").replace("~/prod", ".");
+    let lab_as_prod = "cp lab.json cluster.json; mkdir -p sites vault";
+    let script = format!("{lab_as_prod}\n{}", steps.replace("/mnt/vault", "\"$PWD\"/vault"));
+    let ran = Command::new("sh").args(["-ec", &script]).current_dir(dir.path()).status();
+    assert!(ran.unwrap().success(), "{script}");
+    fs::remove_dir_all(dir.path().join("operator")).unwrap();
+
+    dir.refuse(&format!("restore --from backups --succeeds lab.json {ELSEWHERE}"), "--any-signer");
+    dir.succeed(&format!("restore --from backups --succeeds vault/cluster.json {ELSEWHERE}"));
+}
+
+/// A node that encoded it first could state its length, and would be silent for too long once the
+/// audit log is large.
+#[test]
+fn a_snapshot_is_sent_while_it_is_encoded() {
+    let dir = three_banks();
+    dir.succeed(TAKE);
+    let (cluster, request) = (dir.cluster(), "GET /v1/backup/partitions/0/snapshot");
+    let mut answer = Vec::new();
+    until(|| {
+        answer.clear();
+        let read = https_stream(&cluster, Caller::Operator, "a1", request, "", "")
+            .and_then(|mut stream| stream.read_to_end(&mut answer));
+        read.is_ok() && answer.starts_with(b"HTTP/1.1 200")
+    });
+    assert!(String::from_utf8_lossy(&answer).contains("transfer-encoding: chunked"));
 }
 
 #[test]
