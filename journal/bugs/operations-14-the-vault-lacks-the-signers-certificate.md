@@ -12,7 +12,7 @@ The fix of security-7 made a restore need that certificate, and the guide was no
 The guide copies the operators' certificates to the vault. The message and docs/operations.md name `--any-signer`.
 
 ## Tests
-Both restores were run by hand on a lab's files: from the vault, and from the backup alone. No test runs the deployment guide.
+`what_the_deployment_guide_puts_in_the_vault_is_enough_for_a_restore` runs the guide's own commands on a lab, and restores from the vault. It fails without the guide's new line.
 
 ## Cost
 None.

@@ -14,8 +14,8 @@ trickled could hold a backup for ever. The node now sends the snapshot while it 
 less than 20 kB a second.
 
 ## Tests
-`a_backup_takes_an_answer_of_more_than_64_mib` failed with "length limit exceeded" under the old limit. Every test that takes a backup uses the streamed
-snapshot, but none is long enough to fail without it, and none has a node that trickles. The reproduction took a snapshot of 68 MB in 3.8 s.
+`a_backup_takes_an_answer_of_more_than_64_mib` failed with "length limit exceeded" under the old limit. `a_snapshot_is_sent_while_it_is_encoded` failed with the snapshot encoded first,
+though it sees only that no length is stated. `a_long_answer_may_take_a_minute_unless_the_node_trickles_or_falls_silent` failed without the lowest rate. The reproduction took a snapshot of 68 MB in 3.8 s.
 
 ## Cost
 Every backup still copies the whole audit log, and the command holds it in memory.

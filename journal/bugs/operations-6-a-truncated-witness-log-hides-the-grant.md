@@ -1,6 +1,6 @@
 # operations-6: `recover` said that nothing can be lost after the witness's log was truncated
 
-**Status:** Partly fixed. A grant that is newer than the witness's last note can still be lost unnoticed.
+**Status:** Fixed.
 
 ## How it showed
 Site B was down while site A served alone. The witness's log lost its last 866 bytes, with the grant. The verdict gave no warning, and transfers were lost.
@@ -9,15 +9,18 @@ Site B was down while site A served alone. The witness's log lost its last 866 b
 Truncation is noticed by comparing the log with the node's `up-to-date` note, which held only log positions. The witness notes none.
 
 ## Fix
-The note also holds the grant that was durable. A directory whose log has an earlier one counts as lost.
+The first attempt put the grant into that note. A review showed the gap: the note is written about once a second, and the witness may lose its power before then.
+
+The node's state, which has the grant, is now also fsynced to `log/node-state` before the write is reported as done, and so before the grant is announced. If that file is
+newer than the log, the node and a recovery take the grant from it, and the directory counts as lost until its node has caught up again.
 
 ## Tests
-`a_witness_whose_log_has_lost_the_grant_that_it_noted_counts_as_lost` failed without the comparison. The reproduction now warns, with the right time, and names
-the witness.
+- `a_log_that_is_truncated_to_before_a_grant_keeps_the_grant_and_admits_the_loss` fails on the old store.
+- `recovery_warns_although_the_witness_lost_a_grant_that_it_had_not_noted` failed 17 of 20 runs on a simulated disk without the second copy.
+- `a_witness_whose_log_has_lost_the_grant_that_it_noted_counts_as_lost` failed without the note's grant.
+
+The reproduction warns that site A held the grant, and names the witness.
 
 ## Cost
-The note's format changed, under the data directory's format 14. The note is written about once a second, so a grant that is newer than the last note is not covered.
-
-## Review
-A second engineer showed that gap in the simulator: the witness loses its power within a second of the grant, its log is then truncated, and the verdict says that nothing can be
-lost. `recovery_warns_although_the_witness_lost_a_grant_that_it_had_not_noted` is expected to fail. A fix must store the grant in a second file before the witness announces it, and has not been tried.
+One more fsync on each node whenever the grant, the witness's claim or the topology changes, so a failover waits for it too. It was not measured. An older copy of the whole
+directory still looks intact, as it does for any node.

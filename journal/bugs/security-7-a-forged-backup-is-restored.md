@@ -19,8 +19,9 @@ keeps only records for which it left a signed note, or the next run would sign w
 ## Tests
 - `a_forged_backup_is_refused_and_no_later_backup_builds_on_it` failed with the signature ignored.
 - `records_that_are_swapped_after_the_check_are_not_restored` failed with the hashes ignored.
+- `an_interrupted_backup_keeps_only_records_that_its_own_signer_has_noted` failed with the note's signature ignored.
 
-No test plants records in an interrupted backup. The reproduction, changed to mend the SHA-256 sums, gets "does not match its signature".
+The reproduction, changed to mend the SHA-256 sums, gets "does not match its signature".
 
 ## Cost
 The backup's format is 2, and earlier backups cannot be read. `backup check` needs a cluster file or `--signer`, and the signer's certificate must be kept with

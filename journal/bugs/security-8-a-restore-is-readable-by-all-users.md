@@ -12,7 +12,7 @@ The restored data directories were made with the umask. The nodes' new keys and 
 Each data directory gets mode 0700 before anything but its identity is written. The restore syncs the cluster's files and directories before it reports success.
 
 ## Tests
-`a_restore_needs_only_a_backup_and_the_offline_files_and_does_not_copy_the_authoritys_key` checks the modes, and failed with 0755. The sync has no test. The
+`a_restore_needs_only_a_backup_and_the_offline_files_and_does_not_copy_the_authoritys_key` checks the modes, and failed with 0755. `test_a_power_loss_just_after_a_restore_costs_none_of_its_files` lost 481 files without the sync. The
 reproduction, which now needs `--rehearsal`, finds no readable file.
 
 ## Cost

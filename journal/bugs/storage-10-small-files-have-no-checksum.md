@@ -3,8 +3,8 @@
 **Status:** Fixed.
 
 ## How it showed
-After a flipped bit in `identity`, a node refused to start and blamed the wrong directory. A test then showed worse: with a bit flipped in the word `sealed`, the node
-started on a directory that a recovery had sealed. `superseded` and `recovery` were plain JSON, in which a changed digit is another ledger ID or another plan.
+After a flipped bit in `identity`, a node refused to start and blamed the wrong directory. Reading the code showed worse: with a bit flipped in the word `sealed`, the node
+would start on a directory that a recovery had sealed. `superseded` and `recovery` were plain JSON, in which a changed digit is another ledger ID or another plan.
 
 ## Cause
 These three files had no checksum. The other small files were read too: `policy`, `up-to-date` and the fallbacks have one, the stored statements are signed, and the

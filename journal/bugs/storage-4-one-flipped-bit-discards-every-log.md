@@ -1,42 +1,44 @@
 # storage-4: One flipped bit in a checkpoint cost a node its intact log, for every partition
 
-**Status:** Partly fixed. A damaged checkpoint, archive or log entry no longer costs a log. Damage to the log's own framing still costs the node's
-whole log, and the cluster waits if that leaves no copy.
+**Status:** Partly fixed. No damage to a checkpoint, an archive, an entry, the log's framing or one of its files costs a node its whole log any more. But a damaged entry still makes
+its partition's earlier entries useless on that node, so the ledger can wait although the nodes have every entry between them.
 
 ## How it showed
 Site A served alone, and only a1 and a2 had 100 acknowledged transfers when it lost power. a1 had a flipped bit in partition 0's checkpoint, and a2
 in partition 1's. Both started as if empty. The cluster reported `normal`, and knew none of the 100.
 
 ## Cause
-A start had one answer to damage anywhere: it set the log and all checkpoints aside. Replication had no state for a log without its checkpoint.
+A start had one answer to damage anywhere: it set the log and all checkpoints aside. Replication had no state for a log without its checkpoint. And raft-engine cannot
+read past a damaged batch, which may have held a vote or the grant, or have replaced earlier entries.
 
 ## Fix
-- The store sets aside only a checkpoint's damaged file and the increments above it. Past a damaged log entry it keeps the later ones. It removes
-  the bootstrap mark and the `up-to-date` note first.
-- A replica whose entries begin beyond its checkpoint keeps them (`replication/src/replica/stranded.rs`), fetches any peer's checkpoint that they
-  continue, and starts again. It gives them up only once restart recovery shows that another replica has every commit.
-- A restart no longer compacts the log up to the node's own checkpoint, which would make a peer's older one useless.
+- The store sets aside only a checkpoint's damaged file and the increments above it. It removes the bootstrap mark and the `up-to-date` note first.
+- A replica whose entries begin beyond its checkpoint keeps them (`replication/src/replica/stranded.rs`), and fetches any peer's checkpoint that they continue. It gives
+  them up only once restart recovery shows that another replica has every commit. A restart no longer compacts the log up to the node's own checkpoint.
+- Each entry is a record with its own checksum, and each write ends with a manifest of every group's state and entries. A start that cannot read what the manifest lists
+  searches the files for records, and writes a new log (`store/src/log/salvage.rs`). Skipping the bad batch would not do: the entries that it replaced would come back.
+- A log that has lost its last entries stores where it ended. Restart recovery waits if a quorum reports an end that no replica reaches.
 
-Dropping the damaged partition's entries would have been simpler, but it loses the last copies if both nodes have damage in the same partition.
+A flipped compression flag in a batch's header stopped every start, as an error that might pass. It now counts as damage.
 
-**Still open:** raft-engine cannot pass over a batch whose header or footer is corrupt. That batch may have held a vote, the grant or a topology, so
-the later ones cannot simply be trusted. The same holds for a missing log file, and for a partition's very last entry. No fix was tried.
+**Still open:** only a checkpoint closes a gap. Closing one with a peer's entries has not been tried. A damaged very last write is still dropped as a torn one. The whole log is
+still set aside if its last manifest is seen to be lost, or both copies of the grant are.
 
 ## Tests
-- The seven scripts in `testing/sim/src/scripts/damage.rs`. Five fail if stranded entries are dropped, such as
-  `last_copies_both_follow_a_damaged_checkpoint`. One of them also fails with the old compaction at a start. Random runs now damage checkpoints and entries.
-- `a_node_that_has_lost_a_checkpoint_keeps_its_log_and_its_other_partitions`, `changes_that_are_damaged_or_lost_cost_only_themselves_and_those_above`
-  and `a_damaged_entry_costs_neither_the_later_entries_nor_another_group` fail on the old store.
-- Expected to fail: `a_batch_that_cannot_be_parsed_does_not_cost_the_later_ones`.
+- `no_flipped_bit_costs_a_later_entry_another_group_or_a_vote_and_none_brings_back_a_wrong_entry` starts a store with a bit flipped in each byte of a small log. It,
+  `a_batch_that_cannot_be_parsed_does_not_cost_the_later_ones` and `a_lost_file_costs_neither_the_files_before_it_nor_the_votes_and_the_grant_that_it_held` fail on the old store.
+  So does `a_node_that_has_lost_a_checkpoint_keeps_its_log_and_its_other_partitions`.
+- In `testing/sim/src/scripts/damage.rs`, five scripts fail if stranded entries are dropped. `last_copies_are_both_at_a_damaged_end` failed 20 of 20 runs with the stored end
+  ignored: "a1 leads term 4 without the committed entry". Random runs damage checkpoints, entries and ends.
+- Expected to fail: `last_copies_have_different_damaged_entries`.
 
-On real processes the reproduction ends in `normal`, with all 100 transfers. So it does with the same partition damaged on both nodes, with a
-segment missing on both, and with the only intact checkpoint coming back late. The reproduction now leaves the witness up until the power
-fails, because a site that serves alone no longer answers without it.
+On real processes the reproduction ends in `normal`, with all 100 transfers. So it does with a batch's header damaged on both nodes, where the cluster used to wait. It now leaves
+the witness up until the power fails, because a site that serves alone no longer answers without it.
 
 ## Cost
-A start that finds damage reads its files up to three times. After a restart, old entries stay on disk until the peers' checkpoints pass them. A
-heartbeat has one more field. Nothing was measured.
+An entry takes about 25 more bytes and one more CRC, and each write holds the state of all the node's groups. A salvage reads the whole log, and needs room for the live entries: it took
+0.3 s for two files. After a restart, old entries stay on disk until the peers' checkpoints pass them. A heartbeat has two more fields. The effect on speed was not measured.
 
 ## Review
-A second engineer read the rule for giving up stranded entries, with a move, with a source whose checkpoint is corrupt, and with a power loss while files are set aside,
+The salvage came after this review. A second engineer read the rule for giving up stranded entries, with a move, with a source whose checkpoint is corrupt, and with a power loss while files are set aside,
 and found no way to lose a commit. Those cases were not run. A stranded replica did get an empty fallback, which a test showed: see operations-10.
