@@ -27,6 +27,15 @@ pub enum Memory {
 }
 
 impl World<'_> {
+    pub fn flip_stored_balance(&mut self, node: NodeId, account: AccountId) {
+        say!(self, Events, "CORRUPT the stored row of account {account} at {}", name(node));
+        let partition = self.setup.placement.of_account(account);
+        let process = self.machine_mut(node).process.as_mut().expect("it is running");
+        process.node.executor_mut(partition).expect("it holds it").flip_stored_balance(account);
+        process.memory = Memory::Corrupt;
+    }
+
+    /// Gives the account a wrong balance with a check value that fits, as a wrong computation would.
     pub fn corrupt_balance(&mut self, node: NodeId, account: AccountId) {
         say!(self, Events, "CORRUPT the balance of account {account} at {}", name(node));
         let partition = self.setup.placement.of_account(account);

@@ -4,9 +4,15 @@ use crate::commit::message::Body;
 use crate::{AccountId, Executor, PassMessage};
 
 impl Executor {
-    /// Flips a bit in an account's balance.
+    /// Flips a bit in an account's balance while it lies in memory.
+    pub fn flip_stored_balance(&mut self, account: AccountId) {
+        let accounts = &mut self.partition_mut().accounts;
+        accounts.get_to_corrupt(account).expect("the account is here").balance.0 ^= 1 << 20;
+    }
+
+    /// Flips a bit in an account's balance while it is being computed, so its check value fits.
     pub fn corrupt_balance(&mut self, account: AccountId) {
-        let row = self.partition_mut().accounts.get_mut(account).expect("the account is here");
+        let mut row = self.partition_mut().accounts.get_mut(account).expect("the account is here");
         row.balance.0 ^= 1 << 20;
     }
 }

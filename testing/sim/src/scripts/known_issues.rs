@@ -46,7 +46,7 @@ known_issues![
     twelve_starved_machines_answer_most_reads => "reads were answered by the starved machines",
     last_copies_have_different_damaged_entries => "partitions settle transfers",
     corrupt_epoch_number_does_not_spread => "the leader has taken the epoch",
-    node_with_a_corrupt_balance_does_not_report_it => "b3 has reported a wrong balance",
+    node_that_has_computed_a_wrong_balance_does_not_report_it => "b3 has reported a wrong balance",
     corrupt_receipt_does_not_stop_a_restart => "differs from the reference's",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
@@ -72,8 +72,9 @@ fn corrupt_epoch_number_does_not_spread(world: &mut World) {
     world.resume();
 }
 
-/// The node may halt or refuse, but any balance that it reports must be the true one.
-fn node_with_a_corrupt_balance_does_not_report_it(world: &mut World) {
+/// The bit flips before the row's check value is computed. The node may halt or refuse, but any
+/// balance that it reports must be the true one.
+fn node_that_has_computed_a_wrong_balance_does_not_report_it(world: &mut World) {
     world.quiesce();
     let account = world.clients.workload.probe_account(P0);
     world.corrupt_balance(B3.id(), account);

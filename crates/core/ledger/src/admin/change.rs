@@ -113,21 +113,21 @@ impl Partition {
     }
 
     fn set_status(&mut self, id: AccountId, status: AccountStatus) -> Result<(), Refusal> {
-        let account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
+        let mut account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
         require(account.status != AccountStatus::Closed, Refusal::AccountClosed)?;
         account.status = status;
         Ok(())
     }
 
     fn close(&mut self, id: AccountId) -> Result<(), Refusal> {
-        let account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
+        let mut account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
         require(account.balance.0 == 0, Refusal::NotEmpty)?;
         account.status = AccountStatus::Closed;
         Ok(())
     }
 
     fn set_limit(&mut self, id: AccountId, limit: OverdraftLimit) -> Result<(), Refusal> {
-        let account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
+        let mut account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
         require(account.status != AccountStatus::Closed, Refusal::AccountClosed)?;
         require(account.balance.spendable(limit) >= 0, Refusal::LimitInUse)?;
         account.limit = limit;
@@ -135,12 +135,18 @@ impl Partition {
     }
 
     fn fund(&mut self, order: AdminOpId, id: AccountId, amount: Amount) -> Result<(), Refusal> {
-        let account = self.accounts.get_mut(id).ok_or(Refusal::UnknownAccount)?;
+        let mut account = self.accounts.get_mut(id).ok_or(Refusal::UnknownAccount)?;
         let status = account.account(&self.state.suspended).status;
         require(status != AccountStatus::Closed, Refusal::AccountClosed)?;
         require(status == AccountStatus::Open, Refusal::AccountBlocked)?;
         let balance = account.balance.credit(amount).ok_or(Refusal::Overflow)?;
-        book(account, PostingSource::Funding(order), balance, &mut self.state, &mut self.records);
+        book(
+            &mut account,
+            PostingSource::Funding(order),
+            balance,
+            &mut self.state,
+            &mut self.records,
+        );
         Ok(())
     }
 }
