@@ -47,7 +47,6 @@ known_issues![
     last_copies_have_different_damaged_entries => "partitions settle transfers",
     corrupt_epoch_number_does_not_spread => "the leader has taken the epoch",
     node_that_has_computed_a_wrong_balance_does_not_report_it => "b3 has reported a wrong balance",
-    corrupt_receipt_does_not_stop_a_restart => "differs from the reference's",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
 ];
@@ -86,18 +85,6 @@ fn node_that_has_computed_a_wrong_balance_does_not_report_it(world: &mut World) 
     }
     world.restart(B3);
     world.resume();
-}
-
-/// The leader logs a receipt whose checksums are right and whose messages are not. Nothing reads
-/// those messages until the replicas replay their logs.
-fn corrupt_receipt_does_not_stop_a_restart(world: &mut World) {
-    world.quiesce();
-    world.corrupt_receipts(A1.id(), P0);
-    world.pay_until_settled(B2);
-    world.wait(300..=320);
-    world.restart(ALL);
-    world.resume();
-    world.expect_service();
 }
 
 /// Site A's disks would be the same if site B had stored the entry and answered `settled`. Only site B

@@ -24,6 +24,8 @@ pub(crate) struct Received {
     pub times: Times,
     /// The sum of their bodies' checksums.
     pub checksum: u64,
+    /// The part of that sum that came from other partitions.
+    pub foreign_checksum: u64,
 }
 
 impl Received {
@@ -34,6 +36,7 @@ impl Received {
             verdicts: vec![Verdicts::default(); partitions],
             times: Times::default(),
             checksum: 0,
+            foreign_checksum: 0,
         }
     }
 
@@ -100,7 +103,11 @@ impl Inbox {
         self.epochs.resize_with(self.epochs.len().max(place + 1), || Received::empty(partitions));
         let received = &mut self.epochs[place];
         received.times.add(time);
-        received.checksum = received.checksum.wrapping_add(body.checksum(sender, self.me, step));
+        let checksum = body.checksum(sender, self.me, step);
+        received.checksum = received.checksum.wrapping_add(checksum);
+        if sender != self.me {
+            received.foreign_checksum = received.foreign_checksum.wrapping_add(checksum);
+        }
         match body {
             Body::Requests(it) => received.requests[sender.index()] = it,
             Body::Votes(it) => received.votes[sender.index()] = it,

@@ -89,6 +89,32 @@ fn a_corrupt_receipt_causes_no_panic_and_no_wrong_result() {
     }
 }
 
+#[test]
+fn a_corrupt_receipt_is_not_logged_unless_it_still_replays_to_the_right_result() {
+    let mut bank = busy_bank();
+    bank.exchange();
+    let mut later = busy_bank();
+    later.exchange();
+    later.commit_epoch();
+    for partition in bank.placement.all() {
+        let (leader, mut log) =
+            (&bank.replica(partition).executor, later.logs[partition.index()].clone());
+        let receipts = log.last().unwrap().receipts.clone();
+        assert_eq!(receipts.len(), 2);
+        for (place, receipt) in receipts.iter().enumerate() {
+            assert_eq!(leader.check_receipt(receipt), Ok(()));
+            for corrupted in [corrupted(receipt), with_corrupt_messages(receipt)].concat() {
+                if leader.check_receipt(&corrupted).is_ok() {
+                    log.last_mut().unwrap().receipts.clone_from(&receipts);
+                    log.last_mut().unwrap().receipts[place] = corrupted;
+                    let replica = replay(&bank, partition, &log).unwrap();
+                    assert_eq!(replica.partition().digest(), leader.partition().digest());
+                }
+            }
+        }
+    }
+}
+
 /// A receipt holds its messages as a string of bytes, whose length must be made to fit again.
 fn with_corrupt_messages(receipt: &Receipt) -> Vec<Receipt> {
     let (epoch, checksums, messages): (u64, [u8; 16], Vec<u8>) =
