@@ -52,6 +52,14 @@ impl World<'_> {
         process.memory = Memory::Corrupt;
     }
 
+    /// Flips a bit in the epoch that a leader believes it has logged last.
+    pub fn corrupt_proposed_epoch(&mut self, node: NodeId, partition: PartitionId, bit: u32) {
+        say!(self, Events, "CORRUPT the proposed epoch of p{} at {}", partition.0, name(node));
+        let process = self.machine_mut(node).process.as_mut().expect("it is running");
+        process.node.corrupt_last_proposed(partition, bit);
+        process.memory = Memory::Corrupt;
+    }
+
     pub fn corrupt_next_verdict(&mut self, node: NodeId) {
         say!(self, Events, "CORRUPT the next verdict that {} receives", name(node));
         let process = self.machine_mut(node).process.as_mut().expect("it is running");

@@ -4,12 +4,8 @@
 //! The test fails once the script passes, so whoever fixes the bug must move the script to the
 //! module of its subject. `--script NAME` runs these scripts, and `--script all` leaves them out.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
-use ledger::Epoch;
-use node::{Input, Message};
 use service::{Call, Caller, Reply};
 
 use super::duplicates::{
@@ -45,31 +41,10 @@ known_issues![
     site_with_very_slow_disks_only_slows_the_answers => "reads were not answered",
     twelve_starved_machines_answer_most_reads => "reads were answered by the starved machines",
     last_copies_have_different_damaged_entries => "partitions settle transfers",
-    corrupt_epoch_number_does_not_spread => "the leader has taken the epoch",
     node_that_has_computed_a_wrong_balance_does_not_report_it => "b3 has reported a wrong balance",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
 ];
-
-/// The appends are held, because the reference would try to execute four billion empty epochs.
-fn corrupt_epoch_number_does_not_spread(world: &mut World) {
-    const CORRUPT: Epoch = Epoch(1 << 32);
-    world.quiesce();
-    let has_spread = Rc::new(Cell::new(false));
-    let seen = has_spread.clone();
-    world.hold(move |packet| {
-        if let Message::Progress(progress, _) = &packet.message
-            && packet.goes(A1, ALL)
-        {
-            seen.set(seen.get() || progress.goals.logged >= CORRUPT);
-        }
-        append(packet, ALL, ALL)
-    });
-    world.give(B3.id(), Input::Message(B2.id(), Message::EpochStarted(CORRUPT)));
-    world.wait(50..=60);
-    check!(!has_spread.get(), "the leader has taken the epoch {CORRUPT} from a learner");
-    world.resume();
-}
 
 /// The bit flips before the row's check value is computed. The node may halt or refuse, but any
 /// balance that it reports must be the true one.
