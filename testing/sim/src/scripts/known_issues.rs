@@ -13,6 +13,7 @@ use super::duplicates::{
 };
 use super::helpers::{P0, append};
 use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
+use super::recoveries::{expect_true_notes, put_clocks_ahead};
 use crate::clock::ms;
 use crate::failure::check;
 use crate::invariants::group;
@@ -38,6 +39,7 @@ macro_rules! known_issues {
 known_issues![
     site_dies_while_a_deposed_leader_is_ahead_and_cut_from_the_witness => "0 partitions settle transfers",
     recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
+    nodes_note_a_true_time_although_all_clocks_are_ahead => "claims to have all from before",
     site_with_very_slow_disks_only_slows_the_answers => "reads were not answered",
     twelve_starved_machines_answer_most_reads => "reads were answered by the starved machines",
     last_copies_have_different_damaged_entries => "partitions settle transfers",
@@ -67,6 +69,13 @@ fn node_that_has_computed_a_wrong_balance_does_not_report_it(world: &mut World) 
 fn recovery_without_the_witness_does_not_pay_a_declined_transfer(world: &mut World) {
     let declined = decline_at_b_what_a_has_logged(world);
     expect_it_to_stay_unpaid(world, declined, B | W);
+}
+
+/// After the restart, the nodes see exactly what they would if half an hour had passed.
+fn nodes_note_a_true_time_although_all_clocks_are_ahead(world: &mut World) {
+    put_clocks_ahead(world, ALL);
+    world.restart(ALL);
+    expect_true_notes(world, B2);
 }
 
 /// a3 has the entries that a1 and a2 have lost, and they have the later ones. Only a checkpoint can close
