@@ -1,21 +1,20 @@
 //! Reads from the running cluster for a backup. It uses one node until that node fails, and then
 //! moves to the next.
 
-use std::collections::BTreeMap;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use client::{BackupClient, Endpoint};
 use ledger::{ArchiveBatch, ArchiveOffset, AuditLog, BackupCut, CutTag, PartitionId};
 use tokio::runtime::Handle;
 
 use crate::Progress;
+use crate::turns::{RETRY_PAUSE, Turns};
 
 /// A cut normally takes milliseconds. After this long, the request is assumed to have been lost or
 /// superseded by another cut, and a new one is requested.
 const CUT_TIMEOUT: Duration = Duration::from_secs(1);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// How many times nodes may report no valid record at an offset before the backup concludes that
 /// the histories differ. One replica may be damaged there, but this many are unlikely to be.
 const MISSES_MAX: usize = 3;
@@ -29,16 +28,16 @@ pub(crate) struct OtherHistory(pub PartitionId);
 pub(crate) struct Source {
     runtime: Handle,
     clients: Vec<BackupClient>,
-    current: usize,
+    turns: Turns,
     timeout: Duration,
 }
 
 impl Source {
-    pub fn new(runtime: Handle, nodes: &[Endpoint], first: usize, timeout: Duration) -> Self {
+    pub fn new(runtime: Handle, nodes: &[Endpoint], turns: Turns, timeout: Duration) -> Self {
         Self {
             runtime,
             clients: nodes.iter().cloned().map(BackupClient::new).collect(),
-            current: first,
+            turns,
             timeout,
         }
     }
@@ -61,14 +60,16 @@ impl Source {
             progress(&format!("waiting for a cut: {error}"));
             // Try another node, because one that is cut off from the others accepts the request but
             // cannot forward it.
-            self.current = rand::random_range(0..self.clients.len());
+            self.turns.begin_at_random();
             sleep(RETRY_PAUSE);
         }
     }
 
     fn try_cut(&mut self) -> Result<Vec<BackupCut>> {
         let tag = CutTag(rand::random());
-        self.try_each_node(CUT_TIMEOUT, async |client| Ok(client.begin_cut(tag).await?))?;
+        self.try_each_node(CUT_TIMEOUT, CUT_TIMEOUT, async |client| {
+            Ok(client.begin_cut(tag).await?)
+        })?;
         let admin = self.snapshot(AuditLog::ADMIN_PARTITION, |snapshot| snapshot.tag() == tag)?;
         let (partitions, cut) = (admin.placement().all(), admin.epoch());
         let others =
@@ -81,7 +82,7 @@ impl Source {
         partition: PartitionId,
         is_wanted: impl Fn(&BackupCut) -> bool,
     ) -> Result<BackupCut> {
-        self.try_each_node(CUT_TIMEOUT, async |client| {
+        self.try_each_node(CUT_TIMEOUT, CUT_TIMEOUT, async |client| {
             let snapshot = BackupCut::from_bytes(&client.snapshot(partition).await?)?;
             ensure!(
                 is_wanted(&snapshot),
@@ -100,7 +101,7 @@ impl Source {
         to: ArchiveOffset,
     ) -> Result<ArchiveBatch> {
         let mut misses = 0;
-        let batch = self.try_each_node(self.timeout, async |client| {
+        let batch = self.try_each_node(Duration::ZERO, self.timeout, async |client| {
             let bytes = client.records(partition, from..to).await?;
             let batch = Some(store::sound_records(from, bytes)).filter(|batch| batch.end() > from);
             misses += usize::from(batch.is_none());
@@ -118,33 +119,19 @@ impl Source {
             .ok_or_else(|| anyhow!(OtherHistory(partition)))
     }
 
-    /// Tries each node in turn until one succeeds. The timeout is checked only after every node has
-    /// been tried.
+    /// See [`Turns::try_each`].
     fn try_each_node<T>(
         &mut self,
+        patience: Duration,
         timeout: Duration,
         mut ask: impl AsyncFnMut(&mut BackupClient) -> Result<T>,
     ) -> Result<T> {
-        let (started, mut errors) = (Instant::now(), BTreeMap::new());
-        loop {
-            for _ in 0..self.clients.len() {
-                self.current %= self.clients.len();
-                let client = &mut self.clients[self.current];
-                match self.runtime.block_on(ask(client)) {
-                    Ok(answer) => return Ok(answer),
-                    Err(error) => {
-                        errors.insert(self.current, format!("{}: {error}", client.node.name))
-                    }
-                };
-                if let Some(change) = client.node.ledger.change() {
-                    bail!(config::Error::LedgerChanged(change));
-                }
-                self.current += 1;
-            }
-            if started.elapsed() >= timeout {
-                bail!(errors.into_values().collect::<Vec<_>>().join("; "));
-            }
-            sleep(RETRY_PAUSE);
-        }
+        self.turns.try_each(patience, timeout, |node| {
+            let client = &mut self.clients[node];
+            self.runtime.block_on(ask(client)).map_err(|error| match client.node.ledger.change() {
+                Some(change) => anyhow!(config::Error::LedgerChanged(change)),
+                None => anyhow!("{}: {error}", client.node.name),
+            })
+        })
     }
 }
