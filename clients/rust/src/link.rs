@@ -49,7 +49,7 @@ impl Waiter {
 
 enum Job {
     Call(Call, Waiter),
-    /// The sender is dropped once the node has answered or the stream has broken.
+    /// The sender is dropped once the node has answered or a new stream has failed.
     Probe(oneshot::Sender<()>),
 }
 
@@ -79,7 +79,7 @@ impl Link {
     }
 
     /// Pings the node, to learn whether it serves a newer ledger. The result ends once the node has
-    /// answered or the stream has broken. There is none for a node that is down, because the link
+    /// answered or a new stream has failed. There is none for a node that is down, because the link
     /// keeps trying to reach that anyway.
     pub fn probe(&self) -> Option<oneshot::Receiver<()>> {
         let (sender, end) = oneshot::channel();
@@ -90,7 +90,14 @@ impl Link {
         self.queue.get_or_init(|| {
             let (sender, queue) = mpsc::channel(QUEUE_MAX);
             tokio::spawn(
-                LinkTask { endpoint: self.endpoint.clone(), down: self.down.clone(), queue }.run(),
+                LinkTask {
+                    endpoint: self.endpoint.clone(),
+                    down: self.down.clone(),
+                    queue,
+                    probes: Vec::new(),
+                    has_answered: false,
+                }
+                .run(),
             );
             sender
         })
@@ -109,6 +116,9 @@ struct LinkTask {
     endpoint: Endpoint,
     down: Arc<AtomicBool>,
     queue: Receiver<Job>,
+    probes: Vec<oneshot::Sender<()>>,
+    /// Whether the node has answered on the current stream.
+    has_answered: bool,
 }
 
 impl LinkTask {
@@ -117,6 +127,12 @@ impl LinkTask {
         while let Err(broken) = self.run_stream(&mut waiting).await {
             self.mark_down(&waiting, &broken);
             waiting.clear();
+            // A recovery restarts the node, and the old stream may show that only when it is used.
+            // Only a new stream can then answer the probe.
+            if std::mem::take(&mut self.has_answered) && !self.probes.is_empty() {
+                continue;
+            }
+            self.probes.clear();
             let refuse = async {
                 while let Some(job) = self.queue.recv().await {
                     job.fail(broken.clone());
@@ -137,14 +153,16 @@ impl LinkTask {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut tag, mut quiet_ticks) = (0, 0);
-        let mut probes = Vec::new();
+        if !self.probes.is_empty() {
+            calls.ping();
+        }
         loop {
             tokio::select! {
                 queued = self.queue.recv() => {
                     let (call, waiter) = match queued {
                         Some(Job::Call(call, waiter)) => (call, waiter),
                         Some(Job::Probe(probe)) => {
-                            probes.push(probe);
+                            self.probes.push(probe);
                             calls.ping();
                             continue;
                         }
@@ -165,13 +183,14 @@ impl LinkTask {
                 received = replies.next_results() => {
                     let received = received?;
                     quiet_ticks = 0;
-                    probes.clear();
+                    self.has_answered = true;
+                    self.probes.clear();
                     self.down.store(false, Ordering::Relaxed);
                     for (tag, reply) in received {
                         waiting.remove(&tag).inspect(|waiter| waiter.notify(reply));
                     }
                 }
-                _ = ticks.tick(), if !waiting.is_empty() || !probes.is_empty()
+                _ = ticks.tick(), if !waiting.is_empty() || !self.probes.is_empty()
                     || self.down.load(Ordering::Relaxed) => {
                     quiet_ticks += 1;
                     match quiet_ticks {

@@ -95,6 +95,14 @@ impl World {
         self.nodes.push(FakeNode::start(&self.cluster, &self.cluster.nodes[6], port, &self.book));
     }
 
+    /// Starts a second process for a node, which serves the successor. Returns its address too.
+    pub fn start_successor_of(&self, node: usize) -> (FakeNode, String) {
+        let port = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = port.local_addr().unwrap().to_string();
+        let node = &self.successor.nodes[node];
+        (FakeNode::start(&self.successor, node, port, &Arc::default()), address)
+    }
+
     pub fn balance(&self, number: u64) -> i64 {
         self.book.lock().unwrap().accounts[&account(number)].balance.0
     }

@@ -106,8 +106,8 @@ final class Link {
 
   /**
    * Connects or pings, to learn whether the node serves a newer ledger. The result is complete once
-   * the node has answered or the stream has broken. It is complete at once for a node that is down,
-   * because the link keeps trying to reach that anyway.
+   * the node has answered or a new stream has failed. It is complete at once for a node that is
+   * down, because the link keeps trying to reach that anyway.
    */
   CompletableFuture<Void> probe() {
     if (down) {
@@ -137,6 +137,11 @@ final class Link {
   }
 
   void disconnect(RetryCause why) {
+    endStream(why);
+    probe.complete(null);
+  }
+
+  private void endStream(RetryCause why) {
     if (stream != null) {
       stream.channel.shutdownNow();
     }
@@ -145,7 +150,6 @@ final class Link {
     markDown(why);
     unanswered.clear();
     unsent.clear();
-    probe.complete(null);
   }
 
   private void forget(long tag) {
@@ -166,8 +170,15 @@ final class Link {
   }
 
   private void reconnect(RetryCause why) {
-    disconnect(why);
-    loop.schedule(this::connect, RECONNECT_MILLIS, MILLISECONDS);
+    // A recovery restarts the node, and the old stream may show that only when it is used. Only a
+    // new stream can then answer the probe.
+    if (!probe.isDone() && stream != null && stream.isLedgerConfirmed) {
+      endStream(why);
+      loop.execute(this::connect);
+    } else {
+      disconnect(why);
+      loop.schedule(this::connect, RECONNECT_MILLIS, MILLISECONDS);
+    }
   }
 
   /** Sends whatever is queued, and never waits to fill a batch. */

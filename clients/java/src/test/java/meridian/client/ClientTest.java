@@ -22,8 +22,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.client.MeridianException.LedgerChanged;
@@ -399,6 +401,25 @@ class ClientTest {
               }
             });
     assertInstanceOf(LedgerChanged.class, failure.getCause());
+  }
+
+  /** A call after a pause waits for this probe, and would otherwise go to an obsolete site. */
+  @Test
+  void aProbeThatBreaksAStreamEndsOnlyOnceANewStreamHasNamedTheLedger() throws Exception {
+    var loop = Executors.newSingleThreadScheduledExecutor();
+    var ledger = new Ledger(OLD);
+    Link.Dial dial = name -> InProcessChannelBuilder.forName(name).directExecutor().build();
+    var link = new Link("other", dial, () -> ledger, loop);
+    Callable<CompletableFuture<Boolean>> probe =
+        () -> link.probe().thenApply(ended -> ledger.change().isPresent());
+    try {
+      assertEquals(false, loop.submit(probe).get().get());
+      other.ledger = NEW;
+      assertEquals(true, loop.submit(probe).get().get());
+    } finally {
+      loop.submit(() -> link.disconnect(RetryCause.CLOSED)).get();
+      loop.shutdownNow();
+    }
   }
 
   /** Leaves a stream open to {@code home}, which serves the old ledger and is ready to go on. */
