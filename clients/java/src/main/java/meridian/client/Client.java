@@ -38,6 +38,12 @@ public final class Client implements AutoCloseable {
   /** A larger message would end the stream. gRPC's default is 4 MiB. */
   private static final int REPLIES_BYTES_MAX = 64 << 20;
 
+  /**
+   * No cursor is longer. One that exceeded a node's limit on messages would break the stream of
+   * every attempt.
+   */
+  private static final int CURSOR_LEN_MAX = 10_000;
+
   private static final Outcome IN_DOUBT =
       new Outcome.Unknown(
           "the transfer was forbidden, but an earlier attempt has no answer, and can settle if the"
@@ -309,6 +315,9 @@ public final class Client implements AutoCloseable {
     Client pinned = pinned();
     Function<String, Wire.FeedPage> fetch =
         cursor -> {
+          if (cursor.length() > CURSOR_LEN_MAX) {
+            throw new MeridianException.Refused("invalid_cursor", "this is too long to be a cursor");
+          }
           var call = Wire.Call.newBuilder().setFeed(query.setAfter(cursor));
           return await(pinned.read(call, KindCase.FEED)).getFeed();
         };

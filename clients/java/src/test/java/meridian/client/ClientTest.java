@@ -105,6 +105,14 @@ class ClientTest {
   }
 
   @Test
+  void aCursorThatWouldBreakTheStreamIsRefusedWithoutBeingSent() {
+    home.says(reply("feed {}"));
+    var pages = client.feed(7, "x".repeat(600_000));
+    assertThrows(MeridianException.Refused.class, pages::count);
+    assertEquals(List.of(0, 0), callCounts());
+  }
+
+  @Test
   void anOrderedBatchIsResentInOrderWithoutWhatIsFinal() {
     var notStarted = reply("retry { reason: REASON_NOT_STARTED }");
     home.script =
