@@ -2,7 +2,9 @@ package meridian.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.grpc.ChannelCredentials;
 import io.grpc.Grpc;
+import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -93,12 +95,14 @@ public final class Client implements AutoCloseable {
       throw new IllegalArgumentException("home needs at least one host:port");
     }
     credentials.load();
-    Link.Dial dial =
-        address ->
-            Grpc.newChannelBuilder(address, credentials.load())
-                .maxInboundMessageSize(REPLIES_BYTES_MAX)
-                .build();
+    Link.Dial dial = address -> openChannel(address, credentials.load());
     return new Client(new Router(List.of(home, other), dial, ledger), Duration.ofSeconds(10));
+  }
+
+  static ManagedChannel openChannel(String address, ChannelCredentials credentials) {
+    return Grpc.newChannelBuilder(address, credentials)
+        .maxInboundMessageSize(REPLIES_BYTES_MAX)
+        .build();
   }
 
   /** Returns a client that shares these connections, but has a different timeout for each call. */

@@ -9,10 +9,13 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.TextFormat;
+import io.grpc.InsecureChannelCredentials;
 import io.grpc.Server;
 import io.grpc.inprocess.InProcessChannelBuilder;
 import io.grpc.inprocess.InProcessServerBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.Instant;
@@ -110,6 +113,21 @@ class ClientTest {
     var pages = client.feed(7, "x".repeat(600_000));
     assertThrows(MeridianException.Refused.class, pages::count);
     assertEquals(List.of(0, 0), callCounts());
+  }
+
+  /** It uses a socket, because a channel within the process has no limit. */
+  @Test
+  void aMessageOfRepliesMayExceedThe4MibThatGrpcAcceptsByDefault() throws IOException {
+    var builder = NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0));
+    Server server = builder.directExecutor().addService(home).intercept(home).build().start();
+    servers.add(server);
+    var page = Wire.FeedPage.newBuilder().setNext("x".repeat(5 << 20)).setCompleteThrough(1);
+    home.script = call -> Wire.Reply.newBuilder().setFeed(page).build();
+    Link.Dial dial = address -> Client.openChannel(address, InsecureChannelCredentials.create());
+    var sites = List.of(List.of("127.0.0.1:" + server.getPort()));
+    client.close();
+    client = new Client(new Router(sites, dial, null), Duration.ofMinutes(1));
+    assertEquals(5 << 20, client.feed(7, "").findFirst().orElseThrow().next().length());
   }
 
   @Test
