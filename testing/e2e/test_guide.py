@@ -31,3 +31,14 @@ def test_the_example_of_a_restore_takes_the_numbered_steps_in_their_order():
     assert len(steps) == len(taken) > 0
     for step, comment in zip(steps, taken, strict=True):
         assert "".join(step).startswith(comment)
+
+
+def test_an_answer_that_is_no_page_leaves_the_feed_readers_books_alone(tmp_path):
+    """A proxy's 4xx may have an empty body, for which jq 1.6 reports success whatever its filter is."""
+    reader = re.search(r"^read_feed\(\) \{.*?^\}", blocks("sh"), re.MULTILINE | re.DOTALL)[0]
+    books = '{"next": "cursor", "postings": []}'
+    (tmp_path / "books.json").write_text(books)
+    for body in ["", "<html>", '{"reason": "forbidden"}']:
+        script = f"call() {{ printf %s '{body}'; }}\n{reader}\nread_feed"
+        assert subprocess.run(["bash", "-c", script], cwd=tmp_path).returncode != 0, body
+        assert (tmp_path / "books.json").read_text() == books
