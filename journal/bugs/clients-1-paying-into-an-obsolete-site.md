@@ -1,6 +1,6 @@
 # clients-1: A client went on paying into an obsolete site, although it could reach the new ledger
 
-**Status:** Fixed.
+**Status:** Partly fixed. A client can still pay into the old site until a probe has reached the new one.
 
 ## How it showed
 Site a served alone, and the operator recovered the ledger at site b. A client whose home was site a got `Settled` for 50 more transfers, none of
@@ -38,3 +38,9 @@ call's timeout. Throughput was not measured.
 A second engineer read the probes of all three clients, and ran 280 Python clients of 140 banks against a lab, all of which were served. By reading, an idle
 client can also send a payment to the old site, if its connection to the new one died silently: the broken stream ends the wait for that probe. A later call
 then gets `LedgerChanged`, as for a busy client.
+
+That is now fixed in all three clients: if a probe breaks an old stream, the link connects again at once, and the probe waits for the new stream.
+`a_call_after_a_pause_is_not_sent_to_an_obsolete_site_although_its_probe_breaks_a_stream` in Rust and Python, and `aProbeThatBreaksAStreamEndsOnlyOnceANewStreamHasNamedTheLedger`, failed without that.
+
+The rest cannot be closed by a client. It would have to hear from the other site before it accepted each answer, and a recovered site that is slow or out of reach looks the same as a dead one, without which
+the ledger must serve. More probes would only shorten the time. `test_a_busy_client_pays_nothing_into_an_obsolete_site_between_two_probes` is expected to fail.

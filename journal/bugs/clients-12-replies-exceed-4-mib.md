@@ -14,7 +14,8 @@ well.
 
 ## Tests
 `large_replies_that_are_ready_together_fit_the_default_limit_of_a_client` has 150 full statements answered at once, and reads them with a generated
-client. It failed without the fix. The reproduction passes. The two clients' higher limits have no test of their own.
+client. It failed without the fix. The reproduction passes.
+Each of the two clients has a test in which a message of replies has 5 MiB, and each failed with gRPC's default limit.
 
 ## Cost
 A node computes each reply's length once more. That was not measured.

@@ -17,3 +17,7 @@ on to open a channel. The test replaces TLS, so the abort itself is shown only b
 
 ## Cost
 None.
+
+## Review
+A second engineer replaced each of the three files with its first half, one byte, zeros, a newline and a file that does not match, against a lab. The client never aborted, and was
+served again once the file was whole.

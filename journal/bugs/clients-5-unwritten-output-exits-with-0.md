@@ -18,3 +18,7 @@ reproduction passes.
 
 ## Cost
 A transfer that has settled can exit with 2. Its help says to repeat it only with the same `--id`.
+
+## Review
+A second engineer sent seven commands' output to `/dev/full`, and each exited with 2. `--help` and `--version` still exit with 0, and so does a command whose stdout was opened only for
+reading, because Rust's library hides that error. `statement --csv` panics, with the status 101, if stderr is full.

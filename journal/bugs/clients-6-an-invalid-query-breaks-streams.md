@@ -19,3 +19,7 @@ payment's reply lost. The first two are the reproduction.
 
 ## Cost
 A query is encoded once more. That was not measured.
+
+## Review
+A second engineer read the checks of both queries, and found no gap in the Rust client. A huge cursor did the same harm in the other two: see
+[clients-16](clients-16-a-huge-cursor-breaks-streams.md).

@@ -17,3 +17,6 @@ The reproduction passes.
 
 ## Cost
 None.
+
+## Review
+A second engineer broke the check with an empty answer: see [clients-15](clients-15-an-empty-answer-loses-the-cursor.md).

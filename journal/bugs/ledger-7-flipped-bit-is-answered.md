@@ -1,6 +1,6 @@
 # ledger-7: A node with one flipped bit in a balance answers from it
 
-**Status:** Open. No fix has been tried yet.
+**Status:** Partly fixed. A flipped bit in a stored account is caught before any answer, but other corruption can still reach a client.
 
 ## How it showed
 
@@ -13,13 +13,22 @@ A replica answers from its own second pass, and its digest is compared with the 
 
 ## Fix
 
-None yet. The next thing to try is a check value in each account's row, tested at every use. That covers the accounts, which are nearly all of a node's memory.
-Waiting for a second replica's digest would cover the rest, at up to 10 ms for each answer.
+Each row has a 64-bit check value, which is tested whenever the row is read or changed, or passed over in a search. A mismatch halts the node before it sends anything
+that came from the row. The value is not stored on disk.
+
+**What is left.** A bit that flips while a balance is being computed gets a check value that fits. The dedup window, most of the hash index, the messages and the
+replies have none. The replicas' comparison finds most of that, but only after the answer. More check values would narrow the gap, but no node can close it, because
+a reply can be corrupted after its last check. Only a client that asked two nodes could.
 
 ## Tests
 
-The script `node_with_a_corrupt_balance_does_not_report_it` is expected to fail, and failed with 12 of 12 runs.
+- The scripts `node_with_a_corrupt_balance_does_not_report_it` and `node_with_a_corrupt_balance_decides_no_transfer_from_it` each failed 6 of 6 runs without the fix.
+- `any_flipped_bit_in_a_row_is_found_when_the_row_is_read_or_changed` and `a_row_with_a_corrupt_id_is_not_lost_unnoticed_when_the_index_grows` failed without it.
+- The earlier scripts of corrupt balances now give the row a check value that fits, so that they still test the replicas' comparison.
+- `node_that_has_computed_a_wrong_balance_does_not_report_it` is expected to fail.
+
+In the reproduction on processes, the node now halts without an answer to either call.
 
 ## Cost
 
-None yet.
+A row has 48 bytes in place of 40, which is 240 MB more at 30 million accounts, by calculation. No format changed. Speed was not measured.

@@ -1,6 +1,6 @@
 # ledger-8: A corrupt epoch number is believed, and stops the ledger for good
 
-**Status:** Open. No fix has been tried yet.
+**Status:** Fixed.
 
 ## How it showed
 
@@ -13,12 +13,21 @@ A node takes the highest epoch that any peer reports, with no bound.
 
 ## Fix
 
-None yet. A bound on the jump must allow for logs that rightly differ by many epochs after a recovery, and does not stop a leader whose own number is corrupt.
+The goals that nodes gossip now include the latest epoch that some log has committed. A node forgets any goal, its own or a peer's, that lies more than 8,192 epochs beyond
+that. Logs that rightly differ by more are not held up, because the later epoch has committed and raises the limit.
+
+A replica checks its last committed epoch against its queue of entries, and a leader keeps two copies of the epochs that it has logged. A mismatch halts the node. That also
+catches a leader whose number has become too low, which logged an epoch twice.
+
+A flip in one of the low bits is still believed, and costs up to 8,192 empty epochs. A flip in the gossiped committed epoch does no harm by itself, but can switch the limit off
+until all nodes have been stopped together.
 
 ## Tests
 
-The script `corrupt_epoch_number_does_not_spread` is expected to fail, and failed with 12 of 12 runs.
+The scripts `corrupt_epoch_number_does_not_spread`, `leader_whose_own_epoch_number_is_too_high_halts` and `leader_whose_own_epoch_number_is_too_low_halts` each failed 6 of 6 runs
+without the fix. So did `no_flipped_bit_in_a_nodes_own_goals_or_a_peers_moves_the_epoch_far` and `any_flipped_bit_in_the_last_committed_epoch_is_found_at_every_step`. The first
+script is the reproduction.
 
 ## Cost
 
-None yet.
+One more number in a node's progress message, within protocol version 12. Speed was not measured.

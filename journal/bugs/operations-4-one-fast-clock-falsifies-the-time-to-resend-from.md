@@ -1,6 +1,6 @@
 # operations-4: One fast clock made the time from which members must resend false
 
-**Status:** Fixed.
+**Status:** Partly fixed. The time is still too late if all the clocks that a survivor heard were ahead.
 
 ## How it showed
 With b3's clock 30 minutes ahead, a recovery named a time 30 minutes after a transfer that it lost. A fast clock on the admin host did the same to a backup.
@@ -22,9 +22,16 @@ Both reproductions now name a time before the lost transfer.
 
 ## Cost
 A node that hears no other clock writes no note, so the named time may be earlier. It is still too late if every clock that the node hears is ahead,
-which nothing in the cluster can know. The same holds if all but one of four or more are: those readings are the same as with one clock that is behind.
+which nothing in the cluster can know.
 
 ## Review
 A second engineer showed in the simulator that two clocks ahead, in a site that serves alone, put a note 30 minutes late (12 of 12 seeds). The note now takes the earliest clock in
 place of the median, or the second earliest of four or more. The script is `site_that_serves_alone_notes_a_true_time_although_two_of_its_clocks_are_ahead`.
 One clock that is behind, among three or fewer, now makes the named time earlier than it need be.
+
+All but one of four or more clocks could still be ahead unnoticed, since those readings are the same as with one clock that is behind. A node now passes over the earliest clock only if it
+has seen that one fall behind its own monotonic clock. `nodes_note_a_true_time_although_all_clocks_but_one_are_ahead` failed 6 of 6 runs without that. A clock that is already behind when it is
+first heard now makes the named time too early, which only means more resending.
+
+`nodes_note_a_true_time_although_all_clocks_are_ahead` is expected to fail. Its nodes restart and see exactly what they would if that much time had passed, so no rule in them can pass it.
+If one of the clocks is then corrected, a running node takes it for one that has fallen behind, until a second is corrected.

@@ -1,6 +1,6 @@
 # operations-8: One corrupt bit in a receipt, and then a power loss, halts a partition for good
 
-**Status:** Open. No fix has been tried yet.
+**Status:** Fixed.
 
 ## How it showed
 
@@ -13,13 +13,19 @@ partition halted as they replayed that epoch, and they halted again after `merid
 
 ## Fix
 
-None yet. The next thing to try is for a replica to compare the messages too, and to take a checkpoint at once if they differ. It must not halt, because the
-receipt has already committed.
+When an epoch finishes, a replica makes a checksum of all that belongs in its receipt, from the checksums that the messages had as they arrived. A leader decodes the bytes
+that it is about to propose, and halts if a receipt does not match. Another replica then logs its own. That also covers a flipped bit in a receipt's digest, which would
+have halted every follower at once.
+
+We did not build the other idea, in which a follower compares a committed receipt and takes a checkpoint. A power loss before that checkpoint would still halt the partition.
+A bit that flips after the check, while the entry is on its way to the log, is not caught. The same holds for a transfer in that entry.
 
 ## Tests
 
-The script `corrupt_receipt_does_not_stop_a_restart` is expected to fail, and failed with 11 of 12 runs. Its test runs several seeds, and needs one to fail.
+The script `corrupt_receipt_does_not_stop_a_restart` failed 5 of 6 runs without the fix. `a_corrupt_receipt_is_not_logged_unless_it_still_replays_to_the_right_result` corrupts
+each byte of a receipt in turn, and failed too. On processes, with a build that flips the bit, six nodes halted after the power loss without the fix. With it, the leader
+halted before it logged the receipt, and the ledger served after the power loss.
 
 ## Cost
 
-None yet.
+A leader decodes each entry and its receipts once more. Speed was not measured. No format changed.
