@@ -8,7 +8,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, SystemTime};
 use std::{fs, thread};
 
-use config::{Certificate, Cluster, Identity};
+use config::{Certificate, Cluster, Identity, PolicyFile};
 use rcgen::{CertificateParams, DnType, Issuer, KeyPair};
 use replication::Topology;
 use rustls::{ClientConnection, StreamOwned};
@@ -243,10 +243,12 @@ fn a_node_with_an_empty_disk_waits_while_the_witness_is_down_or_has_an_empty_dis
     let (dir, forged) = with_only_the_witness_informed();
     dir.succeed("lab wipe witness --dir .");
     assert_eq!(
-        topology_taken_by_b3(&dir, &forged, json!({})),
+        topology_taken_by_b3(&dir, &forged, false_limit()),
         None,
         "b2 has vouched for the thief"
     );
+    let saved = PolicyFile::open(&dir.cluster().node("b3").unwrap().data).unwrap().current();
+    assert!(saved.limits.is_empty(), "b3 has the thief's policy");
     dir.succeed("lab kill b2 --dir .");
     start(&dir, "witness");
     assert_eq!(
@@ -254,6 +256,26 @@ fn a_node_with_an_empty_disk_waits_while_the_witness_is_down_or_has_an_empty_dis
         None,
         "the witness has vouched for it"
     );
+}
+
+/// These two need no topology from anyone, because no machine has ever been changed.
+#[test]
+fn two_nodes_with_empty_disks_do_not_vouch_for_a_revoked_nodes_key_to_each_other() {
+    let dir = TestDir::with_lab();
+    let (cluster, true_one) = (dir.cluster(), topology(&dir.cluster()));
+    dir.succeed("certs revoke --node a1 --force --cluster lab.json");
+    for step in ["kill all", "wipe b2", "wipe b3"] {
+        dir.succeed(&format!("lab {step} --dir ."));
+    }
+    let _thief = listen_as_a1(&cluster, true_one, false_limit());
+    start(&dir, "b2");
+    start(&dir, "b3");
+    let mut link = persist(|| Impostor::connect(&cluster, "a1", "b3", GOSSIP));
+    assert!(link.introduce(Topology::clone, &false_limit()).is_err(), "b3 has trusted the thief");
+    for node in ["a2", "a3", "b1", "witness"] {
+        start(&dir, node);
+    }
+    assert!(!has_taken_a_limit(&dir));
 }
 
 /// Offers this topology and policy at a1's address, until the result is dropped.

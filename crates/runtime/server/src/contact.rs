@@ -70,8 +70,8 @@ impl Stalls {
 #[derive(Default)]
 pub(crate) struct Contact {
     had_leader_at: Mutex<Option<Instant>>,
-    /// When the last survey ended, and the names of the nodes whose answers it believed.
-    survey: Mutex<Option<(Instant, BTreeSet<String>)>>,
+    /// When the last survey ended, and its answers.
+    survey: Mutex<Option<(Instant, Vec<Opinion>)>>,
 }
 
 impl Contact {
@@ -91,6 +91,7 @@ pub(crate) struct Opinion {
     pub name: String,
     pub serial: Serial,
     pub policy: Policy,
+    pub is_blank: bool,
 }
 
 /// The opinions of nodes that the others do not say are revoked. A thief will say the same of the
@@ -107,18 +108,51 @@ fn credible(opinions: &[Opinion]) -> Vec<&Opinion> {
 /// asked, and a thief can hold its answer back until then.
 fn believed(mut opinions: Vec<Opinion>, ours: &Policy) -> Vec<Opinion> {
     opinions.retain(|it| !ours.is_revoked(it.serial));
-    let credible = credible(&opinions);
-    if count_nodes(&credible) >= 2 { credible.into_iter().cloned().collect() } else { Vec::new() }
+    credible(&opinions).into_iter().cloned().collect()
 }
 
-fn count_nodes(opinions: &[&Opinion]) -> usize {
-    opinions.iter().map(|it| &it.name).collect::<BTreeSet<_>>().len()
+/// The names of the nodes that could know of a revocation.
+fn informed<'a>(opinions: impl IntoIterator<Item = &'a Opinion>) -> BTreeSet<&'a str> {
+    opinions.into_iter().filter(|it| !it.is_blank).map(|it| it.name.as_str()).collect()
+}
+
+/// The node that makes a survey.
+struct Asker<'a> {
+    others: Vec<&'a str>,
+    witness: &'a str,
+    is_blank: bool,
+}
+
+impl Asker<'_> {
+    /// How many others make a majority with this node.
+    fn majority(&self) -> usize {
+        self.others.len().div_ceil(2).max(2)
+    }
+
+    /// Whether these opinions are enough to judge the peer's certificate by.
+    ///
+    /// A majority is enough, and so are all nodes, however little they know. So are the peer and one
+    /// third node, because three nodes can serve. But a data node with an empty disk cannot be one of
+    /// those three, so it needs the witness as well as a data node.
+    fn has_heard_enough(&self, opinions: &[Opinion], peer: &str) -> bool {
+        let (informed, has_heard) =
+            (informed(opinions), |name| opinions.iter().any(|it| it.name == name));
+        let has_third = if self.is_blank {
+            informed.len() >= 2
+                && (informed.contains(self.witness) || !self.others.contains(&self.witness))
+        } else {
+            informed.iter().any(|&name| name != peer)
+        };
+        informed.len() >= self.majority()
+            || self.others.iter().all(|&name| has_heard(name))
+            || has_heard(peer) && has_third
+    }
 }
 
 /// Whether a survey need wait for nobody else. One of the opinions may be the thief's own, so the
 /// others must be a majority without it.
 fn is_conclusive(opinions: &[Opinion], majority: usize) -> bool {
-    count_nodes(&credible(opinions)) > majority
+    informed(credible(opinions)).len() > majority
 }
 
 impl Host {
@@ -156,10 +190,6 @@ impl Host {
     /// Fails unless this node has reason to think that it would know if the peer's certificate were
     /// revoked. Check for that afterwards.
     ///
-    /// A majority is enough. So are one third node and the peer's answer at its own address, because
-    /// three nodes can serve. A data node without a topology cannot be one of those three, and knows
-    /// of no revocation itself, so one of its two must be the witness.
-    ///
     /// `claimed` has the addresses in the peer's topology, for a node that has been away so long that
     /// its own are of no use. Its own are still asked, or a thief would choose who is heard.
     pub(crate) fn ask_about(
@@ -171,38 +201,47 @@ impl Host {
             return Ok(());
         }
         let routes = self.directory.topology().map(|it| self.directory.routes(&it));
-        let needs_witness = routes.is_none() && !self.gossip.is_witness;
         let routes = routes.unwrap_or_else(|| self.directory.listed_with_witness());
-        let majority = routes.len().div_ceil(2).max(2);
+        let asker = Asker {
+            others: routes.iter().map(|(name, _)| name.as_str()).collect(),
+            witness: &self.gossip.statements.witness,
+            is_blank: self.gossip.is_blank(),
+        };
         let mut last = self.contact.survey.lock().unwrap_or_else(PoisonError::into_inner);
         last.take_if(|(at, _)| at.elapsed() >= SURVEY_KEPT_FOR);
         let survey = || {
-            let heard = self.survey(&routes, majority);
-            (Instant::now(), heard)
+            let opinions = self.survey(&routes, asker.majority());
+            (Instant::now(), opinions)
         };
-        let mut heard = last.get_or_insert_with(survey).1.clone();
+        let opinions = last.get_or_insert_with(survey).1.clone();
         drop(last);
-        let is_enough = |heard: &BTreeSet<String>| {
-            let lacks_witness = needs_witness && !heard.contains(&self.gossip.statements.witness);
-            heard.len() >= majority || heard.len() >= 2 && heard.contains(peer) && !lacks_witness
-        };
-        if !is_enough(&heard)
+        let mut opinions = believed(opinions, &self.gossip.policy());
+        if !asker.has_heard_enough(&opinions, peer)
             && let mut claimed = claimed()
             && claimed.iter().any(|route| !routes.contains(route))
         {
             claimed.retain(|route| !routes.contains(route));
-            heard = self.survey(&[routes, claimed].concat(), majority);
+            let answers = self.survey(&[&routes[..], &claimed].concat(), asker.majority());
+            opinions = believed(answers, &self.gossip.policy());
         }
-        let who =
-            if needs_witness { "neither the witness nor a majority" } else { "no third node" };
-        let why = format!("{who} can be reached to confirm that its certificate is not revoked");
-        let is_confirmed = is_enough(&heard) || self.contact.is_in_touch();
-        is_confirmed.then_some(()).ok_or_else(|| io::Error::other(why))
+        if asker.has_heard_enough(&opinions, peer) {
+            // Fewer opinions must not be merged either, because one may be a thief's.
+            opinions.into_iter().for_each(|it| self.gossip.merge(it.policy));
+            self.gossip.note_informed();
+        } else if !self.contact.is_in_touch() {
+            let needs_witness = asker.is_blank && !self.gossip.is_witness;
+            let who =
+                if needs_witness { "neither the witness nor a majority" } else { "no third node" };
+            return Err(io::Error::other(format!(
+                "{who} can be reached to confirm that its certificate is not revoked; a node with an \
+                 empty disk does not count"
+            )));
+        }
+        Ok(())
     }
 
-    /// Asks these nodes for their policies, until the answers are conclusive or time is
-    /// up. Merges those policies and returns the nodes' names, unless one stands alone.
-    fn survey(self: &Arc<Self>, routes: &[(String, String)], majority: usize) -> BTreeSet<String> {
+    /// Asks these nodes for their policies, until the answers are conclusive or time is up.
+    fn survey(self: &Arc<Self>, routes: &[(String, String)], majority: usize) -> Vec<Opinion> {
         let (done, answers) = mpsc::channel();
         for route in routes {
             let (host, done, route) = (self.clone(), done.clone(), route.clone());
@@ -220,9 +259,7 @@ impl Host {
             opinions.retain(|it| it.serial != answer.serial);
             opinions.push(answer);
         }
-        let believed = believed(opinions, &self.gossip.policy());
-        believed.iter().for_each(|it| self.gossip.merge(it.policy.clone()));
-        believed.into_iter().map(|it| it.name).collect()
+        opinions
     }
 }
 
@@ -234,7 +271,7 @@ mod tests {
 
     fn without_revocations(node: u8) -> Opinion {
         let serial = format!("{node:032}").parse().unwrap();
-        Opinion { name: node.to_string(), serial, policy: Policy::default() }
+        Opinion { name: node.to_string(), serial, policy: Policy::default(), is_blank: false }
     }
 
     #[test]
@@ -262,6 +299,42 @@ mod tests {
     }
 
     #[test]
+    fn a_node_with_an_empty_disk_vouches_for_nobody_and_needs_more_than_a_third_node() {
+        const WITNESS: u8 = 7;
+        // The peer is node 1. Each row has the asker, those who answer, and those whose disks are empty.
+        let cases: [(_, u8, &[u8], &[u8], _); 10] = [
+            ("any third node", 6, &[1, 5], &[], true),
+            ("the peer alone", 6, &[1], &[], false),
+            ("an empty third node", 6, &[1, 4, 5], &[4, 5], false),
+            ("an empty peer", 6, &[1, 5], &[1], true),
+            ("an empty asker and a data node", 6, &[1, 5], &[6], false),
+            ("an empty asker and two", 6, &[1, 4, 5], &[6], true),
+            ("an empty asker and the witness", 6, &[1, WITNESS], &[6], true),
+            ("an empty asker and an empty witness", 6, &[1, 5, WITNESS], &[6, WITNESS], false),
+            ("an empty witness asks", WITNESS, &[1, 5], &[WITNESS], true),
+            (
+                "every disk is empty",
+                6,
+                &[1, 2, 3, 4, 5, WITNESS],
+                &[1, 2, 3, 4, 5, 6, WITNESS],
+                true,
+            ),
+        ];
+        for (case, me, answering, blank, expected) in cases {
+            let others: Vec<_> =
+                (1..=WITNESS).filter(|&it| it != me).map(|it| it.to_string()).collect();
+            let others = others.iter().map(String::as_str).collect();
+            let asker = Asker { others, witness: "7", is_blank: blank.contains(&me) };
+            let opinion = |node: &u8| Opinion {
+                is_blank: blank.contains(node),
+                ..without_revocations(*node)
+            };
+            let opinions: Vec<_> = answering.iter().map(opinion).collect();
+            assert_eq!(asker.has_heard_enough(&opinions, "1"), expected, "{case}");
+        }
+    }
+
+    #[test]
     fn an_answer_that_was_held_back_until_its_key_was_revoked_is_not_believed() {
         let opinions = [0, 1, 2].map(without_revocations);
         let (mut ours, revoke) = (Policy::default(), vec![opinions[0].serial]);
@@ -286,7 +359,7 @@ mod tests {
                     (Policy::default(), accused.iter().map(serial).collect());
                 let stamp = Stamp { at_ms: 0, by: Default::default() };
                 policy.amend(Amendment { revoke, ..Amendment::default() }, stamp);
-                Opinion { name: node.to_string(), serial: serial(&node), policy }
+                Opinion { name: node.to_string(), serial: serial(&node), policy, is_blank: false }
             };
             let opinions: Vec<_> = (0..).zip(accused).map(opinion).collect();
             let believed: Vec<_> = credible(&opinions).iter().map(|it| &it.name[..]).collect();
