@@ -19,7 +19,8 @@ wait until the witness was down, or say that the witness was revoked and give it
 - When a node asks at the addresses that a peer gives, it asks at its own too. This has no test of its own.
 - Since security-1, a node can have missed the revocation only if the operator named it as stopped, or if its disk has gone back.
 
-A thief with two such nodes, or with further keys, still deceives an empty node that reaches nobody else. docs/security.md gives the argument.
+A thief with two such nodes, or with further keys, still deceives an empty node that reaches nobody else. docs/security.md gives the argument. The way out is to copy
+`policy` to the node first, so a data directory with only that file now counts as empty.
 
 ## Tests
 Each of these failed without its part of the fix, because b3 took the thief's topology.

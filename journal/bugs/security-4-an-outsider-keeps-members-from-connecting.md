@@ -25,7 +25,7 @@ In `api/src/listener.rs`:
 - `a_flood_from_many_addresses_displaces_only_the_oldest_handshakes`.
 
 Only the reproduction checks that accepting keeps up, because that is a matter of time. At 27,000 (`idle`) and 20,500 (`hello`) attempts a second, none of 30 new
-connections took over 1 s, and an open connection's median went from 4 ms to at most 5 ms.
+connections took over 1 s, and an open connection's median went from 4 ms to at most 5 ms. With the last rule, at 21,000 and 13,000 attempts a second on a busy machine, none took over 1 s either.
 
 ## Cost
 A bank that opens 1,000 connections at once waits up to a second for the last. While the port is full, it keeps at most about 256 handshakes in progress, and

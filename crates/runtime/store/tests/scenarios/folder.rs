@@ -56,6 +56,14 @@ fn a_folder_of_foreign_files_is_refused_and_left_alone() {
 }
 
 #[test]
+fn a_folder_with_only_the_policy_is_an_empty_disk() {
+    let mut machine = Machine::blank();
+    fs::write(machine.path("policy"), "copied").unwrap();
+    assert!(!machine.start().log.bootstrap);
+    assert_eq!(fs::read_to_string(machine.path("policy")).unwrap(), "copied");
+}
+
+#[test]
 fn a_folder_of_a_later_format_is_refused() {
     let mut machine = Machine::blank();
     fs::write(machine.path("identity"), "meridian-format 999\n").unwrap();
