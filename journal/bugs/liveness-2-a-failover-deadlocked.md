@@ -1,6 +1,6 @@
 # liveness-2: A failover deadlocked for ever, although the site had the grant and a quorum
 
-**Status:** Partly fixed. The deadlock remains if the leader has also just been deposed.
+**Status:** Fixed.
 
 ## How it showed
 a1 was cut from the witness while a3 was down, or had just been cut from a2. Site B then died. The status said `an election` for ever.
@@ -15,18 +15,19 @@ now takes appends from a leader whose log is longer than its own. That leader ad
 
 When every voter runs and there is no leader, the status now names the missing links or the hung disks.
 
-If the replica with the longest log is not the leader, and reaches no quorum itself, nobody sends its entries. That takes an election just before the site dies, as well as the missing link and the dead machine.
-The status then names the link. The script `site_dies_while_a_deposed_leader_is_ahead_and_cut_from_the_witness` is expected to fail.
+That still left the deadlock if the replica with the longest log did not lead and reached no quorum, because nobody sent its entries. A candidate that lacks the votes now pulls
+them (`replica/pull.rs`), from that replica's memory, disk or checkpoint. It takes entries only from a log that ends later than its own, and moves to a new term if they replace any.
 
 ## Tests
 - `site_dies_while_the_leader_is_cut_from_the_witness`, `site_dies_just_after_the_leader_is_cut_from_its_neighbour` and `site_dies_while_the_leader_is_ahead_and_cut_from_the_witness`.
 - `every_voter_runs_and_none_reaches_a_quorum` checks the status.
 - Some random runs now end with one link cut for good, the loss of a site, and its return. They require service, and the release of the grant.
 - Each of the first three scripts failed in 4 of 4 runs without its part of the fix. Without both parts, 2 of the first 251 random seeds were stuck.
+- The three scripts in `missing_links.rs` cover the pull. Each failed in 16 of 16 runs without it.
 - Both reproductions on real processes now serve.
 
 ## Cost
-None is expected, and none was measured.
+Two new messages, within protocol version 12. A failover that needs the pull takes at least 180 ms longer than others. Speed was not measured.
 
 ## Review
-A second engineer read the rule by which a candidate takes appends, and found no further deadlock. Nothing was run beyond the existing scripts and fresh random seeds.
+A second engineer read the rule by which a candidate takes appends, and found no further deadlock. Nothing was run beyond the existing scripts and fresh random seeds. The pull came later.

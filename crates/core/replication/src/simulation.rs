@@ -60,9 +60,11 @@ impl Packet {
     pub fn kind(&self) -> PacketKind {
         let Body::Group { message, .. } = &self.body else { return PacketKind::Heartbeat };
         match message {
-            Message::Append(_) | Message::Commit(_) | Message::WitnessAppend { .. } => {
-                PacketKind::Append
-            }
+            Message::Append(_)
+            | Message::Commit(_)
+            | Message::WitnessAppend { .. }
+            | Message::Pull { .. }
+            | Message::Pulled { .. } => PacketKind::Append,
             Message::AppendAck { .. } | Message::AppendReject { .. } => PacketKind::Acknowledgement,
             Message::RequestVote { .. } => PacketKind::RequestVote,
             Message::Vote { .. } => PacketKind::Vote,

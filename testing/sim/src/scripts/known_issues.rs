@@ -37,7 +37,6 @@ macro_rules! known_issues {
 }
 
 known_issues![
-    site_dies_while_a_deposed_leader_is_ahead_and_cut_from_the_witness => "0 partitions settle transfers",
     recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
     nodes_note_a_true_time_although_all_clocks_are_ahead => "claims to have all from before",
     site_with_very_slow_disks_only_slows_the_answers => "reads were not answered",
@@ -116,24 +115,6 @@ fn witness_is_cloned_with_its_memory_during_a_cut(world: &mut World) {
     world.pay_until_settled(A1);
     clone_with_memory(world, snapshot, B);
     world.expect_refusal_at(B);
-}
-
-/// a2 reaches a quorum, but needs the vote of a1, whose log is longer. a1 no longer leads, so it
-/// sends nobody its entries.
-fn site_dies_while_a_deposed_leader_is_ahead_and_cut_from_the_witness(world: &mut World) {
-    world.kill(A3);
-    world.cut(A1, W);
-    world.wait(600..=700);
-    world.hold(|packet| append(packet, ALL, ALL) && packet.partition() == Some(P0));
-    world.pay(A1);
-    world.wait(20..=30);
-    world.campaign(B1, P0);
-    world.reach("a1 is deposed", |world| !world.p0_replica(A1).leads);
-    world.kill(B);
-    world.wait(150..=160);
-    world.repair_links();
-    world.cut(A1, W);
-    world.expect_service_at(A2);
 }
 
 /// Each fsync of site B takes 900 ms, which is just less than the time after which a disk counts

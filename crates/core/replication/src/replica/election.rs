@@ -73,6 +73,7 @@ impl Replica {
         let (since, _) = *self.election.leaderless.get_or_insert((cluster.now(), term));
         if cluster.now() >= since.max(self.election.quiet_until) + backoff * ahead {
             self.election.wait(cluster.now() + backoff);
+            self.pull_entries(cluster);
             self.campaign(cluster);
         }
     }

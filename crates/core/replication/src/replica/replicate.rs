@@ -176,7 +176,10 @@ impl FollowerStream {
 }
 
 /// Takes entries until their size reaches `allowance`, and returns them with that size.
-fn batch<'a>(entries: impl Iterator<Item = &'a Entry>, allowance: u64) -> (Vec<WireEntry>, u64) {
+pub(super) fn batch<'a>(
+    entries: impl Iterator<Item = &'a Entry>,
+    allowance: u64,
+) -> (Vec<WireEntry>, u64) {
     let mut bytes = 0;
     let taken = entries.map_while(|entry| {
         (bytes < allowance).then(|| {

@@ -75,6 +75,8 @@ impl Replicator {
                     | Message::WitnessAppend { .. }
                     | Message::Commit(_)
                     | Message::RequestVote { .. }
+                    | Message::Pull { .. }
+                    | Message::Pulled { .. }
                     | Message::TimeoutNow => return None,
                 }
             }

@@ -1,0 +1,137 @@
+//! Lets a candidate pull the entries of a longer log from a replica that cannot lead.
+//!
+//! Raft elects only a log that is as long as its voters' logs, and only a leader sends entries. If
+//! links are missing, the replica with the longest log may reach no quorum, while the one that does
+//! reach a quorum needs its vote. Neither could ever be elected.
+//!
+//! Invariant: a replica takes entries only from a log whose last entry is later than its own. That
+//! log is a prefix of some leader's, so the entries are what a late append from that leader would
+//! have brought. An entry that they replace can never commit with this replica's acknowledgement,
+//! because that leader was elected without it.
+//!
+//! See "Heartbeats and leader election" in docs/design/replication.md.
+
+use raft::eraftpb::Entry;
+
+use super::Replica;
+use super::replicate::batch;
+use crate::cluster_view::ClusterView;
+use crate::disk::LogRead;
+use crate::effect::Effect;
+use crate::log_id::LogId;
+use crate::packet::{Append, Message};
+use crate::replica_status::ReplicaStatus;
+use crate::topology::NodeId;
+use crate::topology::voters::NodeSet;
+
+#[derive(Default)]
+pub struct Pull {
+    /// The index through which this log was last seen to match the longer one.
+    matched: u64,
+    /// The peers whose requests wait for a read of this disk.
+    waiting: NodeSet,
+}
+
+impl Replica {
+    /// Asks for the next entries of the longest log in reach, if this replica needs them to be elected.
+    pub(super) fn pull_entries(&mut self, cluster: &mut ClusterView) {
+        if let Some(source) = self.pull_source(cluster) {
+            let after = self.pull.matched.min(self.log().last().index).max(self.irrevocable());
+            cluster.send(source, self.group, self.raft.term, Message::Pull { after });
+        }
+    }
+
+    fn pull_source(&self, cluster: &ClusterView) -> Option<NodeId> {
+        let last = self.log().last();
+        let peers = || cluster.live_statuses(cluster.up(self.group).without(self.me), self.group);
+        let would_vote = |(node, status): &(NodeId, &ReplicaStatus)| {
+            let is_witness = *node == self.group_config.witness;
+            status.last.max(status.durable) <= last && (status.reaches_floor || is_witness)
+        };
+        let votes: NodeSet = peers().filter(would_vote).map(|(node, _)| node).collect();
+        if !self.election.drags_on(cluster) || self.log_config.voters.is_quorum(votes.with(self.me))
+        {
+            return None;
+        }
+        let (node, status) = peers()
+            .filter(|(node, status)| self.group_config.data().has(*node) && status.has_cluster_data)
+            .max_by_key(|(_, status)| status.last)?;
+        (status.last > last && !cluster.could_commit(self.group, node, status)).then_some(node)
+    }
+
+    /// The index through which entries are known to be committed, and so are never replaced.
+    fn irrevocable(&self) -> u64 {
+        self.raft.raft_log.committed.max(self.log().handed_out())
+    }
+
+    pub(super) fn answer_pull(&mut self, cluster: &mut ClusterView, to: NodeId, after: u64) {
+        let log = self.raft.store();
+        let from = after.clamp(log.base().index, log.last().index) + 1;
+        if from >= log.window_start() {
+            return self.send_pulled(cluster, to, from, log.entries_from(from));
+        }
+        let (end, bytes_max) =
+            (log.applied().index + 1, cluster.tuning().append_bytes_max as usize);
+        cluster.emit(Effect::ReadLog(LogRead { group: self.group, from, to: end, bytes_max }));
+        self.pull.waiting = self.pull.waiting.with(to);
+    }
+
+    /// Answers the requests that waited for the disk. If this was another read, they are repeated.
+    pub fn answer_waiting_pulls(&mut self, cluster: &mut ClusterView, from: u64, read: &[Entry]) {
+        for to in std::mem::take(&mut self.pull.waiting).iter() {
+            self.send_pulled(cluster, to, from, read.iter());
+        }
+    }
+
+    fn send_pulled<'a>(
+        &self,
+        cluster: &mut ClusterView,
+        to: NodeId,
+        from: u64,
+        entries: impl Iterator<Item = &'a Entry>,
+    ) {
+        let log = self.log();
+        let Some(previous) = log.position(from - 1) else { return };
+        let append = Append {
+            previous,
+            oldest: previous == log.base(),
+            entries: batch(entries, cluster.tuning().append_bytes_max).0,
+            committed: self.raft.raft_log.committed,
+        };
+        cluster.send(to, self.group, self.raft.term, Message::Pulled { last: log.last(), append });
+    }
+
+    /// Takes entries from a log that ends at `last`. They are not acknowledged.
+    pub(super) fn take_pulled(&mut self, cluster: &mut ClusterView, last: LogId, append: Append) {
+        if self.leader.is_some() || !self.election.is_leaderless() || last <= self.log().last() {
+            return;
+        }
+        let (previous, committed) = (append.previous, append.committed);
+        if !self.log().holds(previous) {
+            self.pull.matched = 0;
+            if append.oldest && previous.index >= self.irrevocable() {
+                self.catch_up.needs = Some(previous.index);
+            }
+            return;
+        }
+        let entries = append.into_entries();
+        let first_new = entries.iter().find(|it| !self.log().holds(LogId::of(it)));
+        if let Some(&Entry { index, .. }) = first_new {
+            if index <= self.irrevocable() {
+                return;
+            }
+            // Votes for the old log must not elect the new one. And a leader assumes that its followers
+            // keep what they have acknowledged, so replacing an entry ends this replica's part in the term.
+            let replaces = index <= self.log().last().index;
+            self.raft.become_follower(self.raft.term + u64::from(replaces), raft::INVALID_ID);
+        }
+        // The commit index must come with the entries: see `storage`.
+        self.raft.raft_log.maybe_append(previous.index, previous.term, committed, &entries);
+        self.drain_raft(cluster);
+        let matched = previous.index + entries.len() as u64;
+        let has_advanced = std::mem::replace(&mut self.pull.matched, matched) < matched;
+        if has_advanced {
+            self.pull_entries(cluster);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Scripts in which the replica with the longest log reaches no quorum, and the one that reaches a
+//! quorum needs its vote.
+
+use super::degraded::lose_site_b;
+use super::helpers::{P0, append};
+use super::scripts;
+use crate::nodes::*;
+use crate::world::World;
+
+scripts![
+    site_dies_while_a_deposed_leader_is_ahead_and_cut_from_the_witness,
+    only_replica_with_a_quorum_is_far_behind,
+    only_replica_with_a_quorum_has_entries_of_a_deposed_leader,
+];
+
+/// a2 reaches a quorum, but needs the vote of a1, whose log is longer. a1 no longer leads, so a2
+/// must pull its entries.
+fn site_dies_while_a_deposed_leader_is_ahead_and_cut_from_the_witness(world: &mut World) {
+    world.kill(A3);
+    world.cut(A1, W);
+    world.wait(600..=700);
+    world.hold(|packet| append(packet, ALL, ALL) && packet.partition() == Some(P0));
+    world.pay(A1);
+    world.wait(20..=30);
+    world.campaign(B1, P0);
+    world.reach("a1 is deposed", |world| !world.p0_replica(A1).leads);
+    world.kill(B);
+    world.wait(150..=160);
+    world.repair_links();
+    world.cut(A1, W);
+    world.expect_service_at(A2);
+}
+
+/// a2 lacks entries that a3 has only on its disk, or has compacted away.
+fn only_replica_with_a_quorum_is_far_behind(world: &mut World) {
+    lose_site_b(world);
+    world.hold(|packet| append(packet, ALL, A2) && packet.partition() == Some(P0));
+    for _ in 0..world.rng.pick(&[10, 100]) {
+        world.pay_until_settled(A1);
+    }
+    world.reach("a2 has lost its vote", |world| world.voters(P0) == Some(A1 | A3 | W));
+    world.cut(A3, W);
+    world.wait(200..=220);
+    world.kill(A1);
+    world.hold(|_| false);
+    world.expect_service_at(A2);
+}
+
+/// a1's last entries never left it, and the other survivor has those of a later term in their place.
+fn only_replica_with_a_quorum_has_entries_of_a_deposed_leader(world: &mut World) {
+    lose_site_b(world);
+    world.reach("a1 leads", |world| world.leader(P0) == Some(A1.id()));
+    world.cut(A1, ALL);
+    world.pay(A1);
+    world.expect_voters(A2 | A3 | W);
+    world.pay_until_settled(A2);
+    let leader = Nodes::from(world.leader(P0).expect("a transfer has just settled"));
+    world.cut((A2 | A3) - leader, W);
+    world.wait(200..=220);
+    world.kill(leader);
+    world.reconnect(A1, ALL);
+    world.expect_service_at(A1);
+}
