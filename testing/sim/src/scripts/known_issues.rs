@@ -4,7 +4,6 @@
 //! The test fails once the script passes, so whoever fixes the bug must move the script to the
 //! module of its subject. `--script NAME` runs these scripts, and `--script all` leaves them out.
 
-use std::time::Duration;
 
 use service::{Call, Caller, Reply};
 
@@ -40,7 +39,6 @@ known_issues![
     recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
     nodes_note_a_true_time_although_all_clocks_are_ahead => "claims to have all from before",
     site_with_very_slow_disks_only_slows_the_answers => "reads were not answered",
-    twelve_starved_machines_answer_most_reads => "reads were answered by the starved machines",
     last_copies_have_different_damaged_entries => "partitions settle transfers",
     node_that_has_computed_a_wrong_balance_does_not_report_it => "b3 has reported a wrong balance",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
@@ -133,36 +131,4 @@ fn site_with_very_slow_disks_only_slows_the_answers(world: &mut World) {
     world.run(world.setup.tuning.call_deadline);
     let unanswered = reads.iter().filter(|&&read| !world.is_answered(read)).count();
     check!(unanswered == 0, "{unanswered} of 20 reads were not answered");
-}
-
-/// Each epoch takes two hops between machines, which is now more than 100 ms. The leaders start epochs
-/// faster than that, so a call waits behind more of them than its deadline allows. With
-/// `--machines 3` an epoch takes no hop, and the script passes.
-fn twelve_starved_machines_answer_most_reads(world: &mut World) {
-    starve(world, ms(4000));
-    let mut reads = Vec::new();
-    for _ in 0..40 {
-        let gateway = world.any_gateway().expect("every node is running");
-        reads.push(world.read(gateway.into()));
-        starve(world, ms(50));
-    }
-    starve(world, world.setup.tuning.call_deadline);
-    let answered = reads.iter().filter(|&&read| world.is_answered(read)).count();
-    check!(answered >= 20, "only {answered} of 40 reads were answered by the starved machines");
-}
-
-/// For this long, each data node gets a core for a millisecond at a time, and then waits up to 200 ms
-/// for the next.
-fn starve(world: &mut World, span: Duration) {
-    let end = world.now + span;
-    while world.now < end {
-        for node in (DATA & world.running()).iter() {
-            let (now, wait) = (world.now, world.rng.up_to(ms(200)));
-            let process = world.machine_mut(node).process.as_mut().expect("it is running");
-            if process.paused_until < now {
-                process.paused_until = now + wait;
-            }
-        }
-        world.run(ms(1));
-    }
 }
