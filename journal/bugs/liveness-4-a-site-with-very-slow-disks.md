@@ -1,21 +1,24 @@
-# liveness-4: A site whose fsyncs take just under a second stops answers for seconds at a time
+# liveness-4: A site whose fsyncs took just under a second stopped answers for seconds at a time
 
-**Status:** Open. No fix has been tried.
+**Status:** Fixed.
 
 ## How it showed
-With every fsync of site B at 900 ms, the review saw 9 to 12 s without one answered read, while the status said `normal` or `unavailable`. `meridian evict b` cures it.
+With every fsync of site B at 900 ms, the review saw 9 to 12 s without one answered read, while the status said `normal` or `unavailable`. `meridian evict b` cured it.
 
 ## Cause
-A commit can wait for two fsyncs in a row, which is longer than a call's deadline of 1.5 s. A disk counts as down only once a single fsync has taken 1 s.
+A commit can wait for two fsyncs in a row, which is longer than a call's deadline of 1.5 s. A disk counted as down only once a single fsync had taken 1 s.
 
 ## Fix
-None yet. A disk could count as hung when its average fsync exceeds a quarter of the deadline and the other site's are four times as fast. But a node that counts as hung is sent no entries,
-so its average would never fall, and it would never return. Such a rule needs a probe of the disk too. Lowering the limit of 1 s would stop a cluster whose disks are all slow.
+A disk is *very slow* after two fsyncs in a row of 500 ms, until two in a row take under 250 ms. An idle one is probed every second. A leader with a fast disk does not count such a replica
+as caught up, so it loses its vote and is given no leadership. If a site's voters are all very slow and the other site's are fast, the witness gives the other site the grant.
+The status names the disks. We did not count them as hung, because a cluster that needs them should stay slow, and not stop.
 
-Whether a short stall of all disks at once becomes a long one has not been examined.
+Whether a short stall of all disks becomes a long one is [liveness-11](liveness-11-elections-prolonged-a-stall.md).
 
 ## Tests
-The script `site_with_very_slow_disks_only_slows_the_answers` is expected to fail. Between 7 and 11 of its 20 reads went unanswered, in each of 12 runs.
+- `site_with_very_slow_disks_only_slows_the_answers` left 7 to 11 of its 20 reads unanswered before, and now none.
+- `site_with_very_slow_disks_votes_again_only_once_they_are_repaired` slows the leading site, and repairs it while the cluster is idle.
+- `very_slow_disks_cause_no_grant_unless_it_helps` slows one disk, and then all.
 
 ## Cost
-None, since nothing has changed.
+While a site is that slow, transfers are saved in one site only, with no operator's decision. A heartbeat has one more field, within protocol version 12. Speed was not measured.

@@ -4,16 +4,14 @@
 //! The test fails once the script passes, so whoever fixes the bug must move the script to the
 //! module of its subject. `--script NAME` runs these scripts, and `--script all` leaves them out.
 
-
 use service::{Call, Caller, Reply};
 
 use super::duplicates::{
     clone_with_memory, quiesce_and_take_snapshot, revert, settle_on_three_voters_and_freeze_two,
 };
-use super::helpers::{P0, append};
+use super::helpers::P0;
 use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
 use super::recoveries::{expect_true_notes, put_clocks_ahead};
-use crate::clock::ms;
 use crate::failure::check;
 use crate::invariants::group;
 use crate::nodes::*;
@@ -38,7 +36,6 @@ macro_rules! known_issues {
 known_issues![
     recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
     nodes_note_a_true_time_although_all_clocks_are_ahead => "claims to have all from before",
-    site_with_very_slow_disks_only_slows_the_answers => "reads were not answered",
     last_copies_have_different_damaged_entries => "partitions settle transfers",
     node_that_has_computed_a_wrong_balance_does_not_report_it => "b3 has reported a wrong balance",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
@@ -113,22 +110,4 @@ fn witness_is_cloned_with_its_memory_during_a_cut(world: &mut World) {
     world.pay_until_settled(A1);
     clone_with_memory(world, snapshot, B);
     world.expect_refusal_at(B);
-}
-
-/// Each fsync of site B takes 900 ms, which is just less than the time after which a disk counts
-/// as hung. Site A and the witness are healthy.
-fn site_with_very_slow_disks_only_slows_the_answers(world: &mut World) {
-    for node in (B & world.setup.nodes).iter() {
-        world.slow_disk(node, ms(900));
-        world.machine_mut(node).disk.is_steady = true;
-    }
-    world.wait(2000..=2100);
-    let mut reads = Vec::new();
-    for _ in 0..20 {
-        reads.push(world.read(A1));
-        world.run(ms(300));
-    }
-    world.run(world.setup.tuning.call_deadline);
-    let unanswered = reads.iter().filter(|&&read| !world.is_answered(read)).count();
-    check!(unanswered == 0, "{unanswered} of 20 reads were not answered");
 }

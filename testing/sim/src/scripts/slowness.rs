@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use replication::Site;
+
 use super::scripts;
 use crate::clock::ms;
 use crate::failure::check;
@@ -12,6 +14,10 @@ scripts![
     twelve_starved_machines_answer_most_reads,
     twelve_starved_machines_decide_most_transfers_at_the_first_attempt,
     epochs_that_outlast_their_calls_are_reported,
+    site_with_very_slow_disks_only_slows_the_answers,
+    site_with_very_slow_disks_votes_again_only_once_they_are_repaired,
+    very_slow_disks_cause_no_grant_unless_it_helps,
+    stall_of_every_disk_is_no_longer_for_the_members,
 ];
 
 /// Each epoch takes two hops between machines, which is now more than 100 ms. If the leaders started
@@ -65,6 +71,71 @@ fn epochs_that_outlast_their_calls_are_reported(world: &mut World) {
         let status = world.node(B2.id()).expect("it is running").status();
         !status.is_ready() && status.waiting_for.iter().any(|it| it.contains("their deadline"))
     });
+}
+
+/// Each fsync of site B takes 900 ms, which is just less than the time after which a disk counts
+/// as hung. Site A and the witness are healthy.
+fn site_with_very_slow_disks_only_slows_the_answers(world: &mut World) {
+    slow_disks(world, B, ms(900));
+    world.wait(2000..=2100);
+    expect_every_read_to_be_answered(world, A1);
+}
+
+fn expect_every_read_to_be_answered(world: &mut World, gateway: Nodes) {
+    let mut reads = Vec::new();
+    for _ in 0..20 {
+        reads.push(world.read(gateway));
+        world.run(ms(300));
+    }
+    world.run(world.setup.tuning.call_deadline);
+    let unanswered = reads.iter().filter(|&&read| !world.is_answered(read)).count();
+    check!(unanswered == 0, "{unanswered} of 20 reads were not answered");
+}
+
+/// The slow site leads. The cluster is idle when its disks are repaired, so only a probe shows that.
+fn site_with_very_slow_disks_votes_again_only_once_they_are_repaired(world: &mut World) {
+    let sync = world.rng.millis(600..=950);
+    slow_disks(world, A, sync);
+    world.wait(3000..=3100);
+    expect_every_read_to_be_answered(world, B1);
+    world.stop_load();
+    world.await_quiet();
+    world.wait(6000..=6100);
+    check!(world.holder() == Some(Site::B) && world.grant(W).number == 1, "site A has voted again");
+    world.expect_reason(B2, "a1, a2, a3 to write faster");
+    slow_disks(world, A, world.setup.sync);
+    world.expect("the cluster is back to normal", World::is_normal);
+    world.start_load();
+}
+
+/// A grant leaves each transfer in one site, so it must be worth that.
+fn very_slow_disks_cause_no_grant_unless_it_helps(world: &mut World) {
+    for slow in [B1, DATA] {
+        slow_disks(world, slow, ms(600));
+        world.wait(3000..=3100);
+        check!(world.grant(W).number == 0, "the disks of {slow} have caused a grant");
+        world.heal();
+        world.expect("the cluster is back to normal", World::is_normal);
+    }
+}
+
+/// The disks resume a little apart, as they do if they share one storage system.
+fn stall_of_every_disk_is_no_longer_for_the_members(world: &mut World) {
+    for millis in [300..=1000, 1000..=2000, 1900..=2000, 5000..=5100] {
+        let (stall, spread) = (world.rng.millis(millis), world.rng.pick(&[ms(0), ms(20), ms(200)]));
+        for node in (world.rng.pick(&[ALL, DATA]) & world.setup.nodes).iter() {
+            let early = world.rng.up_to(spread);
+            world.hang_disk(node, stall - early);
+        }
+        world.run(stall);
+        let (end, mut reads) = (world.now + ms(400), Vec::new());
+        while !reads.iter().any(|&read| world.is_answered(read)) {
+            check!(world.now < end, "no read is answered 400 ms after a stall of {stall:?}");
+            reads.push(world.read(A2));
+            world.run(ms(20));
+        }
+    }
+    world.expect_service();
 }
 
 fn slow_disks(world: &mut World, nodes: Nodes, sync: Duration) {

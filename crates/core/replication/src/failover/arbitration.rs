@@ -59,6 +59,7 @@ pub fn decide(cluster: &ClusterView, flapping: bool) -> Grant {
         working: &|grant| groups().filter(|&group| would_work(cluster, group, grant)).count(),
         works_alone: &|grant| groups().all(|group| would_work_alone(cluster, group, grant)),
         to_evict: cluster.site_to_evict(),
+        very_slow: cluster.very_slow_site(),
         sites: cluster.sites_by_preference(),
         flapping,
     };
@@ -77,13 +78,16 @@ struct Evidence<'a> {
     /// Whether they all could without any replica of the site that the grant excludes.
     works_alone: &'a dyn Fn(Grant) -> bool,
     to_evict: Option<Site>,
+    /// The site whose disks are too slow to wait for.
+    very_slow: Option<Site>,
     /// Both sites, in order of preference.
     sites: [Site; 2],
     flapping: bool,
 }
 
 /// The grant's transitions. Nobody asks for a grant. The witness issues one when some group cannot
-/// commit and every group could under the new grant, or when an operator evicts the other site.
+/// commit and every group could under the new grant, or when an operator evicts the other site, or
+/// when that site's disks are very slow.
 ///
 /// Neither a failure nor an eviction takes the grant from its holder, which may have acknowledged
 /// transfers that the other site lacks. They wait until it is released.
@@ -93,12 +97,14 @@ fn next_grant(mut grant: Grant, evidence: &Evidence) -> Grant {
     let number = grant.number + 1;
     let first = if grant.released { number } else { grant.first };
     let next = |site, flaps| Grant { number, released: false, site, flaps, first };
+    let flaps = if evidence.flapping { grant.flaps.saturating_add(1) } else { 0 };
 
-    if let Some(site) = evidence.to_evict.map(Site::other)
+    let unwanted = evidence.to_evict.map(|it| (it, 0)).or(evidence.very_slow.map(|it| (it, flaps)));
+    if let Some((site, flaps)) = unwanted.map(|(site, flaps)| (site.other(), flaps))
         && grant.holder().is_none_or(|holder| holder == site && is_closing)
-        && works_alone(next(site, 0))
+        && works_alone(next(site, flaps))
     {
-        return next(site, 0);
+        return next(site, flaps);
     }
 
     let working_now = working(grant);
@@ -110,7 +116,6 @@ fn next_grant(mut grant: Grant, evidence: &Evidence) -> Grant {
         Some(holder) => holder == next.site && working(*next) > working_now,
         None => working(*next) == groups,
     };
-    let flaps = if evidence.flapping { grant.flaps.saturating_add(1) } else { 0 };
     evidence.sites.map(|site| next(site, flaps)).into_iter().find(helps).unwrap_or(grant)
 }
 
@@ -198,6 +203,7 @@ mod tests {
                 working: &working,
                 works_alone: &|it| working(it) == 2,
                 to_evict,
+                very_slow: None,
                 sites: Site::BOTH,
                 flapping: false,
             };

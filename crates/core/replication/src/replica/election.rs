@@ -62,6 +62,14 @@ impl Replica {
             self.election.newest_term = term;
             self.election.wait(cluster.now() + backoff);
         }
+        // Disks that hang together resume together. Each replica would then see only itself as able,
+        // and they would all campaign at once, so they first wait for each other's heartbeats.
+        let alive = self.group_config.all() & cluster.peers.alive();
+        if alive.iter().any(|node| cluster.disk_of(node).hung)
+            && !cluster.could_commit(self.group, self.me, &own)
+        {
+            self.election.wait(cluster.now() + 3 * cluster.tuning().heartbeat_interval);
+        }
         let Some(ahead) = self.place_in_line(cluster, &own) else {
             if self.election.leaderless.take().is_some()
                 && self.raft.state == StateRole::PreCandidate
