@@ -12,7 +12,7 @@ Since ledger-4, a leader ignores a clock reading whose round trip took over 200 
 A leader that has had no second clock for a second says so in its clock reports. Every data node then reports the mode `unavailable`, fails `/readyz`, and
 says that it waits for that leader *to hear another data node's clock*. The runbook has a row for it. The witness gets no clock reports, and so does not know.
 
-The leadership does not move for this reason, even if another voter has a second clock.
+The leadership also moves to a voter that has a second clock: see [liveness-12](liveness-12-three-gaps-in-status-and-leadership.md).
 
 ## Tests
 The script `leader_without_a_second_clock_says_so` failed 36 of 36 runs without the fix, because a1 was ready. It also shows that service resumes with the

@@ -75,10 +75,13 @@ async fn ask(endpoint: &Endpoint) -> Result<Status, AttemptError> {
 fn freshness(view: &Status) -> impl Ord + use<> {
     let terms: u128 = view.partitions.iter().map(|partition| u128::from(partition.term)).sum();
     let nodes_up = view.nodes.iter().filter(|node| node.up).count();
+    // Only a node that reaches the site with the grant can say why that site does not serve.
+    let reaches_holder = view.nodes.iter().any(|it| it.up && view.grant.as_ref() == Some(&it.site));
     (
         view.grant_number,
         view.mode != Mode::Unavailable,
         view.topology_version,
+        reaches_holder,
         !view.draining,
         nodes_up,
         terms,
@@ -111,5 +114,36 @@ fn nobody_answers(cluster: &Cluster, errors: Vec<AttemptError>) -> Status {
         waiting_for: cluster.data_nodes().zip(errors).map(awaited).collect(),
         nodes: cluster.nodes.iter().map(node).collect(),
         partitions: (0..cluster.partitions.get()).map(partition).collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Site A holds the grant, and is cut off from both site B and the witness.
+    #[test]
+    fn the_site_with_the_grant_is_not_called_down_while_it_answers() {
+        let view = |sites_up: &[&str]| {
+            let node = |site: &str| NodeStatus {
+                site: site.to_owned(),
+                up: sites_up.contains(&site),
+                ..NodeStatus::default()
+            };
+            Status {
+                seen_by: String::new(),
+                mode: Mode::Unavailable,
+                grant: Some("a".to_owned()),
+                grant_number: 1,
+                evicted: None,
+                draining: false,
+                topology_version: 1,
+                moving: false,
+                waiting_for: Vec::new(),
+                nodes: ["a", "a", "a", "b", "b", "b", "witness"].map(node).into(),
+                partitions: Vec::new(),
+            }
+        };
+        assert!(freshness(&view(&["a"])) > freshness(&view(&["b", "witness"])));
     }
 }

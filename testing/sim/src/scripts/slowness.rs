@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use replication::Site;
 
+use super::helpers::P0;
 use super::scripts;
 use crate::clock::ms;
 use crate::failure::check;
+use crate::network::Link;
 use crate::nodes::*;
 use crate::world::World;
 
@@ -18,6 +20,8 @@ scripts![
     site_with_very_slow_disks_votes_again_only_once_they_are_repaired,
     very_slow_disks_cause_no_grant_unless_it_helps,
     stall_of_every_disk_is_no_longer_for_the_members,
+    disk_that_is_short_of_reads_is_reported,
+    leadership_leaves_a_node_that_hears_no_second_clock,
 ];
 
 /// Each epoch takes two hops between machines, which is now more than 100 ms. If the leaders started
@@ -136,6 +140,36 @@ fn stall_of_every_disk_is_no_longer_for_the_members(world: &mut World) {
         }
     }
     world.expect_service();
+}
+
+fn disk_that_is_short_of_reads_is_reported(world: &mut World) {
+    world.overload_disk(B3.id(), 100);
+    let reports = |world: &World| {
+        let lines = world.node(A1.id()).expect("it is running").status().waiting_for;
+        lines.iter().any(|line| line.contains("b3 to read faster"))
+    };
+    for _ in 0..20 {
+        world.pay(B3);
+        world.run(ms(100));
+    }
+    check!(reports(world), "the status says nothing of b3's disk");
+    world.heal();
+    world.expect("the status no longer names b3", |world| !reports(world));
+}
+
+/// a1's links to the other data nodes slow down gradually, so that it is never taken for dead.
+fn leadership_leaves_a_node_that_hears_no_second_clock(world: &mut World) {
+    world.quiesce();
+    for step in 1..=12 {
+        let link = Link { detour: ms(10 * step), ..Link::default() };
+        world.disturb(A1, DATA, link);
+        world.disturb(DATA, A1, link);
+        world.run(ms(100));
+    }
+    world.run(ms(3000));
+    world.expect_service_at(A2);
+    check!(world.leader(P0) != Some(A1.id()), "a1 leads without a second clock");
+    world.resume();
 }
 
 fn slow_disks(world: &mut World, nodes: Nodes, sync: Duration) {
