@@ -113,6 +113,7 @@ needs_audit() {
 # against the promises. This is a short run; testing/blackbox/README.md describes the full one.
 test_audit() {
   go -C testing/blackbox vet .
+  go -C testing/blackbox test .
   gofmt -d testing/blackbox | (! grep .)
   build_meridian
   local record

@@ -3,10 +3,12 @@ package main
 // The background load, which is `meridian bench`.
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -42,8 +44,26 @@ func (b *Bench) wasConnectingAt(disaster int64) bool {
 	return disaster < b.launched+benchSetupMax && disaster < b.loadStartedBy && b.loadStartedBy != never
 }
 
+// wasAtWorstSlow reports whether a bench ran to its end, and found nothing wrong but its pace, which faults are bound to
+// spoil. If a disaster has ended its ledger, its remaining requests cannot have been answered either.
+func wasAtWorstSlow(bench CommandResult, ledgerHasEnded bool) bool {
+	var report struct {
+		Violations       int
+		Missed, Failures []string
+	}
+	if json.Unmarshal([]byte(bench.Output), &report) != nil || report.Violations > 0 {
+		return false
+	}
+	isUnexpected := func(failure string) bool {
+		return !ledgerHasEnded || !strings.HasSuffix(failure, " requests were never answered")
+	}
+	isExplained := bench.Status == 0 || bench.Status == 1 && len(report.Missed)+len(report.Failures) > 0
+	return isExplained && !slices.ContainsFunc(report.Failures, isUnexpected)
+}
+
 // addLoad runs `meridian bench` once in each ledger, because a bench does not continue in a newer ledger. It returns
-// whether every history passed `meridian check`, which fails a history that has no final answer.
+// whether every bench was at worst slow, and every history passed `meridian check`, which fails a history that has no
+// final answer.
 //
 // One kind of history is excused: an empty one, from a bench that was still connecting when a disaster ended its
 // ledger. A bench records unanswered requests too, so that bench sent no transfer and no read.
@@ -59,13 +79,14 @@ func (l *Lab) addLoad(dir string, until time.Time) bool {
 		ledger = present
 		runs.Go(func() {
 			name, left := filepath.Join(dir, "load-"+present), strconv.Itoa(int(time.Until(until).Round(time.Second).Seconds()))
-			// The bench also fails if it is slow, which it will be under these faults. So its exit status is ignored,
-			// and `meridian check` checks its history.
 			bench := Bench{launched: now(), loadStartedBy: never}
-			result := meridianWatched(length()+2*grace, &bench, "bench", "--cluster", l.file(), "--accounts", "20000",
+			result := meridianWatched(length()+2*grace, &bench, "bench", "--json", "--cluster", l.file(), "--accounts", "20000",
 				"--rate", strconv.Itoa(*load), "--seconds", left, "--history", name+".history")
-			judging := meridian("check", name+".history")
 			disaster, hasEnded := l.ledgerEnds.Load(present)
+			if !wasAtWorstSlow(result, hasEnded) {
+				hasFailed.Store(true)
+			}
+			judging := meridian("check", name+".history")
 			times := fmt.Sprintf("%+v, disaster: %v", bench, disaster)
 			check(os.WriteFile(name+".txt", fmt.Appendln(nil, result, judging, times), 0o644))
 			isEmpty := judging.Status == 2 && strings.Contains(judging.Stderr, "checking 0 events\n")
