@@ -17,6 +17,8 @@ func (l *Lab) outages() []Fault {
 		func(string) { l.awaitAfterAPowerLoss("witness") },
 		func(node string) { l.losePowerWithout(node); l.do("wipe", node); l.expectServiceWith("start", node) },
 		func(node string) { l.losePowerWithout(node); l.awaitAfterAPowerLoss(node) },
+		l.replaceAfterAPowerLoss,
+		func(node string) { l.replaceAfterAPowerLoss(l.learnerBeside(node)) },
 		l.losePowerAroundTheLeader,
 		l.losePowerAndTheLastWrites,
 		l.restartTheWitnessAmidACut,
@@ -37,8 +39,8 @@ func (l *Lab) awaitAfterAPowerLoss(absent string) {
 }
 
 // losePowerWithout requires a refusal if the absent machine votes, and service if it is only a learner.
-func (l *Lab) losePowerWithout(absent string) {
-	votes := l.votes(absent)
+func (l *Lab) losePowerWithout(absent string) (votes bool) {
+	votes = l.votes(absent)
 	l.do("kill", "all")
 	l.doToAllBut(absent, "start")
 	if votes {
@@ -46,6 +48,35 @@ func (l *Lab) losePowerWithout(absent string) {
 	} else {
 		l.expectService("without-" + absent)
 	}
+	return votes
+}
+
+// replaceAfterAPowerLoss replaces the machine that stayed down. A replacement needs a ledger that serves, so that of a
+// voter must fail, and must not end the wait. The voter is then started on an empty disk first, as the runbook says.
+func (l *Lab) replaceAfterAPowerLoss(absent string) {
+	if l.losePowerWithout(absent) {
+		l.log("replace-too-early", absent)
+		early := meridian("lab", "replace", absent, "--dir", l.dir)
+		l.require(early.Status != 0, "machines: a voter is not replaced while the ledger waits for it", absent, early)
+		l.expectRefusal("without-" + absent)
+		l.do("wipe", absent)
+		l.expectServiceWith("start", absent)
+		l.leader()
+	}
+	l.expectServiceWith("replace", absent)
+	l.startReplacedMachine(absent)
+}
+
+// learnerBeside returns a machine that votes nowhere, or else any other than `node` in its site.
+func (l *Lab) learnerBeside(node string) string {
+	learners := l.machines()
+	for _, partition := range l.status().Partitions {
+		learners = slices.DeleteFunc(learners, func(name string) bool { return slices.Contains(partition.Voters, name) })
+	}
+	if len(learners) == 0 {
+		return l.anotherIn(siteOf(node), node)
+	}
+	return learners[l.random.IntN(len(learners))]
 }
 
 // votes says whether the machine is a voter of some partition, once the voters have stopped changing.
