@@ -152,7 +152,7 @@ func (v *Verdict) judgePolicy() {
 			inForce[c.Node], everywhere = c.Answered, max(everywhere, c.Answered)
 		}
 	}
-	served, last := map[string]int{}, map[string]int64{}
+	served := map[string][]*Call{}
 	for _, c := range v.byKind["read"] {
 		if c.Sent < cmp.Or(inForce[c.Node], everywhere) {
 			continue
@@ -160,14 +160,22 @@ func (v *Verdict) judgePolicy() {
 		if c.Who == revokedMember {
 			v.require(c.HTTP != 200, "policy: a revoked certificate is not served", c)
 		} else if c.Who == limitedMember && c.HTTP == 200 {
-			served[c.Node]++
-			last[c.Node] = max(last[c.Node], c.Answered)
+			served[c.Node] = append(served[c.Node], c)
 		}
 	}
 	// The member sends reads at four times its limit. It may be served 1.5 times the limit, because a node's token
-	// bucket is full again after each restart.
-	for node, count := range served {
-		allowed := readsAllowedASecond * (time.Duration(last[node]-inForce[node]).Seconds() + 2)
-		v.require(float64(count) <= 1.5*allowed, "policy: a rate limit holds", node, "served", count, "of", allowed)
+	// bucket is full again after each restart. That must hold in every period, or outages would excuse an excess.
+	const rate = 1.5 * readsAllowedASecond
+	for node, reads := range served {
+		slices.SortFunc(reads, func(a, b *Call) int { return cmp.Compare(a.Sent, b.Sent) })
+		first, end := 0, int64(0) // The worst period that ends with each read begins with reads[first].
+		for i, c := range reads {
+			if float64(i-first) < rate*time.Duration(c.Sent-reads[first].Sent).Seconds() {
+				first = i
+			}
+			end = max(end, c.Answered)
+			count, span := i-first+1, time.Duration(end-reads[first].Sent)
+			v.require(float64(count) <= rate*(span.Seconds()+2), "policy: a rate limit holds", node, "served", count, "in", span, "up to", c)
+		}
 	}
 }
