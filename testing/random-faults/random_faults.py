@@ -3,13 +3,14 @@
 Usage: random_faults.py DIRECTORY SEED SECONDS MACHINES
 
 It exits with 1 if service or the mode `normal` does not return, if a process ends by itself, or if the
-bench's checker finds a wrong answer.
+bench finds a wrong answer or leaves a request unanswered.
 """
 
 import contextlib
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -21,6 +22,8 @@ from pathlib import Path
 from lab import MERIDIAN, Client, Lab, say, wait_until
 
 RATE = 2000
+# A bench prints the age of its load a little less often than once a second, so it may skip any one number.
+PROGRESS = re.compile(r"^ *[1-9]\d* s ", re.MULTILINE)
 KINDS = {"kill": 3, "stop": 1, "pause": 2, "cut": 3, "one-way": 1, "flap": 1, "bounce": 2}
 KINDS |= {"wipe": 1, "power": 1, "sentinel": 1, "start": 1}
 
@@ -110,8 +113,7 @@ def main(directory, seed, seconds, machines):
         command += ["--history", lab.root / "bench.history"]
         bench = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
         try:
-            # A bench prints a line for each second of its load.
-            if not wait_until(lambda: " 1 s " in Path(log.name).read_text(), 90):
+            if not wait_until(lambda: PROGRESS.search(Path(log.name).read_text()), 90):
                 say("the load did not start")
                 sys.exit(2)
             inject_rounds(lab, random.Random(seed), time.monotonic() + int(seconds))
@@ -120,6 +122,8 @@ def main(directory, seed, seconds, machines):
                 say("the load:", json.dumps(report)[:1500])
                 if report.get("violations", "no verdict"):
                     lab.wrong.append(f"the bench's checker: {report.get('violations', report)}")
+                elif report["failures"]:
+                    lab.wrong.append(f"the bench: {report['failures']}")
         finally:
             bench.kill()
 
