@@ -2,7 +2,8 @@
 """Checks docs/promise-list.md from outside, on labs in which every node is its own process.
 
 It runs the audit's parts, the scenarios of promise-check and the random faults, each with three and with six
-machines in a site, and goes on after a failure. The exit status is 0 only if every run passed.
+machines in a site, and then the parts of ./test.sh that cover the clients and the tools. It goes on after a
+failure. The exit status is 0 only if every run passed.
 """
 
 import argparse
@@ -19,6 +20,8 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 AUDIT = ["disasters", "upkeep", "attack", "accidents", "disks", "outages"]
 RANDOM = ["random_changes", "random_faults"]
+# These parts of ./test.sh cover promises that neither checker can reach over HTTP.
+SUITES = ["python", "java", "guide", "alerts", "console", "faultdisk"]
 # Errors are planted in the records of these runs, to show that every rule can fail.
 PLANTED = ["upkeep-3", "disasters-3", "long-pause-3"]
 
@@ -45,6 +48,8 @@ def commands(options, root, name, machines, seed):
     if name in RANDOM:
         script = HERE / "random-faults" / f"{name}.py"
         return [sys.executable, "-B", script, here, seed, options.seconds, machines], None
+    if name == "suites":
+        return [HERE.parent / "test.sh", *SUITES], None
     checker = root / "promise-check"
     return [checker, *flags, name], [checker, "plant", here / name / "record.jsonl.gz"]
 
@@ -76,11 +81,12 @@ def main():
     scenarios = subprocess.check_output([root / "promise-check", "list"], text=True).split()
     runs = [(name, machines) for name in AUDIT + RANDOM + scenarios for machines in (3, 6)]
     runs.remove(("attack", 6))  # It is written for three machines.
+    runs.append(("suites", 3))
     runs = [(*it, options.seed + number) for number, it in enumerate(runs)]
     if options.names:
         chosen = [[it for it in runs if name in (it[0], f"{it[0]}-{it[1]}")] for name in options.names]
         if not all(chosen):
-            sys.exit(f"The names are: {' '.join(AUDIT + RANDOM + scenarios)}")
+            sys.exit(f"The names are: {' '.join(AUDIT + RANDOM + scenarios)} suites")
         runs = list(dict.fromkeys(it for some in chosen for it in some))
     print(f"{len(runs)} runs. The output of each, and the record of each that fails, are in {root}")
     print(f"{'run':20} {'':{len(str(options.seed)) + 5}}    time     calls", flush=True)
