@@ -102,3 +102,11 @@ Other readers checked the changes that came after this review, and those that it
 | `replay_of_a_recovery_after_a_move_gives_the_same_voters` waits 300 ms before its forced election | Its setup failed with seed 16, because the leader was still appending. As strict, although waiting for a state would be better |
 | A random power loss first waits until a node that has lost its vote is no longer polled | Seed 6271 demanded service while the ledger rightly waited for that node. A first version started the node instead, which the reader found weaker |
 | A cloned machine shares its original's lost disks | They doubled with each clone, so seed 6195 ran for minutes. The same disks count |
+
+Three more changes had no second reader at first. A reader who wrote none of them has since checked each.
+
+| Change | Verdict |
+|---|---|
+| `77d8d37`, the final form of the wait in a random power loss | **Stricter than the version before it.** A node that stays polled for 100 s fails the run, and service is still demanded without it. Seed 6271 waits 60 ms, and then passes with the node down. As before, the node is started if it votes in any partition, or if one has no leader or is changing its voters. The end of a run no longer loses power in those 60 ms |
+| `879ecec`, which does not compare a lookup with an ID that was never answered | **As strict.** The exception applies only to an ID that breaks the rule "every ID gets an answer", so no run that failed can pass. The lookup must still show the right transfer. Two lookups of such an ID are not compared with each other, so explaining away a run's unanswered IDs says nothing about their lookups |
+| The last row of `table` accepts a status that names the witness or the leader (`8205e54`) | **Right, and as strict as the promise F17.** The command shows one node's view, and the site without the grant truly lacks the leader. The mode must still be `unavailable`, and the command prefers any view with another mode, so a node that claims to serve is caught. This row no longer shows that the site with the grant names the witness. Three other rows of `table` accept only that name, and in two of them no other site can answer |
