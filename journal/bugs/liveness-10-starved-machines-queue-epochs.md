@@ -30,9 +30,9 @@ A first version also counted the one epoch that a failover holds up, and made on
 If an epoch that a leader logged has not been executed after 1.5 s, every node says `unavailable`, fails `/readyz`, and names that leader.
 
 ## Tests
-- `twelve_starved_machines_answer_most_reads` failed in 17 of 20 runs before. All 40 reads were now answered in each of 68 runs.
-- `twelve_starved_machines_decide_most_transfers_at_the_first_attempt` decided 27 to 40 of 40 in 68 runs.
-- `epochs_that_outlast_their_calls_are_reported` checks the status, and `openings_that_are_held_back_keep_their_place_until_their_calls_have_gone` the backlog.
+- `twelve_starved_machines_answer_most_reads` failed in 17 of 20 runs before. It now passed 36 of 36.
+- `twelve_starved_machines_decide_most_transfers_at_the_first_attempt` failed in 4 of 4 runs without the bound, and passed 36 of 36 with it.
+- `epochs_that_outlast_their_calls_are_reported` checks the status, and failed without its rule. The unit test `openings_that_are_held_back_keep_their_place_until_their_calls_have_gone` checks the backlog.
 
 ## Cost
 Two flags in each replica's status, within protocol version 12. Speed was not measured.

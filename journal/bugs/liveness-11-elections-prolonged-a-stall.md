@@ -17,7 +17,7 @@ The nodes' disks count as hung a few milliseconds apart, so the witness may stil
 in 1 of 60 runs in which site A died during the stall.
 
 ## Tests
-`stall_of_every_disk_is_no_longer_for_the_members` requires an answer within 400 ms of each of four stalls. A simulated fsync now reports the time for which it hung.
+`stall_of_every_disk_is_no_longer_for_the_members` requires an answer within 400 ms of each of four stalls. It failed in 4 of 18 runs without the fix. A simulated fsync now reports the time for which it hung.
 
 ## Cost
 An election that follows a hung disk may begin 30 ms later. The reported fsync time understates a single stall once it is over.

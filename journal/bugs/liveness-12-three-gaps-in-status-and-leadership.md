@@ -16,6 +16,7 @@ A leader that has lacked one for a second hands over to a voter that has one, an
 
 ## Tests
 `the_site_with_the_grant_is_not_called_down_while_it_answers`, `disk_that_is_short_of_reads_is_reported` and `leadership_leaves_a_node_that_hears_no_second_clock`.
+Each of the two scripts failed in 8 of 8 runs without its fix. The unit test was not run without its fix.
 
 ## Cost
 Two flags in each replica's status, within protocol version 12.

@@ -24,7 +24,9 @@ them (`replica/pull.rs`), from that replica's memory, disk or checkpoint. It tak
 - Some random runs now end with one link cut for good, the loss of a site, and its return. They require service, and the release of the grant.
 - Each of the first three scripts failed in 4 of 4 runs without its part of the fix. Without both parts, 2 of the first 251 random seeds were stuck.
 - The three scripts in `missing_links.rs` cover the pull. Each failed in 16 of 16 runs without it.
-- Both reproductions on real processes now serve.
+- Other random runs end with one of 13 faults from `docs/failures.md` left in place, and require service.
+- Without all three parts, 1 of the first 300 random seeds was stuck. With a candidate that pulls from any longer log at once, 300 seeds broke no promise.
+- Both reproductions on real processes served after the first two parts.
 
 ## Cost
 Two new messages, within protocol version 12. A failover that needs the pull takes at least 180 ms longer than others. Speed was not measured.

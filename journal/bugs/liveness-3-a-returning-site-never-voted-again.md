@@ -18,7 +18,7 @@ If no voter does, the site stays out, and the status says which nodes the leader
 - `site_returns_while_the_leader_is_cut_from_the_witness`, `site_returns_while_the_leader_is_cut_from_it` and `site_returns_while_each_voter_lacks_another_link`.
 - `site_returns_and_no_voter_reaches_both_it_and_the_witness` checks the status.
 - `witness_keeps_an_unheard_grant_to_itself_until_it_is_admitted` needs a1 to go on leading, and now drains a2 for that. Its checks are unchanged.
-- Each of the first three scripts failed in 4 of 4 runs without its part of the fix. Without the whole fix, 2 of the first 180 random seeds were stuck.
+- Each of the first three scripts failed in 4 of 4 runs without its part of the fix. Without the whole fix, 2 of the first 180 random seeds were stuck, and 3 of about 340 in a later check.
 - Both reproductions on real processes now return to `normal`.
 
 ## Cost

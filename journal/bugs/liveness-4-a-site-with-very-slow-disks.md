@@ -17,7 +17,7 @@ Whether a short stall of all disks becomes a long one is [liveness-11](liveness-
 
 ## Tests
 - `site_with_very_slow_disks_only_slows_the_answers` left 7 to 11 of its 20 reads unanswered before, and now none.
-- `site_with_very_slow_disks_votes_again_only_once_they_are_repaired` slows the leading site, and repairs it while the cluster is idle.
+- `site_with_very_slow_disks_votes_again_only_once_they_are_repaired` slows the leading site, and repairs it while the cluster is idle. It failed in 6 of 8 runs without the probe.
 - `very_slow_disks_cause_no_grant_unless_it_helps` slows one disk, and then all.
 
 ## Cost
