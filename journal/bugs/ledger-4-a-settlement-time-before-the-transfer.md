@@ -19,6 +19,7 @@ A machine whose monotonic clock stands still during a pause, while its wall cloc
 ## Tests
 - The script `frozen_leader_gives_no_early_time`. With every reading accepted it failed 4 of 4, with times about 2.7 s early.
 - Every simulated run whose clocks are right now requires a time to be at most 25 ms before its call. With the bug put back, 600 random runs did not find it.
+  They now freeze a leader's site and send it a transfer, and 3 of 120 found it.
 - The audit allows 300 ms instead of 5 s, and its planted error shifts the times by 500 ms instead of 6 s.
 - `early_settlement_time.py 5 3` gave times of 37 to 44 ms after the sending.
 

@@ -1,6 +1,6 @@
 # membership-8: A witness that is cloned with its memory can give the other site the grant
 
-**Status:** Partly fixed. In the case that remains, no node can tell it from a history in which they must serve, so no change to the protocol is left to try.
+**Status:** Partly fixed. In the case that remains, no node can tell it from a history in which they must serve, so no change to the protocol is left to try for it. The news of a witness's answers is passed on only once, as in replication-5.
 
 ## How it showed
 In the simulator, site B was cut off from everyone after a snapshot of the witness, and site A served alone. A copy of the witness was resumed from the snapshot, and

@@ -33,6 +33,7 @@ them wait in both, and a pause has no least length. A hypervisor's generation ID
 of the machine as its snapshot.
 `reverted_voter_meets_only_peers_that_have_heard_of_its_answers` and `only_the_witness_knows_that_a_voter_was_reverted` each lost a commit in 3 of 3 seeds without
 their rule. `reverted_voter_meets_only_peers_that_it_never_answered_since` is the second history, and is expected to fail.
+So is `reverted_voter_was_heard_of_only_by_a_node_that_cannot_reach_it`, in which the news would have to be passed on twice.
 No real virtual machine was tried.
 
 ## Cost
