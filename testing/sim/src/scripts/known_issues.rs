@@ -11,8 +11,10 @@ use super::duplicates::{
 };
 use super::helpers::P0;
 use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
+use super::lost_copies::mount_volumes_after_a_wait;
 use super::recoveries::{expect_true_notes, put_clocks_ahead};
 use crate::failure::check;
+use crate::faults::BadDisk;
 use crate::invariants::group;
 use crate::nodes::*;
 use crate::world::World;
@@ -40,6 +42,7 @@ known_issues![
     node_that_has_computed_a_wrong_balance_does_not_report_it => "b3 has reported a wrong balance",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
     reverted_voter_was_heard_of_only_by_a_node_that_cannot_reach_it => "without the committed entry",
+    no_emptied_node_rejoins_a_led_partition_while_another_waits_for_its_volume => "has rejoined on its empty disk",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
 ];
 
@@ -112,6 +115,20 @@ fn reverted_voter_was_heard_of_only_by_a_node_that_cannot_reach_it(world: &mut W
     revert(world, snapshot);
     world.reconnect(A2, B2 | W);
     world.expect_refusal_at(B2);
+}
+
+/// Partition 1 keeps its leader. What a2 promises there is gone once its volume is mounted, as the status
+/// asks. If that happens to a quorum, the partition then waits for ever.
+fn no_emptied_node_rejoins_a_led_partition_while_another_waits_for_its_volume(world: &mut World) {
+    world.quiesce();
+    let emptied = A1 | A2 | B1;
+    emptied.iter().for_each(|node| world.swap_disk(node, BadDisk::Empty));
+    world.start(emptied);
+    world.wait_about_a_second();
+    world.require("partition 0 waits", world.leader(P0).is_none());
+    let has_rejoined = |it| world.replica(A2.id(), it).is_some_and(|replica| replica.admitted);
+    check!(!world.partitions().any(has_rejoined), "a2 has rejoined on its empty disk");
+    mount_volumes_after_a_wait(world, emptied, ALL);
 }
 
 /// The copy has the original's claim. To it and to site B, this is the same as if the only witness had
