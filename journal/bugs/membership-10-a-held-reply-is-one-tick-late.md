@@ -1,0 +1,18 @@
+# membership-10: A chain that was given up at its deadline was answered one tick later
+
+**Status:** Fixed.
+
+## How it showed
+In a random run, a gateway's clock jumped past a chain's deadline, and the next iteration did not answer the chain.
+
+## Cause
+The gateway expired the replies that wait for a ping before it gave up the overdue calls. The chain's partial reply was then held until the next tick.
+
+## Fix
+It expires them afterwards.
+
+## Tests
+The random run, seed 2005 at the time, failed without the fix and passed with it. There is no test of its own.
+
+## Cost
+None.
