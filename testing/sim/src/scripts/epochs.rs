@@ -1,9 +1,12 @@
 //! Scripts for the commit across partitions. In most of them a transfer is answered by the only
 //! node that knows its epoch to be committed, or one log stalls while the others go on.
 
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
 use ledger::{PartitionId, Period, Transfer};
-use node::{CallId, Message};
-use replication::simulation::PacketKind;
+use node::{CallId, Input, Message};
+use replication::simulation::{Body, PacketKind};
 use service::{Call, Caller, Cursor, Reply, StatementQuery};
 
 use super::helpers::{P0, P1, P2, append};
@@ -18,6 +21,8 @@ use crate::nodes::*;
 use crate::world::World;
 
 scripts![
+    node_reports_no_epoch_until_it_has_rejoined,
+    node_reports_no_epoch_to_a_peer_of_another_history,
     credit_answered_by_a_lost_leader_is_read,
     credit_answered_by_a_lost_leader_is_spent,
     credit_is_answered_after_commits_have_stalled,
@@ -449,4 +454,61 @@ fn fall_behind_with_receipts(world: &mut World) -> u64 {
     world.start_load();
     world.wait_about_a_second();
     world.invariants.reference(P0).logged().since(world.invariants.stable())
+}
+
+/// Its epochs may be those of a lost history, which a peer that shares no group with it cannot tell.
+fn node_reports_no_epoch_until_it_has_rejoined(world: &mut World) {
+    world.kill(ALL);
+    let has_reported = Rc::new(Cell::new(false));
+    let seen = has_reported.clone();
+    world.hold(move |packet| {
+        seen.set(seen.get() || packet.goes(A3, ALL) && is_progress(packet));
+        false
+    });
+    world.start(ALL - W);
+    world.wait(300..=320);
+    world.require("a3 has not rejoined", !world.p0_replica(A3).admitted);
+    check!(!has_reported.get(), "a3 has reported its epochs");
+    world.start(W);
+    world.expect_service();
+}
+
+/// No run has two histories, so b3's heartbeats are made to say that a3 is of another.
+fn node_reports_no_epoch_to_a_peer_of_another_history(world: &mut World) {
+    let (heartbeats, has_reported) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(false)));
+    let (held, seen) = (heartbeats.clone(), has_reported.clone());
+    world.hold(move |packet| {
+        seen.set(seen.get() || packet.goes(A3, B3) && is_progress(packet));
+        let is_held = packet.goes(B3, A3) && packet.kind() == Some(PacketKind::Heartbeat);
+        held.borrow_mut().extend(is_held.then(|| packet.message.clone()));
+        is_held
+    });
+    for round in 0..100 {
+        for mut message in heartbeats.take() {
+            if let Message::Replication(packet) = &mut message
+                && let Body::Heartbeat(heartbeat) = packet.body_mut()
+            {
+                let mut statuses = heartbeat.statuses.to_vec();
+                statuses
+                    .iter_mut()
+                    .flatten()
+                    .for_each(|it| it.diverged = it.diverged.with(A3.id()));
+                heartbeat.statuses = statuses.into();
+            }
+            world.give(A3.id(), Input::Message(B3.id(), message));
+        }
+        // The first 200 ms are for a3 to hear it.
+        has_reported.set(has_reported.get() && round > 40);
+        world.run(ms(5));
+    }
+    let a3 = world.replicator(A3.id());
+    let believes_it = a3.has_diverged_from(B3.id()) && a3.is_alive(B3.id());
+    world.require("a3 believes it", believes_it);
+    check!(!has_reported.get(), "a3 has reported its epochs");
+    world.repair_links();
+    world.expect_service();
+}
+
+fn is_progress(packet: &Envelope) -> bool {
+    matches!(packet.message, Message::Progress(..))
 }

@@ -19,6 +19,15 @@ impl Replicator {
         self.cluster.diverged().has(peer)
     }
 
+    /// Whether the peer may be told of this node's epochs and results. Those of a lost history would
+    /// make the ledger execute every epoch up to its last. A peer that shares no group with this node
+    /// cannot compare their logs, so a node that has just started waits until some group has let it rejoin.
+    pub fn may_report_to(&self, peer: NodeId) -> bool {
+        let mut replicas = self.replicas.iter().peekable();
+        !self.has_diverged_from(peer)
+            && (replicas.peek().is_none() || replicas.any(|it| it.restart_recovery.has_rejoined()))
+    }
+
     pub(super) fn compare_histories(&mut self) {
         let compare =
             |found, replica: &mut Replica| found | replica.compare_histories(&self.cluster);
