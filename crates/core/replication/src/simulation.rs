@@ -160,6 +160,8 @@ pub struct ReplicaProbe {
     pub miscounts: bool,
     /// The grant number in the newest committed `Close`.
     pub closed: u64,
+    /// The peers whose logs it takes to be of another history.
+    pub diverged: NodeSet,
 }
 
 impl Replicator {
@@ -245,6 +247,7 @@ impl Replicator {
                     .any(|node| counts(node) != status.voters.all().has(node))
             }),
             closed: status.closed,
+            diverged: status.diverged,
         })
     }
 }

@@ -104,6 +104,9 @@ impl World<'_> {
             !after.admitted || after.term > term || after.last.index >= index,
             "p{p}: {who} has dropped entry {index}, which it acknowledged in this term"
         );
+        // No run takes a whole quorum's disks for good, so this is always a false alarm. One that lasts
+        // for a moment is enough to make a node withdraw.
+        invariant!(self, after.diverged.is_empty(), "p{p}: {who} sees two histories");
         let is_steady = |it: &ReplicaProbe| {
             it.leads && !it.joint && (it.term, &it.voters) == (after.term, &after.voters)
         };
