@@ -1,6 +1,6 @@
 # promises-2: A node that held commits which the others had lost waited silently
 
-**Status:** Fixed.
+**Status:** Partly fixed. The comparison has four limits, each with a test that is expected to fail.
 
 ## How it showed
 After [replication-1](replication-1-power-loss-without-one-machine.md) had lost a transfer, the machine that still had it returned. The status said `a1 to catch up` for ever.
@@ -32,3 +32,13 @@ Each time a3 alone was named, the ledger went on, and `verify` passed once a3 ha
 ## Cost
 A checkpoint's header grows by about 15 bytes for each leader, up to 8,000, and so does the plan of a recovery for each copy. A replica's status has two more hashes, and a term's first entry one number.
 A log that has moved away is deleted a little later. Speed was not measured.
+
+## Review
+A second engineer found no false alarm, by reading or by running. The simulator now fails any run in which a replica sees two histories even for a moment, which no script or random run did.
+By reading, the witness's word on histories is dropped before anything uses it. The review found [replication-10](replication-10-a-lost-history-raised-the-epoch.md) and
+[replication-12](replication-12-each-entry-copied-the-list-of-terms.md), and showed the limits with these tests:
+
+- `a_node_with_lost_commits_keeps_them_although_its_checkpoints_are_damaged`. Its log has a gap, so it takes the other history's checkpoint. No fix was tried.
+- `a_node_keeps_a_lost_commit_that_it_does_not_know_to_be_committed`. Its disk would be the same if only it had stored the entry, which Raft must then replace.
+- `a_lost_history_is_recognised_after_any_number_of_leaders`, on the recovery's comparison.
+- `a_node_with_lost_commits_is_named_although_the_leader_was_reverted_with_its_memory`. One incarnation then writes both histories, so their fingerprints are equal.

@@ -1,6 +1,6 @@
 # promises-4: A disaster recovery paid a transfer that had been answered `declined`
 
-**Status:** Partly fixed. It remains if the witness's record is lost together with the site, where no fix is possible.
+**Status:** Partly fixed. It remains if the witness's record is lost together with the site, or lacks the change of leader, where no fix is possible.
 
 ## How it showed
 Site A logged a transfer just as it was cut off. Site B served alone, and declined the same transfer. Site B was then lost. The recovery kept A's last
@@ -45,3 +45,6 @@ A second engineer found a third case with an intact witness, and showed it in th
 still cut off kept its replaced entries, so a second recovery paid the declined transfer. That is fixed:
 `second_recovery_does_not_pay_a_transfer_that_was_declined_before_the_first` failed in 20 of 36 runs before. By reading, the ends of a true witness rule out no
 committed entry, even if its disk is old. Those of a false witness could move the cut back over entries that no survivor knows to be committed, and the verdict then warns of a loss.
+
+A third engineer ran the case in which the witness is down at the change of leader, and the one replica of the other site that heard of it is lost too. The recovery paid the transfer in 8 of 8 runs of
+`recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down`, which is expected to fail. By reading, a false witness can hold a new leader back or let it go early, and neither outlasts its replacement.

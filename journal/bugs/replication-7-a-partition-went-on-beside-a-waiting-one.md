@@ -25,3 +25,6 @@ The first fix asked whether any replica had rejoined, so a single one that had n
 ## Cost
 After a power loss, no partition answers reads while another waits for a voter, a disk or a checkpoint. A machine that stays down
 delays every partition's poll by 130 ms, and not only those of its own partitions. Nothing was measured.
+
+## Review
+A second engineer looked, by reading, for a wait that never ends, and found none: no partition's poll depends on another partition's leader.

@@ -26,3 +26,7 @@ On real processes we ran the bug's case, and the runbook's steps for keeping eac
 
 ## Cost
 A power loss in which the node returns now stops the ledger until an operator stops that node. With an earlier term, it used to withdraw by itself.
+
+## Review
+A second engineer ran the power loss on real processes, with three and with six machines a site, and it ended as above. In a scenario, an emptied node is not judged by its earlier log, even by a peer
+that it cannot reach. Two histories that both serve led to [replication-11](replication-11-the-runbook-emptied-both-histories.md).

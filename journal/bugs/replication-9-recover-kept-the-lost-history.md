@@ -19,3 +19,7 @@ It fails with the first fix. The refusal was not run on real processes.
 
 ## Cost
 See promises-2.
+
+## Review
+A second engineer found, by reading, that the fix had dropped the comparison of terms for an entry from before a checkpoint's 8,000 terms. It is back, and
+`a_log_that_has_forgotten_its_first_terms_covers_no_later_term_in_their_place` fails without it.

@@ -10,7 +10,10 @@ use super::duplicates::{
     clone_with_memory, quiesce_and_take_snapshot, revert, settle_on_three_voters_and_freeze_two,
 };
 use super::helpers::P0;
-use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
+use super::log_cuts::{
+    decline_at, decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid,
+    log_an_entry_that_only_site_b_gets,
+};
 use super::lost_copies::mount_volumes_after_a_wait;
 use super::recoveries::{expect_true_notes, put_clocks_ahead};
 use crate::failure::check;
@@ -37,6 +40,7 @@ macro_rules! known_issues {
 
 known_issues![
     recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
+    recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down => "has paid a declined transfer",
     nodes_note_a_true_time_although_all_clocks_are_ahead => "claims to have all from before",
     last_copies_have_different_damaged_entries => "partitions settle transfers",
     node_that_has_computed_a_wrong_balance_does_not_report_it => "b3 has reported a wrong balance",
@@ -67,6 +71,18 @@ fn node_that_has_computed_a_wrong_balance_does_not_report_it(world: &mut World) 
 fn recovery_without_the_witness_does_not_pay_a_declined_transfer(world: &mut World) {
     let declined = decline_at_b_what_a_has_logged(world);
     expect_it_to_stay_unpaid(world, declined, B | W);
+}
+
+/// The witness keeps its disk. But only b1 hears of site A's new leader, and it is lost with that site.
+fn recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down(
+    world: &mut World,
+) {
+    let transfers = log_an_entry_that_only_site_b_gets(world);
+    world.kill(W);
+    world.reconnect(A, B1);
+    world.pay_until_settled(A2);
+    decline_at(world, A2, transfers);
+    expect_it_to_stay_unpaid(world, transfers[0], A | B1);
 }
 
 /// After the restart, the nodes see exactly what they would if half an hour had passed.

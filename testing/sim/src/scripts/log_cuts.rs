@@ -96,7 +96,7 @@ fn recovery_does_not_pay_a_declined_transfer_although_the_witness_missed_some_le
 
 /// Site A serves alone with three voters. The entry has the first of two transfers, of which only one
 /// can settle. Site B is then cut off, and the leader a1 dies.
-fn log_an_entry_that_only_site_b_gets(world: &mut World) -> [Transfer; 2] {
+pub fn log_an_entry_that_only_site_b_gets(world: &mut World) -> [Transfer; 2] {
     world.evict(Site::B);
     world.expect_voters(A);
     world.quiesce();
@@ -192,7 +192,7 @@ fn spend_twice(world: &mut World) -> [Transfer; 2] {
     [(); 2].map(|()| world.clients.workload.spend_probe_account(P0, P1, balance))
 }
 
-fn decline_at(world: &mut World, gateway: Nodes, [first, other]: [Transfer; 2]) {
+pub fn decline_at(world: &mut World, gateway: Nodes, [first, other]: [Transfer; 2]) {
     for transfer in [other, first] {
         let call = send(world, gateway, transfer);
         world.reach("the serving site answers", |world| world.is_answered(call));

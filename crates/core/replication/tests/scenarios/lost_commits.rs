@@ -1,11 +1,11 @@
 //! A learner returns with commits that the rest of the cluster has lost, which no protocol could
 //! have prevented. Its disk is the only record of them.
 
-use meridian_replication::NodeId;
 use meridian_replication::disk::Entry;
+use meridian_replication::{GroupId, Mode, NodeId};
 
 use crate::SECOND;
-use crate::world::{ALL, Disk, MS, World};
+use crate::world::{ALL, Disk, MS, SITE_A, SITE_B, WITNESS, World};
 
 const OTHERS: &[u8] = &[1, 2, 4, 5, 6, 7];
 
@@ -193,4 +193,120 @@ fn a_node_that_never_stopped_withdraws_with_its_lost_commits() {
         assert!(kept.contains(entries.last().unwrap()), "a3 has lost its log");
     }
     assert!(world.serves());
+}
+
+/// The operator stops a3 before it has withdrawn, so the others' last news of it is of the lost history.
+/// b3 never hears from it again.
+#[test]
+fn an_emptied_node_is_not_judged_by_its_earlier_log() {
+    let mut world = resume_without_the_last_commits();
+    world.kill(ALL);
+    world.start(ALL);
+    world.run(SECOND);
+    world.kill(&[3]);
+    grow_the_logs(&mut world, 1);
+    world.machine(3).disk = Disk::default();
+    world.cut(&[3], &[6]);
+    world.start(&[3]);
+    world.run(2 * SECOND);
+    assert_eq!(world.node(1).overview().waiting_for, [""; 0]);
+}
+
+/// Site A and the witness go back to a time when that site served alone, while site B still has its
+/// leaders. Each site sees the other serve.
+#[test]
+fn two_histories_that_both_serve_both_withdraw_and_keep_their_logs() {
+    let mut world = World::founded_as_in_production();
+    let gone_back = [SITE_A, WITNESS].concat();
+    world.cut(SITE_A, SITE_B);
+    world.run(SECOND);
+    let earlier: Vec<_> = gone_back.iter().map(|&node| world.machine(node).disk.clone()).collect();
+    world.heal();
+    world.run(5 * SECOND);
+    world.kill(SITE_A);
+    world.run(SECOND);
+    assert!(world.serves());
+    world.kill(WITNESS);
+    for (&node, disk) in gone_back.iter().zip(earlier) {
+        world.machine(node).disk = disk;
+        world.machine(node).disk.given_up = true;
+    }
+    world.cut(&gone_back, SITE_B);
+    world.start(&gone_back);
+    world.run(2 * SECOND);
+    world.proposing = false;
+    world.run(100 * MS);
+    let before = last_entries_of_all(&mut world);
+    world.heal();
+    world.run(SECOND);
+    assert!(last_entries_of_all(&mut world) == before, "a log has changed");
+    let overview = world.node(1).overview();
+    assert_eq!(overview.mode, Mode::Unavailable);
+    let is_named = |it: &String| it.starts_with("a1, a2, a3, b1, b2, b3 to be examined");
+    assert!(overview.waiting_for.iter().any(is_named), "{:?}", overview.waiting_for);
+}
+
+fn last_entries_of_all(world: &mut World) -> Vec<Vec<Option<Entry>>> {
+    ALL.iter().map(|&node| last_entries(&world.machine(node).disk)).collect()
+}
+
+mod known_issues {
+    use super::*;
+
+    /// a3 cannot compare entries that it cannot use, and fetches the other history's checkpoint.
+    #[test]
+    #[should_panic(expected = "a3 has lost its log")]
+    fn a_node_with_lost_commits_keeps_them_although_its_checkpoints_are_damaged() {
+        let mut world = resume_without_the_last_commits();
+        grow_the_logs(&mut world, 2);
+        let disk = &mut world.machine(3).disk;
+        assert!(disk.logs.values().all(|(_, entries)| entries[0].index > 2), "there is no gap");
+        disk.checkpoints.clear();
+        assert_a3_keeps_its_disk_and_is_named(&mut world);
+    }
+
+    /// a3's disk would be the same if the leader had sent it the entry and nobody else had stored it.
+    #[test]
+    #[should_panic(expected = "a3 has lost its log")]
+    fn a_node_keeps_a_lost_commit_that_it_does_not_know_to_be_committed() {
+        let mut world = World::founded_as_in_production();
+        world.proposing = false;
+        world.run(300 * MS);
+        let earlier: Vec<_> = OTHERS.iter().map(|&it| world.machine(it).disk.clone()).collect();
+        let history = world.history_lengths();
+        world.node(1).propose(GroupId(0), "acknowledged".into());
+        world.run(5 * MS);
+        assert!(world.history_lengths() != history, "nothing was committed");
+        world.kill(ALL);
+        OTHERS.iter().zip(earlier).for_each(|(&node, disk)| world.machine(node).disk = disk);
+        world.rewind_history(&history);
+        world.start(OTHERS);
+        world.run(SECOND);
+        let entry = last_entries(&world.machine(3).disk).swap_remove(0).unwrap();
+        assert_eq!(entry.data, "acknowledged");
+        world.start(&[3]);
+        world.run(SECOND);
+        assert!(world.machine(3).disk.logs[&GroupId(0)].1.contains(&entry), "a3 has lost its log");
+    }
+
+    /// Every machine but a3 is reverted with its memory, so one leader writes both histories in one term.
+    #[test]
+    #[should_panic(expected = "the status says []")]
+    fn a_node_with_lost_commits_is_named_although_the_leader_was_reverted_with_its_memory() {
+        let [mut lost, mut reverted] = ["lost", "settled since"].map(|payload| {
+            let mut world = World::founded_as_in_production();
+            world.proposing = false;
+            world.run(300 * MS);
+            world.node(1).propose(GroupId(0), payload.into());
+            world.run(300 * MS);
+            world
+        });
+        reverted.kill(&[3]);
+        reverted.machine(3).disk = lost.machine(3).disk.clone();
+        reverted.machine(3).disk.given_up = true;
+        reverted.start(&[3]);
+        reverted.run(SECOND);
+        let awaited = reverted.node(1).overview().waiting_for;
+        assert!(awaited.iter().any(|it| it.starts_with("a3 to be")), "the status says {awaited:?}");
+    }
 }

@@ -29,7 +29,7 @@ pub struct Disk {
     node_state: Option<Vec<u8>>,
     pub logs: BTreeMap<GroupId, (Vec<u8>, Vec<Entry>)>,
     /// Each with the number of payloads applied.
-    checkpoints: BTreeMap<GroupId, (Applied, usize)>,
+    pub checkpoints: BTreeMap<GroupId, (Applied, usize)>,
 }
 
 impl Disk {
