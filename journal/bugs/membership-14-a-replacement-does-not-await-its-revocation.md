@@ -17,3 +17,7 @@ then names that node and exits with 1, unless it is given with `--stopped`. `mer
 
 ## Cost
 A script that replaces a machine while another is down must name that one. The Rust client's three functions return the revoked serial numbers.
+
+## Review
+A second engineer replaced two machines of a dead site, a machine while the witness was down, the witness, and a machine after a recovery, all on processes. Each worked
+with `--stopped`, as did repeating a command that had exited with 1. That option was not checked: see security-20.

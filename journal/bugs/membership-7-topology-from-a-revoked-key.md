@@ -36,4 +36,8 @@ A unit test in `contact.rs` lists whose word is enough.
 ## Cost
 A data node with an empty disk waits until it reaches three other nodes, or the witness and one. So a site's last two machines need the witness, or a new one, before they can
 get a third. A thief who accuses the witness can keep such a node waiting until a second informed node answers. While a node is down and all the rest but one are empty, none of them
-connect, and the status shows them as down. Speed was not measured.
+connect, and the status says so (membership-15). Speed was not measured.
+
+## Review
+A second engineer found security-21 and membership-15, and ran both. On processes, a first start without one node, a power loss with one empty disk, and empty machines after
+a recovery all worked. The test of the accusing thief accepted a wait without end, and now also demands that b3 starts once a second informed node answers.

@@ -46,3 +46,5 @@ leader needs one more round of handshakes for a link, and up to 400 ms if a majo
 
 ## Review
 A second engineer found three ways round the first fix: membership-7, security-11 and security-12. Writing the stricter rule showed security-16, security-17 and security-18.
+A third read the stricter rule and the 4 s rule for members, and ran the former, which showed security-20. The changed tests of a cut no longer protect a node while the
+command is still failing, which was never promised, and are as strict about a command that has succeeded.

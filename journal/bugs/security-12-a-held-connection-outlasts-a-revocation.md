@@ -21,3 +21,6 @@ Now the revocation does not succeed until the node has saved it (security-1). Ev
 
 ## Cost
 That of security-1.
+
+## Review
+A second engineer read the fetch of a checkpoint, which reads only through the guard, and found no gap. It was not run with a thief.

@@ -17,3 +17,6 @@ The peer port closes such a connection straight after TLS. That also lets the re
 
 ## Cost
 None.
+
+## Review
+A second engineer read both directions: a node also never dials or surveys its own name. Nothing was found.

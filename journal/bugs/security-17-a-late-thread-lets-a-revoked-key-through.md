@@ -18,3 +18,6 @@ Every read and write of a peer's socket checks the policy. A survey drops the an
 
 ## Cost
 One shared lock and one lookup for each system call on a link. Speed was not measured.
+
+## Review
+A second engineer read the links, the state transfers and the survey, and found no way round the guard.

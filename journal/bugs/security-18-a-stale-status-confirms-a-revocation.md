@@ -17,3 +17,6 @@ It needs a linearizable read through a data node that has saved the revocation. 
 
 ## Cost
 One read, when two nodes of a site do not answer.
+
+## Review
+A second engineer read the rule for each set of nodes that may be missing, and found nothing.

@@ -60,7 +60,7 @@ pub use config::{LedgerChanged, Loss};
 pub use follower::Follower;
 pub use import::{BadFile, ImportError, ImportSummary, import};
 pub use known_ledger::KnownLedger;
-pub use policy::{NodePolicy, policies};
+pub use policy::{NoPolicy, NodePolicy, policies};
 pub use queries::ReadError;
 pub use service::Batch;
 pub use status::{status, views};

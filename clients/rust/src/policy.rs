@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use hyper::Method;
 use service::Caller;
 
+use crate::json::Failure;
 use crate::{AttemptError, Endpoint, KnownLedger};
 
 /// One node's answer.
@@ -19,12 +20,21 @@ pub struct NodePolicy {
     pub serial: Serial,
 }
 
+/// Why a node did not give its policy.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{why}")]
+pub struct NoPolicy {
+    why: AttemptError,
+    /// The serial number of the certificate that the node presented, if it runs and was reached.
+    pub serial: Option<Serial>,
+}
+
 /// Sends `amendment` to every node, or only reads the policy if it is `None`. Returns each node's
 /// name and answer, in the order of the cluster file.
 pub async fn policies(
     cluster: &Cluster,
     amendment: Option<&Amendment>,
-) -> Result<Vec<(String, Result<NodePolicy, AttemptError>)>, config::Error> {
+) -> Result<Vec<(String, Result<NodePolicy, NoPolicy>)>, config::Error> {
     let endpoints = cluster.nodes.iter().map(|node| Endpoint::new(cluster, node, Caller::Operator));
     let ledger = KnownLedger::new(cluster.id);
     let answer = async |mut endpoint: Endpoint| {
@@ -33,24 +43,20 @@ pub async fn policies(
             endpoint.ledger = ledger.clone();
         }
         let answer = ask(&endpoint, amendment).await;
-        (endpoint.name, answer)
+        (endpoint.name, answer.map_err(|Failure { why, serial, .. }| NoPolicy { why, serial }))
     };
     let answers = join_all(endpoints.collect::<Result<Vec<_>, _>>()?.into_iter().map(answer)).await;
     ledger.check(cluster.id)?;
     Ok(answers)
 }
 
-async fn ask(
-    endpoint: &Endpoint,
-    amendment: Option<&Amendment>,
-) -> Result<NodePolicy, AttemptError> {
+async fn ask(endpoint: &Endpoint, amendment: Option<&Amendment>) -> Result<NodePolicy, Failure> {
     let (method, body) = match amendment {
         Some(amendment) => {
             (Method::POST, serde_json::to_vec(amendment).map_err(AttemptError::because)?)
         }
         None => (Method::GET, Vec::new()),
     };
-    let (policy, serial) =
-        endpoint.call_json(method, "/v1/policy", body).await.map_err(|it| it.why)?;
+    let (policy, serial) = endpoint.call_json(method, "/v1/policy", body).await?;
     Ok(NodePolicy { policy, serial })
 }

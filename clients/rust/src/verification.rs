@@ -55,7 +55,7 @@ pub async fn verify(
     let firsts = join_all(endpoints.iter().map(|endpoint| ask(endpoint, request))).await;
     endpoints[0].ledger.check(cluster.id).map_err(config::Error::from)?;
     for (endpoint, first) in endpoints.iter().zip(&firsts) {
-        if let Err(Failure { status: Some(StatusCode::CONFLICT), why }) = first {
+        if let Err(Failure { status: Some(StatusCode::CONFLICT), why, .. }) = first {
             return Err(VerifyError::Busy(endpoint.name.clone(), why.clone()));
         }
     }

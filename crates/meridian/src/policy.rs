@@ -1,8 +1,10 @@
 //! Code that `certs`, `limits`, `drain` and `evict` share: reading and amending the cluster's
 //! policy.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail};
-use client::{AttemptError, NodePolicy};
+use client::{NoPolicy, NodePolicy};
 use config::{Amendment, Cluster, Policy};
 use serde_json::{Map, Value, json};
 
@@ -15,7 +17,7 @@ pub const NO_MAJORITY: &str =
 /// What each node answered, by name.
 pub struct Answers {
     pub heard: Vec<(String, NodePolicy)>,
-    unheard: Vec<(String, AttemptError)>,
+    unheard: Vec<(String, NoPolicy)>,
 }
 
 impl Answers {
@@ -66,6 +68,13 @@ impl Answers {
 
     pub fn has_heard(&self, name: &str) -> bool {
         self.heard.iter().any(|(it, _)| it == name)
+    }
+
+    /// The nodes that run, with a certificate that is not revoked, but did not give their policies.
+    pub fn refusing(&self, cluster: &Cluster) -> BTreeSet<String> {
+        let policy = self.merged(cluster).unwrap_or_default();
+        let runs = |why: &NoPolicy| why.serial.is_some_and(|it| !policy.is_revoked(it));
+        self.unheard.iter().filter(|(_, why)| runs(why)).map(|(name, _)| name.clone()).collect()
     }
 
     /// Returns what became of the amendment, as JSON and as text. `doubt` says why that is not enough.

@@ -6,7 +6,8 @@
 //! tell that from a true cut, in which any three nodes may be the ones that serve.
 //!
 //! Invariant: the revocation of a node's key succeeds only once every other node has saved it, or
-//! the operator has said that the node is stopped. No timeout ever counts as a success.
+//! the operator has said that the node is stopped and it does not answer. No timeout alone ever counts
+//! as a success.
 
 use std::collections::BTreeSet;
 use std::thread::sleep;
@@ -72,16 +73,23 @@ pub fn revoke(
             answers = Answers::gather(&cluster, Some(&amendment))?;
             continue;
         }
-        let is_awaited =
-            |name: &String| could_be_deceived(name) && !patience.stopped.contains(name);
+        let mut not_stopped = answers.refusing(&cluster);
+        not_stopped.retain(|name| could_be_deceived(name) && patience.stopped.contains(name));
+        let is_stopped =
+            |name: &String| patience.stopped.contains(name) && !not_stopped.contains(name);
+        let is_awaited = |name: &String| could_be_deceived(name) && !is_stopped(name);
         let doubt = if missing.iter().any(is_awaited) {
             missing.retain(is_awaited);
-            Some(format!(
+            let mut doubt = format!(
                 "The revocation has not succeeded yet. It is not known to be saved at {}, where the \
                 key's thief could still be believed. Run this again once each can be reached and has \
                 a valid certificate. Or make sure that each is stopped, and name it with --stopped.",
                 list(&missing)
-            ))
+            );
+            if !not_stopped.is_empty() {
+                doubt += &format!(" These are not stopped, but answer: {}.", list(&not_stopped));
+            }
+            Some(doubt)
         } else if may_be_a_caller {
             await_spreading(&cluster, &missing)?.map(str::to_owned)
         } else {

@@ -234,8 +234,12 @@ fn a_node_with_an_empty_disk_takes_no_topology_from_a_thief_who_accuses_the_witn
     witness["address"] = json!({ "api": "127.0.0.1:1", "peer": "127.0.0.1:2" });
     let serial = Certificate::load(&dir.cluster().node("witness").unwrap().cert).unwrap().serial;
     let policy = json!({ "revoked": { serial.to_string(): { "at_ms": 1, "by": "alice" } } });
-    let version = topology_taken_by_b3(&dir, &forged, policy);
-    assert!(version.is_none_or(|it| it == 1), "b3 has the thief's topology");
+    let taken = || topology_taken_by_b3(&dir, &forged, policy.clone());
+    assert!(taken().is_none_or(|it| it == 1), "b3 has the thief's topology");
+    // One accusation stands against the other, until a second node knows of the revocation.
+    start(&dir, "a2");
+    let version = persist(|| taken().ok_or(ErrorKind::TimedOut.into()));
+    assert_eq!(version, 1, "b3 has the thief's topology");
 }
 
 #[test]
@@ -256,6 +260,50 @@ fn a_node_with_an_empty_disk_waits_while_the_witness_is_down_or_has_an_empty_dis
         None,
         "the witness has vouched for it"
     );
+}
+
+/// The witness is believed only as far as it carries statements, and a copied policy brings none.
+#[test]
+fn a_witness_that_cannot_prove_a_revocation_does_not_vouch_for_the_key() {
+    let (dir, forged) = with_only_the_witness_informed();
+    dir.succeed("lab kill b2 --dir .");
+    dir.succeed("lab wipe witness --dir .");
+    let data = |node| dir.cluster().node(node).unwrap().data.clone();
+    fs::create_dir_all(data("witness")).unwrap();
+    fs::copy(data("a2").join("policy"), data("witness").join("policy")).unwrap();
+    start(&dir, "witness");
+    assert_eq!(topology_taken_by_b3(&dir, &forged, json!({})), None, "b3 has trusted the thief");
+}
+
+#[test]
+fn the_status_names_nodes_that_run_but_that_nobody_can_confirm() {
+    let dir = TestDir::with_lab();
+    for step in ["kill all", "wipe a2", "wipe witness", "start a1", "start a2", "start witness"] {
+        dir.succeed(&format!("lab {step} --dir ."));
+    }
+    let waiting_for = || {
+        let status = https(&dir.cluster(), Caller::Operator, "a1", "GET /v1/status", &Value::Null);
+        status.map(|it| it.1["waiting_for"].to_string()).unwrap_or_default()
+    };
+    until(|| waiting_for().contains("cannot connect yet: a2, witness."));
+    dir.succeed("lab start all --dir .");
+    until(|| !waiting_for().is_empty() && !waiting_for().contains("to come back"));
+}
+
+#[test]
+fn a_node_that_answers_is_not_taken_for_stopped() {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab kill b3 --dir .");
+    isolate(&dir, "b3", &["a", "b1", "b2", "witness"]);
+    start(&dir, "b3");
+    // Only a try in which b3 has answered shows anything.
+    until(|| {
+        let revoke = "certs revoke --node a1 --force --stopped b3 --timeout 0 --cluster lab.json";
+        let (exit, report) = dir.spawn(revoke).finish();
+        let has_answered = report["unreached"]["b3"].to_string().contains("missed a revocation");
+        assert!(!has_answered || exit == Some(1), "{report}");
+        has_answered && report["waiting_for"] == json!(["b3"])
+    });
 }
 
 /// These two need no topology from anyone, because no machine has ever been changed.

@@ -21,6 +21,7 @@ use std::time::{Duration, Instant};
 
 use config::{Policy, Serial};
 use replication::{Location, NodeSet, Site};
+use service::{Mode, Status};
 
 use crate::peers::Host;
 use crate::spawn;
@@ -39,6 +40,8 @@ const RECOVERED_AFTER: Duration = Duration::from_millis(300);
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(400);
 /// All the connections that a starting node makes at once share one survey.
 const SURVEY_KEPT_FOR: Duration = Duration::from_millis(100);
+/// Longer than the time between two attempts to connect.
+const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(5);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Notices that the event loop has hardly run for a while.
@@ -72,6 +75,8 @@ pub(crate) struct Contact {
     had_leader_at: Mutex<Option<Instant>>,
     /// When the last survey ended, and its answers.
     survey: Mutex<Option<(Instant, Vec<Opinion>)>>,
+    /// When a peer was last refused because too few could confirm it, and the nodes that ran then.
+    unconfirmed: Mutex<Option<(Instant, BTreeSet<String>)>>,
 }
 
 impl Contact {
@@ -83,6 +88,29 @@ impl Contact {
         let at = *self.had_leader_at.lock().unwrap_or_else(PoisonError::into_inner);
         at.is_some_and(|at| at.elapsed() < IN_TOUCH_FOR)
     }
+
+    fn note_unconfirmed(&self, running: BTreeSet<String>) {
+        *self.unconfirmed.lock().unwrap_or_else(PoisonError::into_inner) =
+            Some((Instant::now(), running));
+    }
+
+    /// Explains why nodes that run are shown as down. The core never hears of a peer that is refused.
+    pub fn add_to(&self, status: &mut Status) {
+        let unconfirmed = self.unconfirmed.lock().unwrap_or_else(PoisonError::into_inner);
+        let Some((at, running)) = &*unconfirmed else { return };
+        let refused = status.nodes.iter().filter(|it| !it.up && running.contains(&it.name));
+        let refused: Vec<_> = refused.map(|it| it.name.as_str()).collect();
+        if status.mode == Mode::Unavailable
+            && at.elapsed() < REFUSAL_SHOWN_FOR
+            && !refused.is_empty()
+        {
+            status.waiting_for.push(format!(
+                "another node, to confirm the certificates of those that run but cannot connect yet: \
+                 {}. A node with an empty disk confirms none, unless every node runs",
+                refused.join(", ")
+            ));
+        }
+    }
 }
 
 /// What a node answered in a survey, and the certificate that it presented.
@@ -91,6 +119,8 @@ pub(crate) struct Opinion {
     pub name: String,
     pub serial: Serial,
     pub policy: Policy,
+    /// Whether the policy may lack revocations because the node has only just got its disk, or because
+    /// it is the witness and cannot prove them.
     pub is_blank: bool,
 }
 
@@ -229,6 +259,7 @@ impl Host {
             opinions.into_iter().for_each(|it| self.gossip.merge(it.policy));
             self.gossip.note_informed();
         } else if !self.contact.is_in_touch() {
+            self.contact.note_unconfirmed(opinions.into_iter().map(|it| it.name).collect());
             let needs_witness = asker.is_blank && !self.gossip.is_witness;
             let who =
                 if needs_witness { "neither the witness nor a majority" } else { "no third node" };

@@ -1,0 +1,20 @@
+# security-20: A revocation succeeded without a node that was named as stopped, although that node answered
+
+**Status:** Fixed.
+
+## How it showed
+b3 was cut off from its peers, and the operator could still reach it. `meridian status` showed it as `down`. `certs revoke --node a1 --stopped b3` printed
+b3's own answer, that it may have missed a revocation, and exited with 0. b3 would have gone on believing the thief.
+
+## Cause
+The command took the operator's word, although it had proof to the contrary.
+
+## Fix
+A node that has presented a valid certificate in the latest try is awaited, whatever `--stopped` says. One that presents a revoked certificate can still be named, or
+the thief of a machine could hold up every later revocation. A node that is paused or out of reach looks like one that is switched off, so there the operator's word stands.
+
+## Tests
+`revocation::a_node_that_answers_is_not_taken_for_stopped`. Without the fix the command exited with 0.
+
+## Cost
+The Rust client's `policies` has a new error type, which carries the serial number.
