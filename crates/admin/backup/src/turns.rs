@@ -54,7 +54,9 @@ impl Turns {
                     Err(error) if error.is::<config::Error>() => return Err(error),
                     Err(error) => errors.insert(node, error.to_string()),
                 };
-                self.responsive[node] &= asked_at.elapsed() < SILENT_AFTER;
+                // A node that is cut off accepts the request for a cut, and cannot forward it. So one
+                // that has come back must get its turn again, even if it could not help this time.
+                self.responsive[node] = asked_at.elapsed() < SILENT_AFTER;
             }
             if asks_all && started.elapsed() >= timeout {
                 bail!(errors.into_values().collect::<Vec<_>>().join("; "));
@@ -91,5 +93,15 @@ mod tests {
     #[test]
     fn the_nodes_that_seemed_silent_are_asked_before_a_backup_gives_up() {
         assert_eq!(asked(Duration::ZERO, 6), [3, 4, 5, 0, 1, 2]);
+    }
+
+    /// Nodes 0 and 1 served when the backup began, and have been cut off since. Node 2 has started.
+    #[test]
+    fn a_node_that_has_come_back_is_asked_for_the_next_cut() {
+        let mut turns = Turns::new([true, true, false].into(), 0);
+        let no_snapshot = |_| -> Result<()> { bail!("it has not reached the cut") };
+        turns.try_each(Duration::ZERO, Duration::ZERO, no_snapshot).unwrap_err();
+        turns.current = 2;
+        assert_eq!(turns.try_each(Duration::MAX, Duration::MAX, Ok).unwrap(), 2);
     }
 }
