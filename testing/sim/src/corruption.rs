@@ -52,6 +52,20 @@ impl World<'_> {
         process.memory = Memory::Corrupt;
     }
 
+    /// Flips a bit in a leader's next receipt, between its check and the log.
+    pub fn corrupt_checked_receipt(&mut self, node: NodeId, partition: PartitionId) {
+        say!(
+            self,
+            Events,
+            "CORRUPT the next checked receipt of p{} at {}",
+            partition.0,
+            name(node)
+        );
+        let process = self.machine_mut(node).process.as_mut().expect("it is running");
+        process.node.corrupt_checked_receipt(partition);
+        process.memory = Memory::Corrupt;
+    }
+
     /// Flips a bit in the epoch that a leader believes it has logged last.
     pub fn corrupt_proposed_epoch(&mut self, node: NodeId, partition: PartitionId, bit: u32) {
         say!(self, Events, "CORRUPT the proposed epoch of p{} at {}", partition.0, name(node));

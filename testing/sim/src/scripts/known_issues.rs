@@ -44,11 +44,23 @@ known_issues![
     nodes_note_a_true_time_although_all_clocks_are_ahead => "claims to have all from before",
     last_copies_have_different_damaged_entries => "partitions settle transfers",
     node_that_has_computed_a_wrong_balance_does_not_report_it => "b3 has reported a wrong balance",
+    receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart => "halts, because the",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
     reverted_voter_was_heard_of_only_by_a_node_that_cannot_reach_it => "without the committed entry",
     no_emptied_node_rejoins_a_led_partition_while_another_waits_for_its_volume => "has rejoined on its empty disk",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
 ];
+
+/// The followers store the entry, and nothing reads the receipt's messages until they replay it.
+fn receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart(world: &mut World) {
+    world.quiesce();
+    world.corrupt_checked_receipt(A1.id(), P0);
+    world.pay_until_settled(B2);
+    world.wait(300..=320);
+    world.restart(ALL);
+    world.resume();
+    world.expect_service();
+}
 
 /// The bit flips before the row's check value is computed. The node may halt or refuse, but any
 /// balance that it reports must be the true one.
