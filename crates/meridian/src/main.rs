@@ -16,6 +16,8 @@ mod report;
 mod revocation;
 mod runtime;
 
+use std::io::{self, IsTerminal};
+
 use clap::Parser;
 
 use crate::commands::Command;
@@ -60,6 +62,10 @@ fn main() {
         Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
             Report::failure("usage", error.to_string().trim_start_matches("error: ").trim_end())
                 .print_and_exit(true)
+        }
+        // This is the help or the version. Clap colours it for a terminal, but ignores write errors.
+        Err(text) if !text.use_stderr() && !io::stdout().is_terminal() => {
+            Report::new(&(), text.to_string()).print_and_exit(false)
         }
         Err(error) => error.exit(),
     }

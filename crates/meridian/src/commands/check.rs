@@ -8,7 +8,7 @@ use anyhow::{Context, bail};
 use checker::{Checker, Event, ReadError, Reader, Verdict};
 use serde::Serialize;
 
-use crate::report::Report;
+use crate::report::{Report, remark};
 
 const PROGRESS_EVERY: u64 = 10_000_000;
 
@@ -53,12 +53,12 @@ pub fn run(Args { file, export }: Args) -> anyhow::Result<Report> {
         }
         count += 1;
         if count % PROGRESS_EVERY == 0 {
-            eprintln!("read {} million events", count / 1_000_000);
+            remark(format!("read {} million events", count / 1_000_000));
         }
     }
     export.as_mut().map(Write::flush).transpose().context("cannot write the export")?;
 
-    eprintln!("checking {count} events");
+    remark(format!("checking {count} events"));
     let verdict = checker.verdict();
     let violations = verdict.violations();
     if violations == 0 && verdict.checked.attempts == verdict.checked.inconclusive {

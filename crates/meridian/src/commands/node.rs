@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use config::Site;
 
 use crate::arguments::ClusterArgs;
-use crate::report::Report;
+use crate::report::{Report, remark};
 
 /// Run one node of a site
 ///
@@ -108,7 +108,7 @@ fn run(name: Option<String>, as_witness: bool, common: Common) -> Result<Report>
         // After status 2, systemd would leave the node down.
         Err(error) if error.is::<server::StartAgain>() => {
             let message = format!("{error:#}");
-            eprintln!("error: {message}");
+            remark(format!("error: {message}"));
             let json = serde_json::json!({ "reason": "start_again", "message": message });
             Ok(Report::new(&json, "").answer(false))
         }

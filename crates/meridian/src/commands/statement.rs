@@ -1,5 +1,7 @@
 //! `meridian statement`
 
+use std::io::{self, Write};
+
 use api::{CSV_HEADER, StatementJson, csv_row};
 use client::{Client, ReadError};
 use ledger::{AccountId, Rest};
@@ -58,7 +60,12 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
         Rest::OpeningBalance(balance) => format!("Opening balance: {}", balance.0),
     };
     let text = if args.csv {
-        eprintln!("{ending}");
+        // Without this line, a statement that was cut short would pass for a whole one.
+        if let Err(error) = writeln!(io::stderr(), "{ending}")
+            && error.kind() != io::ErrorKind::BrokenPipe
+        {
+            anyhow::bail!("cannot write to stderr: {error}");
+        }
         CSV_HEADER.to_owned() + &statement.postings.iter().map(csv_row).collect::<String>()
     } else {
         table(&statement.postings) + &ending

@@ -80,6 +80,29 @@ fn a_command_fails_if_its_output_cannot_be_written() {
 }
 
 #[test]
+fn a_command_fails_if_its_stdout_is_read_only_and_so_does_the_help() {
+    let world = World::start();
+    for words in ["balance 1", "feed 7", "balance --help", "--version"] {
+        let read_only = File::open("/dev/null").unwrap();
+        let output = command(&world, words).stdout(read_only).output().unwrap();
+        assert_eq!(output.status.code(), Some(2), "{words}");
+        assert!(String::from_utf8(output.stderr).unwrap().contains("Bad file"), "{words}");
+    }
+}
+
+#[test]
+fn a_full_stderr_causes_no_panic() {
+    let world = World::start();
+    for (words, status) in
+        [("statement 1 --limit 3 --csv", 2), ("transfer --debit 1 --credit 2 --amount 5", 0)]
+    {
+        let full = File::options().write(true).open("/dev/full").unwrap();
+        let output = command(&world, words).stderr(full).output().unwrap();
+        assert_eq!(output.status.code(), Some(status), "{words}");
+    }
+}
+
+#[test]
 fn a_row_with_an_unclosed_quote_is_malformed_and_nothing_is_sent() {
     let world = World::start();
     for rest in [r#""1","2","50"#, r#"1,"2,500""#] {
