@@ -35,6 +35,8 @@ use crate::attempt_error::{AttemptError, silent};
 
 /// How many calls may wait to be written.
 const UNSENT_MAX: usize = 65_536;
+/// A full message of calls with cursors of this length is within a node's limit of 512 KiB.
+const SHORT_CURSOR_LEN_MAX: usize = 300;
 pub(crate) const REPLIES_BYTES_MAX: usize = 64 * 1024 * 1024;
 
 /// A node's address, and the certificate with which to call it.
@@ -247,23 +249,28 @@ struct Messages {
 
 impl Messages {
     /// Packs the queued calls into messages. Small calls share one message, which is sent first.
-    /// Each batch of transfers or of account openings gets its own message, and a ping is an empty message.
+    /// Each large call gets its own message, and a ping is an empty message.
     fn pack(&mut self) {
         let mut small = Vec::with_capacity(self.due.len());
         for outgoing in self.due.drain(..) {
             match outgoing {
                 Outgoing::Ping => self.packed.push_back(Vec::new()),
-                Outgoing::Call(call)
-                    if matches!(call.kind, Some(Kind::Openings(_) | Kind::Batch(_))) =>
-                {
-                    self.packed.push_back(vec![call]);
-                }
+                Outgoing::Call(call) if is_large(&call) => self.packed.push_back(vec![call]),
                 Outgoing::Call(call) => small.push(call),
             }
         }
         if !small.is_empty() {
             self.packed.push_front(small);
         }
+    }
+}
+
+fn is_large(call: &proto::Call) -> bool {
+    match &call.kind {
+        Some(Kind::Openings(_) | Kind::Batch(_)) => true,
+        Some(Kind::Feed(query)) => query.after.len() > SHORT_CURSOR_LEN_MAX,
+        Some(Kind::Statement(query)) => query.cursor.len() > SHORT_CURSOR_LEN_MAX,
+        _ => false,
     }
 }
 
@@ -341,5 +348,23 @@ fn decode(reply: Option<proto::reply::Kind>) -> Result<Reply, AttemptError> {
         other => wire::decode_reply(other).ok_or_else(|| {
             AttemptError("the node sent a reply that this version cannot read".into())
         }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// With many partitions, the cursors of 140 members would exceed a node's limit on a message.
+    #[test]
+    fn long_cursors_do_not_share_a_message() {
+        let feed = |len| {
+            let query = proto::FeedQuery { after: "x".repeat(len), ..Default::default() };
+            Outgoing::Call(proto::Call { tag: 0, kind: Some(Kind::Feed(query)) })
+        };
+        let (outgoing, due) = (mpsc::channel(1).1, [5_000, 5_000, 100, 100].map(feed).into());
+        let mut messages = Messages { outgoing, due, packed: VecDeque::new() };
+        messages.pack();
+        assert_eq!(messages.packed.iter().map(Vec::len).collect::<Vec<_>>(), [2, 1, 1]);
     }
 }

@@ -56,6 +56,9 @@ final class Link {
   static final int BATCH_MAX = 1_000;
   private static final int UNANSWERED_MAX = 16_384;
 
+  /** A full message of calls with cursors of this length is within a node's limit of 512 KiB. */
+  private static final int SHORT_CURSOR_LEN_MAX = 300;
+
   final String address;
   private final Dial dial;
   private final Supplier<Ledger> currentLedger;
@@ -189,8 +192,9 @@ final class Link {
       while (due.hasNext() && batch.getCallsCount() < BATCH_MAX) {
         var entry = due.next();
         batch.addCalls(entry.getValue().call().toBuilder().setTag(entry.getKey()));
-        // A batch of transfers fills a message, so that the message stays within the size limit.
-        boolean isFull = entry.getValue().call().hasBatch();
+        // A large call ends a message, so that the message stays within the size limit.
+        Wire.Call call = entry.getValue().call();
+        boolean isFull = call.hasBatch() || call.getFeed().getAfter().length() > SHORT_CURSOR_LEN_MAX;
         due.remove();
         if (isFull) {
           break;

@@ -115,6 +115,30 @@ class ClientTest {
     assertEquals(List.of(0, 0), callCounts());
   }
 
+  /** With many partitions, the cursors of 140 members would exceed a node's limit on a message. */
+  @Test
+  void longCursorsDoNotShareAMessage() throws Exception {
+    var loop = Executors.newSingleThreadScheduledExecutor();
+    var ledger = new Ledger(OLD);
+    Link.Dial dial = name -> InProcessChannelBuilder.forName(name).directExecutor().build();
+    var link = new Link("home", dial, () -> ledger, loop);
+    var query = Wire.FeedQuery.newBuilder().setAfter("x".repeat(5_000));
+    var call = Wire.Call.newBuilder().setFeed(query).build();
+    var attempts =
+        Stream.generate(() -> new CompletableFuture<Wire.Reply>())
+            .map(answer -> new Link.Attempt(call, ledger, answer, new CompletableFuture<>()))
+            .limit(140)
+            .toList();
+    try {
+      loop.submit(() -> attempts.forEach(link::send)).get();
+      attempts.forEach(attempt -> attempt.answer().join());
+      assertEquals(1, home.batchMax);
+    } finally {
+      loop.submit(() -> link.disconnect(RetryCause.CLOSED)).get();
+      loop.shutdownNow();
+    }
+  }
+
   /** It uses a socket, because a channel within the process has no limit. */
   @Test
   void aMessageOfRepliesMayExceedThe4MibThatGrpcAcceptsByDefault() throws IOException {
