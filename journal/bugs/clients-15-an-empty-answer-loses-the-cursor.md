@@ -16,3 +16,6 @@ The check uses `--slurp`, so that its filter always runs.
 
 ## Cost
 None.
+
+## Review
+A second engineer read the filter for an empty, a truncated and an erroneous body, and for an empty cursor, and found nothing.

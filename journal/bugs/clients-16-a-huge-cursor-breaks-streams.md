@@ -16,3 +16,6 @@ Both clients refuse a cursor of more than 10,000 characters with `invalid_cursor
 
 ## Cost
 None.
+
+## Review
+A second engineer found by reading that many cursors could still exceed the limit together: see clients-19.

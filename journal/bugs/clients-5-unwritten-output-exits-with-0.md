@@ -22,3 +22,6 @@ A transfer that has settled can exit with 2. Its help says to repeat it only wit
 ## Review
 A second engineer sent seven commands' output to `/dev/full`, and each exited with 2. `--help` and `--version` still exit with 0, and so does a command whose stdout was opened only for
 reading, because Rust's library hides that error. `statement --csv` panics, with the status 101, if stderr is full.
+
+Those three are now fixed. `a_command_fails_if_its_stdout_is_read_only_and_so_does_the_help` and `a_full_stderr_causes_no_panic` failed without that. `statement --csv` exits with 2 if it cannot say
+whether the statement is whole. `recover`, and `backup` when it warns, still panic if stderr is full.

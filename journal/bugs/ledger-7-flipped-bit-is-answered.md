@@ -16,7 +16,7 @@ A replica answers from its own second pass, and its digest is compared with the 
 Each row has a 64-bit check value, which is tested whenever the row is read or changed, or passed over in a search. A mismatch halts the node before it sends anything
 that came from the row. The value is not stored on disk.
 
-**What is left.** A bit that flips while a balance is being computed gets a check value that fits. The dedup window, most of the hash index, the messages and the
+**What is left.** A bit that flips while a balance is being computed gets a check value that fits. Most of the accounts' hash index, the messages and the
 replies have none. The replicas' comparison finds most of that, but only after the answer. More check values would narrow the gap, but no node can close it, because
 a reply can be corrupted after its last check. Only a client that asked two nodes could.
 
@@ -32,3 +32,8 @@ In the reproduction on processes, the node now halts without an answer to either
 ## Cost
 
 A row has 48 bytes in place of 40, which is 240 MB more at 30 million accounts, by calculation. No format changed. Speed was not measured.
+
+## Review
+A second engineer read every path that writes a row, which are an opening, a posting, a change, a funding, a checkpoint's load, a restore and the table's growth, and found none that
+leaves a stale check value. The dedup window now has check values too: see ledger-10. A flipped control byte in the accounts' index still makes an account seem unknown, by reading,
+and a transfer that is corrupted before it is logged is executed alike by every replica.

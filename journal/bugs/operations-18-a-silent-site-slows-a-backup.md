@@ -17,3 +17,6 @@ now takes 3.3 s. The command still waits once for every node's revocations. Six 
 
 ## Cost
 One round of status calls, which also goes to the site that `--site` leaves out. A site that goes silent during a backup still costs 3 s for each of its nodes.
+
+## Review
+A second engineer found by reading that the fix could make a backup fail beside a serving cluster: see operations-19. The snapshots and the records are still asked of every node before a backup gives up.

@@ -21,3 +21,6 @@ process can run any more. The tests also stop and kill their own children, so on
 
 ## Cost
 None.
+
+## Review
+A second engineer read the change, and found that a machine is still recorded before it runs, so the watchdog finds it without the shared group.

@@ -35,3 +35,5 @@ first heard now makes the named time too early, which only means more resending.
 
 `nodes_note_a_true_time_although_all_clocks_are_ahead` is expected to fail. Its nodes restart and see exactly what they would if that much time had passed, so no rule in them can pass it.
 If one of the clocks is then corrected, a running node takes it for one that has fallen behind, until a second is corrected.
+
+A third engineer read the new rule, and found no other case of too late a time. The case of one corrected clock is now in the README's known issues.

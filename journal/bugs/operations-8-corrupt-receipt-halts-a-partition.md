@@ -1,6 +1,6 @@
 # operations-8: One corrupt bit in a receipt, and then a power loss, halts a partition for good
 
-**Status:** Fixed.
+**Status:** Partly fixed. A bit that flips between the check and the log still halts the partition.
 
 ## How it showed
 
@@ -29,3 +29,7 @@ halted before it logged the receipt, and the ledger served after the power loss.
 ## Cost
 
 A leader decodes each entry and its receipts once more. Speed was not measured. No format changed.
+
+## Review
+A second engineer found by reading no sound receipt that the check refuses. The gap after the check is real: `receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart` failed
+9 of 12 runs, and is expected to fail. Closing it needs a checksum that the leader makes before its check, and that every voter tests before it stores the entry. That was not tried.
