@@ -12,7 +12,11 @@ The gateway expired the replies that wait for a ping before it gave up the overd
 It expires them afterwards.
 
 ## Tests
-The random run, seed 2005 at the time, failed without the fix and passed with it. There is no test of its own.
+The random run, seed 2005 at the time, failed without the fix and passed with it.
+`a_partial_reply_that_would_wait_for_a_ping_is_given_up_at_the_deadline` failed without the fix, with no reply.
 
 ## Cost
 None.
+
+## Review
+A second engineer added that test and ran it both ways. By reading, no other path holds a reply after the expiry in the same tick.

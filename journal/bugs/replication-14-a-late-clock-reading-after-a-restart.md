@@ -18,3 +18,6 @@ A report names its sender's incarnation, and an echo counts only for the incarna
 
 ## Cost
 The message with a node's progress is up to 20 bytes longer. Speed was not measured.
+
+## Review
+A second engineer took out the comparison of incarnations, and saw the test fail.
