@@ -2,7 +2,8 @@
 //!
 //! Each write ends with a whole manifest. So whatever becomes of earlier writes, the last one has the
 //! node's terms and votes, and says exactly which entries must be there. In Raft an index and a term
-//! identify an entry, so one that has been overwritten cannot pass for its replacement.
+//! identify an entry, so one that has been overwritten cannot pass for its replacement. Only a log that
+//! has been cleared can get another history's entries, so the manifest also says when that was.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -33,6 +34,8 @@ pub struct GroupManifest {
     pub state: Vec<u8>,
     /// If all have been compacted, this is an empty range at the index of the next.
     pub indexes: Range<u64>,
+    /// The number of the last write that dropped every entry.
+    pub cleared_in: u64,
     /// Where each term begins.
     terms: Vec<LogId>,
     /// See `StoredLog::lost_ends`. It is dropped once the log reaches that far again.
@@ -60,9 +63,10 @@ impl GroupManifest {
         self.id_at(self.indexes.end.checked_sub(1)?)
     }
 
-    pub fn apply(&mut self, write: GroupWrite) {
+    pub fn apply(&mut self, serial: u64, write: GroupWrite) {
         if write.clear {
             (self.indexes, self.terms) = Default::default();
+            self.cleared_in = serial;
         }
         for entry in &write.entries {
             if self.indexes.is_empty() || entry.index < self.indexes.start {

@@ -37,11 +37,11 @@ pub struct Salvage {
     dir: PathBuf,
     manifest: Manifest,
     node_state: Option<Record>,
-    entries: BTreeMap<(GroupId, LogId), Place>,
+    /// By group, position and the number of the write.
+    entries: BTreeMap<(GroupId, LogId, u64), Place>,
 }
 
 struct Place {
-    serial: u64,
     file: FileId,
     bytes: Range<usize>,
 }
@@ -61,9 +61,7 @@ impl Salvage {
                 last_write = last_write.max(serial);
                 match record.label {
                     Label::Entry { group, id, .. } => {
-                        if entries.get(&(group, id)).is_none_or(|it: &Place| it.serial < serial) {
-                            entries.insert((group, id), Place { serial, file, bytes });
-                        }
+                        entries.insert((group, id, serial), Place { file, bytes });
                     }
                     Label::NodeState => {
                         node_state = node_state.filter(|it| it.serial > serial).or(Some(record));
@@ -93,8 +91,19 @@ impl Salvage {
     /// Fills an empty log. It does not get the bootstrap mark.
     pub fn write_to(&self, log: &Log) -> io::Result<()> {
         let mut batch = LogBatch::default();
+        // Every group begins with all its entries lost, so that each manifest of the new log is true.
         for (&group, listed) in &self.manifest.groups {
-            let place = |index| self.entries.get(&(group, listed.id_at(index)?));
+            let mut empty = GroupManifest::default();
+            (empty.state, empty.lost_end) =
+                (listed.state.clone(), listed.lost_end.max(listed.last()));
+            log.manifest.lock().groups.insert(group, empty);
+        }
+        for (&group, listed) in &self.manifest.groups {
+            let place = |index| {
+                let id = listed.id_at(index)?;
+                let copies = (group, id, listed.cleared_in)..=(group, id, self.manifest.serial);
+                self.entries.range(copies).next_back().map(|(_, place)| place)
+            };
             let backwards = listed.indexes.clone().rev();
             let end = backwards.clone().find(|&it| place(it).is_some()).map_or(0, |it| it + 1);
             let gap = backwards.filter(|&index| index < end).find(|&index| place(index).is_none());
@@ -103,15 +112,10 @@ impl Salvage {
                 let (partition, had) = (group.0, &listed.indexes);
                 tracing::error!(partition, ?had, ?kept, "log entries are damaged");
             }
-            let lost_end = listed.lost_end.max(listed.last().filter(|last| last.index >= end));
-            let mut empty = GroupManifest::default();
-            (empty.state, empty.lost_end) = (listed.state.clone(), lost_end);
-            log.manifest.lock().groups.insert(group, empty);
-
             let mut places = kept.filter_map(place).peekable();
             while places.peek().is_some() {
                 let (mut entries, mut len) = (Vec::new(), 0);
-                while let Some(Place { file, bytes, .. }) = places.next_if(|_| len < WRITE_LEN) {
+                while let Some(Place { file, bytes }) = places.next_if(|_| len < WRITE_LEN) {
                     let mut record = vec![0; bytes.len()];
                     File::open(file.build_file_path(&self.dir))?
                         .read_exact_at(&mut record, bytes.start as u64)?;

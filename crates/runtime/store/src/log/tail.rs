@@ -3,7 +3,7 @@
 //! The engine cuts a file at the first batch that it cannot read. Each batch is synced before the
 //! next is written, so a crash can tear only the last. If an intact batch follows the cut, then the
 //! unreadable one had been synced, and cutting the file would silently drop writes that this node
-//! has acknowledged.
+//! has acknowledged. The manifest of a later write shows the same, even if the rest of its batch is damaged.
 //!
 //! The engine does not export its parser, so this module repeats its format, for the version that
 //! Cargo.toml pins:
@@ -13,6 +13,8 @@
 //! ```
 //! The signature is the file's sequence number. So the batches that a reused file still holds from
 //! its earlier use are not intact.
+
+use super::record::{Label, Record};
 
 const HEADER_LEN: usize = 16;
 /// Far above any real footer. It bounds the work for other bytes that happen to look like a header.
@@ -28,6 +30,20 @@ pub fn later_batch(tail: &[u8], signature: u32) -> Option<usize> {
     windows
         .find(|&(at, bytes)| may_be_header(bytes) && starts_with_batch(&tail[at..], signature))
         .map(|it| it.0)
+}
+
+/// The number of the write that stored the last record among these bytes.
+pub fn last_write(bytes: &[u8]) -> Option<u64> {
+    (0..bytes.len()).rev().find_map(|at| Record::decode(&bytes[at..])).map(|record| record.serial)
+}
+
+/// Where a manifest begins that was written after the unreadable write, which follows write number
+/// `last_read`. The search ends at the first record from a reused file's earlier use.
+pub fn later_manifest(tail: &[u8], last_read: u64) -> Option<usize> {
+    Record::all_in(tail)
+        .take_while(|(record, _)| record.serial > last_read)
+        .find(|(record, _)| record.label == Label::Manifest && record.serial > last_read + 1)
+        .map(|(_, place)| place.start)
 }
 
 pub fn starts_with_batch(bytes: &[u8], signature: u32) -> bool {

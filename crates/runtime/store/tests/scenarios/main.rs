@@ -14,4 +14,5 @@ mod log;
 mod machine;
 mod moving;
 mod offline;
+mod salvage;
 mod wire;
