@@ -29,20 +29,22 @@ impl Replica {
     /// Compares this log with the peers' statuses, and returns the peers that are of another history.
     pub fn compare_histories(&mut self, cluster: &ClusterView) -> NodeSet {
         let differs =
-            |node| cluster.status(node, self.group).is_some_and(|it| self.contradicts(it));
+            |node| cluster.status(node, self.group).is_some_and(|it| self.contradicts(cluster, it));
         let peers = self.group_config.data().without(self.me);
         self.diverged = peers.those(|node| !self.holds_lost_commits() && differs(node));
         self.diverged
     }
 
-    fn contradicts(&self, status: &ReplicaStatus) -> bool {
+    fn contradicts(&self, cluster: &ClusterView, status: &ReplicaStatus) -> bool {
         let (history, theirs) = (self.log().history(), status.committed);
         // What a leader has committed in its own term is in the log of every later leader.
         let is_later =
             status.leads && theirs.term == status.term && self.log().last().term > theirs.term;
         let lacks_a_commit = (theirs.index <= self.committed_here() || is_later)
             && history.term_at(theirs.index).is_some_and(|term| term != theirs.term);
+        let (own, recovered_in) = (self.committed_position(), cluster.topology().recovered_in());
         lacks_a_commit
+            || status.stranded_marks.is_some_and(|it| it.contradict(history, own, recovered_in))
             || history.differs_in(theirs.term, status.committed_fingerprint)
             || history.differs_in(status.last.term, status.last_fingerprint)
     }

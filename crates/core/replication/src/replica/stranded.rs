@@ -13,15 +13,25 @@
 //! If no peer has such a checkpoint, the replica needs a leader to fill the gap. It then rejoins as
 //! one with an old disk does, and gives the entries up.
 //!
+//! The entries may be of another history than the peers': see `lost_commits`. A stranded log has no
+//! fingerprints to show that, so every write stores two, as [`Marks`]. The peers compare
+//! them with their logs. If a checkpoint arrives first and contradicts them, the entries stay on the
+//! disk and the node withdraws.
+//!
 //! Invariant: stranded entries are given up only once restart recovery has shown that another
 //! replica has every committed one.
+
+use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use crate::cluster_view::ClusterView;
 use crate::codec::encode;
 use crate::disk::{Entry, StoredGroup};
+use crate::log::Log;
 use crate::log::config::Applied;
+use crate::log::history::{Fingerprint, History};
 use crate::log_id::LogId;
+use crate::replica_status::ReplicaStatus;
 
 pub struct Stranded {
     /// There is at least one.
@@ -45,22 +55,59 @@ impl Stranded {
     }
 }
 
+/// A log's last commit and last entry, each with the fingerprint of its term.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Marks([(LogId, Fingerprint); 2]);
+
+impl Marks {
+    pub fn of(log: &Log, committed: u64) -> Self {
+        let mark = |id: LogId| Some((id, log.history().fingerprint(id.term)?));
+        Self(
+            [log.position(committed), Some(log.last())]
+                .map(|it| it.and_then(mark).unwrap_or_default()),
+        )
+    }
+
+    fn committed(self) -> LogId {
+        self.0[0].0
+    }
+
+    /// Whether a log that is committed through `theirs` has replaced the marked commit, or got one of the
+    /// marked terms from another leader. A disaster recovery in term `recovered_in` excuses earlier marks,
+    /// because it may have given their entries up.
+    pub fn contradict(&self, history: &History, theirs: LogId, recovered_in: u64) -> bool {
+        let [(committed, _), (last, _)] = self.0;
+        let is_replaced = if committed.index <= theirs.index {
+            history.term_at(committed.index).is_some_and(|term| term != committed.term)
+        } else {
+            committed.term < theirs.term
+        };
+        let differs = |&(id, fingerprint): &(LogId, _)| history.differs_in(id.term, fingerprint);
+        last.term >= recovered_in && (is_replaced || self.0.iter().any(differs))
+    }
+}
+
 impl Replica {
     /// Whether the replica must stay in restart recovery, because a checkpoint may yet close its gap.
     ///
     /// It also waits for a peer to rejoin first. Replicas that have given up their entries look like
-    /// old disks, and a quorum of those would keep all the others from rejoining.
+    /// old disks, and a quorum of those would keep all the others from rejoining. That peer's log must
+    /// reach this one's last commit, or these entries are the only record of it.
     pub(super) fn keeps_stranded_log(&self, cluster: &ClusterView) -> bool {
+        let committed = self.storage.kept_marks.unwrap_or_default().committed();
+        let has_it_all =
+            |status: &ReplicaStatus| status.reaches_floor && status.durable >= committed;
         self.storage.stranded.as_ref().is_some_and(|stranded| {
             self.is_fetching()
                 || self.has_untried_source(cluster, stranded.needs())
-                || !cluster.data_statuses(self.group).any(|(_, status)| status.reaches_floor)
+                || !cluster.data_statuses(self.group).any(|(_, status)| has_it_all(status))
         })
     }
 
     /// Call it when the replica has rejoined. The next write clears the log.
     pub(super) fn give_up_stranded_log(&mut self) {
         if self.storage.stranded.take().is_some() {
+            self.storage.kept_marks = None;
             tracing::warn!(
                 group = self.group.0,
                 "no peer has supplied a checkpoint that this log continues; catching up from the leader"

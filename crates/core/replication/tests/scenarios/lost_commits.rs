@@ -250,20 +250,67 @@ fn last_entries_of_all(world: &mut World) -> Vec<Vec<Option<Entry>>> {
     ALL.iter().map(|&node| last_entries(&world.machine(node).disk)).collect()
 }
 
+#[test]
+fn a_node_with_lost_commits_keeps_them_although_its_checkpoints_are_damaged() {
+    let mut world = resume_without_the_last_commits();
+    grow_the_logs(&mut world, 2);
+    let disk = &mut world.machine(3).disk;
+    assert!(disk.logs.values().all(|(_, entries)| entries[0].index > 2), "there is no gap");
+    disk.checkpoints.clear();
+    assert_a3_keeps_its_disk_and_is_named(&mut world);
+}
+
+fn let_the_other_history_grow(restarts: u32, millis: u32) -> World {
+    let mut world = resume_without_the_commits_after_elections(restarts);
+    world.proposing = true;
+    world.run(millis * MS);
+    world.proposing = false;
+    world
+}
+
+/// a3's checkpoints are damaged. The others have none that reaches its entries, one that they seem to
+/// continue, or one beyond them.
+#[test]
+fn lost_commits_that_follow_a_gap_are_kept_and_named() {
+    for (restarts, millis) in [(0, 0), (1, 0), (1, 200), (2, 200), (2, 2_000)] {
+        let mut world = let_the_other_history_grow(restarts, millis);
+        world.machine(3).disk.checkpoints.clear();
+        for _ in 0..2 {
+            assert_a3_keeps_its_disk_and_is_named(&mut world);
+            world.kill(&[3]);
+        }
+    }
+}
+
+/// To the others, a3's log looks like a longer one of their own history.
+#[test]
+fn lost_commits_of_a_later_term_that_follow_a_gap_are_not_given_up_for_a_shorter_log() {
+    let mut world = let_the_other_history_grow(2, 0);
+    world.machine(3).disk.checkpoints.clear();
+    let before = last_entries(&world.machine(3).disk);
+    world.start(&[3]);
+    world.run(SECOND);
+    assert!(last_entries(&world.machine(3).disk) == before, "a3 has lost its log");
+    world.kill(&[3]);
+    grow_the_logs(&mut world, 1);
+    assert_a3_keeps_its_disk_and_is_named(&mut world);
+}
+
+/// The checkpoints were fetched before any peer had compared its log with a3's.
+#[test]
+fn lost_commits_are_not_joined_to_a_checkpoint_of_the_other_history() {
+    for (restarts, millis) in [(0, 200), (1, 200), (2, 200), (1, 2_000)] {
+        let mut world = let_the_other_history_grow(restarts, millis);
+        world.machine(3).disk.checkpoints = world.machine(1).disk.checkpoints.clone();
+        for _ in 0..2 {
+            assert_a3_keeps_its_disk_and_is_named(&mut world);
+            world.kill(&[3]);
+        }
+    }
+}
+
 mod known_issues {
     use super::*;
-
-    /// a3 cannot compare entries that it cannot use, and fetches the other history's checkpoint.
-    #[test]
-    #[should_panic(expected = "a3 has lost its log")]
-    fn a_node_with_lost_commits_keeps_them_although_its_checkpoints_are_damaged() {
-        let mut world = resume_without_the_last_commits();
-        grow_the_logs(&mut world, 2);
-        let disk = &mut world.machine(3).disk;
-        assert!(disk.logs.values().all(|(_, entries)| entries[0].index > 2), "there is no gap");
-        disk.checkpoints.clear();
-        assert_a3_keeps_its_disk_and_is_named(&mut world);
-    }
 
     /// a3's disk would be the same if the leader had sent it the entry and nobody else had stored it.
     #[test]
