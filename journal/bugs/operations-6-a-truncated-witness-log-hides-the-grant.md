@@ -24,3 +24,6 @@ The reproduction warns that site A held the grant, and names the witness.
 ## Cost
 One more fsync on each node whenever the grant, the witness's claim or the topology changes, so a failover waits for it too. It was not measured. An older copy of the whole
 directory still looks intact, as it does for any node.
+
+## Review
+A second engineer cut short, deleted and overwrote the log's files at random, and the grant never went back while `node-state` was intact, unless the whole log was set aside and so counted as lost.

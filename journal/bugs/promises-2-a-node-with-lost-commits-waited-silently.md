@@ -18,7 +18,7 @@ Nodes of different histories ignore each other. One that sees the other history 
 It stays up, because a node that had halted would show only as `down`. It also keeps the log of a replica that was moved to another machine while it was away.
 
 The comparison has limits. A checkpoint keeps 8,000 terms, so a node that has missed more leaders than that in every partition is not compared.
-Entries that the node does not know to be committed look like any deposed leader's, and are replaced unless their term was used twice. A log with a gap before it is not compared.
+Entries that the node does not know to be committed look like any deposed leader's, and are replaced unless their term was used twice. A log with a gap before it is compared [by two stored fingerprints](storage-16-a-stranded-log-joins-another-history.md).
 
 ## Tests
 In the scenarios of `lost_commits.rs`:

@@ -17,3 +17,6 @@ write during that repair still stops the node.
 
 ## Cost
 An error that would have passed can cause one needless repair of 256 KiB.
+
+## Review
+A second engineer read the change, and found no fault in it. Nothing was run.

@@ -1,0 +1,25 @@
+# storage-16: A node with lost commits and a damaged checkpoint gave them up, or joined them to the other history
+
+**Status:** Fixed.
+
+## How it showed
+In a scenario, a3 returned with commits that the others had lost, and without its checkpoints. It fetched theirs and continued them with its own entries, even where the term then went
+down. If they had none that reached its entries, it deleted those. The status said only `a3 to catch up`.
+
+## Cause
+The [fingerprints](promises-2-a-node-with-lost-commits-waited-silently.md) of a log's terms begin in its checkpoint, so a [stranded log](storage-4-one-flipped-bit-discards-every-log.md) had none to compare.
+
+## Fix
+Every write stores the position and fingerprint of the last commit and of the last entry. A stranded replica reports them, and its peers compare them with their logs. A checkpoint may
+arrive first, so a start compares them with that too, and withdraws if they differ. A node that has withdrawn fetches nothing.
+
+The first attempt compared only the checkpoint, and missed the case in which there is none to fetch. If the lost commits also have the later term, no peer can tell until its own log
+passes them. So stranded entries are now kept until a peer's log reaches their last commit. Until then the status does not name the node as holding lost commits.
+
+## Tests
+In the scenarios of `lost_commits.rs`, these three failed without the fix: `lost_commits_that_follow_a_gap_are_kept_and_named`, `lost_commits_are_not_joined_to_a_checkpoint_of_the_other_history` and
+`lost_commits_of_a_later_term_that_follow_a_gap_are_not_given_up_for_a_shorter_log`. It was not run on real processes.
+
+## Cost
+About 30 bytes for each group in each write, and one more field in a replica's status. Speed was not measured. A stranded node of the history that goes on also withdraws if it
+happens to fetch the other one's checkpoint, and must then be emptied.
