@@ -22,4 +22,4 @@ line. Otherwise it refuses, as it does if `superseded` is damaged. A recovery re
 The three files' format changed, under the data directory's format 14. `recovery` is now JSON only in its first line.
 
 ## Review
-A second engineer found no way, by reading, to mend a sealed or a foreign identity. Nothing mends a damaged `recovery` file, so the next recovery refuses that survivor although its log is intact.
+A second engineer found no way, by reading, to mend a sealed or a foreign identity. Nothing mends a damaged `recovery` file, so the next recovery refuses that survivor although its log is intact. The documents now say when to delete it.

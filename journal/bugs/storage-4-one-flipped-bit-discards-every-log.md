@@ -44,5 +44,5 @@ The salvage came after this review. A second engineer read the rule for giving u
 and found no way to lose a commit. Those cases were not run. A stranded replica did get an empty fallback, which a test showed: see operations-10.
 
 Another engineer then ran the salvage against a model, with random writes and damage. That found [storage-14](storage-14-a-salvage-splices-two-logs.md) and [storage-15](storage-15-one-sector-costs-two-writes.md),
-and reading found [storage-16](storage-16-a-stranded-log-joins-another-history.md). On a real node, `testing/faultdisk/test_salvage.py` cut the power at every write, fsync and rename of a salvage, and failed every
+and reading found [storage-16](storage-16-a-stranded-log-joins-another-history.md) and [storage-17](storage-17-damaged-ends-stop-the-ledger.md). On a real node, `testing/faultdisk/test_salvage.py` cut the power at every write, fsync and rename of a salvage, and failed every
 file operation in turn: no entry was lost. The simulator's `DamagedEnd` stands for damage that a later write follows. In the very last write the store stores no end, and the disk looks like an old one.

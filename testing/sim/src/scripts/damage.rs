@@ -22,6 +22,7 @@ scripts![
     two_voters_with_damaged_entries_catch_up_from_the_third,
     last_copies_are_both_at_a_damaged_end,
     last_copy_is_beside_a_damaged_end,
+    two_voters_with_damaged_ends_catch_up_from_the_third,
     recovery_warns_although_the_witness_lost_a_grant_that_it_had_not_noted,
 ];
 
@@ -141,6 +142,19 @@ fn last_copy_is_beside_a_damaged_end(world: &mut World) {
     settle_on_two_voters_and_lose_power(world);
     let index = world.disk(A3).last_index(group(P0)) + 1;
     world.swap_disk(A1.id(), DamagedEnd(P0, index));
+    world.start(A | W);
+    world.expect_service();
+}
+
+/// a3 has every entry that a1 and a2 have lost, and remembers that they had committed them.
+fn two_voters_with_damaged_ends_catch_up_from_the_third(world: &mut World) {
+    log_without_checkpoints(world);
+    super::degraded::lose_site_b(world);
+    world.pay_until_settled(A1);
+    world.quiesce_among_the_running();
+    world.kill(ALL);
+    let index = world.disk(A3).last_index(group(P0));
+    (A1 | A2).iter().for_each(|node| world.swap_disk(node, DamagedEnd(P0, index)));
     world.start(A | W);
     world.expect_service();
 }
