@@ -1,6 +1,6 @@
 # promises-2: A node that held commits which the others had lost waited silently
 
-**Status:** Partly fixed. The comparison has four limits, each with a test that is expected to fail.
+**Status:** Partly fixed. The comparison has three limits, each with a test that is expected to fail.
 
 ## How it showed
 After [replication-1](replication-1-power-loss-without-one-machine.md) had lost a transfer, the machine that still had it returned. The status said `a1 to catch up` for ever.
@@ -38,7 +38,6 @@ A second engineer found no false alarm, by reading or by running. The simulator 
 By reading, the witness's word on histories is dropped before anything uses it. The review found [replication-10](replication-10-a-lost-history-raised-the-epoch.md) and
 [replication-12](replication-12-each-entry-copied-the-list-of-terms.md), and showed the limits with these tests:
 
-- `a_node_with_lost_commits_keeps_them_although_its_checkpoints_are_damaged`. Its log has a gap, so it takes the other history's checkpoint. No fix was tried.
 - `a_node_keeps_a_lost_commit_that_it_does_not_know_to_be_committed`. Its disk would be the same if only it had stored the entry, which Raft must then replace.
 - `a_lost_history_is_recognised_after_any_number_of_leaders`, on the recovery's comparison.
 - `a_node_with_lost_commits_is_named_although_the_leader_was_reverted_with_its_memory`. One incarnation then writes both histories, so their fingerprints are equal.
