@@ -37,3 +37,5 @@ first heard now makes the named time too early, which only means more resending.
 If one of the clocks is then corrected, a running node takes it for one that has fallen behind, until a second is corrected.
 
 A third engineer read the new rule, and found no other case of too late a time. The case of one corrected clock is now in the README's known issues.
+
+`node_notes_a_true_time_although_it_hears_only_one_other_clock` is expected to fail too. That case has a fix left to try, because right clocks exist: a peer could pass on the earliest that it hears.

@@ -142,7 +142,9 @@ impl World<'_> {
         };
         check!(
             !self.invariants.references().iter().zip(lasts).all(had_it),
-            "a recovery would drop epoch {dropped}, which the logs had committed by {lasts:?}"
+            "a recovery from {:?} would say {:?}, and drop epoch {dropped}, which the logs had committed by {lasts:?}",
+            plan.survivors.keys(),
+            plan.risk
         );
     }
 

@@ -15,7 +15,10 @@ use super::log_cuts::{
     log_an_entry_that_only_site_b_gets,
 };
 use super::lost_copies::mount_volumes_after_a_wait;
-use super::recoveries::{expect_true_notes, put_clocks_ahead};
+use super::recoveries::{
+    expect_no_late_note_from_b3, expect_true_notes, put_clocks_ahead,
+    start_b3_beside_a_clock_that_is_ahead_too,
+};
 use crate::failure::check;
 use crate::faults::BadDisk;
 use crate::invariants::group;
@@ -42,6 +45,7 @@ known_issues![
     recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
     recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down => "has paid a declined transfer",
     nodes_note_a_true_time_although_all_clocks_are_ahead => "claims to have all from before",
+    node_notes_a_true_time_although_it_hears_only_one_other_clock => "claims to have all from before",
     last_copies_have_different_damaged_entries => "partitions settle transfers",
     node_that_has_computed_a_wrong_balance_does_not_report_it => "b3 has reported a wrong balance",
     receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart => "halts, because the",
@@ -102,6 +106,12 @@ fn nodes_note_a_true_time_although_all_clocks_are_ahead(world: &mut World) {
     put_clocks_ahead(world, ALL);
     world.restart(ALL);
     expect_true_notes(world, B2);
+}
+
+/// The leaders move to b2, so b3 catches up although it reaches nobody else.
+fn node_notes_a_true_time_although_it_hears_only_one_other_clock(world: &mut World) {
+    start_b3_beside_a_clock_that_is_ahead_too(world);
+    expect_no_late_note_from_b3(world);
 }
 
 /// a3 has the entries that a1 and a2 have lost, and they have the later ones. Only a checkpoint can close
