@@ -13,11 +13,13 @@ grows with the average fsync time, which the stall had raised by a sixteenth of 
 ## Fix
 A replica that could not commit while a disk was hung waits three heartbeats before it campaigns. One stall that is over counts as at most 250 ms in the average.
 
-The nodes' disks count as hung a few milliseconds apart, so the witness may still issue a needless grant. If that site then dies, the cluster waits for it. That happened
-in 1 of 60 runs in which site A died during the stall.
+The needless grant that such a stall could cause is [liveness-13](liveness-13-a-shared-stall-caused-a-grant.md).
 
 ## Tests
 `stall_of_every_disk_is_no_longer_for_the_members` requires an answer within 400 ms of each of four stalls. It failed in 4 of 18 runs without the fix. A simulated fsync now reports the time for which it hung.
 
 ## Cost
 An election that follows a hung disk may begin 30 ms later. The reported fsync time understates a single stall once it is over.
+
+## Review
+A second engineer stalled the disks a few milliseconds apart, and found the needless grant in most runs. The script passed 12 of 12 runs after that fix too. The change to the simulated fsync was read, and is right.

@@ -20,3 +20,6 @@ Each of the two scripts failed in 8 of 8 runs without its fix. The unit test was
 
 ## Cost
 Two flags in each replica's status, within protocol version 12.
+
+## Review
+A second engineer read the three changes, and found nothing. Leadership cannot bounce between two nodes that both lack a second clock.

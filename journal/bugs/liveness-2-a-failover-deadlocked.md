@@ -33,3 +33,6 @@ Two new messages, within protocol version 12. A failover that needs the pull tak
 
 ## Review
 A second engineer read the rule by which a candidate takes appends, and found no further deadlock. Nothing was run beyond the existing scripts and fresh random seeds. The pull came later.
+
+A third engineer read the pull, and found no way for it to replace a committed entry, to pass the vote floor, or to take entries from the witness, from a node that has not rejoined, or from another history.
+That was by reading only. A pulled entry of the current term does count towards a learnt commit once it is fsynced, as an appended one would.

@@ -1,6 +1,6 @@
 # liveness-4: A site whose fsyncs took just under a second stopped answers for seconds at a time
 
-**Status:** Fixed.
+**Status:** Partly fixed. The bug remains if a voter of the other site is drained, or its fsyncs take over 125 ms.
 
 ## How it showed
 With every fsync of site B at 900 ms, the review saw 9 to 12 s without one answered read, while the status said `normal` or `unavailable`. `meridian evict b` cured it.
@@ -21,4 +21,9 @@ Whether a short stall of all disks becomes a long one is [liveness-11](liveness-
 - `very_slow_disks_cause_no_grant_unless_it_helps` slows one disk, and then all.
 
 ## Cost
-While a site is that slow, transfers are saved in one site only, with no operator's decision. A heartbeat has one more field, within protocol version 12. Speed was not measured.
+While a site is that slow, transfers are saved in one site only, with no operator's decision, and the cluster waits if that site then dies. A heartbeat has one more field, within protocol version 12. Speed was not measured.
+
+## Review
+A second engineer ran the simulator with disks that flap, with drains and with six machines. Flapping did no harm in 6 runs. With site B at 900 ms, some reads went unanswered in 3 of 3 runs each if site A's
+fsyncs took 200 ms, if only a2's did, if a1 and a2 or all of site A were drained, and with six machines if a1 was. `site_has_very_slow_disks_while_the_other_is_not_fast` is expected to fail.
+`very_slow_disks_cause_no_grant_unless_it_helps` failed in 4 of 4 runs without the rule that the other site must be fast.

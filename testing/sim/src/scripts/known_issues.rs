@@ -19,6 +19,8 @@ use super::recoveries::{
     expect_no_late_note_from_b3, expect_true_notes, put_clocks_ahead,
     start_b3_beside_a_clock_that_is_ahead_too,
 };
+use super::slowness::{expect_every_read_to_be_answered, slow_disks};
+use crate::clock::ms;
 use crate::failure::check;
 use crate::faults::BadDisk;
 use crate::invariants::group;
@@ -46,6 +48,7 @@ known_issues![
     recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down => "has paid a declined transfer",
     nodes_note_a_true_time_although_all_clocks_are_ahead => "claims to have all from before",
     node_notes_a_true_time_although_it_hears_only_one_other_clock => "claims to have all from before",
+    site_has_very_slow_disks_while_the_other_is_not_fast => "reads were not answered",
     last_copies_have_different_damaged_entries => "partitions settle transfers",
     node_that_has_computed_a_wrong_balance_does_not_report_it => "b3 has reported a wrong balance",
     receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart => "halts, because the",
@@ -64,6 +67,14 @@ fn receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart(world: &mut
     world.restart(ALL);
     world.resume();
     world.expect_service();
+}
+
+/// Site A alone could answer every read, but its disks are not fast enough for it to be given the grant.
+fn site_has_very_slow_disks_while_the_other_is_not_fast(world: &mut World) {
+    slow_disks(world, A, ms(200));
+    slow_disks(world, B, ms(900));
+    world.wait(3000..=3100);
+    expect_every_read_to_be_answered(world, A3);
 }
 
 /// The bit flips before the row's check value is computed. The node may halt or refuse, but any

@@ -20,6 +20,8 @@ scripts![
     site_with_very_slow_disks_votes_again_only_once_they_are_repaired,
     very_slow_disks_cause_no_grant_unless_it_helps,
     stall_of_every_disk_is_no_longer_for_the_members,
+    stall_of_every_disk_causes_no_grant,
+    site_dies_during_a_stall_of_every_disk,
     disk_that_is_short_of_reads_is_reported,
     leadership_leaves_a_node_that_hears_no_second_clock,
 ];
@@ -85,7 +87,7 @@ fn site_with_very_slow_disks_only_slows_the_answers(world: &mut World) {
     expect_every_read_to_be_answered(world, A1);
 }
 
-fn expect_every_read_to_be_answered(world: &mut World, gateway: Nodes) {
+pub(super) fn expect_every_read_to_be_answered(world: &mut World, gateway: Nodes) {
     let mut reads = Vec::new();
     for _ in 0..20 {
         reads.push(world.read(gateway));
@@ -142,6 +144,32 @@ fn stall_of_every_disk_is_no_longer_for_the_members(world: &mut World) {
     world.expect_service();
 }
 
+/// The disks stall and resume a little apart.
+fn stall_every_disk(world: &mut World, span: Duration) {
+    for node in (DATA & world.setup.nodes).iter() {
+        let late = world.rng.up_to(ms(50));
+        world.hang_disk(node, span + late);
+        world.wait(0..=5);
+    }
+}
+
+fn stall_of_every_disk_causes_no_grant(world: &mut World) {
+    stall_every_disk(world, ms(1500));
+    world.run(ms(2000));
+    check!(world.grant(W).number == 0, "a stall of every disk has caused a grant");
+    world.expect_service();
+}
+
+/// If the site had been given the grant when the disks began to count as hung, the other would wait for it.
+fn site_dies_during_a_stall_of_every_disk(world: &mut World) {
+    stall_every_disk(world, ms(1500));
+    world.run(ms(1200));
+    let site = if world.holder() == Some(Site::B) { B } else { A };
+    world.kill(site);
+    world.run(ms(400));
+    world.expect_service_at(DATA - site);
+}
+
 fn disk_that_is_short_of_reads_is_reported(world: &mut World) {
     world.overload_disk(B3.id(), 100);
     let reports = |world: &World| {
@@ -172,7 +200,7 @@ fn leadership_leaves_a_node_that_hears_no_second_clock(world: &mut World) {
     world.resume();
 }
 
-fn slow_disks(world: &mut World, nodes: Nodes, sync: Duration) {
+pub(super) fn slow_disks(world: &mut World, nodes: Nodes, sync: Duration) {
     for node in (nodes & world.setup.nodes).iter() {
         world.slow_disk(node, sync);
         world.machine_mut(node).disk.is_steady = true;

@@ -9,12 +9,25 @@ use super::ClusterView;
 use crate::packet::DiskSpeed;
 use crate::topology::drain::DrainState;
 use crate::topology::voters::NodeSet;
-use crate::topology::{GroupId, Site};
+use crate::topology::{GroupId, Location, Site};
 
 impl ClusterView {
     /// The data nodes among these whose disks are very slow.
     pub fn very_slow(&self, nodes: NodeSet) -> NodeSet {
         nodes.without(self.witness()).those(|node| self.disk_of(node).speed == DiskSpeed::VerySlow)
+    }
+
+    /// Whether disks have stalled in both sites. Disks that stall together count as hung a moment
+    /// apart, and resume so too, and in that moment one site looks better than the other.
+    pub fn is_stall_shared(&self) -> bool {
+        let disks = |site| {
+            let nodes = self.topology.at(Location::Site(site)) & self.peers.alive();
+            nodes.iter().map(|node| self.disk_of(node))
+        };
+        Site::BOTH.into_iter().any(|site| {
+            disks(site).any(|disk| disk.hung)
+                && disks(site.other()).any(|disk| disk.is_nearly_hung && !disk.hung)
+        })
     }
 
     /// The site whose very slow disks hold up some group's commits, if the other site's voters are

@@ -62,6 +62,7 @@ pub fn decide(cluster: &ClusterView, flapping: bool) -> Grant {
         very_slow: cluster.very_slow_site(),
         sites: cluster.sites_by_preference(),
         flapping,
+        shared_stall: cluster.is_stall_shared(),
     };
     next_grant(grant, &evidence)
 }
@@ -83,6 +84,8 @@ struct Evidence<'a> {
     /// Both sites, in order of preference.
     sites: [Site; 2],
     flapping: bool,
+    /// Whether both sites' disks seem to be in one stall, which no grant would shorten.
+    shared_stall: bool,
 }
 
 /// The grant's transitions. Nobody asks for a grant. The witness issues one when some group cannot
@@ -114,7 +117,7 @@ fn next_grant(mut grant: Grant, evidence: &Evidence) -> Grant {
     let helps = |next: &Grant| match grant.holder() {
         // A group that has logged its closing needs a new grant to commit alone again.
         Some(holder) => holder == next.site && working(*next) > working_now,
-        None => working(*next) == groups,
+        None => working(*next) == groups && !evidence.shared_stall,
     };
     evidence.sites.map(|site| next(site, flaps)).into_iter().find(helps).unwrap_or(grant)
 }
@@ -206,6 +209,7 @@ mod tests {
                 very_slow: None,
                 sites: Site::BOTH,
                 flapping: false,
+                shared_stall: false,
             };
             assert_eq!(next_grant(grant, &evidence), expected, "{case}");
         }
