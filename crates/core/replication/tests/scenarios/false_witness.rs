@@ -188,3 +188,64 @@ fn no_time_in_a_heartbeat_stops_a_node() {
     assert!(world.serves());
     assert!(world.node(1).overview().nodes[6].disk_sync < Some(3600 * SECOND));
 }
+
+#[track_caller]
+fn assert_no_data_node_has_stopped(world: &mut World) {
+    assert!([SITE_A, SITE_B].concat().iter().all(|&node| world.node(node).displaced().is_none()));
+}
+
+/// It says that every node has been outbid, and has given answers that it cannot remember. The data
+/// nodes pass those answers on to each other.
+#[test]
+fn the_witness_cannot_stop_a_node_by_calling_it_a_clone_or_reverted() {
+    let mut world = world();
+    world.forge(|from, _, packet| {
+        if from == 7 {
+            (1..=6).for_each(|node| packet.make_greatest_claim(NodeId(node)));
+        }
+    });
+    world.run(200 * MS);
+    assert!(world.serves());
+    world.forge(|from, _, packet| {
+        if let (7, Body::Heartbeat(heartbeat)) = (from, packet.body_mut()) {
+            heartbeat.answered = [Duration::MAX; 7].into();
+            heartbeat.answers.iter_mut().for_each(|answer| answer.stamp = Duration::MAX);
+        }
+    });
+    world.run(200 * MS);
+    assert!(world.serves());
+    world.kill(&[3]);
+    world.start(&[3]);
+    world.run(SECOND);
+    assert!(world.node(1).is_listening(NodeId(3), GROUP));
+    assert_no_data_node_has_stopped(&mut world);
+}
+
+/// A data node ignores a peer's Raft messages until it has seen the claims that the peer knew.
+#[test]
+fn the_witness_cannot_stop_the_ledger_with_ever_new_claims() {
+    let mut world = world();
+    let captured = std::rc::Rc::new(std::cell::Cell::new(None));
+    let seen = captured.clone();
+    world.forge(move |from, _, packet| {
+        if from == 7 && packet.kind() == PacketKind::Heartbeat {
+            seen.set(Some(packet.clone()));
+        }
+    });
+    world.run(100 * MS);
+    world.kill(WITNESS);
+    world.run(500 * MS);
+    let (mut packet, before) = (captured.take().unwrap(), world.history_lengths());
+    for incarnation in 1000..1800 {
+        if let Body::Heartbeat(it) = packet.body_mut() {
+            it.claims.set(NodeId(7), it.claims.of(NodeId(7)).outbid_by(incarnation));
+        }
+        let now = world.now;
+        (1..=6).for_each(|node| world.node(node).receive(now, NodeId(7), packet.clone()));
+        world.run(MS / 4);
+    }
+    let commits = world.history_lengths().into_iter().zip(before).map(|(now, then)| now - then);
+    let commits: Vec<_> = commits.collect();
+    assert!(commits.iter().all(|&count| count >= 25), "of 50 entries each: {commits:?}");
+    assert_no_data_node_has_stopped(&mut world);
+}
