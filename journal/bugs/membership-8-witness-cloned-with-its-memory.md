@@ -23,3 +23,6 @@ A witness that waited after any pause would break that promise, and a pause has 
 
 ## Cost
 See replication-5.
+
+## Review
+A second engineer read how answers are passed on, and found no way for a restart or a replacement to make the witness begin again needlessly.

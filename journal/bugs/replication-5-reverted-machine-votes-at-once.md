@@ -42,3 +42,6 @@ A heartbeat has about 22 more bytes for each node. Speed was not measured.
 ## Review
 By reading, ordinary restarts, replacements and empty disks cannot make a node believe that it was reverted, and the witness's word stops no data node. In the
 simulator, a reverted node could stop its healthy peers: see membership-6.
+After answers came to be passed on, `the_witness_cannot_stop_a_node_by_calling_it_a_clone_or_reverted` had a false witness report answers that no node had given. No
+node stopped, and the ledger served. The script for the second history now cuts off a1 and b1 too, which makes it the history described above. It needs those three to
+be a quorum of every partition, as they are with the roles of production.
