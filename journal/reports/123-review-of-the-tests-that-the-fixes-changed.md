@@ -110,3 +110,17 @@ Three more changes had no second reader at first. A reader who wrote none of the
 | `77d8d37`, the final form of the wait in a random power loss | **Stricter than the version before it.** A node that stays polled for 100 s fails the run, and service is still demanded without it. Seed 6271 waits 60 ms, and then passes with the node down. As before, the node is started if it votes in any partition, or if one has no leader or is changing its voters. The end of a run no longer loses power in those 60 ms |
 | `879ecec`, which does not compare a lookup with an ID that was never answered | **As strict.** The exception applies only to an ID that breaks the rule "every ID gets an answer", so no run that failed can pass. The lookup must still show the right transfer. Two lookups of such an ID are not compared with each other, so explaining away a run's unanswered IDs says nothing about their lookups |
 | The last row of `table` accepts a status that names the witness or the leader (`8205e54`) | **Right, and as strict as the promise F17.** The command shows one node's view, and the site without the grant truly lacks the leader. The mode must still be `unavailable`, and the command prefers any view with another mode, so a node that claims to serve is caught. This row no longer shows that the site with the grant names the witness. Three other rows of `table` accept only that name, and in two of them no other site can answer |
+
+A further reader, who wrote none of them, checked five changes to the outside checkers.
+
+| Change | Verdict |
+|---|---|
+| `18ea99b0`, a rate limit must hold in every period | **Stricter.** The whole run is one of the periods, and the search finds the worst. A period runs from its first request to its last answer, so a stall only lengthens it. A right node can exceed the allowance only by three or more restarts that are less than 2 s apart on average, and serving a full burst after each |
+| `e8023eb0`, the random faults begin at any line of progress | **Stricter.** Only the start signal is wider, and an unanswered request now fails the run. The bench waits 180 s for an answer, which is longer than the script waits for service |
+| `d53a32e8`, `empty-volumes` confirms its voters, and `old-site` | **As strict.** The refusal that it demands is the same. It starts over only before the disks are emptied, and fails after five tries. `old-site` requires that the other site answers and that the old one answers nothing, and it first waits until each old node listens |
+| `8f3c603d`, a machine is replaced after a power loss | **Stricter.** Any failure of the early `replace` satisfies its rule, whatever the reason, but the refusal that must follow and the later replacement show that it did no harm |
+| `533454d2`, the audit fails if its bench does | **Stricter.** The history is still checked as before. A missed pace is excused, so a slow machine does not fail the new rule |
+
+None of the five adds a dependence on timing to `./test.sh`, whose short runs use only the first and the last. Two older ones remain. Both short runs allow 90 s for the mode `normal`, and
+[a starved machine exceeds that](../../docs/audit.md#the-latest-results). And `short` leaves a leader down and demands a wait, which would be wrong if that leader lost its vote between the status and the kill. That needs a stall of 300 ms
+at that moment, and has not been seen.
