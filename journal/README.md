@@ -195,7 +195,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 
 | Bug | What happened | Status |
 |---|---|---|
-| [clients-1](bugs/clients-1-paying-into-an-obsolete-site.md) | A client went on paying into an obsolete site, although it could reach the new ledger | Fixed |
+| [clients-1](bugs/clients-1-paying-into-an-obsolete-site.md) | A client went on paying into an obsolete site, although it could reach the new ledger | Partly fixed |
 | [clients-2](bugs/clients-2-the-guide-pays-twice.md) | A bank that followed the guide's steps after a restore paid an invoice twice | Fixed |
 | [clients-3](bugs/clients-3-a-rejected-transfer-settles.md) | A client returned the final `Rejected`, and an earlier attempt of that call then settled | Fixed |
 | [clients-4](bugs/clients-4-an-empty-key-file-aborts-python.md) | The Python client aborted the bank's process during a certificate rotation | Fixed |
@@ -209,6 +209,11 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [clients-12](bugs/clients-12-replies-exceed-4-mib.md) | A message of replies could exceed the 4 MiB that gRPC clients accept | Fixed |
 | [clients-13](bugs/clients-13-rust-deadlines.md) | The Rust client panicked on a very long deadline, and its follower overran a short one | Fixed |
 | [clients-14](bugs/clients-14-forbidden-beside-another-attempt.md) | `forbidden` still passed for final beside a concurrent call, or after the debit account was corrected | Fixed |
+| [clients-15](bugs/clients-15-an-empty-answer-loses-the-cursor.md) | The guide's feed reader lost its cursor on an empty answer | Fixed |
+| [clients-16](bugs/clients-16-a-huge-cursor-breaks-streams.md) | A huge cursor broke the Python and Java clients' streams | Fixed |
+| [clients-17](bugs/clients-17-python-overruns-its-timeout.md) | Under overload, the Python client returned long after its timeout | Fixed |
+| [clients-18](bugs/clients-18-a-resent-import-miscounts.md) | A resent import counts new accounts as already open | Open |
+| [clients-19](bugs/clients-19-many-long-cursors-in-one-message.md) | Many long cursors together could break a client's stream | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -216,38 +221,53 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [ledger-4](bugs/ledger-4-a-settlement-time-before-the-transfer.md) | After a freeze or a cut, a settlement time was up to a minute before the transfer was sent | Fixed |
 | [ledger-5](bugs/ledger-5-statement-shows-money-before-the-opening.md) | A statement through a cut-off showed money in an account that was opened later | Fixed |
 | [ledger-6](bugs/ledger-6-opening-balance-reaches-a-suspended-member.md) | An opening balance moved money to a suspended member | Fixed |
-| [ledger-7](bugs/ledger-7-flipped-bit-is-answered.md) | A node with one flipped bit in a balance answers from it | Open |
-| [ledger-8](bugs/ledger-8-corrupt-epoch-number-is-believed.md) | A corrupt epoch number is believed, and stops the ledger for good | Open |
+| [ledger-7](bugs/ledger-7-flipped-bit-is-answered.md) | A node with one flipped bit in a balance answers from it | Partly fixed |
+| [ledger-8](bugs/ledger-8-corrupt-epoch-number-is-believed.md) | A corrupt epoch number is believed, and stops the ledger for good | Fixed |
 | [ledger-9](bugs/ledger-9-a-leader-without-a-time-looks-healthy.md) | A leader without a second clock logged no transfer, while every node said `normal` and ready | Fixed |
+| [ledger-10](bugs/ledger-10-a-flipped-bit-makes-a-used-id-seem-new.md) | One flipped bit in the dedup window made a used ID seem new | Fixed |
 | [liveness-1](bugs/liveness-1-old-retries-stop-all-old-lookups.md) | One member's old retries on a cold disk stopped all old lookups at that node | Fixed |
-| [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Partly fixed |
+| [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Fixed |
 | [liveness-3](bugs/liveness-3-a-returning-site-never-voted-again.md) | A site that returned never voted again, if only the usual leader lacked one link | Fixed |
-| [liveness-4](bugs/liveness-4-a-site-with-very-slow-disks.md) | A site whose fsyncs take just under a second stops answers for seconds at a time | Open |
+| [liveness-4](bugs/liveness-4-a-site-with-very-slow-disks.md) | A site whose fsyncs took just under a second stopped answers for seconds at a time | Partly fixed |
 | [liveness-5](bugs/liveness-5-start-before-the-network.md) | A node that started before its address existed was never started again | Fixed |
 | [liveness-6](bugs/liveness-6-the-leadership-bounced.md) | With one link cut, the leadership bounced between two nodes | Fixed |
-| [liveness-10](bugs/liveness-10-starved-machines-queue-epochs.md) | With six machines in a site and too little CPU, every call waits behind a queue of epochs until its deadline | Open |
+| [liveness-10](bugs/liveness-10-starved-machines-queue-epochs.md) | With six machines in a site and too little CPU, every call waits behind a queue of epochs until its deadline | Partly fixed |
+| [liveness-11](bugs/liveness-11-elections-prolonged-a-stall.md) | After every disk had stalled for over a second, split votes prolonged the outage | Fixed |
+| [liveness-12](bugs/liveness-12-three-gaps-in-status-and-leadership.md) | The status misled in two cases, and leadership stayed on a node that could log no transfer | Fixed |
+| [liveness-13](bugs/liveness-13-a-shared-stall-caused-a-grant.md) | A stall of every disk gave one site the grant, and the cluster waited if that site then died | Fixed |
+| [liveness-14](bugs/liveness-14-recover-gave-up-a-slow-site.md) | `recover` could give up a site that was only slow, and out of the operator's reach | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Partly fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
 | [membership-4](bugs/membership-4-commands-unsafe-to-repeat.md) | `machines add`, `replace` and `remove` were not safe to run again | Fixed |
-| [membership-5](bugs/membership-5-cloned-data-node-is-in-two-quorums.md) | A cloned data node and its original can be in different quorums | Partly fixed |
+| [membership-5](bugs/membership-5-cloned-data-node-is-in-two-quorums.md) | A cloned data node and its original could be in different quorums | Partly fixed |
 | [membership-6](bugs/membership-6-reverted-node-stops-its-peers.md) | A reverted node made every peer that had restarted since its snapshot exit, and stay down | Fixed |
-| [membership-7](bugs/membership-7-topology-from-a-revoked-key.md) | A node with an empty disk took its topology from a revoked key, and passed it on | Partly fixed |
-| [membership-8](bugs/membership-8-witness-cloned-with-its-memory.md) | A witness that is cloned with its memory can give the other site the grant | Open |
+| [membership-7](bugs/membership-7-topology-from-a-revoked-key.md) | A node with an empty disk took its topology from a revoked key, and passed it on | Fixed |
+| [membership-8](bugs/membership-8-witness-cloned-with-its-memory.md) | A witness that is cloned with its memory can give the other site the grant | Partly fixed |
 | [membership-9](bugs/membership-9-late-heartbeats-look-like-a-clone.md) | Late heartbeats made an ordinary restart look like a clone | Fixed |
+| [membership-10](bugs/membership-10-a-held-reply-is-one-tick-late.md) | A chain that was given up at its deadline was answered one tick later | Fixed |
+| [membership-11](bugs/membership-11-the-witness-forgets-a-clone.md) | The witness could forget a clone, and a transfer was lost | Fixed |
+| [membership-12](bugs/membership-12-a-false-witness-stops-every-commit-with-claims.md) | A false witness could stop every commit by making one claim after another | Fixed |
+| [membership-13](bugs/membership-13-a-nodes-own-lost-claim-looks-like-a-clone.md) | A claim from a fast clock and a lost disk is taken for a clone's | Open |
+| [membership-14](bugs/membership-14-a-replacement-does-not-await-its-revocation.md) | `machines replace` and `remove` counted a revocation as done once one node had saved it | Fixed |
+| [membership-15](bugs/membership-15-running-nodes-are-shown-as-down.md) | The status waited for nodes to come back that were running | Fixed |
 | [operations-1](bugs/operations-1-catching-up-destroys-the-only-consistent-copy.md) | A site that was catching up overwrote its only consistent copy, so losing the other site lost what both had saved | Fixed |
 | [operations-2](bugs/operations-2-a-given-up-site-goes-on-settling.md) | A site that was given up went on settling, although it had met the new ledger | Fixed |
 | [operations-3](bugs/operations-3-recover-gives-up-a-site-that-has-returned.md) | `recover` gave up a site that came back while the command waited at its prompt | Fixed |
-| [operations-4](bugs/operations-4-one-fast-clock-falsifies-the-time-to-resend-from.md) | One fast clock made the time from which members must resend false | Fixed |
+| [operations-4](bugs/operations-4-one-fast-clock-falsifies-the-time-to-resend-from.md) | One fast clock made the time from which members must resend false | Partly fixed |
 | [operations-5](bugs/operations-5-a-long-audit-log-stops-all-backups.md) | Once the audit log passed 64 MiB, no backup ever succeeded again | Fixed |
-| [operations-6](bugs/operations-6-a-truncated-witness-log-hides-the-grant.md) | `recover` said that nothing can be lost after the witness's log was truncated | Partly fixed |
+| [operations-6](bugs/operations-6-a-truncated-witness-log-hides-the-grant.md) | `recover` said that nothing can be lost after the witness's log was truncated | Fixed |
 | [operations-7](bugs/operations-7-a-recovery-waits-for-the-empty-site.md) | A recovery gave the grant to the site with empty disks, and service waited for a full copy | Fixed |
-| [operations-8](bugs/operations-8-corrupt-receipt-halts-a-partition.md) | One corrupt bit in a receipt, and then a power loss, halts a partition for good | Open |
+| [operations-8](bugs/operations-8-corrupt-receipt-halts-a-partition.md) | One corrupt bit in a receipt, and then a power loss, halts a partition for good | Partly fixed |
 | [operations-10](bugs/operations-10-an-empty-fallback-after-a-damaged-checkpoint.md) | A replica that repaired a damaged checkpoint while its site was behind got an empty fallback | Fixed |
 | [operations-12](bugs/operations-12-a-rehearsal-has-the-real-clusters-keys.md) | A rehearsal's machines got keys that were valid in the real cluster | Fixed |
 | [operations-13](bugs/operations-13-a-rehearsal-writes-the-newest-backup.md) | A rehearsal could write the newest backup of the real ledger | Fixed |
 | [operations-14](bugs/operations-14-the-vault-lacks-the-signers-certificate.md) | The offline files of the deployment guide were not enough for a restore | Fixed |
 | [operations-15](bugs/operations-15-the-witness-prevents-its-revocation.md) | A witness that claimed a later ledger stopped backups and revocations | Fixed |
+| [operations-18](bugs/operations-18-a-silent-site-slows-a-backup.md) | A backup was slow while a site was silent | Fixed |
+| [operations-19](bugs/operations-19-a-backup-kept-asking-nodes-that-were-cut-off.md) | A backup kept asking for its cut at nodes that had been cut off | Fixed |
+| [operations-20](bugs/operations-20-the-lab-killed-paused-machines.md) | In a lab, the end of one machine could kill the paused ones and the relay | Fixed |
+| [operations-21](bugs/operations-21-the-first-two-clocks-dated-a-note.md) | The first two clocks that a node heard dated its note, although it had heard right ones since | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Partly fixed |
@@ -257,10 +277,15 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [replication-4](bugs/replication-4-recover-trusts-disks-seen-to-be-old.md) | `recover` said that nothing can be lost, although the disks proved that two were old | Fixed |
 | [replication-5](bugs/replication-5-reverted-machine-votes-at-once.md) | A virtual machine that was reverted with its memory voted at once, on its old disk | Partly fixed |
 | [replication-6](bugs/replication-6-the-side-without-the-witness-settled.md) | During a cut, the site that held the grant settled transfers although it reached no witness | Fixed |
-| [replication-7](bugs/replication-7-a-partition-went-on-beside-a-waiting-one.md) | A partition went on with bad disks while another waited for the right ones | Partly fixed |
-| [replication-8](bugs/replication-8-the-wrong-nodes-withdraw.md) | A node that returns with lost commits of a later term makes all the others withdraw | Open |
-| [replication-9](bugs/replication-9-recover-kept-the-lost-history.md) | A recovery kept a lost history in place of the one that had gone on | Partly fixed |
-| [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Partly fixed |
+| [replication-7](bugs/replication-7-a-partition-went-on-beside-a-waiting-one.md) | A partition went on with bad disks while another waited for the right ones | Fixed |
+| [replication-8](bugs/replication-8-the-wrong-nodes-withdraw.md) | A node that returned with lost commits of a later term made all the others withdraw | Fixed |
+| [replication-9](bugs/replication-9-recover-kept-the-lost-history.md) | A recovery kept a lost history in place of the one that had gone on | Fixed |
+| [replication-10](bugs/replication-10-a-lost-history-raised-the-epoch.md) | A node with a lost history made the ledger execute every epoch up to its own | Partly fixed |
+| [replication-11](bugs/replication-11-the-runbook-emptied-both-histories.md) | When both histories served, the runbook had the operator empty every node | Fixed |
+| [replication-12](bugs/replication-12-each-entry-copied-the-list-of-terms.md) | Each committed entry made a copy of the log's whole list of terms | Fixed |
+| [replication-14](bugs/replication-14-a-late-clock-reading-after-a-restart.md) | A restarted leader took a late clock reading for a recent one | Fixed |
+| [replication-15](bugs/replication-15-emptied-nodes-rejoin-a-partition-that-kept-its-leader.md) | While one partition waits for its volumes, the emptied nodes rejoin another that kept its leader | Open |
+| [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
 | [security-4](bugs/security-4-an-outsider-keeps-members-from-connecting.md) | One outsider without a certificate kept members from connecting | Fixed |
@@ -271,14 +296,28 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [security-9](bugs/security-9-bundle-writes-outside.md) | An edited install bundle wrote any file under /etc, as root | Fixed |
 | [security-10](bugs/security-10-expired-node-keeps-its-links.md) | A node whose certificate had expired kept its links to its peers | Fixed |
 | [security-11](bugs/security-11-a-revoked-key-vouches-for-itself.md) | A revoked key could vouch for itself at a node that was out of touch | Fixed |
-| [security-12](bugs/security-12-a-held-connection-outlasts-a-revocation.md) | A connection that a thief held open outlasted the revocation | Partly fixed |
+| [security-12](bugs/security-12-a-held-connection-outlasts-a-revocation.md) | A connection that a thief held open outlasted the revocation | Fixed |
 | [security-13](bugs/security-13-the-witness-uses-up-the-outages.md) | The witness's key could use up the numbers by which fallbacks are named | Fixed |
 | [security-15](bugs/security-15-idle-streams-keep-a-member-refused.md) | Idle streams could keep an honest member over its memory budget for ever | Fixed |
+| [security-16](bugs/security-16-a-key-with-the-nodes-own-name.md) | A node took a topology from a key with its own name | Fixed |
+| [security-17](bugs/security-17-a-late-thread-lets-a-revoked-key-through.md) | A node that had saved a revocation could still read from the revoked key | Fixed |
+| [security-18](bugs/security-18-a-stale-status-confirms-a-revocation.md) | `certs revoke` succeeded on the word of nodes that had not noticed a cut yet | Fixed |
+| [security-19](bugs/security-19-a-false-witness-shortens-a-recovery.md) | A false witness can make a recovery give up acknowledged transfers | Open |
+| [security-20](bugs/security-20-a-node-that-answers-counts-as-stopped.md) | A revocation succeeded without a node that was named as stopped, although that node answered | Fixed |
+| [security-21](bugs/security-21-a-witness-vouches-without-proof.md) | A witness that knew of a revocation vouched for the revoked key | Fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
 | [storage-4](bugs/storage-4-one-flipped-bit-discards-every-log.md) | One flipped bit in a checkpoint cost a node its intact log, for every partition | Partly fixed |
 | [storage-5](bugs/storage-5-deleted-index-stops-the-node.md) | Deleting the ID index under a running node stopped the node later | Fixed |
+| [storage-10](bugs/storage-10-small-files-have-no-checksum.md) | One flipped bit could unseal a data directory, or change the news that its ledger was replaced | Fixed |
+| [storage-11](bugs/storage-11-a-read-error-in-the-scrub-stops-the-node.md) | A read error in the scrub stopped the node, so a bad sector was never repaired | Fixed |
+| [storage-12](bugs/storage-12-the-scrub-misses-damage.md) | The scrub skips checkpoints, and begins again after each start | Open |
+| [storage-13](bugs/storage-13-the-audit-log-stays-in-memory.md) | The audit log and the cut-offs stay in memory for ever | Open |
+| [storage-14](bugs/storage-14-a-salvage-splices-two-logs.md) | A salvage replaced a damaged entry with one from before the log was cleared | Fixed |
+| [storage-15](bugs/storage-15-one-sector-costs-two-writes.md) | One bad sector across the last two writes passed for a torn write | Fixed |
+| [storage-16](bugs/storage-16-a-stranded-log-joins-another-history.md) | A node with lost commits and a damaged checkpoint gave them up, or joined them to the other history | Fixed |
+| [storage-17](bugs/storage-17-damaged-ends-stop-the-ledger.md) | Two damaged ends stopped the ledger, although a third replica had every entry | Fixed |
 
 ## How to read an entry
 
