@@ -47,3 +47,6 @@ the ledger must serve. More probes would only shorten the time. `test_a_busy_cli
 
 A third engineer read the new reconnection in all three clients, and found no endless loop. The late answer to an earlier ping can end a probe, which only matters within one round trip. It made
 the Python test fail in 1 of 100 runs with a slow greeting, so that test now switches the timer's pings off, and then passed 100 of 100.
+
+By reading only, a fourth engineer accepted that change: the test keeps its checks, and the probe still sends its own ping. A payment after such a late answer is one that is made before a probe has reached
+the new ledger, which the README's known issue covers.

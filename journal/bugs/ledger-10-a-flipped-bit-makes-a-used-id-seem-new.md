@@ -18,3 +18,6 @@ library's control bytes cannot be checked. A mismatch halts the node before it a
 
 ## Cost
 At most 16 more bytes for each of a partition's 65,536 recent decisions, and eight multiplications to store one. No format changed. Speed was not measured.
+
+## Review
+A second engineer reviewed it by reading only, and found no wrong answer. A lookup that meets corruption and finds nothing still asks the archive, but the next poll halts the node.

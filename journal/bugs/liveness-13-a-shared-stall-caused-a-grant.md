@@ -18,3 +18,7 @@ and one of the other site has a nearly hung one. Disks that stall over 250 ms ap
 
 ## Cost
 A failover from hung disks can wait until a slow write in the other site has ended, and for 130 ms more. A heartbeat has one more flag, within protocol version 12. Speed was not measured.
+
+## Review
+By reading only, a second engineer found that no one disk can withhold a grant for ever, because a slow write soon either ends or counts as hung, and dead nodes are ignored.
+The wait also applies to a grant for a cut link, if some disk is hung at the time.

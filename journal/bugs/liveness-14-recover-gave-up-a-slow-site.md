@@ -17,3 +17,7 @@ Before it seals anything, the command also refuses if a survivor is in contact w
 
 ## Cost
 A machine that still talks to a survivor must be stopped or cut off before it can be given up.
+
+## Review
+By reading only, a second engineer found no case in the runbook that is now refused for ever. The check sees only survivors that run, so stopping them first gets past it:
+that is the way out if the lost machine cannot be stopped, but it also leaves a slow site unprotected.

@@ -23,3 +23,6 @@ each with a leader that lacked a committed entry. `poll_waits_until_another_vote
 
 ## Cost
 A heartbeat has one more set of nodes. A restarted voter that must poll now waits if no other voter reaches the witness, even if a learner does. Speed was not measured.
+
+## Review
+A second engineer reviewed it by reading only, and found no way for the witness to forget a claim unless the voter that told it loses its disk too.

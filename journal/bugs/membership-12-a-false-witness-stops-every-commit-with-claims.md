@@ -18,3 +18,6 @@ Heartbeats that report a new claim go ahead of everything that is queued.
 
 ## Cost
 None. Each such claim still costs every data node a write and a round of heartbeats, which is one way to flood a node: see "A false witness" in docs/security.md.
+
+## Review
+A second engineer reviewed it by reading only, and found no fault. Only heartbeats move ahead in the queue, and the network may reorder those anyway.

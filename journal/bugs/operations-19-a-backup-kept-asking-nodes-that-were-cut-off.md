@@ -17,3 +17,6 @@ Any prompt answer makes a node responsive, even an error. Every node is asked fo
 
 ## Cost
 None.
+
+## Review
+A second engineer reviewed it by reading only, and found no fault.

@@ -20,3 +20,6 @@ Every exchange of messages between partitions begins with that progress.
 
 ## Cost
 A node that has just started neither confirms results nor supplies another partition's messages until it has rejoined one group. Speed was not measured.
+
+## Review
+A second engineer reviewed it by reading only, and found no new deadlock, because rejoining a group needs no report of progress.

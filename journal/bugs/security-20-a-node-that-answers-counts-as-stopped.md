@@ -18,3 +18,6 @@ the thief of a machine could hold up every later revocation. A node that is paus
 
 ## Cost
 The Rust client's `policies` has a new error type, which carries the serial number.
+
+## Review
+A second engineer reviewed it by reading only, and found no fault. If two keys are stolen, the second thief can hold up the first revocation's success only until that key is revoked too.

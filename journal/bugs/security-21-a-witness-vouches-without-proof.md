@@ -18,3 +18,7 @@ A witness that cannot prove every revocation that it reports counts as a node wi
 
 ## Cost
 Such a witness confirms nobody until its first link, for which it needs two data nodes that have their data. Those are needed to serve anyway.
+
+## Review
+By reading only, a second engineer found no way for the witness to vouch without proof. If its policy has a revocation that no data node has, it confirms nobody for good, because they never learn that one from it;
+two data nodes then need a third to connect after a restart, which was not run.

@@ -20,3 +20,6 @@ group's vote, and counts all entries as lost until they have been written.
 
 ## Cost
 One more number for each group in each write, under format 14. Speed was not measured.
+
+## Review
+A second engineer reviewed it by reading only, and found no way for a record from before a clearing, or from a torn later write, to enter the salvaged log.

@@ -19,3 +19,6 @@ that tore a quorum's writes would stop the ledger. Restart recovery treats such 
 
 ## Cost
 A start after a crash reads up to 2 MiB more. It was not measured.
+
+## Review
+A second engineer reviewed it by reading only, and found no ordinary torn write, or leftover in a reused file, that passes for damage.

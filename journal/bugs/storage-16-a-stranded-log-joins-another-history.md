@@ -23,3 +23,7 @@ In the scenarios of `lost_commits.rs`, these three failed without the fix: `lost
 ## Cost
 About 30 bytes for each group in each write, and one more field in a replica's status. Speed was not measured. A stranded node of the history that goes on also withdraws if it
 happens to fetch the other one's checkpoint, and must then be emptied.
+
+## Review
+By reading only, a second engineer found no false alarm within one history, but a race that has not been reproduced: a stranded node does not wait for any peer to have compared its marks.
+If the other history has a later term and no checkpoint that fits, and the node's heartbeats after its first reach only the witness for a moment, it can rejoin by a poll and clear its entries.

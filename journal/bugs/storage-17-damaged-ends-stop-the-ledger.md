@@ -17,3 +17,6 @@ A lost end is judged as the end of a stranded log is. The disk counts as lost on
 
 ## Cost
 None that we know of.
+
+## Review
+A second engineer reviewed it by reading only, and found no fault. A lost end that no replica reaches, or that is below a remembered commit, still counts as a lost disk.
