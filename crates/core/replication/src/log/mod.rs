@@ -15,6 +15,7 @@
 
 pub mod config;
 pub mod history;
+pub mod marks;
 
 use std::collections::VecDeque;
 

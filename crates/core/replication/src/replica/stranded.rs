@@ -14,22 +14,18 @@
 //! one with an old disk does, and gives the entries up.
 //!
 //! The entries may be of another history than the peers': see `lost_commits`. A stranded log has no
-//! fingerprints to show that, so every write stores two, as [`Marks`]. The peers compare
+//! fingerprints to show that, so every write stores two, as `Marks`. The peers compare
 //! them with their logs. If a checkpoint arrives first and contradicts them, the entries stay on the
 //! disk and the node withdraws.
 //!
 //! Invariant: stranded entries are given up only once restart recovery has shown that another
 //! replica has every committed one.
 
-use serde::{Deserialize, Serialize};
-
 use super::Replica;
 use crate::cluster_view::ClusterView;
 use crate::codec::encode;
 use crate::disk::{Entry, StoredGroup};
-use crate::log::Log;
 use crate::log::config::Applied;
-use crate::log::history::{Fingerprint, History};
 use crate::log_id::LogId;
 use crate::replica_status::ReplicaStatus;
 
@@ -52,38 +48,6 @@ impl Stranded {
 
     pub fn last(&self) -> LogId {
         LogId::of(self.entries.last().expect("there is at least one"))
-    }
-}
-
-/// A log's last commit and last entry, each with the fingerprint of its term.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Marks([(LogId, Fingerprint); 2]);
-
-impl Marks {
-    pub fn of(log: &Log, committed: u64) -> Self {
-        let mark = |id: LogId| Some((id, log.history().fingerprint(id.term)?));
-        Self(
-            [log.position(committed), Some(log.last())]
-                .map(|it| it.and_then(mark).unwrap_or_default()),
-        )
-    }
-
-    fn committed(self) -> LogId {
-        self.0[0].0
-    }
-
-    /// Whether a log that is committed through `theirs` has replaced the marked commit, or got one of the
-    /// marked terms from another leader. A disaster recovery in term `recovered_in` excuses earlier marks,
-    /// because it may have given their entries up.
-    pub fn contradict(&self, history: &History, theirs: LogId, recovered_in: u64) -> bool {
-        let [(committed, _), (last, _)] = self.0;
-        let is_replaced = if committed.index <= theirs.index {
-            history.term_at(committed.index).is_some_and(|term| term != committed.term)
-        } else {
-            committed.term < theirs.term
-        };
-        let differs = |&(id, fingerprint): &(LogId, _)| history.differs_in(id.term, fingerprint);
-        last.term >= recovered_in && (is_replaced || self.0.iter().any(differs))
     }
 }
 

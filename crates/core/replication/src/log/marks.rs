@@ -1,0 +1,39 @@
+//! What identifies the history of a log that has a gap before it: see `replica::stranded`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::log::Log;
+use crate::log::history::{Fingerprint, History};
+use crate::log_id::LogId;
+
+/// A log's last commit and last entry, each with the fingerprint of its term.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Marks([(LogId, Fingerprint); 2]);
+
+impl Marks {
+    pub fn of(log: &Log, committed: u64) -> Self {
+        let mark = |id: LogId| Some((id, log.history().fingerprint(id.term)?));
+        Self(
+            [log.position(committed), Some(log.last())]
+                .map(|it| it.and_then(mark).unwrap_or_default()),
+        )
+    }
+
+    pub fn committed(self) -> LogId {
+        self.0[0].0
+    }
+
+    /// Whether a log that is committed through `theirs` has replaced the marked commit, or got one of the
+    /// marked terms from another leader. A disaster recovery in term `recovered_in` excuses earlier marks,
+    /// because it may have given their entries up.
+    pub fn contradict(&self, history: &History, theirs: LogId, recovered_in: u64) -> bool {
+        let [(committed, _), (last, _)] = self.0;
+        let is_replaced = if committed.index <= theirs.index {
+            history.term_at(committed.index).is_some_and(|term| term != committed.term)
+        } else {
+            committed.term < theirs.term
+        };
+        let differs = |&(id, fingerprint): &(LogId, _)| history.differs_in(id.term, fingerprint);
+        last.term >= recovered_in && (is_replaced || self.0.iter().any(differs))
+    }
+}
