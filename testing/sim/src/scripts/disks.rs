@@ -367,8 +367,11 @@ fn leader_is_copying_another_partition(world: &mut World) {
     world.reach("a1 copies partition 1", is_copying);
     let ends = world.now + ms(8000);
     world.machine_mut(A1.id()).disk.end_fetch_at(ends);
-    world
-        .reach("a1 votes in partition 0", |world| world.voters(P0) == Some(world.usual_voters(P0)));
+    // If a3 leads by now, it keeps its vote and a2 stays a learner.
+    world.reach("a1 votes in partition 0", |world| {
+        let usual = world.usual_voters(P0);
+        [Some(usual), Some((usual - A2) | A3)].contains(&world.voters(P0))
+    });
     elect_in_p0(world, A1);
     world.expect_service_at(DATA - A1);
     world.require("a1 still leads, and copies", world.p0_replica(A1).leads && is_copying(world));
