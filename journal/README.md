@@ -155,6 +155,7 @@ These ten decisions explain the system, and are best read in this order.
 - [100 Speed before and after the safety work](reports/100-speed-after-the-safety-work.md)
 - [104 The benchmarks run by run, from the baseline to `c75a2ae`](reports/104-performance-run-by-run.md)
 - [124 What the fixes of the first review cost at the contract load](reports/124-cost-of-the-first-fixes.md)
+- [125 What the later fixes cost at the contract load](reports/125-cost-of-the-second-fixes.md)
 - [118 Drills and benchmarks of the epoch commit](reports/118-drills-and-benchmarks-of-the-epoch-commit.md)
 - [119 The old and the new commit on separate machines](reports/119-old-and-new-commit-on-separate-machines.md)
 
@@ -231,7 +232,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [liveness-4](bugs/liveness-4-a-site-with-very-slow-disks.md) | A site whose fsyncs took just under a second stopped answers for seconds at a time | Partly fixed |
 | [liveness-5](bugs/liveness-5-start-before-the-network.md) | A node that started before its address existed was never started again | Fixed |
 | [liveness-6](bugs/liveness-6-the-leadership-bounced.md) | With one link cut, the leadership bounced between two nodes | Fixed |
-| [liveness-10](bugs/liveness-10-starved-machines-queue-epochs.md) | With six machines in a site and too little CPU, every call waits behind a queue of epochs until its deadline | Partly fixed |
+| [liveness-10](bugs/liveness-10-starved-machines-queue-epochs.md) | With six machines in a site and too little CPU, every call waits behind a queue of epochs until its deadline | Fixed |
 | [liveness-11](bugs/liveness-11-elections-prolonged-a-stall.md) | After every disk had stalled for over a second, split votes prolonged the outage | Fixed |
 | [liveness-12](bugs/liveness-12-three-gaps-in-status-and-leadership.md) | The status misled in two cases, and leadership stayed on a node that could log no transfer | Fixed |
 | [liveness-13](bugs/liveness-13-a-shared-stall-caused-a-grant.md) | A stall of every disk gave one site the grant, and the cluster waited if that site then died | Fixed |

@@ -1,6 +1,6 @@
 # liveness-10: With six machines in a site and too little CPU, every call waits behind a queue of epochs until its deadline
 
-**Status:** Fixed in the simulator. Starved real processes were not run again.
+**Status:** Fixed. Only the simulator shows that: real processes were starved again only in the outside check, which has no rule for this.
 
 ## How it showed
 In three runs of the promise check, thirteen nodes shared one machine with a load average of 150 to 350, and their event loops stalled for 100 to 200 ms at a time.
