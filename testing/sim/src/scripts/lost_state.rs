@@ -12,7 +12,7 @@ use replication::simulation::PacketKind;
 use super::degraded::lose_site_b;
 use super::helpers::{P0, append, raft};
 use super::scripts;
-use crate::clock::ms;
+use crate::clock::{ms, us};
 use crate::disk::Task;
 use crate::faults::FOR_EVER;
 use crate::invariants::group;
@@ -173,7 +173,12 @@ fn old_leader_crashes_between_a_fetch_and_clearing_its_log(world: &mut World) {
     // back to where a1's log diverges.
     world.restart(ALL);
     world.repair_links();
-    world.reach("a1 has copied a checkpoint", |world| checkpoint_of(world, A1) > shared);
+    // a1 clears its log within microseconds of the copy, and `reach` does not look that often.
+    let deadline = world.now + ms(2000);
+    while checkpoint_of(world, A1) <= shared && world.now < deadline {
+        world.run(us(1));
+    }
+    world.require("a1 has copied a checkpoint", checkpoint_of(world, A1) > shared);
     world.kill(A1);
     let after = checkpoint_of(world, A1) + 1;
     let [own, committed] =
