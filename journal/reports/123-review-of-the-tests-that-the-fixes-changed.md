@@ -124,3 +124,10 @@ A further reader, who wrote none of them, checked five changes to the outside ch
 None of the five adds a dependence on timing to `./test.sh`, whose short runs use only the first and the last. Two older ones remain. Both short runs allow 90 s for the mode `normal`, and
 [a starved machine exceeds that](../../docs/audit.md#the-latest-results). And `short` leaves a leader down and demands a wait, which would be wrong if that leader lost its vote between the status and the kill. That needs a stall of 300 ms
 at that moment, and has not been seen.
+
+A full run of the tests at `892e5779` failed in two scripts' setups, with one seed each. A second reader found each test wrong, and its replacement as strict.
+
+| Script | What was wrong |
+|---|---|
+| `leader_is_copying_another_partition` | It waited for the usual voters. With seed 10, a3 rightly led and kept its vote. Either set will now do. The reader also noticed that a1 replaced a live a2 as a voter 5 ms into its term, which has not been explained |
+| `old_leader_crashes_between_a_fetch_and_clearing_its_log` | It looked every 100 µs for the moment at which to kill a1, and with seed 12 was 9 µs late. It now looks every microsecond |

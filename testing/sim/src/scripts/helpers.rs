@@ -26,7 +26,7 @@ pub const P2: PartitionId = PartitionId(2);
 /// Longer than any failover takes.
 const FAILOVER: Duration = ms(1500);
 /// How long a script waits for a state to arise.
-const REACH_WITHIN: Duration = ms(8000);
+pub const REACH_WITHIN: Duration = ms(8000);
 const PROBE_WITHIN: Duration = ms(300);
 
 /// Setting up a situation.

@@ -10,6 +10,7 @@ use replication::Site;
 use replication::simulation::PacketKind;
 
 use super::degraded::lose_site_b;
+use super::helpers::REACH_WITHIN;
 use super::helpers::{P0, append, raft};
 use super::scripts;
 use crate::clock::{ms, us};
@@ -174,7 +175,7 @@ fn old_leader_crashes_between_a_fetch_and_clearing_its_log(world: &mut World) {
     world.restart(ALL);
     world.repair_links();
     // a1 clears its log within microseconds of the copy, and `reach` does not look that often.
-    let deadline = world.now + ms(2000);
+    let deadline = world.now + REACH_WITHIN;
     while checkpoint_of(world, A1) <= shared && world.now < deadline {
         world.run(us(1));
     }
