@@ -61,13 +61,22 @@ impl Statements {
 
     /// Returns the statement, if a data node of this ledger has signed it with a certificate that
     /// `policy` does not revoke.
+    ///
+    /// Of an earlier ledger's statement it returns the revocations and the rate limits. After a disaster
+    /// recovery the witness may be the only survivor that has them.
     pub fn verify(&self, signed: &Signed, policy: &Policy) -> Option<Statement> {
         let (signer, text) = self.notary.verify(signed)?;
         let is_data_node = matches!(&signer.identity, Identity::Node(it) if *it != self.witness);
         if !is_data_node || policy.is_revoked(signer.serial) {
             return None;
         }
-        serde_json::from_str(text).ok().filter(|it: &Statement| it.ledger == self.ledger)
+        let statement: Statement = serde_json::from_str(text).ok()?;
+        if statement.ledger >= self.ledger {
+            return (statement.ledger == self.ledger).then_some(statement);
+        }
+        let Policy { revoked, limits, .. } = Arc::unwrap_or_clone(statement.policy);
+        let policy = Policy { revoked, limits, ..Policy::default() }.into();
+        Some(Statement { ledger: statement.ledger, policy, topology: None })
     }
 
     pub fn verify_all(&self, signed: &[Signed], policy: &Policy) -> Vec<Statement> {
@@ -98,5 +107,49 @@ impl Statements {
             *carried = kept.into();
             true
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use config::{Amendment, Eviction, NodePlan, Serial, Stamp};
+
+    use super::*;
+
+    #[test]
+    fn a_revocation_that_only_the_witness_has_outlasts_a_recovery() {
+        let dir = tempfile::tempdir().unwrap();
+        let plan = |name: &str| NodePlan {
+            name: name.into(),
+            site: name[..1].parse().unwrap_or(Site::Witness),
+            api: format!("{name}:7400"),
+            peer: format!("{name}:7401"),
+        };
+        let plans = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"].map(plan).into();
+        let old = Cluster::create(&dir.path().join("cluster.json"), 1.try_into().unwrap(), plans);
+        let old = old.unwrap();
+        let new = Cluster { id: config::new_ledger_id(Some(old.id)), ..old.clone() };
+        let start = |cluster: &Cluster, name: &str| {
+            Statements::open(cluster, cluster.node(name).unwrap(), &dir.path().join(name)).unwrap()
+        };
+        let (stolen, none): (Serial, _) =
+            (format!("{:032}", 7).parse().unwrap(), Policy::default());
+        let mut policy = none.clone();
+        policy.amend(
+            Amendment { revoke: vec![stolen], evict: Some(Eviction::B), ..Amendment::default() },
+            Stamp { at_ms: 0, by: Default::default() },
+        );
+        let topology = Arc::new(crate::setup::initial_topology(&old).unwrap());
+        let signed = start(&old, "a1").sign(policy.clone().into(), Some(topology.clone()));
+        start(&old, "witness").carry(&signed, &policy);
+
+        let (witness, b1) = (start(&new, "witness"), start(&new, "b1"));
+        let own = b1.sign(none.clone().into(), Some(topology));
+        witness.carry(&own, &policy);
+        let told = b1.verify_all(&witness.carried(), &none);
+        let told = told.iter().find(|it| it.policy.is_revoked(stolen));
+        let told = told.expect("the stolen certificate works again");
+        assert!(told.topology.is_none() && told.policy.evicted.is_none());
+        assert!(start(&old, "a1").verify(&own, &none).is_none());
     }
 }

@@ -1,0 +1,23 @@
+# operations-25: A recovery made a revoked certificate work again, although the surviving witness had the revocation
+
+**Status:** Fixed. A revocation that no survivor has is still lost, which no protocol can prevent.
+
+## How it showed
+In a lab, site B was down, and `certs revoke --member 1` succeeded on site A and the witness. Site A was then killed, and `recover --lost a` started site B. The revoked
+certificate was served again, and `certs list` did not show it as revoked. Neither the command nor the documents mentioned revocations.
+
+## Cause
+Since [security-2](security-2-the-witnesss-key-creates-money.md), a data node takes the policy from the witness only in statements that a data node has signed. A statement
+names its ledger, and one of another ledger was ignored. So every statement that the witness carried became void with the new ID.
+
+## Fix
+Of an earlier ledger's statement, a node takes the revocations and the rate limits, and not the topology, the drains or the eviction. It has them before it serves, because a
+recovered ledger waits for its witness, which sends its statements ahead of any other message.
+
+If the witness is lost too, no survivor knows of the revocation. The command's last steps and docs/recovery.md now tell the operator to check.
+
+## Tests
+`a_revocation_that_only_the_witness_has_outlasts_a_recovery` failed with "the stolen certificate works again". In the lab the certificate is now refused after the recovery.
+
+## Cost
+No format changes. The witness keeps the old statement until a new one covers it.
