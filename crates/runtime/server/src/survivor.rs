@@ -56,7 +56,8 @@ impl Survivor<'_> {
         if let Step::Start = step {
             return self.service.start().map(|()| folder);
         }
-        if folder.in_use {
+        // A node that has been taken over may run without its lock, and change the directory under root.
+        if folder.in_use || matches!(step, Step::Seal { .. }) {
             self.service.stop()?;
         }
         // Another run of the command may have changed the directory since it was read without the

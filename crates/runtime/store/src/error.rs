@@ -23,6 +23,11 @@ pub enum Error {
          and the node will copy the data from its peers"
     )]
     Unidentified(PathBuf),
+    #[error(
+        "{0} is a symbolic link that root has not made, and a recovery would change the file that it leads to. \
+         No node makes links, so find out who did. Then delete it, or name this machine as lost"
+    )]
+    Link(PathBuf),
     #[error("{0} already holds a node's data; a new cluster needs an empty directory")]
     Occupied(PathBuf),
     #[error(

@@ -42,6 +42,22 @@ fn a_log_that_cannot_be_examined_is_not_read_as_an_empty_one() {
     }
 }
 
+/// A recovery runs as root, and would write to such a file and give it to the node's user.
+#[test]
+fn a_recovery_follows_no_link_that_the_nodes_user_has_made() {
+    const NOBODY: u32 = 65_534;
+    let other = tempfile::NamedTempFile::new().unwrap();
+    for name in ["identity.draft", "log/node-state", "checkpoints/0.1"] {
+        let mut machine = Machine::founder(&[PARTITION]);
+        machine.crash();
+        std::os::unix::fs::symlink(other.path(), machine.path(name)).unwrap();
+        // This fails unless the test runs as root, and is needed only then.
+        let _ = std::os::unix::fs::lchown(machine.path(name), Some(NOBODY), None);
+        let refusal = Claim::new(&machine.path("")).err().expect("the link would be followed");
+        assert!(refusal.to_string().contains(name), "{refusal}");
+    }
+}
+
 #[test]
 fn a_missing_segment_of_the_archive_is_found() {
     let (mut machine, ..) = Machine::with_history(10);
