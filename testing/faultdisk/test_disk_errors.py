@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 from subprocess import PIPE, STDOUT
 
-from disk import EVICT
+from disk import EVICT, Disk
 from faultlab import Books, wait_until
 
 
@@ -44,6 +44,21 @@ def test_a_restart_after_a_failed_fsync_leaves_no_hole_in_the_archive(lab):
     lab.wait_until_whole()
     lab.lab("kill", "a3")
     assert lab.disks["a3"].lost_pages() == 0, "a checkpoint would now cover records that are not on the disk"
+
+
+def test_a_backup_that_is_run_again_after_a_failed_fsync_is_whole_on_the_disk(lab):
+    lab.up(partitions=1)
+    host = lab.dir / "admin-host"
+    (host / "data").mkdir(parents=True)
+    disk, env = Disk(host), lab.env | {"FAULTDISK_FOLDER": host}
+    take = [lab.program, "backup", "take", "--to", disk.data / "backups", "--cluster", lab.dir / "lab.json"]
+    disk.inject("fsync", "*.records", errno.EIO)
+    assert subprocess.run(take, env=env).returncode != 0 and disk.lost_pages()
+    subprocess.run(take, env=env, check=True)
+
+    disk.lose_power(random.Random(1), keep=0)
+    checked = lab.operate("backup", "check", disk.data / "backups")
+    assert checked.returncode == 0, checked.stdout
 
 
 def test_no_passing_error_during_a_start_is_taken_for_damage(lab):

@@ -3,12 +3,13 @@
 use std::fmt::Display;
 use std::fs::{DirBuilder, File};
 use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use config::DocumentSigner;
 use ledger::{BackupCut, PartitionId};
+use rustix::fs::{AtFlags, Mode, OFlags, fstat, statat};
 
 use crate::hash::Sha256;
 use crate::{Manifest, Trust};
@@ -157,7 +158,40 @@ fn read(path: &Path) -> Result<Vec<u8>, Defect> {
 }
 
 fn write(path: &Path, bytes: &[u8]) -> Result<()> {
-    let mut file = fs_err::File::create(path)?;
+    let mut file = create(path)?;
     file.write_all(bytes)?;
     Ok(file.sync_all()?)
+}
+
+/// Like [`open_to_write`], but it empties the file.
+pub(crate) fn create(path: &Path) -> Result<fs_err::File> {
+    let file = open_to_write(path)?;
+    file.set_len(0)?;
+    Ok(file)
+}
+
+/// Opens or creates a file in `partial/`. Neither may be a link, because whoever can write to the backup
+/// directory could then have any of the operator's files overwritten.
+pub(crate) fn open_to_write(path: &Path) -> Result<fs_err::File> {
+    let (subdirectory, name) = path.parent().zip(path.file_name()).context("it has no name")?;
+    let open = || {
+        let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let held = rustix::fs::open(subdirectory, flags, Mode::empty())?;
+        let no_link = OFlags::NOFOLLOW.bits() as i32;
+        let file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .custom_flags(no_link)
+            .open(path)?;
+        // The subdirectory may have been swapped for a link since it was opened.
+        let (named, opened) = (statat(held, name, AtFlags::SYMLINK_NOFOLLOW)?, fstat(&file)?);
+        ensure!((named.st_dev, named.st_ino) == (opened.st_dev, opened.st_ino), "it has moved");
+        Ok(fs_err::File::from_parts(file, path))
+    };
+    open().with_context(|| {
+        let is_link = path.is_symlink() || subdirectory.is_symlink();
+        let why = if is_link { " through a symbolic link; find out who made it" } else { "" };
+        format!("cannot write {}{why}", path.display())
+    })
 }

@@ -3,6 +3,7 @@
 //! The next run signs whatever it keeps. Without a signed note of what was copied, anyone who can
 //! write to the directory could have forged records signed, by leaving them there.
 
+use std::io::Write;
 use std::path::Path;
 
 use anyhow::Result;
@@ -10,7 +11,7 @@ use config::DocumentSigner;
 use ledger::{ArchiveDigest, ArchiveOffset, PartitionId};
 
 use crate::archive::Archive;
-use crate::directory::Subdirectory;
+use crate::directory::{Subdirectory, create};
 use crate::hash::{Sha256, from_hex, to_hex};
 
 const KIND: &str = "backup progress";
@@ -43,12 +44,15 @@ impl Copied {
         self.end.0 - self.from
     }
 
-    /// The note is not synced. If it is lost, the file is merely copied again.
+    /// The records must have been synced. After a failed fsync Linux keeps them readable without
+    /// writing them, and the next run would keep them and report success.
+    ///
+    /// The note itself is not synced. If it is lost, the file is merely copied again.
     pub fn note(&self, subdirectory: &Subdirectory, signer: &DocumentSigner) -> Result<()> {
         let signature = to_hex(&signer.sign(KIND, self.claim().as_bytes())?);
         let path = subdirectory.progress(self.partition);
         let draft = path.with_extension("draft");
-        fs_err::write(&draft, format!("{} {signature}", self.end.0))?;
+        create(&draft)?.write_all(format!("{} {signature}", self.end.0).as_bytes())?;
         Ok(fs_err::rename(draft, path)?)
     }
 

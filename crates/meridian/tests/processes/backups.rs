@@ -344,6 +344,27 @@ fn a_forged_backup_is_refused_and_no_later_backup_builds_on_it() {
 
 /// The two histories differ in one amount, so the records that are swapped in pass their CRCs.
 #[test]
+fn a_backup_overwrites_no_file_through_a_link_in_its_directory() {
+    // With one partition, that one has records to copy.
+    let dir = TestDir::new();
+    dir.succeed("lab up --dir . --sample 10 --partitions 1");
+    let (own, file) = (dir.path().join("own"), dir.path().join("own/0.records"));
+    fs::create_dir(&own).unwrap();
+    fs::write(&file, "the operator's").unwrap();
+    let names = ["0.records", "0.snapshot", "manifest.json"];
+    let links = names.map(|name| (format!("partial/{name}"), &file));
+    let others = [("partial/0.draft".to_owned(), &file), ("partial".to_owned(), &own)];
+    for (case, (name, target)) in links.into_iter().chain(others).enumerate() {
+        let link = dir.path().join(format!("backups-{case}/{name}"));
+        fs::create_dir_all(link.parent().unwrap()).unwrap();
+        std::os::unix::fs::symlink(target, link).unwrap();
+        let report = ask(&dir, &format!("backup take --to backups-{case}"));
+        assert!(fs::read(&file).unwrap() == b"the operator's", "{name} was followed");
+        assert!(report.to_string().contains("symbolic link"), "{report}");
+    }
+}
+
+#[test]
 fn records_that_are_swapped_after_the_check_are_not_restored() {
     let dir = three_banks();
     dir.succeed(TAKE);

@@ -1,0 +1,18 @@
+# operations-26: Whoever could write to the backup directory could have any of the operator's files overwritten
+
+**Status:** Fixed.
+
+## How it showed
+We made `backups/partial/0.records` a symbolic link to `authority/ca.key`. `backup take` reported success, and the authority's key was then an archive.
+
+## Cause
+The backup directory is not trusted, but that was applied only to what is read from it. `take` opened the files that an interrupted run leaves in `partial/` by their names.
+
+## Fix
+Every file in `partial/` is opened without following a link, and so is `partial/` itself. The command stops, and names the link.
+
+## Tests
+`a_backup_overwrites_no_file_through_a_link_in_its_directory` tries each kind of file, and the directory. It failed with "partial/0.records was followed". In the lab the key now stays as it was.
+
+## Cost
+Three more system calls for each file that is opened; not measured. Hard links are left to the kernel's `fs.protected_hardlinks`.
