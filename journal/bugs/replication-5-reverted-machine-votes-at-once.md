@@ -1,7 +1,7 @@
 # replication-5: A virtual machine that was reverted with its memory voted at once, on its old disk
 
-**Status:** Partly fixed. It is noticed if a peer that it reaches has had, or has been told of, an answer since the snapshot. No protocol can close what remains. Passing the
-news on further, or asking the hypervisor, could narrow it, and neither was tried.
+**Status:** Partly fixed. It is noticed once news of an answer since the snapshot reaches it, through any chain of running nodes. No protocol can close the case without such news.
+Storing the news on disk, or asking the hypervisor, could narrow the rest, and neither was tried.
 
 ## How it showed
 a1, a2 and b1 had a transfer. a1 and b1 froze, a2 was reverted, and b2 was elected without the transfer.
@@ -17,6 +17,8 @@ No process starts, so restart recovery does not run. Peers even accepted an inca
 - Our first argument that the rest could not be fixed was wrong in two places. A peer that is cut off from the node still hears from others that it is answering, so
   each node now passes on what the others have had from the receiver. And if only the witness can tell, the node still does not exit, but says so in its heartbeats, and
   nobody counts the witness beside it.
+- Passing the news on once was not enough. A node that has lost contact with another now relays all that it knows of that one's answers, to everybody. Whatever has
+  passed through the witness carries its incarnation. Such news stops no data node, cannot displace other news, and counts only against that witness.
 
 **What cannot be fixed.** Take two histories, in both of which b2 and the witness are cut off from a1, a2 and b1 at the time T.
 
@@ -33,11 +35,13 @@ them wait in both, and a pause has no least length. A hypervisor's generation ID
 of the machine as its snapshot.
 `reverted_voter_meets_only_peers_that_have_heard_of_its_answers` and `only_the_witness_knows_that_a_voter_was_reverted` each lost a commit in 3 of 3 seeds without
 their rule. `reverted_voter_meets_only_peers_that_it_never_answered_since` is the second history, and is expected to fail.
-So is `reverted_voter_was_heard_of_only_by_a_node_that_cannot_reach_it`, in which the news would have to be passed on twice.
+`reverted_voter_was_heard_of_only_by_a_node_that_cannot_reach_it`, `reverted_voter_was_heard_of_only_by_a_witness_that_cannot_reach_it` and
+`news_of_a_reverted_voters_answers_is_passed_on_three_times` each lost a commit in 4 of 4 seeds without `Rule::RelayAnswers`, and pass 18 of 18 with it.
+`the_witness_cannot_stop_a_node_by_relaying_false_answers` covers a false witness.
 No real virtual machine was tried.
 
 ## Cost
-A heartbeat has about 22 more bytes for each node. Speed was not measured.
+A heartbeat has about 30 more bytes for each node, and as much again for each node that its sender does not reach, up to four. The peers' protocol is 13. Speed was not measured.
 
 ## Review
 By reading, ordinary restarts, replacements and empty disks cannot make a node believe that it was reverted, and the witness's word stops no data node. In the

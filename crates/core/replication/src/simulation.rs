@@ -11,7 +11,7 @@ use crate::failover::witness::WitnessState;
 pub use crate::grant::Grant;
 use crate::log_id::LogId;
 use crate::packet::Packet;
-pub use crate::packet::{Body, Message};
+pub use crate::packet::{Answer, Body, Message, Relayed};
 use crate::replica::GroupState;
 use crate::replica_status::Backlog;
 use crate::replicator::Replicator;
@@ -265,6 +265,12 @@ pub fn stored_ballot(state: Option<&[u8]>, of_witness: bool) -> (u64, Option<Nod
 /// The grant in a `LogWrite::node_state`.
 pub fn stored_grant(node_state: &[u8]) -> Grant {
     decode::<NodeState>(Some(node_state)).grant
+}
+
+impl Claim {
+    pub fn incarnation(self) -> u64 {
+        self.incarnation
+    }
 }
 
 impl Topology {

@@ -53,7 +53,6 @@ known_issues![
     node_that_has_computed_a_wrong_balance_does_not_report_it => "b3 has reported a wrong balance",
     receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart => "halts, because the",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
-    reverted_voter_was_heard_of_only_by_a_node_that_cannot_reach_it => "without the committed entry",
     no_emptied_node_rejoins_a_led_partition_while_another_waits_for_its_volume => "has rejoined on its empty disk",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     claim_from_a_fast_clock_and_a_lost_disk_does_not_stop_its_node => "a2 has stopped",
@@ -153,18 +152,6 @@ fn reverted_voter_meets_only_peers_that_it_never_answered_since(world: &mut Worl
     settle_on_three_voters_and_freeze_two(world);
     revert(world, snapshot);
     world.reconnect(A2, others);
-    world.expect_refusal_at(B2);
-}
-
-/// a1 and b1 tell b3 that a2 is answering. b3 would pass that on to a2, but does not tell b2.
-fn reverted_voter_was_heard_of_only_by_a_node_that_cannot_reach_it(world: &mut World) {
-    let snapshot = quiesce_and_take_snapshot(world, A2);
-    world.cut(A1 | A2 | B1, A3 | B2 | W);
-    world.cut(A2, B3);
-    world.wait(60..=70);
-    settle_on_three_voters_and_freeze_two(world);
-    revert(world, snapshot);
-    world.reconnect(A2, B2 | W);
     world.expect_refusal_at(B2);
 }
 

@@ -9,6 +9,7 @@
 //!
 //! See "A false witness" in docs/security.md.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::Replicator;
@@ -60,6 +61,11 @@ impl Replicator {
                 let statuses = self.cluster.topology().groups().zip(heartbeat.statuses.iter());
                 heartbeat.statuses = statuses.map(believed).collect();
                 heartbeat.disk.sync_time = heartbeat.disk.sync_time.min(SYNC_TIME_MAX);
+                // These could stop a data node if they passed for another data node's word.
+                let relayed = Arc::make_mut(&mut heartbeat.relayed).iter_mut();
+                for answer in relayed.flat_map(|it| &mut it.answers).chain(&mut heartbeat.answers) {
+                    answer.by_witness = Some(packet.from_incarnation);
+                }
             }
             // A pong proves only that the witness is in contact.
             Body::Pong(_) => {}

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use meridian_replication::simulation::{Body, Grant, Message, PacketKind};
+use meridian_replication::simulation::{Answer, Body, Grant, Message, PacketKind, Relayed};
 use meridian_replication::{GroupId, LogId, NodeId, Packet};
 
 use crate::world::{MS, SITE_A, SITE_B, WITNESS, World};
@@ -219,6 +219,39 @@ fn the_witness_cannot_stop_a_node_by_calling_it_a_clone_or_reverted() {
     world.run(SECOND);
     assert!(world.node(1).is_listening(NodeId(3), GROUP));
     assert_no_data_node_has_stopped(&mut world);
+}
+
+/// It relays answers that no node has given, as if a data node had reported them. Each data node passes
+/// them on, and nothing of them may outlast that witness.
+#[test]
+fn the_witness_cannot_stop_a_node_by_relaying_false_answers() {
+    let mut world = world();
+    world.forge(|from, _, packet| {
+        if let (7, Body::Heartbeat(heartbeat)) = (from, packet.body_mut()) {
+            let claims = heartbeat.claims.clone();
+            let answer = |to| {
+                let claim = claims.of(NodeId(2));
+                Answer { to: NodeId(to), claim, stamp: Duration::MAX, by_witness: None }
+            };
+            let relayed = |of| Relayed {
+                of: NodeId(of),
+                incarnation: claims.of(NodeId(3)).incarnation(),
+                answers: [0, 2, 3, 7, 200].map(answer).into(),
+            };
+            heartbeat.relayed = [0, 3, 200].map(relayed).into();
+        }
+    });
+    world.run(200 * MS);
+    assert_no_data_node_has_stopped(&mut world);
+    assert!(!world.node(1).is_alive(NodeId(7)), "node 3 has not been told of the answers");
+    world.forge(|_, _, _| {});
+    world.kill(WITNESS);
+    world.start(WITNESS);
+    // Node 1 now relays what it knows of node 3, and the new witness reaches both.
+    world.cut(&[1], &[3]);
+    world.run(SECOND);
+    assert_no_data_node_has_stopped(&mut world);
+    assert!(world.node(2).is_listening(NodeId(7), GROUP));
 }
 
 /// A data node ignores a peer's Raft messages until it has seen the claims that the peer knew.
