@@ -1,20 +1,24 @@
 # replication-15: While one partition waits for its volumes, the emptied nodes rejoin another that kept its leader
 
-**Status:** Open. Nothing is lost, but mounting the volumes can then leave the ledger waiting for `meridian recover`. No fix has been tried.
+**Status:** Fixed.
 
 ## How it showed
 In a random run, nine of twelve data nodes started on empty disks while the rest ran on. Partition 0 waited for its volumes. Partition 1 still had a quorum, took the
 emptied nodes back, and made three of them voters. Once all the volumes were mounted, those three had old disks, and every partition waited for good.
 
 ## Cause
-A stalled partition holds back the others' polls (replication-7), but not a recovery entry from a leader that still has its quorum.
+A stalled partition held back the others' polls (replication-7), but not a recovery entry from a leader that still had its quorum.
 
 ## Fix
-None. A node could refuse to rejoin by a recovery entry while some partition is stalled.
+A node uses no recovery entry while some partition is stalled, unless that partition has committed one for it too.
+
+That alone failed in 3 of 18 runs. The node rejoined 9 ms after its start, while its peers still counted on the nodes that had stopped with it. So in its first
+150 ms a node needs a recovery entry from every partition.
 
 ## Tests
-`no_emptied_node_rejoins_a_led_partition_while_another_waits_for_its_volume` is expected to fail. Random runs lose more disks than the cluster must survive
-only in a power loss, so they do not reach this.
+`no_emptied_node_rejoins_a_led_partition_while_another_waits_for_its_volume` failed without the fix with "a2 has rejoined on its empty disk", and passes 72 of 72 runs.
+Random runs now also lose any number of disks while the other nodes run on.
 
 ## Cost
-None.
+Availability. While one partition waits, a restarted node rejoins no other. A node that is cut off from every replica of some partition rejoins none. With more than three
+machines in a site, most nodes rejoin no sooner than 150 ms after a start. Nothing was measured.

@@ -14,7 +14,6 @@ use super::log_cuts::{
     decline_at, decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid,
     log_an_entry_that_only_site_b_gets,
 };
-use super::lost_copies::mount_volumes_after_a_wait;
 use super::recoveries::{
     expect_no_late_note_from_b3, expect_true_notes, put_clocks_ahead,
     start_b3_beside_a_clock_that_is_ahead_too,
@@ -53,7 +52,6 @@ known_issues![
     node_that_has_computed_a_wrong_balance_does_not_report_it => "b3 has reported a wrong balance",
     receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart => "halts, because the",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
-    no_emptied_node_rejoins_a_led_partition_while_another_waits_for_its_volume => "has rejoined on its empty disk",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     claim_from_a_fast_clock_and_a_lost_disk_does_not_stop_its_node => "a2 has stopped",
     claim_from_a_fast_clock_and_a_lost_disk_does_not_shut_out_the_witness => "a2 to be restarted",
@@ -153,20 +151,6 @@ fn reverted_voter_meets_only_peers_that_it_never_answered_since(world: &mut Worl
     revert(world, snapshot);
     world.reconnect(A2, others);
     world.expect_refusal_at(B2);
-}
-
-/// Partition 1 keeps its leader. What a2 promises there is gone once its volume is mounted, as the status
-/// asks. If that happens to a quorum, the partition then waits for ever.
-fn no_emptied_node_rejoins_a_led_partition_while_another_waits_for_its_volume(world: &mut World) {
-    world.quiesce();
-    let emptied = A1 | A2 | B1;
-    emptied.iter().for_each(|node| world.swap_disk(node, BadDisk::Empty));
-    world.start(emptied);
-    world.wait_about_a_second();
-    world.require("partition 0 waits", world.leader(P0).is_none());
-    let has_rejoined = |it| world.replica(A2.id(), it).is_some_and(|replica| replica.admitted);
-    check!(!world.partitions().any(has_rejoined), "a2 has rejoined on its empty disk");
-    mount_volumes_after_a_wait(world, emptied, ALL);
 }
 
 /// The copy has the original's claim. To it and to site B, this is the same as if the only witness had
