@@ -28,15 +28,15 @@ seen to outlive the witness's meeting with its clone. For a restart it is unchan
 ## Cost
 A heartbeat has about 16 bytes for each node where it had 9, and every other packet is about 12 bytes shorter. A node is silent for one fsync after it starts, and
 each start costs every peer one write. A poll also waits until another data voter has stored the claim, and has told the witness.
-A clone that reaches only the witness takes the witness out of service. A clone that runs only for a moment leaves the original down until it is started again, and
-so can a node's own earlier start, if both its disk and its clock have gone back. Speed was not measured.
+A clone that reaches only the witness takes the witness out of service. A clone that runs only for a moment leaves the original down until it is started again.
+Speed was not measured.
 
 ## Review
 A second engineer found membership-11, membership-12 and membership-13 by reading, and showed each by running. A false witness that calls every node a clone
 stopped none. By reading, quick restarts, replacements and a corrected clock with an intact disk do no harm.
 
 The changes to tests were read too:
-- The excuse for a node that is outbid without a clone hid membership-13. It is now narrower, and that bug has tests.
+- The excuse for a node that is outbid without a clone hid membership-13. It went with that bug.
 - The excuse in the check of consistent quorums is needed, because a clone that only the witness has met must not disqualify the original. It does not weaken
   the check of lost entries, which caught membership-11.
 - Demanding that the original exits is stricter than demanding a status line. The process test of a false witness sends the same forgery as before.

@@ -109,10 +109,7 @@ impl World<'_> {
         let (now, incarnation, reading) = (self.now, self.rng.nonce(), self.rng.up_to(ms(5000)));
         let (stored, topology) =
             (self.machine(id).disk.contents.load(), self.machine(id).topology.clone());
-        let machine = self.machine_mut(id);
-        let unix_ms = machine.wall_clock.read(now).0;
-        machine.has_started_back_in_time |= Some(unix_ms) <= machine.latest_start_ms;
-        machine.latest_start_ms = machine.latest_start_ms.max(Some(unix_ms));
+        let unix_ms = self.machine_mut(id).wall_clock.read(now).0;
         let node = Node::start(
             self.setup.config(id, self.machine(id).ledger),
             topology,

@@ -26,12 +26,6 @@ pub struct Machine {
     pub wall_clock: WallClock,
     /// Whether either clock has ever jumped or drifted.
     pub has_had_a_wrong_clock: bool,
-    pub has_had_a_bad_disk: bool,
-    /// The highest reading of the wall clock at any start, and whether a later start has had no higher one.
-    pub latest_start_ms: Option<u64>,
-    pub has_started_back_in_time: bool,
-    /// Whether a claim of its own, from a disk that it has lost, has stopped the node.
-    pub has_outbid_itself: bool,
     pub disk: Disk,
     pub backup: Contents,
     /// Every disk that was swapped out and every snapshot of a disk, oldest first. The first is the
@@ -75,10 +69,6 @@ impl Machine {
             clock,
             wall_clock: WallClock::synchronized(id.0),
             has_had_a_wrong_clock: false,
-            has_had_a_bad_disk: false,
-            latest_start_ms: None,
-            has_started_back_in_time: false,
-            has_outbid_itself: false,
             volumes: vec![disk.contents.clone()],
             disk,
             backup: Contents::default(),

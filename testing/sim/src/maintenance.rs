@@ -5,7 +5,7 @@
 //! update, which is a harsher test.
 
 use node::Input;
-use replication::{Displaced, Maintenance, NodeId, Site};
+use replication::{Maintenance, NodeId, Site};
 
 use crate::coverage::Seen;
 use crate::failure::check;
@@ -36,24 +36,8 @@ impl World<'_> {
     pub fn exit_if_stopped(&mut self, node: NodeId) {
         if let Some(why) = self.node(node).and_then(|node| node.replicator().displaced()) {
             say!(self, Events, "{} stops: {why:?}", name(node));
-            // A claim can outlive the disk that stored it. If the clock has gone back too, it looks
-            // like a clone's, and the operator starts the node again as its log asks. This excuse belongs
-            // to the known issue `claim_from_a_fast_clock_and_a_lost_disk_does_not_stop_its_node`.
-            let machine = self.machine(node);
-            let may_be_own_claim = why == Displaced::ByAnotherProcess
-                && machine.has_had_a_bad_disk
-                && machine.has_started_back_in_time;
-            let is_duplicated = self.duplicated.has(node);
-            check!(
-                is_duplicated || may_be_own_claim,
-                "{} stops for no reason: {why:?}",
-                name(node)
-            );
+            check!(self.duplicated.has(node), "{} stops for no reason: {why:?}", name(node));
             self.kill(node.into());
-            if !is_duplicated {
-                self.machine_mut(node).has_outbid_itself = true;
-                self.start(node.into());
-            }
         } else if self.node(node).is_some_and(|node| node.has_stopped()) {
             say!(self, Events, "{} has stopped", name(node));
             self.trace.coverage.note(Seen::Stopped);

@@ -39,8 +39,8 @@ impl Claim {
     }
 
     /// The first claim of a data node's process. The clock puts it above the claims of earlier starts
-    /// that this disk has lost. A peer that was away could otherwise bring one back, and stop this
-    /// process. Safety does not depend on the clock.
+    /// that this disk has lost. A peer that was away could otherwise bring one back, and make this
+    /// process begin again. Safety does not depend on the clock.
     pub fn outbid_at(self, start: Start) -> Self {
         let claim = self.outbid_by(start.incarnation);
         Self { number: claim.number.max(start.unix_ms), ..claim }

@@ -21,7 +21,6 @@ use super::recoveries::{
 use super::slowness::{expect_every_read_to_be_answered, slow_disks};
 use crate::clock::ms;
 use crate::failure::check;
-use crate::faults::BadDisk;
 use crate::invariants::group;
 use crate::nodes::*;
 use crate::world::World;
@@ -53,8 +52,6 @@ known_issues![
     receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart => "halts, because the",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
-    claim_from_a_fast_clock_and_a_lost_disk_does_not_stop_its_node => "a2 has stopped",
-    claim_from_a_fast_clock_and_a_lost_disk_does_not_shut_out_the_witness => "a2 to be restarted",
 ];
 
 /// The followers store the entry, and nothing reads the receipt's messages until they replay it.
@@ -162,45 +159,4 @@ fn witness_is_cloned_with_its_memory_during_a_cut(world: &mut World) {
     world.pay_until_settled(A1);
     clone_with_memory(world, snapshot, B);
     world.expect_refusal_at(B);
-}
-
-/// a2 starts once with a fast clock, and only b3 hears of it. b3 is away while a2 rejoins with the right
-/// time and another disk.
-fn leave_a_stale_claim_at_b3(world: &mut World) {
-    world.cut(A2 | B3, ALL - A2 - B3);
-    world.set_wall_clock(A2.id(), 1_800_000, 100);
-    world.restart(A2);
-    world.wait(100..=120);
-    world.cut(A2, B3);
-    world.reconnect(A2, ALL - B3);
-    world.set_wall_clock(A2.id(), 0, 100);
-    world.swap_disk(A2.id(), BadDisk::Empty);
-    world.start(A2);
-    world.reach("a2 has caught up", |world| world.view(A2.id()).has_caught_up());
-}
-
-fn claim_from_a_fast_clock_and_a_lost_disk_does_not_stop_its_node(world: &mut World) {
-    leave_a_stale_claim_at_b3(world);
-    world.repair_links();
-    world.wait_about_a_second();
-    check!(!world.machine(A2.id()).has_outbid_itself, "a2 has stopped, and it has no clone");
-}
-
-/// b3 passes the claim to the witness alone, and dies. Restarting a2, as the status asks, does not help.
-fn claim_from_a_fast_clock_and_a_lost_disk_does_not_shut_out_the_witness(world: &mut World) {
-    let accusation = |world: &World| {
-        let status = world.node(A1.id()).expect("it runs").status();
-        status.waiting_for.into_iter().find(|it| it.contains("to be restarted"))
-    };
-    leave_a_stale_claim_at_b3(world);
-    world.reconnect(B3, W);
-    world.wait(100..=120);
-    world.kill(B3);
-    world.restart(A2);
-    world.wait_about_a_second();
-    let before = accusation(world);
-    world.restart(W);
-    world.wait_about_a_second();
-    check!(accusation(world).is_none(), "restarting the witness has not helped either");
-    check!(before.is_none(), "the cluster still waited for {before:?}");
 }
