@@ -14,7 +14,8 @@ Claims have since replaced the whole check, and need no timer: see membership-5.
 
 ## Tests
 `late_heartbeats_do_not_make_a_restart_look_like_a_clone` failed without the fix with "a1 has shut out a2".
-`late_packets_of_an_ended_process_do_not_make_a_restart_look_like_a_clone` is the narrower case. It passes, and was not run on the earlier code.
+`late_packets_of_an_ended_process_do_not_make_a_restart_look_like_a_clone` is the narrower case. On f4f32f37, the last commit before claims, it failed in 11 of 18 runs
+with the same words.
 
 ## Cost
 None remains.

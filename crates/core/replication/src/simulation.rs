@@ -107,6 +107,13 @@ impl Packet {
         heartbeat.statuses.iter().flatten().any(|status| status.backlog == Backlog::Full)
     }
 
+    /// The groups in which this heartbeat's sender has finished restart recovery.
+    pub fn rejoined_groups(&self) -> impl Iterator<Item = GroupId> {
+        let statuses = if let Body::Heartbeat(it) = &self.body { &it.statuses[..] } else { &[] };
+        let groups = (0..).map(GroupId).zip(statuses);
+        groups.filter(|(_, it)| it.as_ref().is_some_and(|it| it.rejoined)).map(|(group, _)| group)
+    }
+
     pub fn since(&self) -> u64 {
         self.since
     }

@@ -6,7 +6,7 @@
 //! a majority that has no conflict. This check needs only one restart to reveal a bug. To lose a
 //! transfer would take two bad disks and a change of leader as well.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::PartitionId;
 use replication::simulation::{Assertion, ReplicaProbe};
@@ -27,6 +27,8 @@ pub struct Quorums {
     met_at: BTreeMap<(u64, u64), u64>,
     /// For each incarnation, the value of `sent` at its last packet.
     last_sent_at: BTreeMap<u64, u64>,
+    /// The incarnations that have reported the end of their restart recovery in a partition.
+    rejoined: BTreeSet<(u64, PartitionId)>,
     /// For each partition and term, the acknowledgements that may still count towards a commit.
     acknowledgements: BTreeMap<(PartitionId, u64), Vec<Acknowledgement>>,
 }
@@ -35,6 +37,7 @@ pub struct Quorums {
 struct Acknowledgement {
     machine: (NodeId, u64),
     incarnation: u64,
+    partition: PartitionId,
     index: u64,
     sent_at: u64,
 }
@@ -48,15 +51,14 @@ impl Quorums {
         incarnations.extend((!incarnations.contains(&incarnation)).then_some(incarnation));
         self.last_sent_at.insert(incarnation, self.sent);
         self.met_at.entry((incarnation, to_incarnation)).or_insert(self.sent);
+        self.rejoined.extend(packet.rejoined_groups().map(|it| (incarnation, PartitionId(it.0))));
         if let (Some(group), Some((term, Assertion::Acknowledgement(index)))) =
             (packet.group(), packet.assertion())
         {
+            let partition = PartitionId(group.0);
             let acknowledgement =
-                Acknowledgement { machine, incarnation, index, sent_at: self.sent };
-            self.acknowledgements
-                .entry((PartitionId(group.0), term))
-                .or_default()
-                .push(acknowledgement);
+                Acknowledgement { machine, incarnation, partition, index, sent_at: self.sent };
+            self.acknowledgements.entry((partition, term)).or_default().push(acknowledgement);
         }
     }
 
@@ -116,18 +118,23 @@ impl Quorums {
     /// Whether `one` was sent after its sender had met a later incarnation of the sender of
     /// `other`.
     ///
-    /// If the earlier incarnation has outlived that meeting, the later one is a clone. The witness's
-    /// word must not shut a running node out, and a clone cannot rejoin with its help alone.
+    /// One meeting is no conflict: that of the witness with a clone which has never taken part. The
+    /// original has then run on and lost nothing, and the clone has no vote to misuse. The data nodes
+    /// cannot tell this from a witness that has made the clone up, so they must go on counting the original.
     fn outdates(&self, one: &Acknowledgement, other: &Acknowledgement) -> bool {
         let mut later_incarnations = self.incarnations[&other.machine]
             .iter()
             .rev()
             .take_while(|&&incarnation| incarnation != other.incarnation);
-        let has_outlived = |at| W.has(one.machine.0) && self.last_sent_at[&other.incarnation] > at;
+        let is_idle_clone = |later, met_at| {
+            W.has(one.machine.0)
+                && self.last_sent_at[&other.incarnation] > met_at
+                && !self.rejoined.contains(&(later, other.partition))
+        };
         later_incarnations.any(|&later| {
             self.met_at
                 .get(&(one.incarnation, later))
-                .is_some_and(|&at| at < one.sent_at && !has_outlived(at))
+                .is_some_and(|&at| at < one.sent_at && !is_idle_clone(later, at))
         })
     }
 }

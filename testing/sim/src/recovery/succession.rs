@@ -38,8 +38,10 @@ pub(super) struct Origin {
     kept: Vec<LogSummary>,
     /// Whether the old ledger's own witness was converted, and not a new one.
     has_parents_witness: bool,
-    /// True once the old ledger can never serve again: its witness has been converted to this
-    /// ledger, and since then all its processes have been down at the same time.
+    /// Whether another machine with that witness's identity has since returned to the old ledger.
+    has_second_witness: bool,
+    /// True while the old ledger cannot serve: its witness has been converted to this ledger, all its
+    /// processes have been down at the same time, and none has reached a second witness since.
     has_fenced_parent: bool,
 }
 
@@ -106,10 +108,11 @@ impl World<'_> {
 
     /// Call this when a witness of `ledger` returns that an operator had given up. If a resumed
     /// recovery put a new one in its place, the ledger has two. Converting one of them to a later
-    /// ledger then no longer stops the machines that were given up from serving.
+    /// ledger then does not stop the machines that were given up from serving, if they reach the other.
+    /// That is the second way to lose a transfer in `docs/failures.md`.
     pub(super) fn note_second_witness(&mut self, ledger: Uuid) {
         for origin in self.ledgers.origins.values_mut().filter(|it| it.plan.old_ledger == ledger) {
-            (origin.has_parents_witness, origin.has_fenced_parent) = (false, false);
+            origin.has_second_witness = true;
         }
     }
 
@@ -118,8 +121,12 @@ impl World<'_> {
         let (ledger, is_down) =
             (self.ledgers.active, self.running().iter().all(|it| !self.is_of_active(it)));
         let Some(successor) = self.successor_of(ledger) else { return };
+        let reaches_witness =
+            |node| self.is_of_active(node) && self.replicator(node).is_alive(W.id());
+        let is_witness_reached = (self.running() - W).iter().any(reaches_witness);
         let origin = self.ledgers.origins.get_mut(&successor).expect("it was found there");
         origin.has_fenced_parent |= origin.has_parents_witness && is_down;
+        origin.has_fenced_parent &= !(origin.has_second_witness && is_witness_reached);
         let (origin, id) = (&self.ledgers.origins[&successor], ledger.as_u128());
         for (reference, kept) in self.invariants.references().iter().zip(&origin.kept) {
             let last = reference.last_committed_by(u64::MAX).unwrap_or_default();
@@ -316,6 +323,7 @@ impl World<'_> {
                 void_from,
                 kept,
                 has_parents_witness: survivors.has(W.id()),
+                has_second_witness: false,
                 has_fenced_parent: false,
             },
         );
