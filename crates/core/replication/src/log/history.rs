@@ -77,6 +77,12 @@ impl History {
         Some(self.terms_through(index).last()?.first.term)
     }
 
+    /// Whether the log has this entry, if it reaches that far. No leader wrote the positions at which a
+    /// new or restored log begins, so every log has those.
+    pub(crate) fn has(&self, entry: LogId) -> bool {
+        entry <= LogId::RESTORED || self.term_at(entry.index) == Some(entry.term)
+    }
+
     /// It is `None` if the log has no entry of this term.
     pub(crate) fn fingerprint(&self, term: u64) -> Option<Fingerprint> {
         let place = self.0.binary_search_by_key(&term, |it| it.first.term).ok()?;

@@ -23,17 +23,22 @@ impl Marks {
         self.0[0].0
     }
 
+    /// Whether they are from before a disaster recovery in term `recovered_in`, which may have given their
+    /// entries up.
+    pub fn predate(self, recovered_in: u64) -> bool {
+        self.0[1].0.term < recovered_in
+    }
+
     /// Whether a log that is committed through `theirs` has replaced the marked commit, or got one of the
-    /// marked terms from another leader. A disaster recovery in term `recovered_in` excuses earlier marks,
-    /// because it may have given their entries up.
+    /// marked terms from another leader. Marks that predate a disaster recovery are excused.
     pub fn contradict(&self, history: &History, theirs: LogId, recovered_in: u64) -> bool {
-        let [(committed, _), (last, _)] = self.0;
+        let committed = self.committed();
         let is_replaced = if committed.index <= theirs.index {
             history.term_at(committed.index).is_some_and(|term| term != committed.term)
         } else {
             committed.term < theirs.term
         };
         let differs = |&(id, fingerprint): &(LogId, _)| history.differs_in(id.term, fingerprint);
-        last.term >= recovered_in && (is_replaced || self.0.iter().any(differs))
+        !self.predate(recovered_in) && (is_replaced || self.0.iter().any(differs))
     }
 }

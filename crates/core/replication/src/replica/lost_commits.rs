@@ -17,6 +17,7 @@
 use super::Replica;
 use crate::cluster_view::ClusterView;
 use crate::failover::restart_recovery::RestartRecovery;
+use crate::log::marks::Marks;
 use crate::replica_status::ReplicaStatus;
 use crate::topology::NodeId;
 use crate::topology::voters::NodeSet;
@@ -32,7 +33,17 @@ impl Replica {
             |node| cluster.status(node, self.group).is_some_and(|it| self.contradicts(cluster, it));
         let peers = self.group_config.data().without(self.me);
         self.diverged = peers.those(|node| !self.holds_lost_commits() && differs(node));
+        self.vouches_for = (peers - self.diverged).those(|node| {
+            cluster.status(node, self.group).is_some_and(|it| self.has_last_commit_of(it))
+        });
         self.diverged
+    }
+
+    fn has_last_commit_of(&self, status: &ReplicaStatus) -> bool {
+        let theirs = status.stranded_marks.map_or(status.committed, Marks::committed);
+        !status.holds_lost_commits
+            && theirs.index <= self.storage.durable.index
+            && self.log().history().has(theirs)
     }
 
     fn contradicts(&self, cluster: &ClusterView, status: &ReplicaStatus) -> bool {

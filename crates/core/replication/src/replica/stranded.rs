@@ -55,12 +55,17 @@ impl Replica {
     /// Whether the replica must stay in restart recovery, because a checkpoint may yet close its gap.
     ///
     /// It also waits for a peer to rejoin first. Replicas that have given up their entries look like
-    /// old disks, and a quorum of those would keep all the others from rejoining. That peer's log must
-    /// reach this one's last commit, or these entries are the only record of it.
+    /// old disks, and a quorum of those would keep all the others from rejoining. That peer must say
+    /// that it has this one's last commit, or these entries may be the only record of it. Its silence is
+    /// not enough, because it may not have seen the marks yet.
     pub(super) fn keeps_stranded_log(&self, cluster: &ClusterView) -> bool {
-        let committed = self.storage.kept_marks.unwrap_or_default().committed();
-        let has_it_all =
-            |status: &ReplicaStatus| status.reaches_floor && status.durable >= committed;
+        let marks = self.storage.kept_marks.unwrap_or_default();
+        let has_it_all = |status: &ReplicaStatus| {
+            status.reaches_floor
+                && status.durable >= marks.committed()
+                && (status.vouches_for.has(self.me)
+                    || marks.predate(cluster.topology().recovered_in()))
+        };
         self.storage.stranded.as_ref().is_some_and(|stranded| {
             self.is_fetching()
                 || self.has_untried_source(cluster, stranded.needs())

@@ -296,6 +296,30 @@ fn lost_commits_of_a_later_term_that_follow_a_gap_are_not_given_up_for_a_shorter
     assert_a3_keeps_its_disk_and_is_named(&mut world);
 }
 
+/// The others answer a3's first heartbeat, which is not yet addressed to them, so they ignore its statuses.
+/// Only the witness gets the next ones. The others' logs have a later term and no checkpoint that reaches
+/// a3's entries, and are shorter than a3's or longer.
+#[test]
+fn lost_commits_that_follow_a_gap_are_kept_although_no_peer_has_compared_them() {
+    for millis in [0, 600] {
+        let mut world = resume_without_the_last_commits();
+        (world.proposing, world.checkpointing) = (true, false);
+        world.run(millis * MS);
+        world.proposing = false;
+        world.machine(3).disk.checkpoints.clear();
+        let before = last_entries(&world.machine(3).disk);
+        world.lose(|_, to, _| to == 3);
+        world.start(&[3]);
+        world.run(5 * MS);
+        world.lose(|from, to, _| from == 3 && to != 7);
+        world.run(100 * MS);
+        world.lose(|_, _, _| false);
+        world.run(SECOND);
+        assert!(last_entries(&world.machine(3).disk) == before, "a3 has lost its log");
+        assert_only_a3_is_named(&mut world);
+    }
+}
+
 /// The checkpoints were fetched before any peer had compared its log with a3's.
 #[test]
 fn lost_commits_are_not_joined_to_a_checkpoint_of_the_other_history() {

@@ -96,6 +96,7 @@ pub struct World {
     pub to_witness: Duration,
     pub fetch_time: Duration,
     pub proposing: bool,
+    pub checkpointing: bool,
     topology: Topology,
     machines: Vec<Machine>,
     cuts: BTreeSet<(u8, u8)>,
@@ -143,6 +144,7 @@ impl World {
             to_witness: 5 * MS,
             fetch_time: 100 * MS,
             proposing: true,
+            checkpointing: true,
             topology: Self::topology().with_rotating_roles(),
             machines: ALL
                 .iter()
@@ -303,7 +305,7 @@ impl World {
         let (applied, last) = (replicator.applied(group), machine.disk.checkpoints.get(&group));
         let is_due = replicator.wants_checkpoint(group)
             || applied.index >= last.map_or(0, |(last, _)| last.index) + CHECKPOINT_EVERY;
-        if is_due && replicator.committed_and_durable(group) >= applied.index {
+        if is_due && self.checkpointing && replicator.committed_and_durable(group) >= applied.index {
             replicator.checkpointed(group, applied.index);
             machine
                 .disk
