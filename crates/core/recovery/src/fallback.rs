@@ -36,7 +36,7 @@ impl Folder {
     ) {
         let Some(topology) = &self.disk.topology else { return };
         let (group, (applied, epoch)) = (stored.group, checkpoint.unzip());
-        let log = LogSummary::of(topology.group_config(group), applied, Some(stored.clone()));
+        let log = LogSummary::of(topology, group, applied, Some(stored.clone()));
         let epochs =
             Epochs::of(epoch.unwrap_or_default(), &log, &stored.entries, topology.log_cuts());
         self.fallbacks.insert(group, Fallback { log, epochs, up_to_date });

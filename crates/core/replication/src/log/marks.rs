@@ -8,10 +8,10 @@ use crate::log_id::LogId;
 
 /// A log's last commit and last entry, each with the fingerprint of its term.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Marks([(LogId, Fingerprint); 2]);
+pub struct Marks(pub [(LogId, Fingerprint); 2]);
 
 impl Marks {
-    pub fn of(log: &Log, committed: u64) -> Self {
+    pub(crate) fn of(log: &Log, committed: u64) -> Self {
         let mark = |id: LogId| Some((id, log.history().fingerprint(id.term)?));
         Self(
             [log.position(committed), Some(log.last())]

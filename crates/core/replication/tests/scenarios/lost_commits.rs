@@ -333,6 +333,23 @@ fn lost_commits_are_not_joined_to_a_checkpoint_of_the_other_history() {
     }
 }
 
+/// a3 has no checkpoint, or one of the other history. b3's is damaged too, but it is of the same history.
+#[test]
+fn a_recovery_notices_lost_commits_that_follow_a_gap() {
+    for (restarts, millis) in [(0, 0), (1, 200)] {
+        let mut world = let_the_other_history_grow(restarts, millis);
+        let checkpoints = world.machine(1).disk.checkpoints.clone();
+        let kept = world.machine(1).disk.summary();
+        let mut is_covered = |node, checkpoints| {
+            world.machine(node).disk.checkpoints = checkpoints;
+            kept.covers(&world.machine(node).disk.summary())
+        };
+        assert!(is_covered(6, Default::default()));
+        assert!(!is_covered(3, Default::default()), "the two histories are taken for one");
+        assert!(!is_covered(3, checkpoints), "the two histories are taken for one");
+    }
+}
+
 mod known_issues {
     use super::*;
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_replication::disk::{Entry, LogRead, LogWrite, StoredGroup, StoredLog};
+use meridian_replication::offline::{DiskSummary, LogSummary};
 use meridian_replication::*;
 
 pub const MS: Duration = Duration::from_millis(1);
@@ -48,6 +49,16 @@ impl Disk {
                 .drain(..entries.partition_point(|entry| Some(entry.index) < write.compact_below));
             *state = write.state;
         }
+    }
+
+    /// The first group's log, as a disaster recovery reads it.
+    pub fn summary(&self) -> LogSummary {
+        let checkpoints: Vec<_> = self
+            .checkpoints
+            .iter()
+            .map(|(&group, (applied, _))| (group, applied.clone()))
+            .collect();
+        DiskSummary::of(self.stored(), &checkpoints, false, None).logs[&GroupId(0)].clone()
     }
 
     fn stored(&self) -> StoredLog {
@@ -305,7 +316,8 @@ impl World {
         let (applied, last) = (replicator.applied(group), machine.disk.checkpoints.get(&group));
         let is_due = replicator.wants_checkpoint(group)
             || applied.index >= last.map_or(0, |(last, _)| last.index) + CHECKPOINT_EVERY;
-        if is_due && self.checkpointing && replicator.committed_and_durable(group) >= applied.index {
+        if is_due && self.checkpointing && replicator.committed_and_durable(group) >= applied.index
+        {
             replicator.checkpointed(group, applied.index);
             machine
                 .disk
