@@ -4,8 +4,8 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use ledger::{PartitionId, Period, Transfer};
-use node::{CallId, Input, Message};
+use ledger::{Epoch, PartitionId, Period, Timestamp, Transfer};
+use node::{CallId, ClockReport, Input, Message, Progress};
 use replication::simulation::{Body, PacketKind};
 use service::{Call, Caller, Cursor, Reply, StatementQuery};
 
@@ -23,6 +23,7 @@ use crate::world::World;
 scripts![
     node_reports_no_epoch_until_it_has_rejoined,
     node_reports_no_epoch_to_a_peer_of_another_history,
+    epochs_of_a_node_that_nobody_has_compared_are_not_believed,
     credit_answered_by_a_lost_leader_is_read,
     credit_answered_by_a_lost_leader_is_spent,
     credit_is_answered_after_commits_have_stalled,
@@ -507,6 +508,27 @@ fn node_reports_no_epoch_to_a_peer_of_another_history(world: &mut World) {
     check!(!has_reported.get(), "a3 has reported its epochs");
     world.repair_links();
     world.expect_service();
+}
+
+/// No run has two histories, so a3's messages are made up. They are those of a node that has a long lost
+/// history, and arrive before its heartbeats.
+fn epochs_of_a_node_that_nobody_has_compared_are_not_believed(world: &mut World) {
+    let far = Epoch(world.invariants.reference(P0).logged().0 + 5000);
+    world.kill(ALL);
+    world.start(ALL - A3);
+    world.wait(100..=120);
+    let mut progress = Progress::default();
+    (progress.goals.committed, progress.goals.logged) = (far, far);
+    let (wall_clock, sent_at) = (Timestamp::default(), ms(0));
+    let clock = ClockReport { wall_clock, sent_at, incarnation: 0, echo: None, lacks_time: false };
+    let progress = Message::Progress(Box::new(progress), clock);
+    for message in [progress, Message::EpochStarted(far)] {
+        world.give(A1.id(), Input::Message(A3.id(), message));
+    }
+    world.start(A3);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.pay_until_settled(B2);
+    check!(world.invariants.reference(P0).logged() < far, "the ledger has followed a3's epochs");
 }
 
 fn is_progress(packet: &Envelope) -> bool {

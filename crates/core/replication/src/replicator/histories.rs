@@ -28,6 +28,27 @@ impl Replicator {
             && (replicas.peek().is_none() || replicas.any(|it| it.restart_recovery.has_rejoined()))
     }
 
+    /// Whether the peer's epochs and results may be believed. One that has never stopped may have lost commits
+    /// and not know it, and this node cannot tell if they share no group. So a replica that could commit must
+    /// have vouched for the peer, or be on it.
+    ///
+    /// Once is enough. If a history is lost later, this node either starts again or is part of it.
+    pub fn believes_epochs_of(&self, peer: NodeId) -> bool {
+        self.vouched_for.has(peer)
+    }
+
+    pub(super) fn note_who_is_vouched_for(&mut self) {
+        let cluster = &self.cluster;
+        for group in cluster.topology().groups() {
+            for (node, status) in cluster.data_statuses(group) {
+                let named = status.vouches_for.with(node);
+                if !self.vouched_for.covers(named) && cluster.could_commit(group, node, status) {
+                    self.vouched_for = self.vouched_for | named;
+                }
+            }
+        }
+    }
+
     pub(super) fn compare_histories(&mut self) {
         let compare =
             |found, replica: &mut Replica| found | replica.compare_histories(&self.cluster);

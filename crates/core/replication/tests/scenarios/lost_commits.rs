@@ -195,6 +195,36 @@ fn a_node_that_never_stopped_withdraws_with_its_lost_commits() {
     assert!(world.serves());
 }
 
+/// a3 and b3 are frozen, and wake up to reach only each other and the machines of the other groups. Neither
+/// side can tell that there are two histories.
+#[test]
+fn lost_epochs_are_not_believed_by_a_node_that_shares_no_group_with_them() {
+    let mut world = World::founded_with_twelve_machines();
+    let others = [1, 2, 4, 5, 7, 8, 9, 10, 11, 12, 13];
+    let earlier: Vec<_> = others.iter().map(|&node| world.machine(node).disk.clone()).collect();
+    world.run(300 * MS);
+    for node in [3, 6] {
+        let machine = world.machine(node);
+        (machine.paused, machine.disk.given_up) = (true, true);
+    }
+    world.kill(&others);
+    for (&node, disk) in others.iter().zip(earlier) {
+        world.machine(node).disk = disk;
+        world.machine(node).disk.given_up = true;
+    }
+    world.cut(&[3, 6], &[1, 2, 4, 5]);
+    world.start(&others);
+    world.run(SECOND);
+    [3, 6].into_iter().for_each(|node| world.machine(node).paused = false);
+    world.run(300 * MS);
+
+    let (a1, a3, a4) = (NodeId(1), NodeId(3), NodeId(8));
+    assert!(world.node(3).may_report_to(a4) && world.node(8).is_alive(a3));
+    assert!(!world.node(8).has_diverged_from(a3));
+    assert!(!world.node(8).believes_epochs_of(a3), "a4 believes a3");
+    assert!(world.node(8).believes_epochs_of(a1));
+}
+
 /// The operator stops a3 before it has withdrawn, so the others' last news of it is of the lost history.
 /// b3 never hears from it again.
 #[test]

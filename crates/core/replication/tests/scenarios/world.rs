@@ -131,9 +131,22 @@ impl World {
         Self { topology: Self::topology(), ..Self::unformatted(Tuning::default()) }.found()
     }
 
+    /// The same with six machines in a site, of which nodes 8 to 13 share no group with nodes 1 to 6.
+    pub fn founded_with_twelve_machines() -> Self {
+        let mut world = Self::unformatted(Tuning::default());
+        let first = world.topology.nodes().map(|node| world.topology.machine(node).unwrap());
+        let more = [("a", Site::A), ("b", Site::B)].into_iter().flat_map(|(name, site)| {
+            (4..=6).map(move |number| (format!("{name}{number}"), Location::Site(site)))
+        });
+        let nodes = first.map(|it| (it.name.clone(), it.location)).chain(more).collect();
+        world.topology = Topology::new(nodes, GROUPS).unwrap();
+        world.machines.resize_with(13, || Machine { sync_time: MS / 2, ..Machine::default() });
+        world.found()
+    }
+
     fn found(mut self) -> Self {
         self.machines.iter_mut().for_each(|machine| machine.disk.founding = true);
-        self.start(ALL);
+        self.start(&Vec::from_iter(1..=self.machines.len() as u8));
         self.run(1500 * MS);
         self
     }
