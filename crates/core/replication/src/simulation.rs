@@ -9,6 +9,7 @@ use crate::codec::decode;
 use crate::disk::NodeState;
 use crate::failover::witness::WitnessState;
 pub use crate::grant::Grant;
+use crate::log::config::Applied;
 use crate::log_id::LogId;
 use crate::packet::Packet;
 pub use crate::packet::{Answer, Body, Message, Relayed};
@@ -277,6 +278,13 @@ pub fn stored_grant(node_state: &[u8]) -> Grant {
 impl Claim {
     pub fn incarnation(self) -> u64 {
         self.incarnation
+    }
+}
+
+impl Applied {
+    /// Makes a checkpoint look as if its term were the oldest that it could keep.
+    pub fn forget_earlier_terms(&mut self) {
+        self.history.forget_earlier_terms();
     }
 }
 

@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::log_id::LogId;
 
 /// How many terms a checkpoint keeps. Each takes about 15 bytes of its header, which is limited to
-/// 256 KiB. A replica that has missed more leaders than this is not compared.
+/// 256 KiB. A replica that has missed more leaders than this counts as being of another history,
+/// because nothing shows that it is not.
 const KEPT: usize = 8_000;
 
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -57,6 +58,12 @@ impl History {
         }
     }
 
+    /// What is left of it once it has had more terms than a checkpoint keeps.
+    #[cfg(feature = "simulation")]
+    pub(crate) fn forget_earlier_terms(&mut self) {
+        self.0.drain(..self.0.len() - 1);
+    }
+
     /// What a checkpoint at this index keeps.
     pub(crate) fn through(&self, index: u64) -> Self {
         let terms = self.terms_through(index);
@@ -78,7 +85,7 @@ impl History {
     }
 
     /// Whether the log has this entry, if it reaches that far. No leader wrote the positions at which a
-    /// new or restored log begins, so every log has those.
+    /// new or restored log begins, so every log has those. It has no other entry that it has forgotten.
     pub(crate) fn has(&self, entry: LogId) -> bool {
         entry <= LogId::RESTORED || self.term_at(entry.index) == Some(entry.term)
     }

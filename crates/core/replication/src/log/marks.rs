@@ -34,7 +34,7 @@ impl Marks {
     pub fn contradict(&self, history: &History, theirs: LogId, recovered_in: u64) -> bool {
         let committed = self.committed();
         let is_replaced = if committed.index <= theirs.index {
-            history.term_at(committed.index).is_some_and(|term| term != committed.term)
+            !history.has(committed)
         } else {
             committed.term < theirs.term
         };

@@ -10,7 +10,8 @@
 //! further part in any group, and is named in every node's status. If neither history serves, the
 //! ledger waits for an operator to choose.
 //!
-//! Invariant: only what Raft promises is compared, so a stale leader cannot raise a false alarm.
+//! Invariant: only what Raft promises is compared, so a stale leader cannot raise a false alarm. Only a
+//! log that is too old to be compared can: see `log::history`.
 //!
 //! See "Two histories" in docs/design/replication.md.
 
@@ -51,8 +52,8 @@ impl Replica {
         // What a leader has committed in its own term is in the log of every later leader.
         let is_later =
             status.leads && theirs.term == status.term && self.log().last().term > theirs.term;
-        let lacks_a_commit = (theirs.index <= self.committed_here() || is_later)
-            && history.term_at(theirs.index).is_some_and(|term| term != theirs.term);
+        let lacks_a_commit =
+            (theirs.index <= self.committed_here() || is_later) && !history.has(theirs);
         let (own, recovered_in) = (self.committed_position(), cluster.topology().recovered_in());
         lacks_a_commit
             || status.stranded_marks.is_some_and(|it| it.contradict(history, own, recovered_in))

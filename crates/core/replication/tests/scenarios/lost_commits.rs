@@ -111,6 +111,27 @@ fn a_node_with_lost_commits_keeps_them_although_the_others_have_compacted_their_
 }
 
 #[test]
+fn a_node_with_lost_commits_keeps_them_although_the_others_have_forgotten_their_term() {
+    let mut world = resume_without_the_last_commits();
+    grow_the_logs(&mut world, 1);
+    restart_the_others(&mut world);
+    grow_the_logs(&mut world, 1);
+    for &node in OTHERS {
+        let checkpoints = world.machine(node).disk.checkpoints.values_mut();
+        checkpoints.for_each(|(applied, _)| applied.forget_earlier_terms());
+    }
+    restart_the_others(&mut world);
+    assert_a3_keeps_its_disk_and_is_named(&mut world);
+
+    // An empty disk is older still, and must be let in.
+    world.kill(&[3]);
+    world.machine(3).disk = Disk::default();
+    world.start(&[3]);
+    world.run(2 * SECOND);
+    assert_eq!(world.node(1).overview().waiting_for, [""; 0]);
+}
+
+#[test]
 fn a_node_with_lost_commits_keeps_the_logs_of_replicas_that_have_moved_away_meanwhile() {
     let mut world = resume_without_the_last_commits();
     world.add_a4();
