@@ -142,7 +142,7 @@ impl World<'_> {
                 .partitions
                 .get(&partition)
                 .map(|it| it.archive.searchable());
-            let applied = self.replicator(node).applied(group(partition)).index;
+            let applied = self.replicator(node).applied_position(group(partition)).index;
             self.replica(node, partition)
                 .is_some_and(|it| [applied, it.last.index] == [reference.last_index(); 2])
                 && archived == Some(reference.ledger().archive_end())

@@ -41,6 +41,7 @@ scripts![
     no_replica_can_read_the_entries_for_a_while,
     checkpoints_do_not_keep_an_idle_cluster_busy,
     log_without_commands_stays_short,
+    list_of_terms_is_not_copied_for_each_entry,
     receipts_catch_up_although_entries_have_little_room,
     leaders_do_not_race_each_other_with_receipts,
     commands_are_logged_although_stability_always_trails_by_the_bound,
@@ -455,6 +456,17 @@ fn fall_behind_with_receipts(world: &mut World) -> u64 {
     world.start_load();
     world.wait_about_a_second();
     world.invariants.reference(P0).logged().since(world.invariants.stable())
+}
+
+/// The list can have thousands of terms, and only a checkpoint needs a copy.
+fn list_of_terms_is_not_copied_for_each_entry(world: &mut World) {
+    world.setup.tuning.checkpoint_after_bytes = u64::MAX / 4;
+    world.restart(A2);
+    world.reach("the cluster is back to normal", World::is_normal);
+    let copies = |world: &World| world.replicator(A2.id()).copies_of_terms.get();
+    let (before, entries) = (copies(world), world.p0_replica(A2).applied + 20);
+    world.reach("a2 takes 20 more entries", |world| world.p0_replica(A2).applied >= entries);
+    check!(copies(world) < before + 10, "a2 has made {} copies", copies(world) - before);
 }
 
 /// Its epochs may be those of a lost history, which a peer that shares no group with it cannot tell.
