@@ -32,6 +32,15 @@ struct Term {
 pub struct Fingerprint(u64);
 
 impl Fingerprint {
+    /// A hash of a payload's length and first bytes, which is cheap enough for every heartbeat. A node's
+    /// entries begin with an epoch and a time.
+    pub(crate) fn of_payload(payload: &[u8]) -> Self {
+        let start = Self::default().mix(payload.len() as u64);
+        let (words, rest) = payload[..payload.len().min(64)].as_chunks();
+        let words = words.iter().map(|&word| u64::from_le_bytes(word));
+        words.chain(rest.iter().map(|&byte| byte.into())).fold(start, Self::mix)
+    }
+
     /// One step of SplitMix64. Checkpoints store the result, so it is part of their format.
     fn mix(self, value: u64) -> Self {
         let mut bits = (self.0 ^ value).wrapping_add(0x9e37_79b9_7f4a_7c15);

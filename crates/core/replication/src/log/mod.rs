@@ -24,7 +24,7 @@ use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use crate::log::config::{Applied, Control, LogConfig};
-use crate::log::history::History;
+use crate::log::history::{Fingerprint, History};
 use crate::log_id::LogId;
 use crate::topology::voters::NodeSet;
 
@@ -120,6 +120,12 @@ impl Log {
     pub fn entries_from(&self, index: u64) -> impl Iterator<Item = &Entry> {
         assert!(index >= self.window_start(), "the entry is no longer in memory");
         self.window.range((index - self.window_start()) as usize..)
+    }
+
+    /// It is `None` unless the entry is in memory.
+    pub fn payload_fingerprint(&self, index: u64) -> Option<Fingerprint> {
+        let entry = self.window.get(index.checked_sub(self.window_start())? as usize)?;
+        Some(Fingerprint::of_payload(&entry.data))
     }
 
     pub fn controls_after(&self, index: u64) -> impl Iterator<Item = (LogId, Control)> {

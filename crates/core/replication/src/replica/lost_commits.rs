@@ -55,7 +55,9 @@ impl Replica {
         let lacks_a_commit =
             (theirs.index <= self.committed_here() || is_later) && !history.has(theirs);
         let (own, recovered_in) = (self.committed_position(), cluster.topology().recovered_in());
+        let payloads = status.committed_payload.zip(self.log().payload_fingerprint(theirs.index));
         lacks_a_commit
+            || theirs.index <= own.index && payloads.is_some_and(|(one, other)| one != other)
             || status.stranded_marks.is_some_and(|it| it.contradict(history, own, recovered_in))
             || history.differs_in(theirs.term, status.committed_fingerprint)
             || history.differs_in(status.last.term, status.last_fingerprint)

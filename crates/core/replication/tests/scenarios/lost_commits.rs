@@ -401,24 +401,79 @@ fn a_recovery_notices_lost_commits_that_follow_a_gap() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    /// a3's disk would be the same if the leader had sent it the entry and nobody else had stored it.
-    #[test]
-    #[should_panic(expected = "a3 has lost its log")]
-    fn a_node_keeps_a_lost_commit_that_it_does_not_know_to_be_committed() {
+/// Every machine but a3 is reverted with its memory, so one leader writes both histories in one term.
+fn revert_the_others_with_their_memory() -> World {
+    let [mut lost, mut reverted] = ["lost", "settled since"].map(|payload| {
         let mut world = World::founded_as_in_production();
         world.proposing = false;
         world.run(300 * MS);
-        let earlier: Vec<_> = OTHERS.iter().map(|&it| world.machine(it).disk.clone()).collect();
-        let history = world.history_lengths();
-        world.node(1).propose(GroupId(0), "acknowledged".into());
-        world.run(5 * MS);
-        assert!(world.history_lengths() != history, "nothing was committed");
-        world.kill(ALL);
+        world.node(1).propose(GroupId(0), payload.into());
+        world.run(300 * MS);
+        world
+    });
+    reverted.kill(&[3]);
+    reverted.machine(3).disk = lost.machine(3).disk.clone();
+    reverted.machine(3).disk.given_up = true;
+    reverted
+}
+
+#[track_caller]
+fn assert_a3_is_named_when_it_starts(world: &mut World) {
+    world.start(&[3]);
+    world.run(SECOND);
+    let awaited = world.node(1).overview().waiting_for;
+    assert!(awaited.iter().any(|it| it.starts_with("a3 to be")), "the status says {awaited:?}");
+}
+
+#[test]
+fn a_node_with_lost_commits_is_named_although_the_leader_was_reverted_with_its_memory() {
+    for seconds in [0, 1] {
+        let mut world = revert_the_others_with_their_memory();
+        grow_the_logs(&mut world, seconds);
+        assert_a3_is_named_when_it_starts(&mut world);
+    }
+}
+
+/// The power fails 5 ms after an entry is proposed. Either it has committed and every disk but a3's goes
+/// back, or no other node had stored it yet.
+fn leave_an_entry_on_a3_alone(has_committed: bool) -> World {
+    let mut world = World::founded_as_in_production();
+    world.proposing = false;
+    world.run(300 * MS);
+    let earlier: Vec<_> = OTHERS.iter().map(|&it| world.machine(it).disk.clone()).collect();
+    let history = world.history_lengths();
+    let sync_time = world.machine(3).sync_time;
+    if !has_committed {
+        OTHERS.iter().for_each(|&node| world.machine(node).sync_time = SECOND);
+    }
+    world.node(1).propose(GroupId(0), "acknowledged".into());
+    world.run(5 * MS);
+    assert_eq!(world.history_lengths() != history, has_committed);
+    world.kill(ALL);
+    OTHERS.iter().for_each(|&node| world.machine(node).sync_time = sync_time);
+    if has_committed {
         OTHERS.iter().zip(earlier).for_each(|(&node, disk)| world.machine(node).disk = disk);
         world.rewind_history(&history);
+    }
+    world
+}
+
+/// This is why no node can keep the one, given that Raft must replace the other.
+#[test]
+fn a_lost_commit_can_leave_the_same_disks_as_an_entry_that_never_committed() {
+    let [mut lost, mut never_committed] = [true, false].map(leave_an_entry_on_a3_alone);
+    for &node in ALL {
+        assert!(lost.machine(node).disk == never_committed.machine(node).disk, "node {node}");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a3 has lost its log")]
+    fn a_node_keeps_a_lost_commit_that_it_does_not_know_to_be_committed() {
+        let mut world = leave_an_entry_on_a3_alone(true);
         world.start(OTHERS);
         world.run(SECOND);
         let entry = last_entries(&world.machine(3).disk).swap_remove(0).unwrap();
@@ -428,24 +483,13 @@ mod known_issues {
         assert!(world.machine(3).disk.logs[&GroupId(0)].1.contains(&entry), "a3 has lost its log");
     }
 
-    /// Every machine but a3 is reverted with its memory, so one leader writes both histories in one term.
+    /// A restart drops each log before its checkpoint, so no payload is left to compare a3's with.
     #[test]
     #[should_panic(expected = "the status says []")]
-    fn a_node_with_lost_commits_is_named_although_the_leader_was_reverted_with_its_memory() {
-        let [mut lost, mut reverted] = ["lost", "settled since"].map(|payload| {
-            let mut world = World::founded_as_in_production();
-            world.proposing = false;
-            world.run(300 * MS);
-            world.node(1).propose(GroupId(0), payload.into());
-            world.run(300 * MS);
-            world
-        });
-        reverted.kill(&[3]);
-        reverted.machine(3).disk = lost.machine(3).disk.clone();
-        reverted.machine(3).disk.given_up = true;
-        reverted.start(&[3]);
-        reverted.run(SECOND);
-        let awaited = reverted.node(1).overview().waiting_for;
-        assert!(awaited.iter().any(|it| it.starts_with("a3 to be")), "the status says {awaited:?}");
+    fn a_node_with_lost_commits_is_named_although_the_reverted_nodes_have_compacted_their_logs() {
+        let mut world = revert_the_others_with_their_memory();
+        grow_the_logs(&mut world, 1);
+        restart_the_others(&mut world);
+        assert_a3_is_named_when_it_starts(&mut world);
     }
 }

@@ -22,7 +22,7 @@ const STEP: Duration = Duration::from_micros(250);
 const PROPOSE_EVERY: Duration = Duration::from_millis(4);
 const CHECKPOINT_EVERY: u64 = 200;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Disk {
     founding: bool,
     /// Whether its history is no longer the cluster's.
