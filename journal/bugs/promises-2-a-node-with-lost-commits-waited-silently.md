@@ -1,6 +1,6 @@
 # promises-2: A node that held commits which the others had lost waited silently
 
-**Status:** Partly fixed. The comparison has three limits, each with a test that is expected to fail.
+**Status:** Partly fixed. Two limits remain, each with a test that is expected to fail. One of them cannot be removed.
 
 ## How it showed
 After [replication-1](replication-1-power-loss-without-one-machine.md) had lost a transfer, the machine that still had it returned. The status said `a1 to catch up` for ever.
@@ -17,27 +17,32 @@ Each term now has a [fingerprint](../../docs/design/replication.md#two-histories
 Nodes of different histories ignore each other. One that sees the other history serve stores that, and withdraws from all its groups. Every node's status names it.
 It stays up, because a node that had halted would show only as `down`. It also keeps the log of a replica that was moved to another machine while it was away.
 
-The comparison has limits. A checkpoint keeps 8,000 terms, so a node that has missed more leaders than that in every partition is not compared.
-Entries that the node does not know to be committed look like any deposed leader's, and are replaced unless their term was used twice. A log with a gap before it is compared [by two stored fingerprints](storage-16-a-stranded-log-joins-another-history.md).
+A log with a gap before it is compared [by two stored fingerprints](storage-16-a-stranded-log-joins-another-history.md). A review then showed three limits:
+
+- **A checkpoint keeps 8,000 terms,** and an older log was let in unchecked. No bounded record can check every old log, so such a log now counts as another history.
+- **A leader that is reverted with its memory** writes both histories with one fingerprint. A status now has a hash of the last committed payload too. That fails once the entry has left the peers' memory, and is **still open.**
+  Only the archives differ then. By reading, a state transfer refuses an archive that ends differently, and a replica that follows the log halts at a receipt that differs, but neither names the node.
+  We did not make that refusal withdraw it, because a damaged source causes the same refusal.
+- **A commit that the node does not know of cannot be kept.** If only a3 had stored the entry when the power failed, Raft must replace it. If all had, and then all but a3 went back, the seven disks are
+  [the same](../../docs/failures.md#lost-transfers-that-go-unnoticed), as `a_lost_commit_can_leave_the_same_disks_as_an_entry_that_never_committed` shows.
 
 ## Tests
 In the scenarios of `lost_commits.rs`:
 - `a_node_with_lost_commits_is_named_whether_its_log_is_longer_or_shorter_than_the_others` and `a_node_remembers_its_lost_commits_until_its_disk_is_emptied` failed without any comparison.
 - `a_node_with_lost_commits_keeps_them_although_the_others_have_compacted_their_logs` and `a_node_with_lost_commits_is_named_although_both_histories_have_one_term` failed with the first fix.
 - `a_node_with_lost_commits_keeps_the_logs_of_replicas_that_have_moved_away_meanwhile` failed with the fingerprints alone.
+- `a_node_with_lost_commits_keeps_them_although_the_others_have_forgotten_their_term` and `a_node_with_lost_commits_is_named_although_the_leader_was_reverted_with_its_memory` failed before the first two limits were addressed.
+  So did `a_lost_history_is_recognised_after_any_number_of_leaders`, on the recovery's comparison.
+- `a_node_keeps_a_lost_commit_that_it_does_not_know_to_be_committed` and `a_node_with_lost_commits_is_named_although_the_reverted_nodes_have_compacted_their_logs` are expected to fail.
 
 The first reproduction no longer reaches this state, because the ledger now waits for a1. We put earlier data directories back on six real processes instead, after one and two elections in the lost history.
 Each time a3 alone was named, the ledger went on, and `verify` passed once a3 had been emptied.
 
 ## Cost
-A checkpoint's header grows by about 15 bytes for each leader, up to 8,000, and so does the plan of a recovery for each copy. A replica's status has two more hashes, and a term's first entry one number.
-A log that has moved away is deleted a little later. Speed was not measured.
+A checkpoint's header grows by about 15 bytes for each leader, up to 8,000, and so does the plan of a recovery for each copy. A replica's status has three more hashes, and a term's first entry one number.
+A log that has moved away is deleted a little later. A node that has merely missed 8,000 leaders must be emptied by an operator, and `recover` refuses it as a survivor. Speed was not measured.
 
 ## Review
 A second engineer found no false alarm, by reading or by running. The simulator now fails any run in which a replica sees two histories even for a moment, which no script or random run did.
 By reading, the witness's word on histories is dropped before anything uses it. The review found [replication-10](replication-10-a-lost-history-raised-the-epoch.md) and
-[replication-12](replication-12-each-entry-copied-the-list-of-terms.md), and showed the limits with these tests:
-
-- `a_node_keeps_a_lost_commit_that_it_does_not_know_to_be_committed`. Its disk would be the same if only it had stored the entry, which Raft must then replace.
-- `a_lost_history_is_recognised_after_any_number_of_leaders`, on the recovery's comparison.
-- `a_node_with_lost_commits_is_named_although_the_leader_was_reverted_with_its_memory`. One incarnation then writes both histories, so their fingerprints are equal.
+[replication-12](replication-12-each-entry-copied-the-list-of-terms.md).

@@ -1,6 +1,6 @@
 # replication-10: A node with a lost history made the ledger execute every epoch up to its own
 
-**Status:** Partly fixed. It remains, without a test, for a node that has never stopped and a peer that shares no partition with it.
+**Status:** Fixed.
 
 ## How it showed
 On real processes, every machine but a3 went back to an earlier disk and resumed. After a power loss a3 started too, and the status named the two histories. But a log line that we added
@@ -15,11 +15,17 @@ Nodes that share no partition never compare their logs at all, so with six machi
 A node sends its progress to no peer of another history. After a start it sends none at all until it has rejoined a group, which a node of a lost history does not while it meets the other.
 Every exchange of messages between partitions begins with that progress.
 
+That left a node that has never stopped, and a peer that shares no partition with it. So the receiver now ignores a peer's epochs and results until, since its own start, a replica that could commit
+has said that it has the peer's last commit, or is on that peer.
+
 ## Tests
 `node_reports_no_epoch_until_it_has_rejoined` and `node_reports_no_epoch_to_a_peer_of_another_history` each failed in 8 of 8 runs without the fix. With it, the same two runs on real processes showed no jump.
+For the rest, the scenario `lost_epochs_are_not_believed_by_a_node_that_shares_no_group_with_them` has two histories on twelve machines, and the script `epochs_of_a_node_that_nobody_has_compared_are_not_believed`
+makes up the messages. The first failed without the fix, and the second in 4 of 4 runs. That case was not run on real processes.
 
 ## Cost
-A node that has just started neither confirms results nor supplies another partition's messages until it has rejoined one group. Speed was not measured.
+A node that has just started neither confirms results nor supplies another partition's messages until it has rejoined one group.
+It also takes neither from a peer until one of that peer's groups has a quorum. Speed was not measured.
 
 ## Review
-A second engineer reviewed it by reading only, and found no new deadlock, because rejoining a group needs no report of progress.
+A second engineer reviewed the first fix by reading only, and found no new deadlock, because rejoining a group needs no report of progress.

@@ -12,7 +12,7 @@ The fix of [promises-2](promises-2-a-node-with-lost-commits-waited-silently.md) 
 It asks for the position alone, and builds an `Applied` only for a checkpoint.
 
 ## Tests
-None, since only a timing would show it.
+The script `list_of_terms_is_not_copied_for_each_entry` counts the copies. Without the fix it failed in 4 of 4 runs, with about 60 copies for 20 entries in each of three partitions.
 
 ## Cost
 None. The gain was not measured.

@@ -16,14 +16,18 @@ arrive first, so a start compares them with that too, and withdraws if they diff
 The first attempt compared only the checkpoint, and missed the case in which there is none to fetch. If the lost commits also have the later term, no peer can tell until its own log
 passes them. So stranded entries are now kept until a peer's log reaches their last commit. Until then the status does not name the node as holding lost commits.
 
+That left a race, which a reviewer found by reading and a scenario then reproduced. A peer counts as alive once it echoes a heartbeat, which it may do without having seen the statuses in it.
+The node took its silence for agreement, rejoined by a poll, and cleared its entries. Waiting only while a peer's log has a later term and a lower index would not do, because the race also showed with a longer log.
+So each status now names the peers whose last commits the replica has on its disk, and the node waits to be named.
+
+`meridian recover` saw such a disk as an old one. It now compares the stored fingerprints, and refuses if they are of another history. If they are only beyond the kept log, it announces a loss.
+
 ## Tests
 In the scenarios of `lost_commits.rs`, these three failed without the fix: `lost_commits_that_follow_a_gap_are_kept_and_named`, `lost_commits_are_not_joined_to_a_checkpoint_of_the_other_history` and
-`lost_commits_of_a_later_term_that_follow_a_gap_are_not_given_up_for_a_shorter_log`. It was not run on real processes.
+`lost_commits_of_a_later_term_that_follow_a_gap_are_not_given_up_for_a_shorter_log`.
+So did `lost_commits_that_follow_a_gap_are_kept_although_no_peer_has_compared_them` for the race, with both lengths of log, and `a_recovery_notices_lost_commits_that_follow_a_gap` and
+`commits_that_follow_a_gap_are_not_given_up_without_a_word` for the recovery. It was not run on real processes.
 
 ## Cost
-About 30 bytes for each group in each write, and one more field in a replica's status. Speed was not measured. A stranded node of the history that goes on also withdraws if it
+About 30 bytes for each group in each write, and two more fields in a replica's status (protocol 13). Speed was not measured. A stranded node of the history that goes on also withdraws if it
 happens to fetch the other one's checkpoint, and must then be emptied.
-
-## Review
-By reading only, a second engineer found no false alarm within one history, but a race that has not been reproduced: a stranded node does not wait for any peer to have compared its marks.
-If the other history has a later term and no checkpoint that fits, and the node's heartbeats after its first reach only the witness for a moment, it can rejoin by a poll and clear its entries.

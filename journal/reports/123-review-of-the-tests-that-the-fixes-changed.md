@@ -129,5 +129,5 @@ A full run of the tests at `892e5779` failed in two scripts' setups, with one se
 
 | Script | What was wrong |
 |---|---|
-| `leader_is_copying_another_partition` | It waited for the usual voters. With seed 10, a3 rightly led and kept its vote. Either set will now do. The reader also noticed that a1 replaced a live a2 as a voter 5 ms into its term, which has not been explained |
+| `leader_is_copying_another_partition` | It waited for the usual voters. With seed 10, a3 rightly led and kept its vote. Either set will now do. The reader also noticed that a1 replaced a live a2 as a voter 5 ms into its term. A trace later showed that a1 only finished that change. After the restart only the learner a3 had the last entry, so it was elected. No voter had yet reported that it had caught up, so a3 gave itself a2's vote, as a learner that cannot hand over must. 89 µs later it could, and did. That cost one more change of leader, and is no bug |
 | `old_leader_crashes_between_a_fetch_and_clearing_its_log` | It looked every 100 µs for the moment at which to kill a1, and with seed 12 was 9 µs late. It now looks every microsecond |
