@@ -24,6 +24,7 @@ Two attempts fell short:
 without `Rule::CompareIncarnations`, each with a leader that lacked a committed entry. `claim_from_a_lost_disk_turns_up_after_the_next_start_has_rejoined` failed without the
 clock. Random runs now clone data nodes too. For that, the check of consistent quorums lets the witness's acknowledgement stand beside that of an original which is
 seen to outlive the witness's meeting with its clone, provided that the clone has never rejoined that partition. For a restart it is unchanged.
+`clone_that_only_the_witness_has_met_does_not_disqualify_its_original` shows that harmless case, and breaks the check in 12 of 12 runs if it is not allowed for.
 
 ## Cost
 A heartbeat has about 16 bytes for each node where it had 9, and every other packet is about 12 bytes shorter. A node is silent for one fsync after it starts, and

@@ -17,7 +17,8 @@ That alone failed in 3 of 18 runs. The node rejoined 9 ms after its start, while
 
 ## Tests
 `no_emptied_node_rejoins_a_led_partition_while_another_waits_for_its_volume` failed without the fix with "a2 has rejoined on its empty disk", and passes 72 of 72 runs.
-Random runs now also lose any number of disks while the other nodes run on.
+Random runs now also lose any number of disks while the other nodes run on. 450 runs with many such losses passed, 150 of them with six machines a site.
+So did 680 without the fix, so the script is the real guard.
 
 ## Cost
 Availability. While one partition waits, a restarted node rejoins no other. A node that is cut off from every replica of some partition rejoins none. With more than three

@@ -37,7 +37,7 @@ of the machine as its snapshot.
 their rule. `reverted_voter_meets_only_peers_that_it_never_answered_since` is the second history, and is expected to fail.
 `reverted_voter_was_heard_of_only_by_a_node_that_cannot_reach_it`, `reverted_voter_was_heard_of_only_by_a_witness_that_cannot_reach_it` and
 `news_of_a_reverted_voters_answers_is_passed_on_three_times` each lost a commit in 4 of 4 seeds without `Rule::RelayAnswers`, and pass 18 of 18 with it.
-`the_witness_cannot_stop_a_node_by_relaying_false_answers` covers a false witness.
+`the_witness_cannot_stop_a_node_by_relaying_false_answers` covers a false witness, and stopped a data node without the mark.
 No real virtual machine was tried.
 
 ## Cost
