@@ -10,7 +10,7 @@ impl Replicator {
     /// Whether this node has committed entries that the others have lost. Its state is then of
     /// another history than theirs, and it must neither answer from it nor pass it on.
     pub fn holds_lost_commits(&self) -> bool {
-        self.replicas.iter().any(Replica::holds_lost_commits)
+        self.remains_hold_lost_commits || self.replicas.iter().any(Replica::holds_lost_commits)
     }
 
     /// Whether the peer's state is of another history than this node's, so that nothing it says about

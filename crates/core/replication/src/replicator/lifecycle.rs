@@ -93,10 +93,12 @@ impl Replicator {
         {
             self.forget_machine(node);
         }
+        let has_withdrawn = self.holds_lost_commits();
         for (group, place) in next.groups().zip(&mut self.replicas.0) {
             if place.take_if(|_| !next.group_config(group).data().has(self.cluster.me())).is_some()
             {
                 self.remains.insert(group, Remains::Log);
+                self.remains_hold_lost_commits |= has_withdrawn;
             }
             place.iter_mut().for_each(|replica| replica.adopt_group_config(&mut self.cluster));
         }
@@ -134,14 +136,17 @@ impl Replicator {
 
     /// A log that has moved away may hold commits that the others have lost. So it is kept until a
     /// leader counts this node as caught up in some other group, or its place is needed again.
+    /// A node that has withdrawn keeps them all, even if it is being removed.
     pub(super) fn clear_logs(&mut self) -> Vec<GroupWrite> {
+        if self.holds_lost_commits() {
+            return Vec::new();
+        }
         let (cluster, replicas) = (&self.cluster, &self.replicas);
         let is_caught_up = |replica: &Replica| cluster.is_caught_up(cluster.me(), replica.group);
         let may_go = |group| {
             replicas.iter().any(is_caught_up)
                 || replicas.iter().next().is_none()
                 || cluster.group_config(group).data().has(cluster.me())
-                    && !replicas.iter().any(Replica::holds_lost_commits)
         };
         let logs = self.remains.iter_mut().filter(|(at, it)| **it == Remains::Log && may_go(**at));
         let clear = |(&group, remains): (&GroupId, &mut Remains)| {

@@ -2,10 +2,10 @@
 //! have prevented. Its disk is the only record of them.
 
 use meridian_replication::disk::Entry;
-use meridian_replication::{GroupId, Mode, NodeId};
+use meridian_replication::{Change, GroupId, Mode, NodeId};
 
 use crate::SECOND;
-use crate::world::{ALL, Disk, MS, SITE_A, SITE_B, WITNESS, World};
+use crate::world::{ALL, Disk, GROUPS, MS, SITE_A, SITE_B, WITNESS, World};
 
 const OTHERS: &[u8] = &[1, 2, 4, 5, 6, 7];
 
@@ -143,6 +143,40 @@ fn a_node_with_lost_commits_keeps_the_logs_of_replicas_that_have_moved_away_mean
     world.run(SECOND);
     assert!(last_entries(&world.machine(3).disk) == before, "a3 has lost its log");
     assert!(world.node(1).overview().waiting_for[0].starts_with("a3 to be examined"));
+}
+
+fn remove_a3(world: &mut World) {
+    world.add_a4();
+    world.run(SECOND);
+    world.node(1).change_machines(&Change::Remove { name: "a3".into(), since: 0 }).unwrap();
+}
+
+/// The second time, a3 restarts between the move of its last replica and its dismissal.
+#[test]
+fn a_node_with_lost_commits_keeps_them_although_it_is_removed() {
+    for restarts in [false, true] {
+        let mut world = resume_without_the_last_commits();
+        assert_a3_keeps_its_disk_and_is_named(&mut world);
+        let before = world.machine(3).disk.clone();
+        remove_a3(&mut world);
+        let deadline = world.now + 10 * SECOND;
+        while (0..GROUPS).any(|group| world.node(3).holds_group(GroupId(group))) {
+            assert!(world.now < deadline, "the replicas do not move");
+            world.run(MS / 4);
+        }
+        if restarts {
+            world.cut(&[3], &[OTHERS, &[8]].concat());
+            world.run(100 * MS);
+            assert!(!world.node(3).is_retired(), "it has heard of its dismissal");
+            world.kill(&[3]);
+            world.start(&[3]);
+        }
+        world.run(SECOND);
+        assert_eq!(world.node(1).topology().find("a3"), None);
+        let after = &world.machine(3).disk;
+        assert!(last_entries(after) == last_entries(&before), "a3 has lost its log");
+        assert!(after.checkpoints.keys().eq(before.checkpoints.keys()), "a checkpoint is gone");
+    }
 }
 
 /// The others' logs are shorter than a3's, and then longer.
