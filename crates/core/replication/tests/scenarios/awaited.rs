@@ -1,7 +1,7 @@
 //! A node that refuses calls says what it waits for, in its status and its log alike, and it is
 //! true.
 
-use meridian_replication::{GroupId, Route, Tuning};
+use meridian_replication::{Address, Change, GroupId, Route, Tuning};
 
 use crate::world::{MS, SITE_A, SITE_B, WITNESS, World};
 use crate::{SECOND, world};
@@ -38,4 +38,29 @@ fn a_site_that_is_cut_off_again_names_the_holder_from_its_first_refusal() {
         }
     }
     assert!(refusals > 0);
+}
+
+#[test]
+fn a_leader_that_waits_for_a_dead_witness_lets_it_be_replaced() {
+    let mut world = World::founded_as_in_production();
+    world.kill(SITE_B);
+    world.run(2 * SECOND);
+    world.kill(WITNESS);
+    world.kill(&[1]);
+    world.run(SECOND);
+    let overview = world.node(2).overview();
+    let awaited = overview.waiting_for;
+    assert!(awaited[0].contains("to store the change of leader"), "{awaited:?}");
+
+    let address = Address { api: "witness:1".into(), peer: "witness:2".into() };
+    let change = Change::Replace { name: "witness".into(), since: 0, address };
+    let leader = overview.groups[0].leader.unwrap().0;
+    world.node(leader).change_machines(&change).unwrap();
+    world.run(100 * MS);
+    assert!(change.is_made(world.node(leader).topology()), "the witness is not replaced");
+    assert!(!world.serves(), "a request was logged before the witness knew of the leader");
+
+    world.start_replacement(WITNESS[0], leader);
+    world.run(SECOND);
+    assert!(world.serves());
 }

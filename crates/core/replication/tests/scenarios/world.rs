@@ -230,6 +230,13 @@ impl World {
         self.start(&[8]);
     }
 
+    /// Starts the machine that has replaced `node`, with an empty disk and the topology of `asked`.
+    pub fn start_replacement(&mut self, node: u8, asked: u8) {
+        self.topology = Topology::clone(self.node(asked).topology());
+        self.machine(node).disk = Disk::default();
+        self.start(&[node]);
+    }
+
     pub fn kill(&mut self, nodes: &[u8]) {
         nodes.iter().for_each(|&node| self.machine(node).replicator = None);
     }
