@@ -504,6 +504,43 @@ fn a_lost_commit_can_leave_the_same_disks_as_an_entry_that_never_committed() {
 mod known_issues {
     use super::*;
 
+    /// Replicas moved to a4 in the lost history, and in that one alone. a4 stays down.
+    #[test]
+    #[should_panic(expected = "a1 has deleted a log, and the ledger does not resume")]
+    fn the_ledger_does_not_adopt_the_moves_of_a_lost_history() {
+        let mut world = World::founded_as_in_production();
+        world.proposing = false;
+        world.run(300 * MS);
+        let earlier: Vec<_> = OTHERS.iter().map(|&it| world.machine(it).disk.clone()).collect();
+        let history = world.history_lengths();
+        for _ in 0..3 {
+            world.kill(ALL);
+            world.start(ALL);
+            world.run(SECOND);
+        }
+        world.proposing = true;
+        world.add_a4();
+        world.run(3 * SECOND);
+        world.kill(&[ALL, &[8]].concat());
+        OTHERS.iter().zip(earlier).for_each(|(&node, disk)| world.machine(node).disk = disk);
+        world.machine(3).disk.given_up = true;
+        world.rewind_history(&history);
+        world.start(OTHERS);
+        world.run(SECOND);
+        assert!(world.serves());
+
+        world.start(&[3]);
+        world.run(SECOND);
+        let has_its_logs = last_entries(&world.machine(1).disk).iter().all(Option::is_some);
+        restart_the_others(&mut world);
+        let harms = [
+            (!has_its_logs).then_some("a1 has deleted a log"),
+            (!world.serves()).then_some("the ledger does not resume"),
+        ];
+        let harms: Vec<_> = harms.into_iter().flatten().collect();
+        assert!(harms.is_empty(), "{}", harms.join(", and "));
+    }
+
     #[test]
     #[should_panic(expected = "a3 has lost its log")]
     fn a_node_keeps_a_lost_commit_that_it_does_not_know_to_be_committed() {
