@@ -13,6 +13,11 @@ use crate::grant::Grant;
 use crate::log_id::LogId;
 use crate::topology::{GroupId, Topology};
 
+/// The [lost end](StoredLog::lost_ends) of a log that is known to have lost its last writes, but not
+/// what they held. No replica reaches it, so the disk counts as lost, just as an empty one does. Like
+/// an empty one, it stops doing so when its log next grows, which takes restart recovery.
+pub const UNKNOWN_END: LogId = LogId { term: u64::MAX, index: u64::MAX };
+
 /// A write that must be atomic, and fsynced before it is reported as done. Only one is in flight at
 /// a time.
 #[derive(Clone, Debug, Default)]
@@ -76,7 +81,7 @@ pub struct StoredLog {
     /// Only the groups for which something was written.
     pub groups: Vec<StoredGroup>,
     /// Where a group's log ended before damage took its last entries. They may have been acknowledged,
-    /// so this must outlive restarts, until the log reaches as far again.
+    /// so this must outlive restarts, until the log reaches as far again. It may be [`UNKNOWN_END`].
     pub lost_ends: BTreeMap<GroupId, LogId>,
 }
 

@@ -2,11 +2,14 @@
 //! copies.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem;
 use std::rc::Rc;
 
 use ledger::{ArchiveOffset, CheckpointImage, Partition, PartitionId};
 use node::disk::{Checkpoint, Stored};
-use replication::disk::{Entry, Fallbacks, GroupWrite, LogRead, LogWrite, StoredGroup, StoredLog};
+use replication::disk::{
+    Entry, Fallbacks, GroupWrite, LogRead, LogWrite, StoredGroup, StoredLog, UNKNOWN_END,
+};
 use replication::offline::{UpToDate, clearing};
 use replication::simulation::{Grant, stored_grant};
 use replication::{Applied, GroupId, LogId};
@@ -24,6 +27,22 @@ pub struct Contents {
     pub logs: BTreeMap<GroupId, Log>,
     pub lost_ends: BTreeMap<GroupId, LogId>,
     pub partitions: BTreeMap<PartitionId, PartitionFiles>,
+    pub last_write: Rc<LastWrite>,
+}
+
+/// What it takes to undo the log's last write.
+#[derive(Default)]
+pub struct LastWrite {
+    has_node_state: bool,
+    lost_ends: BTreeMap<GroupId, LogId>,
+    groups: Vec<(GroupId, Undo)>,
+}
+
+struct Undo {
+    state: Vec<u8>,
+    replaced: Vec<Entry>,
+    appended: usize,
+    compacted: Vec<Entry>,
 }
 
 #[derive(Clone, Default)]
@@ -147,6 +166,7 @@ impl Contents {
         let between = self.checkpoint_index(group).max(1) + 1..self.last_index(group);
         if let Some(log) = contents.logs.get_mut(&group).filter(|_| !between.is_empty()) {
             let damaged = rng.within(between);
+            contents.last_write = Rc::default();
             log.entries.retain(|entry| entry.index > damaged);
             (contents.bootstrap, contents.metadata.up_to_date) = (false, None);
         }
@@ -155,6 +175,9 @@ impl Contents {
 
     /// Returns what the real store loads when the entries from `index` to the last are corrupt.
     pub fn after_a_damaged_end(&self, group: GroupId, index: u64) -> Self {
+        if self.looks_torn_if_damaged_from(group, index) {
+            return self.without_last_write();
+        }
         let mut contents = self.clone();
         let entries = contents.logs.get_mut(&group).map(|log| &mut log.entries);
         if let Some(entries) = entries.filter(|it| it.back().is_some_and(|it| it.index >= index)) {
@@ -162,7 +185,29 @@ impl Contents {
             entries.retain(|entry| entry.index < index);
             let lost_end = last.max(self.lost_ends.get(&group).copied());
             contents.lost_ends.extend(lost_end.map(|end| (group, end)));
+            contents.last_write = Rc::default();
             (contents.bootstrap, contents.metadata.up_to_date) = (false, None);
+        }
+        contents
+    }
+
+    /// Whether the very last write stored all the entries from `index` on.
+    pub fn looks_torn_if_damaged_from(&self, group: GroupId, index: u64) -> bool {
+        let writes = self.last_write.groups.iter().filter(|(of, _)| *of == group);
+        let appended = writes.map(|(_, undo)| undo.appended as u64).sum();
+        (1..=appended).contains(&(self.last_index(group) + 1).saturating_sub(index))
+    }
+
+    /// The real store drops that write for every group, and knows of no loss unless it changed the node's state.
+    fn without_last_write(&self) -> Self {
+        let mut contents = Self { last_write: Rc::default(), ..self.clone() };
+        for (group, undo) in self.last_write.groups.iter().rev() {
+            contents.logs.get_mut(group).expect("it was written").undo(undo);
+        }
+        contents.logs.retain(|_, log| !log.state.is_empty());
+        contents.lost_ends = self.last_write.lost_ends.clone();
+        if self.last_write.has_node_state {
+            contents.note_truncation();
         }
         contents
     }
@@ -170,11 +215,24 @@ impl Contents {
     /// Returns what the real store loads when its log has been truncated to what it was in `earlier`.
     /// The node's state has a second copy, which shows the loss if it has changed since.
     pub fn after_truncation_to(&self, earlier: &Self) -> Self {
-        let mut contents = Self { logs: earlier.logs.clone(), ..self.clone() };
+        let (logs, last_write) = (earlier.logs.clone(), Rc::default());
+        let mut contents = Self { logs, last_write, ..self.clone() };
         if self.node_state != earlier.node_state {
-            (contents.bootstrap, contents.metadata.up_to_date) = (false, None);
+            contents.note_truncation();
         }
         contents
+    }
+
+    /// Returns what the real store loads when the log's newest file, which was begun after `earlier`, is missing.
+    pub fn without_log_file_after(&self, earlier: &Self) -> Self {
+        let mut contents = self.after_truncation_to(earlier);
+        contents.note_truncation();
+        contents
+    }
+
+    fn note_truncation(&mut self) {
+        (self.bootstrap, self.metadata.up_to_date) = (false, None);
+        self.lost_ends.extend(self.logs.keys().map(|&group| (group, UNKNOWN_END)));
     }
 
     /// Whether some log begins beyond its checkpoint. A disaster recovery refuses such a disk.
@@ -188,13 +246,18 @@ impl Contents {
     }
 
     pub fn write(&mut self, write: LogWrite) {
+        let (has_node_state, lost_ends) = (write.node_state.is_some(), self.lost_ends.clone());
         self.node_state = write.node_state.or(self.node_state.take());
+        let mut groups = Vec::new();
         for write in write.groups {
-            let (group, last) = (write.group, write.entries.last());
-            let last = last.map(|it| LogId { term: it.term, index: it.index });
-            self.lost_ends.retain(|&of, end| of != group || Some(*end) > last);
-            self.logs.entry(group).or_default().write(write);
+            let (group, log) = (write.group, self.logs.entry(write.group).or_default());
+            let [before, last] = [log.entries.back(), write.entries.last()]
+                .map(|entry| entry.map(|it| LogId { term: it.term, index: it.index }));
+            let stays = |end| if end == UNKNOWN_END { last <= before } else { Some(end) > last };
+            self.lost_ends.retain(|&of, end| of != group || stays(*end));
+            groups.push((group, log.write(write)));
         }
+        self.last_write = LastWrite { has_node_state, lost_ends, groups }.into();
     }
 
     pub fn read(&self, LogRead { group, from, to, bytes_max }: LogRead) -> Vec<Entry> {
@@ -254,21 +317,25 @@ impl Contents {
 }
 
 impl Log {
-    fn write(&mut self, write: GroupWrite) {
-        if write.clear {
-            self.entries.clear();
-        }
-        if let Some(first) = write.entries.first() {
-            while self.entries.pop_back_if(|entry| entry.index >= first.index).is_some() {}
-        }
+    fn write(&mut self, write: GroupWrite) -> Undo {
+        let first = if write.clear { Some(0) } else { write.entries.first().map(|it| it.index) };
+        let kept = self.entries.partition_point(|it| first.is_none_or(|first| it.index < first));
+        let (replaced, appended) = (self.entries.drain(kept..).collect(), write.entries.len());
         for entry in write.entries {
             let follows = self.entries.back().is_none_or(|last| last.index + 1 == entry.index);
             check!(follows, "entry {} leaves a hole in the log of {:?}", entry.index, write.group);
             self.entries.push_back(entry);
         }
-        while self.entries.pop_front_if(|entry| Some(entry.index) < write.compact_below).is_some() {
-        }
-        self.state = write.state;
+        let dropped = self.entries.partition_point(|it| Some(it.index) < write.compact_below);
+        let compacted = self.entries.drain(..dropped).collect();
+        Undo { state: mem::replace(&mut self.state, write.state), replaced, appended, compacted }
+    }
+
+    fn undo(&mut self, undo: &Undo) {
+        undo.compacted.iter().rev().for_each(|entry| self.entries.push_front(entry.clone()));
+        self.entries.truncate(self.entries.len() - undo.appended);
+        self.entries.extend(undo.replaced.iter().cloned());
+        self.state = undo.state.clone();
     }
 }
 

@@ -3,11 +3,15 @@
 //! The rest of that disk is intact, and may have the last copy of an acknowledged transfer. The
 //! cluster must use it, and must not merely wait.
 
+use replication::disk::LogWrite;
+
 use super::helpers::{P0, P1, append, raft};
 use super::recoveries::{has_given_up_commits, recover};
 use super::scripts;
 use crate::failure::check;
-use crate::faults::BadDisk::{DamagedCheckpoint, DamagedEnd, DamagedEntry, Earlier, Truncated};
+use crate::faults::BadDisk::{
+    DamagedCheckpoint, DamagedEnd, DamagedEntry, Earlier, MissingLogFile, Truncated,
+};
 use crate::invariants::group;
 use crate::nodes::*;
 use crate::world::World;
@@ -21,6 +25,8 @@ scripts![
     leader_with_a_damaged_entry_does_not_hold_up_the_others,
     two_voters_with_damaged_entries_catch_up_from_the_third,
     last_copies_are_both_at_a_damaged_end,
+    last_copies_are_both_in_a_missing_log_file,
+    nodes_that_have_caught_up_after_a_missing_log_file_count_again,
     last_copy_is_beside_a_damaged_end,
     two_voters_with_damaged_ends_catch_up_from_the_third,
     recovery_warns_although_the_witness_lost_a_grant_that_it_had_not_noted,
@@ -110,8 +116,52 @@ fn two_voters_with_damaged_entries_catch_up_from_the_third(world: &mut World) {
     world.expect_service();
 }
 
-/// The power fails just as an entry commits, so no record of that commit shows that the logs are short.
+/// Each node has made one more write, for another partition, so its store knows where the log ended.
 fn last_copies_are_both_at_a_damaged_end(world: &mut World) {
+    let index = lose_power_as_two_voters_commit(world);
+    for node in (A1 | A2).iter() {
+        world.machine_mut(node).disk.contents.write(LogWrite::default());
+        world.swap_disk(node, DamagedEnd(P0, index));
+    }
+    expect_a_wait_for_the_volumes_of_a1_and_a2(world);
+}
+
+fn last_copies_are_both_in_a_missing_log_file(world: &mut World) {
+    log_without_checkpoints(world);
+    super::degraded::lose_site_b(world);
+    world.quiesce_among_the_running();
+    world.kill(A3);
+    world.hold(|packet| raft(packet, ALL, W));
+    world.pay_until_settled(A1);
+    world.back_up();
+    world.pay_until_settled(A1);
+    world.kill(ALL);
+    world.repair_links();
+    (A1 | A2).iter().for_each(|node| world.swap_disk(node, MissingLogFile));
+    expect_a_wait_for_the_volumes_of_a1_and_a2(world);
+}
+
+/// a1 and a2 are a quorum, and have not restarted since each admitted its loss.
+fn nodes_that_have_caught_up_after_a_missing_log_file_count_again(world: &mut World) {
+    log_without_checkpoints(world);
+    world.back_up();
+    world.pay_until_settled(A1);
+    for node in (A1 | A2).iter() {
+        world.swap_disk(node, MissingLogFile);
+        world.start(node.into());
+        world.reach("it has caught up", |world| world.bad_disks().is_empty());
+    }
+    world.expect_service();
+    let admits_a_loss = |node: Nodes| world.p0_replica(node).lost_end.is_some();
+    check!(!admits_a_loss(A1) && !admits_a_loss(A2), "a node still counts as lost");
+    super::degraded::lose_site_b(world);
+    world.restart(A | W);
+    world.expect_service();
+}
+
+/// The power fails just as an entry commits, so no record of that commit shows that the logs are short.
+/// Returns its index.
+pub(super) fn lose_power_as_two_voters_commit(world: &mut World) -> u64 {
     log_without_checkpoints(world);
     super::degraded::lose_site_b(world);
     world.quiesce_among_the_running();
@@ -124,7 +174,10 @@ fn last_copies_are_both_at_a_damaged_end(world: &mut World) {
     world.reach("it commits", |world| world.p0_replica(A1).committed >= index);
     world.kill(ALL);
     world.repair_links();
-    (A1 | A2).iter().for_each(|node| world.swap_disk(node, DamagedEnd(P0, index)));
+    index
+}
+
+pub(super) fn expect_a_wait_for_the_volumes_of_a1_and_a2(world: &mut World) {
     world.start(A | W);
     world.expect_refusal_at(A);
     world.restart(A1 | A2);
@@ -154,7 +207,10 @@ fn two_voters_with_damaged_ends_catch_up_from_the_third(world: &mut World) {
     world.quiesce_among_the_running();
     world.kill(ALL);
     let index = world.disk(A3).last_index(group(P0));
-    (A1 | A2).iter().for_each(|node| world.swap_disk(node, DamagedEnd(P0, index)));
+    for node in (A1 | A2).iter() {
+        world.machine_mut(node).disk.contents.write(LogWrite::default());
+        world.swap_disk(node, DamagedEnd(P0, index));
+    }
     world.start(A | W);
     world.expect_service();
 }

@@ -47,6 +47,7 @@ known_issues![
     nodes_note_a_true_time_although_all_clocks_are_ahead => "claims to have all from before",
     node_notes_a_true_time_although_it_hears_only_one_other_clock => "claims to have all from before",
     site_has_very_slow_disks_while_the_other_is_not_fast => "reads were not answered",
+    last_copies_are_both_in_a_damaged_last_write => "without the committed entry",
     last_copies_have_different_damaged_entries => "partitions settle transfers",
     node_that_has_computed_a_wrong_balance_does_not_report_it => "b3 has reported a wrong balance",
     receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart => "halts, because the",
@@ -119,6 +120,14 @@ fn nodes_note_a_true_time_although_all_clocks_are_ahead(world: &mut World) {
 fn node_notes_a_true_time_although_it_hears_only_one_other_clock(world: &mut World) {
     start_b3_beside_a_clock_that_is_ahead_too(world);
     expect_no_late_note_from_b3(world);
+}
+
+/// The disks are just as they would be if the power had failed a moment earlier, and torn both writes.
+fn last_copies_are_both_in_a_damaged_last_write(world: &mut World) {
+    let index = super::damage::lose_power_as_two_voters_commit(world);
+    let damage = crate::faults::BadDisk::DamagedEnd(P0, index);
+    (A1 | A2).iter().for_each(|node| world.swap_disk(node, damage));
+    super::damage::expect_a_wait_for_the_volumes_of_a1_and_a2(world);
 }
 
 /// a3 has the entries that a1 and a2 have lost, and they have the later ones. Only a checkpoint can close

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
-use replication::disk::GroupWrite;
+use replication::disk::{GroupWrite, UNKNOWN_END};
 use replication::{GroupId, LogId};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,12 @@ impl Manifest {
         record::encode(self.serial, Label::Manifest, &[&payload])
     }
 
+    /// Records that writes after this manifest's were completed, and are gone.
+    pub fn note_truncation(&mut self) {
+        self.bootstrap = false;
+        self.groups.values_mut().for_each(|group| group.lost_end = Some(UNKNOWN_END));
+    }
+
     pub fn decode(record: &Record) -> io::Result<Self> {
         Ok(Self { serial: record.serial, ..postcard::from_bytes(&record.payload).map_err(damage)? })
     }
@@ -64,6 +70,7 @@ impl GroupManifest {
     }
 
     pub fn apply(&mut self, serial: u64, write: GroupWrite) {
+        let last_before = self.last();
         if write.clear {
             (self.indexes, self.terms) = Default::default();
             self.cleared_in = serial;
@@ -78,7 +85,10 @@ impl GroupManifest {
                 self.terms.push(LogId { term: entry.term, index: entry.index });
             }
         }
-        self.lost_end = self.lost_end.filter(|&end| Some(end) > self.last());
+        self.lost_end = self.lost_end.filter(|&end| match end {
+            UNKNOWN_END => self.last() <= last_before,
+            _ => Some(end) > self.last(),
+        });
         if let Some(index) = write.compact_below {
             self.indexes = self.indexes.start.max(index)..self.indexes.end.max(index);
             let begun = self.terms.partition_point(|first| first.index <= index);

@@ -3,6 +3,9 @@
 //! That state seldom changes, so the log has it only once, and a log whose end is cut off would lose it
 //! without a trace. A disaster recovery could then say that no site had served alone.
 //!
+//! The copy has the number of the write after which it was made. It is also made after the first write
+//! to each of the log's files, and at a start, so that a deleted file leaves a trace.
+//!
 //! Invariant: the copy is written after the log, and before the write is reported as done. So it has
 //! every grant that the node has announced, and a copy that is newer than the log proves a loss.
 

@@ -20,7 +20,7 @@ use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
 use raft_engine::LogBatch;
 use raft_engine::internals::{FileId, FileNameExt, LogQueue};
-use replication::disk::{GroupWrite, LogWrite};
+use replication::disk::{GroupWrite, LogWrite, UNKNOWN_END};
 use replication::{GroupId, LogId};
 
 use super::manifest::{GroupManifest, Manifest};
@@ -53,7 +53,8 @@ impl Salvage {
         let appended = files.iter().filter(|file| file.queue == LogQueue::Append);
         let newest_file = appended.map(|file| file.seq).max();
         let (mut entries, mut manifest) = (BTreeMap::new(), None);
-        let mut last_write = node_state.as_ref().map_or(0, |record| record.serial);
+        let copied = node_state.as_ref().map_or(0, |record| record.serial);
+        let mut last_write = copied;
         for file in files {
             let contents = fs_err::read(file.build_file_path(dir))?;
             for (record, bytes) in Record::all_in(&contents) {
@@ -81,7 +82,10 @@ impl Salvage {
         let (manifest, _) = manifest
             .filter(|(record, is_at_the_end)| *is_at_the_end && last_write <= record.serial + 1)
             .ok_or_else(|| damage("the log's last write is lost"))?;
-        let manifest = Manifest::decode(&manifest)?;
+        let mut manifest = Manifest::decode(&manifest)?;
+        if copied > manifest.serial {
+            manifest.note_truncation();
+        }
         if node_state.as_ref().map(|record| record.serial) < manifest.node_state {
             return Err(damage("both copies of the grant and the topology are lost"));
         }
@@ -125,6 +129,10 @@ impl Salvage {
                 let state = listed.state.clone();
                 let write = GroupWrite { group, clear: false, entries, compact_below: None, state };
                 log.write(LogWrite { node_state: None, groups: vec![write] }, &mut batch)?;
+            }
+            // Those writes have made the new log grow, but have brought nothing back.
+            if listed.lost_end == Some(UNKNOWN_END) {
+                log.manifest.lock().groups.entry(group).or_default().lost_end = listed.lost_end;
             }
         }
         let node_state = self.node_state.as_ref().map(|record| record.payload.clone());

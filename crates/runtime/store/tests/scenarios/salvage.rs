@@ -11,7 +11,7 @@ use meridian_store::{Error, offline};
 use node::disk::Job;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use replication::disk::{Entry, GroupWrite, LogRead, LogWrite, StoredLog};
+use replication::disk::{Entry, GroupWrite, LogRead, LogWrite, StoredLog, UNKNOWN_END};
 use replication::{GroupId, LogId};
 
 use crate::log::newest_file;
@@ -56,6 +56,7 @@ impl Model {
         let id = GroupId(if dice.random_ratio(1, 10) { dice.random_range(1..3) } else { 0 });
         let group = self.groups.entry(id).or_default();
         let LogId { mut term, index } = group.last().unwrap_or(LogId { term: 1, index: 1_000 });
+        let last_before = group.last();
         let (clear, mut first) = (group.entries.is_empty() || dice.random_ratio(1, 20), index + 1);
         if clear {
             first = first.saturating_sub(dice.random_range(0..100)).max(2);
@@ -73,7 +74,8 @@ impl Model {
         group.entries.retain(|entry| entry.index < first);
         group.entries.extend(entries.clone());
         let last = group.last();
-        group.lost_end = group.lost_end.filter(|&end| Some(end) > last);
+        let stays = |end| if end == UNKNOWN_END { last <= last_before } else { Some(end) > last };
+        group.lost_end = group.lost_end.filter(|&end| stays(end));
         let compact_below = dice.random_ratio(1, 4).then(|| {
             group.entries.drain(..dice.random_range(0..group.entries.len()));
             group.entries[0].index
@@ -176,7 +178,9 @@ fn run(seed: u64) {
                 let is_cut = is_end_hit && kept.lost_end.is_some();
                 assert!(kept == whole || admits_a_loss || is_cut, "a loss is hidden; {case}");
                 let end = |it: &Group| it.last().max(it.lost_end);
-                assert_eq!(end(kept), end(whole), "{case}");
+                // Only a log that has really lost its last writes may say that it does not know its end.
+                let is_end_unknown = kept.lost_end == Some(UNKNOWN_END) && admits_a_loss;
+                assert!(end(kept) == end(whole) || is_end_unknown && is_end_hit, "its end; {case}");
             }
             history.truncate(history.len() - age);
         }
