@@ -18,7 +18,7 @@
 use replication::{GroupId, Location, Machine};
 use uuid::Uuid;
 
-use crate::plan::check_ledgers;
+use crate::plan::{check_damaged_plans, check_ledgers};
 use crate::{Folder, Folders, Plan, Refusal, Risk, Roster, Step};
 
 /// The operator and the surviving machines, as a recovery sees them.
@@ -60,6 +60,7 @@ pub fn recover<M: Machines>(
     survivors: &[String],
 ) -> Result<Outcome, Stop<M::Error>> {
     let mut folders = inspect(machines, survivors).map_err(Stop::Failed)?;
+    check_damaged_plans(&folders).map_err(Stop::Refused)?;
     let stored =
         folders.values().filter_map(|folder| folder.plan.clone()).max_by_key(|plan| plan.ledger);
     if let Some(plan) = stored.filter(|plan| plan.ledger >= roster.ledger) {

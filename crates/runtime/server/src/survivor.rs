@@ -76,7 +76,12 @@ impl Survivor<'_> {
         }
         match step {
             Step::Inspect | Step::Start => Ok(()),
-            Step::Seal { ledger, .. } => Ok(claim.seal(&self.identity(*ledger)?)?),
+            Step::Seal { ledger, .. } => {
+                if folder.has_damaged_plan {
+                    claim.remove_plan()?;
+                }
+                Ok(claim.seal(&self.identity(*ledger)?)?)
+            }
             Step::Adopt { .. } if !self.owns_cluster_file => Ok(()),
             Step::Adopt { plan, .. } => {
                 let mut cluster = Cluster::load(&self.cluster.file)?;
@@ -106,7 +111,16 @@ impl Survivor<'_> {
     }
 
     fn describe(&self, contents: Contents) -> Result<Folder> {
-        let Contents { identity, sealed, in_use, plan, up_to_date, log, checkpoints } = contents;
+        let Contents {
+            identity,
+            sealed,
+            in_use,
+            plan,
+            has_damaged_plan,
+            up_to_date,
+            log,
+            checkpoints,
+        } = contents;
         let ledger = identity.as_ref().map(|it| it.cluster.parse()).transpose()?;
         if let Some((found, ledger)) = identity.zip(ledger) {
             let expected = self.identity(ledger)?;
@@ -129,7 +143,16 @@ impl Survivor<'_> {
             is_founder.then(|| setup::initial_topology(self.cluster)).transpose()?;
         let logs = Folder::of_logs(log, &checkpoints, self.is_witness()?, initial_topology);
         let superseded_by = Superseded::load(self.data)?.map(|it| it.by);
-        Ok(Folder { ledger, sealed, in_use, plan, up_to_date, superseded_by, ..logs })
+        Ok(Folder {
+            ledger,
+            sealed,
+            in_use,
+            plan,
+            has_damaged_plan,
+            up_to_date,
+            superseded_by,
+            ..logs
+        })
     }
 
     fn identity(&self, ledger: Uuid) -> Result<Identity> {

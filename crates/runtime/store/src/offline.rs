@@ -41,6 +41,9 @@ pub struct Contents {
     pub in_use: bool,
     /// What [`Claim::store_plan`] was last given.
     pub plan: Option<Vec<u8>>,
+    /// Whether `plan` is `None` only because its file is damaged. In a sealed directory that is an error
+    /// instead, because the plan may be half carried out.
+    pub has_damaged_plan: bool,
     pub up_to_date: Option<UpToDate>,
     pub log: StoredLog,
     pub checkpoints: Vec<(GroupId, Applied, Epoch)>,
@@ -118,7 +121,11 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
         let log =
             Log::read_only(&std::path::absolute(data_dir.log())?, scratch.path(), control, reaper)?;
         let up_to_date = up_to_date.filter(|_| !log.was_truncated);
-        let ((log, gaps), plan) = (log.load(&indexes)?, read_checked(&data_dir.recovery())?);
+        let (log, gaps) = log.load(&indexes)?;
+        let (plan, has_damaged_plan) = match read_checked(&data_dir.recovery()) {
+            Err(error) if is_damage(&error) && !sealed => (None, true),
+            read => (read?, false),
+        };
         if let Some(GroupId(partition)) = gaps.first() {
             return Err(damage(format!(
                 "partition {partition} has a gap between its checkpoint and its log"
@@ -129,6 +136,7 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
             sealed,
             in_use: false,
             plan,
+            has_damaged_plan,
             up_to_date,
             log,
             checkpoints,
@@ -160,6 +168,12 @@ impl Claim {
     /// From now on no node starts on this directory, until [`Self::unseal_as`].
     pub fn seal(&self, identity: &Identity) -> Result<(), Error> {
         self.0.set_identity(identity, true).map_err(|cause| self.error(cause))
+    }
+
+    /// Deletes a damaged plan that the recovery has found it can do without.
+    pub fn remove_plan(&self) -> Result<(), Error> {
+        let removed = fs_err::remove_file(self.0.recovery()).and_then(|()| sync_dir(&self.0.dir));
+        removed.map_err(|cause| self.error(cause))
     }
 
     pub fn store_plan(&self, plan: &[u8]) -> Result<(), Error> {

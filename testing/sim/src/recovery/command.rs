@@ -185,7 +185,9 @@ impl World<'_> {
                 self.check_refusal(ledger::PartitionId(behind), folders);
                 Seen::RecoveryWouldNotAddUp
             }
-            Failed::Refused(why @ Refusal::Diverged(_)) => return check!(false, "{why}"),
+            Failed::Refused(why @ (Refusal::Diverged(_) | Refusal::DamagedPlan(_))) => {
+                return check!(false, "{why}");
+            }
             Failed::Declined | Failed::Unreachable(_) => return,
         };
         self.trace.coverage.note(seen);

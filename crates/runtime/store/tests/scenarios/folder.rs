@@ -117,6 +117,22 @@ fn no_flipped_bit_removes_a_seal_or_gives_a_folder_to_another_node() {
 }
 
 #[test]
+fn a_damaged_plan_keeps_a_folder_from_being_read_only_while_it_is_sealed() {
+    let mut machine = Machine::founder(&[]);
+    machine.crash();
+    let claim = Claim::new(&machine.path("")).unwrap();
+    claim.store_plan(b"7").unwrap();
+    flip(&machine.path("recovery"), 0);
+    let contents = claim.read().unwrap();
+    assert!(contents.has_damaged_plan && contents.plan.is_none() && contents.log.bootstrap);
+
+    claim.seal(&identity("ours", "a1")).unwrap();
+    assert!(matches!(claim.read(), Err(Error::Damaged { .. })));
+    claim.remove_plan().unwrap();
+    assert!(!claim.read().unwrap().has_damaged_plan);
+}
+
+#[test]
 fn no_flipped_bit_changes_the_news_of_a_successor_or_the_plan_of_a_recovery() {
     let mut machine = Machine::founder(&[]);
     machine.crash();
