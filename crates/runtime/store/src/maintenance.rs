@@ -1,12 +1,18 @@
 //! Background work that no job asks for: flushing and compacting the ID indexes, and scrubbing the
-//! archives to find corruption before a client does.
+//! archives and checkpoints to find corruption before a client or a start does.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, Read};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledger::ArchiveOffset;
+use fs_err::File;
+use ledger::{ArchiveOffset, PartitionId};
 
+use crate::archive::Archive;
+use crate::checkpoint::{CheckpointFile, Stack};
+use crate::files::STEP_LEN;
+use crate::frame::{read_value, write_value};
 use crate::partitions::Storage;
 use crate::state_transfer;
 
@@ -26,29 +32,97 @@ pub fn maintain_indexes(storage: &Storage) -> io::Result<()> {
     }
 }
 
-/// Reads every archive from end to end, over and over, and repairs what it or anyone else has
-/// found.
+/// Reads every archive from end to end, and then its partition's checkpoint, over and over. It repairs
+/// what it or anyone else has found.
 pub fn scrub_and_repair(storage: &Storage) -> io::Result<()> {
-    let mut cursors = BTreeMap::new();
+    let (mut bookmarks, mut passes) = (read_bookmarks(storage), BTreeMap::new());
     for turn in 0_usize.. {
-        let held = storage.all();
+        let (held, mut checkpoint) = (storage.all(), None);
         // A partition that has left and come back has its records where they were.
-        if let Some(archive) = turn.checked_rem(held.len()).map(|place| &held[place].archive) {
-            let cursor = cursors.entry(archive.partition).or_insert(ArchiveOffset(0));
-            let is_done = *cursor >= archive.confirmed();
-            *cursor = if is_done { ArchiveOffset(0) } else { archive.scrub(*cursor) };
-        }
-        let mut gap = SCRUB_GAP;
-        for partition_files in held {
-            let archive = &partition_files.archive;
-            while state_transfer::repair(archive, &*storage.peers)? {
-                storage.control.check()?;
+        if let Some(files) = turn.checked_rem(held.len()).map(|place| &held[place]) {
+            let (archive, partition) = (&files.archive, files.archive.partition);
+            // A pass ends where the archive ended when it began. It would never catch up with a busy one.
+            let (end, bookmark) = (archive.confirmed(), bookmarks.get(&partition).copied());
+            let pass = passes.entry(partition).or_insert_with(|| resume(archive, bookmark)..end);
+            let from = pass.start;
+            if from >= pass.end.min(end) {
+                (*pass, checkpoint) = (ArchiveOffset(0)..end, files.checkpoints.newest());
+            } else {
+                pass.start = archive.scrub(from);
             }
-            if !archive.damage_to_repair().is_empty() {
-                gap = REPAIR_RETRY_GAP;
+            if pass.start > from && bookmarks.insert(partition, from).unwrap_or_default() != from {
+                write_bookmarks(storage, &bookmarks);
             }
         }
-        storage.control.pause(gap)?;
+        // A partition cannot leave while its files are held.
+        drop(held);
+        for file in checkpoint.iter().flat_map(Stack::files) {
+            scrub_checkpoint_file(storage, file)?;
+        }
+        repair_and_pause(storage)?;
     }
     Ok(())
+}
+
+/// A damaged file needs no peer. The state is in memory, and the next checkpoint will be a full one.
+fn scrub_checkpoint_file(storage: &Storage, file: &CheckpointFile) -> io::Result<()> {
+    if file.is_damaged.load(Relaxed) {
+        return Ok(());
+    }
+    let mut images = file.images();
+    let error = loop {
+        let step = match &mut images {
+            Ok(images) => io::copy(&mut images.take(STEP_LEN as u64), &mut io::sink()),
+            Err(error) => break error.to_string(),
+        };
+        match step {
+            Ok(len) if len < STEP_LEN as u64 => return Ok(()),
+            Ok(_) => repair_and_pause(storage)?,
+            Err(error) => break error.to_string(),
+        }
+    };
+    let index = file.header.applied.index;
+    tracing::warn!(index, error, "a checkpoint is damaged; the next one will replace all of it");
+    file.is_damaged.store(true, Relaxed);
+    Ok(())
+}
+
+fn repair_and_pause(storage: &Storage) -> io::Result<()> {
+    let mut gap = SCRUB_GAP;
+    for partition_files in storage.all() {
+        let archive = &partition_files.archive;
+        while state_transfer::repair(archive, &*storage.peers)? {
+            storage.control.check()?;
+        }
+        if !archive.damage_to_repair().is_empty() {
+            gap = REPAIR_RETRY_GAP;
+        }
+    }
+    storage.control.pause(gap)
+}
+
+/// For each archive, where the last step began that found an intact record.
+type Bookmarks = BTreeMap<PartitionId, ArchiveOffset>;
+
+/// The archive may have been replaced since the bookmark was made. A place within a record would look
+/// like damage that no peer can repair.
+fn resume(archive: &Archive, bookmark: Option<ArchiveOffset>) -> ArchiveOffset {
+    let begins_a_record = |&at: &ArchiveOffset| {
+        archive.read_valid(at, archive.confirmed()).is_ok_and(|batch| !batch.bytes.is_empty())
+    };
+    bookmark.filter(begins_a_record).unwrap_or_default()
+}
+
+fn read_bookmarks(storage: &Storage) -> Bookmarks {
+    let read = File::open(storage.data_dir.scrub()).and_then(|mut file| read_value(&mut file));
+    read.unwrap_or_default()
+}
+
+/// The file is overwritten in place and never fsynced. If it is lost, the scrub only begins again.
+fn write_bookmarks(storage: &Storage, bookmarks: &Bookmarks) {
+    let path = storage.data_dir.scrub();
+    let file = File::options().write(true).create(true).truncate(false).open(path);
+    if let Err(error) = file.and_then(|mut file| write_value(&mut file, bookmarks)) {
+        tracing::debug!(%error, "the scrub cannot store how far it has come");
+    }
 }

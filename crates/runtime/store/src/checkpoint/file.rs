@@ -3,6 +3,7 @@
 
 use std::io::{self, Read, Write};
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
 
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
@@ -53,7 +54,8 @@ impl<'a> Draft<'a> {
 
     pub fn finish(self) -> io::Result<CheckpointFile> {
         let file = Some(self.image.finish()?.file);
-        Ok(CheckpointFile { header: self.header, file, reaper: Some(self.reaper) })
+        let (header, reaper) = (self.header, Some(self.reaper));
+        Ok(CheckpointFile { header, is_damaged: false.into(), file, reaper })
     }
 }
 
@@ -80,6 +82,8 @@ impl Write for ThrottledWriter<'_> {
 
 pub struct CheckpointFile {
     pub header: Header,
+    /// Whether the scrub has failed to read it. No changes are then stored on top of it.
+    pub is_damaged: AtomicBool,
     /// Taken only on drop.
     file: Option<File>,
     /// `None` if the file is open only for reading.
@@ -93,7 +97,7 @@ impl CheckpointFile {
     pub fn open(path: &Path, reaper: Option<Reaper>) -> io::Result<Self> {
         let mut file = File::options().read(true).write(reaper.is_some()).open(path)?;
         let header = frame::read_value(&mut file).map_err(|error| in_file(&file, error))?;
-        Ok(Self { header, file: Some(file), reaper })
+        Ok(Self { header, is_damaged: false.into(), file: Some(file), reaper })
     }
 
     pub fn len(&self) -> io::Result<u64> {

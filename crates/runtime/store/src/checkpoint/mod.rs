@@ -13,6 +13,7 @@ mod file;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use fs_err::File;
 use ledger::{ArchiveOffset, CheckpointImage, Partition, PartitionId};
@@ -91,6 +92,9 @@ impl Stack {
     /// Whether another incremental file may be added. Growth from new accounts does not count
     /// against the stack, since a full image would grow by as much.
     fn has_room(&self) -> io::Result<bool> {
+        if self.0.iter().any(|file| file.is_damaged.load(Relaxed)) {
+            return Ok(false);
+        }
         let (lowest, newest) = (&self.0[0], self.header());
         let growth = newest.accounts as f64 / lowest.header.accounts.max(1) as f64;
         let whole_len = lowest.len()? as f64 * growth;

@@ -325,52 +325,61 @@ fn a_read_error_in_the_scrub_does_not_stop_the_node() {
     machine.expect_to_recall(&decisions);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The scrub has passed over the whole archive once it has repaired the same place twice.
-    #[test]
-    #[should_panic(expected = "the next checkpoint builds on the damaged one")]
-    fn the_scrub_finds_a_damaged_checkpoint() {
-        let ((machine, mut books, _), (peer, ..)) =
-            (Machine::with_history(10), Machine::with_history(10));
-        machine.connect_to(&peer);
-        flip(&machine.path("checkpoints/0"), 1_000);
-        for _ in 0..2 {
-            flip(&machine.path(FIRST_SEGMENT), 100);
-            wait_until("it is repaired", || machine.archive_bytes() == peer.archive_bytes());
-        }
-        machine.settle(&mut books, 1);
-        machine.checkpoint(&books, 20);
-        let verified = meridian_store::offline::verify_checkpoints(&machine.path(""));
-        assert!(verified.is_ok(), "the next checkpoint builds on the damaged one");
+/// The scrub has passed over the whole archive once it has repaired the same place twice.
+#[test]
+fn the_scrub_finds_a_damaged_checkpoint() {
+    let ((machine, mut books, _), (peer, ..)) =
+        (Machine::with_history(10), Machine::with_history(10));
+    machine.connect_to(&peer);
+    flip(&machine.path("checkpoints/0"), 1_000);
+    for _ in 0..2 {
+        flip(&machine.path(FIRST_SEGMENT), 100);
+        wait_until("it is repaired", || machine.archive_bytes() == peer.archive_bytes());
     }
+    machine.settle(&mut books, 1);
+    machine.checkpoint(&books, 20);
+    let verified = meridian_store::offline::verify_checkpoints(&machine.path(""));
+    assert!(verified.is_ok(), "the next checkpoint builds on the damaged one");
+}
 
-    /// The scrub stays at damage that it cannot repair, so that shows how far it has come.
-    #[test]
-    #[should_panic(expected = "the scrub has begun again")]
-    fn the_scrub_goes_on_where_it_was_before_a_restart() {
-        // This many leave their IDs in a file, so that a start reads none of the archive's beginning.
-        let ((mut machine, ..), (peer, ..)) =
-            (Machine::with_history(MANY), Machine::with_history(MANY));
-        wait_until("the index has a file", || {
-            files_in(&machine.path("index")).iter().any(|it| it.extension() == Some("run".as_ref()))
+/// The scrub stays at damage that it cannot repair, so that shows how far it has come.
+#[test]
+fn the_scrub_goes_on_where_it_was_before_a_restart() {
+    // This many leave their IDs in a file, so that a start reads none of the archive's beginning.
+    let ((mut machine, ..), (peer, ..)) =
+        (Machine::with_history(MANY), Machine::with_history(MANY));
+    wait_until("the index has a file", || {
+        files_in(&machine.path("index")).iter().any(|it| it.extension() == Some("run".as_ref()))
+    });
+    let (segment, empty) = (machine.path(FIRST_SEGMENT), Machine::founder(&[PARTITION]));
+    machine.expect_archive_end(ArchiveOffset(len_of(&segment)));
+    machine.connect_to(&empty);
+    flip(&segment, 600_000);
+    wait_until("it has come that far", || machine.wire.connections() > 0);
+    machine.crash();
+    flip(&segment, 100);
+
+    // A repair takes 256 KiB, so this byte belongs to the second.
+    let (sender, after_one_repair) = std::sync::mpsc::channel();
+    let look = move |_: &mut u8| fs::read(segment).map(|bytes| drop(sender.send(bytes)));
+    machine.wire.after(300_000, look);
+    machine.connect_to(&peer);
+    machine.start();
+    let repaired = after_one_repair.recv_timeout(Duration::from_secs(120)).unwrap();
+    assert!(repaired[600_000] == peer.archive_bytes()[600_000], "the scrub has begun again");
+}
+
+#[test]
+fn the_scrub_comes_back_to_the_beginning_of_an_archive_that_keeps_growing() {
+    let ((machine, mut books, _), (peer, ..)) =
+        (Machine::with_history(10), Machine::with_history(10));
+    machine.connect_to(&peer);
+    let intact = peer.archive_bytes()[100];
+    for _ in 0..3 {
+        flip(&machine.path(FIRST_SEGMENT), 100);
+        wait_until("it is repaired", || {
+            machine.settle(&mut books, 1);
+            machine.archive_bytes()[100] == intact
         });
-        let (segment, empty) = (machine.path(FIRST_SEGMENT), Machine::founder(&[PARTITION]));
-        machine.expect_archive_end(ArchiveOffset(len_of(&segment)));
-        machine.connect_to(&empty);
-        flip(&segment, 600_000);
-        wait_until("it has come that far", || machine.wire.connections() > 0);
-        machine.crash();
-        flip(&segment, 100);
-
-        // A repair takes 256 KiB, so this byte belongs to the second.
-        let (sender, after_one_repair) = std::sync::mpsc::channel();
-        let look = move |_: &mut u8| fs::read(segment).map(|bytes| drop(sender.send(bytes)));
-        machine.wire.after(300_000, look);
-        machine.connect_to(&peer);
-        machine.start();
-        let repaired = after_one_repair.recv_timeout(Duration::from_secs(120)).unwrap();
-        assert!(repaired[600_000] == peer.archive_bytes()[600_000], "the scrub has begun again");
     }
 }
