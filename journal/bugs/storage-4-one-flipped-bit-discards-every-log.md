@@ -1,7 +1,7 @@
 # storage-4: One flipped bit in a checkpoint cost a node its intact log, for every partition
 
 **Status:** Partly fixed. No damage to a checkpoint, an archive, an entry, the log's framing or one of its files costs a node its whole log any more. But a damaged entry still makes
-its partition's earlier entries useless on that node, so the ledger can wait although the nodes have every entry between them.
+its partition's earlier entries useless on that node, so the ledger waits if no replica has them in a whole log.
 
 ## How it showed
 Site A served alone, and only a1 and a2 had 100 acknowledged transfers when it lost power. a1 had a flipped bit in partition 0's checkpoint, and a2
@@ -21,7 +21,11 @@ read past a damaged batch, which may have held a vote or the grant, or have repl
 
 A flipped compression flag in a batch's header stopped every start, as an error that might pass. It now counts as damage.
 
-**Still open:** only a checkpoint closes a gap. Closing one with a peer's entries has not been tried. A damaged very last write is still dropped as a torn one. The whole log is
+If no checkpoint fits, a stranded replica pulls the missing entries from a peer (`replication/src/replica/gap.rs`), and stores them in one write with its own. It does so only after
+four failure timeouts, and only if log matching or both commit indexes show that they are the entries that it had.
+
+**Still open:** the salvage keeps only the entries after the last damaged one, so two damaged logs cannot mend each other. That would take a log with holes in the manifest, the engine's
+chunks and the start, and was not tried. A damaged very last write is [storage-18](storage-18-a-damaged-last-write-passes-for-a-torn-one.md). The whole log is
 still set aside if its last manifest is seen to be lost, or both copies of the grant are.
 
 ## Tests
@@ -30,7 +34,9 @@ still set aside if its last manifest is seen to be lost, or both copies of the g
   So does `a_node_that_has_lost_a_checkpoint_keeps_its_log_and_its_other_partitions`.
 - In `testing/sim/src/scripts/damage.rs`, five scripts fail if stranded entries are dropped. `last_copies_are_both_at_a_damaged_end` failed 20 of 20 runs with the stored end
   ignored: "a1 leads term 4 without the committed entry". Random runs damage checkpoints, entries and ends.
-- Expected to fail: `last_copies_have_different_damaged_entries`.
+- `last_copies_have_different_damaged_entries` was expected to fail, and now passes. `gap_is_closed_with_a_peers_checkpoint_and_then_its_entries` failed 6 of 6 runs without that first
+  fetch, and `gap_is_not_closed_with_an_entry_that_was_never_committed` fails if the entries are taken unchecked. The marks alone also stop that case. No test on real processes closes a gap with entries.
+- Expected to fail: `only_copy_of_an_entry_comes_before_a_damaged_one`.
 
 On real processes the reproduction ends in `normal`, with all 100 transfers. So it does with a batch's header damaged on both nodes, where the cluster used to wait. It now leaves
 the witness up until the power fails, because a site that serves alone no longer answers without it.
@@ -45,4 +51,4 @@ and found no way to lose a commit. Those cases were not run. A stranded replica 
 
 Another engineer then ran the salvage against a model, with random writes and damage. That found [storage-14](storage-14-a-salvage-splices-two-logs.md) and [storage-15](storage-15-one-sector-costs-two-writes.md),
 and reading found [storage-16](storage-16-a-stranded-log-joins-another-history.md) and [storage-17](storage-17-damaged-ends-stop-the-ledger.md). On a real node, `testing/faultdisk/test_salvage.py` cut the power at every write, fsync and rename of a salvage, and failed every
-file operation in turn: no entry was lost. The simulator's `DamagedEnd` stands for damage that a later write follows. In the very last write the store stores no end, and the disk looks like an old one.
+file operation in turn: no entry was lost.

@@ -162,14 +162,19 @@ impl Contents {
 
     /// Returns what the real store loads when an entry between the checkpoint and the last is corrupt.
     pub fn after_a_damaged_entry(&self, group: GroupId, rng: &mut SimRng) -> Self {
-        let mut contents = self.clone();
         let between = self.checkpoint_index(group).max(1) + 1..self.last_index(group);
-        if let Some(log) = contents.logs.get_mut(&group).filter(|_| !between.is_empty()) {
-            let damaged = rng.within(between);
-            contents.last_write = Rc::default();
-            log.entries.retain(|entry| entry.index > damaged);
-            (contents.bootstrap, contents.metadata.up_to_date) = (false, None);
+        if between.is_empty() {
+            self.clone()
+        } else {
+            self.after_damage_at(group, rng.within(between))
         }
+    }
+
+    pub fn after_damage_at(&self, group: GroupId, damaged: u64) -> Self {
+        let mut contents = Self { last_write: Rc::default(), ..self.clone() };
+        let log = contents.logs.get_mut(&group).expect("the entry is in a log");
+        log.entries.retain(|entry| entry.index > damaged);
+        (contents.bootstrap, contents.metadata.up_to_date) = (false, None);
         contents
     }
 

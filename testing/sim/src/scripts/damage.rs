@@ -10,7 +10,7 @@ use super::recoveries::{has_given_up_commits, recover};
 use super::scripts;
 use crate::failure::check;
 use crate::faults::BadDisk::{
-    DamagedCheckpoint, DamagedEnd, DamagedEntry, Earlier, MissingLogFile, Truncated,
+    DamagedCheckpoint, DamagedEnd, DamagedEntry, DamagedEntryAt, Earlier, MissingLogFile, Truncated,
 };
 use crate::invariants::group;
 use crate::nodes::*;
@@ -24,6 +24,9 @@ scripts![
     every_voter_has_a_damaged_checkpoint,
     leader_with_a_damaged_entry_does_not_hold_up_the_others,
     two_voters_with_damaged_entries_catch_up_from_the_third,
+    last_copies_have_different_damaged_entries,
+    gap_is_closed_with_a_peers_checkpoint_and_then_its_entries,
+    gap_is_not_closed_with_an_entry_that_was_never_committed,
     last_copies_are_both_at_a_damaged_end,
     last_copies_are_both_in_a_missing_log_file,
     nodes_that_have_caught_up_after_a_missing_log_file_count_again,
@@ -114,6 +117,75 @@ fn two_voters_with_damaged_entries_catch_up_from_the_third(world: &mut World) {
     (A1 | A2).iter().for_each(|node| world.swap_disk(node, DamagedEntry(P0)));
     world.start(A | W);
     world.expect_service();
+}
+
+/// a3 has the entries that a1 and a2 have lost, and they have the later ones. There is no checkpoint.
+fn last_copies_have_different_damaged_entries(world: &mut World) {
+    let shared = settle_without_a3_or_a_checkpoint(world);
+    damage_entries(world, [(A1, shared - 1), (A2, shared - 2)]);
+    world.start(ALL);
+    world.expect_service();
+}
+
+/// a1 and a2 have lost their checkpoints too, and a3's is too old for their entries.
+fn gap_is_closed_with_a_peers_checkpoint_and_then_its_entries(world: &mut World) {
+    reach_compacted_logs(world);
+    let shared = settle_without_a3_or_a_checkpoint(world);
+    damage_checkpoints(world, A1 | A2);
+    damage_entries(world, [(A1, shared - 1), (A2, shared - 2)]);
+    world.start(A | W);
+    world.expect_service();
+}
+
+/// The old leader's last entry was replaced, and is the only one that is left at its index.
+fn gap_is_not_closed_with_an_entry_that_was_never_committed(world: &mut World) {
+    log_without_checkpoints(world);
+    super::degraded::lose_site_b(world);
+    world.quiesce_among_the_running();
+    let (leader, shared) = (world.leader(P0), world.disk(A3).last_index(group(P0)));
+    let old = Nodes::from(leader.expect("site A serves"));
+    world.hold(move |packet| append(packet, old, ALL));
+    world.pay(old);
+    world.reach("it is ahead", |world| world.disk(old).last_index(group(P0)) > shared);
+    world.kill(old);
+    let others: Vec<Nodes> = [A1, A2, A3].into_iter().filter(|&node| node != old).collect();
+    world.pay_until_settled(others[0]);
+    world.pay_until_settled(others[0]);
+    world.quiesce_among_the_running();
+    world.kill(ALL);
+    world.repair_links();
+    damage_entries(world, [(others[0], shared + 1), (others[1], shared + 1)]);
+    world.start(A | W);
+    world.expect_refusal_at(A);
+    let has_gap = |&node: &Nodes| world.disk(node).has_gap();
+    check!(others.iter().all(has_gap), "a gap was closed with the wrong entry");
+    world.kill(ALL);
+    for node in others.iter().map(|it| it.id()) {
+        world.swap_disk(node, Earlier(world.machine(node).volumes.len() - 1));
+    }
+    world.start(ALL);
+    world.expect_service();
+}
+
+/// Site A serves alone, and then the power fails. Returns the index at which a3's log ends.
+pub(super) fn settle_without_a3_or_a_checkpoint(world: &mut World) -> u64 {
+    log_without_checkpoints(world);
+    super::degraded::lose_site_b(world);
+    world.quiesce_among_the_running();
+    let shared = world.disk(A3).last_index(group(P0));
+    world.kill(A3);
+    world.pay_until_settled(A1);
+    pay_until(world, |world| {
+        [A1, A2].iter().all(|&it| world.disk(it).last_index(group(P0)) > shared + 2)
+    });
+    world.kill(ALL);
+    shared
+}
+
+pub(super) fn damage_entries(world: &mut World, damaged: [(Nodes, u64); 2]) {
+    for (node, index) in damaged {
+        world.swap_disk(node.id(), DamagedEntryAt(P0, index));
+    }
 }
 
 /// Each node has made one more write, for another partition, so its store knows where the log ended.

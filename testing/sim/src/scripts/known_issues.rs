@@ -21,7 +21,6 @@ use super::recoveries::{
 use super::slowness::{expect_every_read_to_be_answered, slow_disks};
 use crate::clock::ms;
 use crate::failure::check;
-use crate::invariants::group;
 use crate::nodes::*;
 use crate::world::World;
 
@@ -48,7 +47,7 @@ known_issues![
     node_notes_a_true_time_although_it_hears_only_one_other_clock => "claims to have all from before",
     site_has_very_slow_disks_while_the_other_is_not_fast => "reads were not answered",
     last_copies_are_both_in_a_damaged_last_write => "without the committed entry",
-    last_copies_have_different_damaged_entries => "partitions settle transfers",
+    only_copy_of_an_entry_comes_before_a_damaged_one => "partitions settle transfers",
     node_that_has_computed_a_wrong_balance_does_not_report_it => "b3 has reported a wrong balance",
     receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart => "halts, because the",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
@@ -130,20 +129,10 @@ fn last_copies_are_both_in_a_damaged_last_write(world: &mut World) {
     super::damage::expect_a_wait_for_the_volumes_of_a1_and_a2(world);
 }
 
-/// a3 has the entries that a1 and a2 have lost, and they have the later ones. Only a checkpoint can close
-/// a gap, and there is none.
-fn last_copies_have_different_damaged_entries(world: &mut World) {
-    super::damage::log_without_checkpoints(world);
-    super::degraded::lose_site_b(world);
-    world.quiesce_among_the_running();
-    let shared = world.disk(A3).last_index(group(P0));
-    world.kill(A3);
-    world.pay_until_settled(A1);
-    world.kill(ALL);
-    for (node, damaged) in [(A1, shared - 1), (A2, shared - 2)] {
-        let log = world.machine_mut(node.id()).disk.contents.logs.get_mut(&group(P0));
-        log.expect("it has a log").entries.retain(|entry| entry.index > damaged);
-    }
+/// a1 and a2 have every entry between them, but each store drops those before its damaged one.
+fn only_copy_of_an_entry_comes_before_a_damaged_one(world: &mut World) {
+    let shared = super::damage::settle_without_a3_or_a_checkpoint(world);
+    super::damage::damage_entries(world, [(A1, shared + 2), (A2, shared + 1)]);
     world.start(ALL);
     world.expect_service();
 }

@@ -103,7 +103,11 @@ impl Replica {
 
     /// Starts a fetch if one is needed and there is a source. Returns whether it did.
     pub fn start_fetch(&mut self, cluster: &mut ClusterView) -> bool {
-        let needs = self.storage.stranded.as_ref().map(Stranded::needs).or(self.catch_up.needs);
+        if self.is_closing_gap() {
+            return false;
+        }
+        let lowest = |it: &Stranded| it.gap.source_begins_at.unwrap_or(u64::MAX).min(it.needs());
+        let needs = self.storage.stranded.as_ref().map(lowest).or(self.catch_up.needs);
         let source = needs.and_then(|needs| self.choose_source(cluster, needs));
         // If no peer has such a checkpoint, the leader that required it is gone. The next leader
         // may require less.

@@ -11,7 +11,8 @@
 //! then starts again, as if nothing had been damaged.
 //!
 //! If no peer has such a checkpoint, the replica needs a leader to fill the gap. It then rejoins as
-//! one with an old disk does, and gives the entries up.
+//! one with an old disk does, and gives the entries up. If no leader can be elected without them, it
+//! pulls the missing entries instead: see `gap`.
 //!
 //! The entries may be of another history than the peers': see `lost_commits`. A stranded log has no
 //! fingerprints to show that, so every write stores two, as `Marks`. The peers compare
@@ -22,6 +23,7 @@
 //! replica has every committed one.
 
 use super::Replica;
+use super::gap::Gap;
 use crate::cluster_view::ClusterView;
 use crate::codec::encode;
 use crate::disk::{Entry, StoredGroup};
@@ -34,6 +36,7 @@ pub struct Stranded {
     pub entries: Vec<Entry>,
     /// The commit index that is stored with them.
     pub committed: u64,
+    pub gap: Gap,
 }
 
 impl Stranded {
