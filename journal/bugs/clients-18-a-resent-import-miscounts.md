@@ -1,19 +1,28 @@
-# clients-18: A resent import counts new accounts as already open
+# clients-18: A resent import counted new accounts as already open
 
-**Status:** Open. Every account is opened once and on the right terms, and only the two counts are wrong.
+**Status:** Fixed.
 
 ## How it showed
-An import into an overloaded cluster reported 60,012 new accounts as already open.
+An import into an overloaded cluster reported 60,012 new accounts as already open. Every account was opened once and on the right terms.
 
 ## Cause
-The attempt that opened them lost its reply. An opening's only key is its account's number, so the next attempt looks the same as a second import, which must get `already_open`.
+The attempt that opened them lost its reply. An opening's only key was its account's number, so the next attempt looked the same as a second import, which must get `already_open`.
+A gateway's own resend had the same effect.
 
 ## Fix
-None yet, and no code has been tried. A client cannot tell the two apart, because it does not know what its lost attempt did. A gateway's own resend has the same effect.
-An exact count needs an ID for each batch in the API, under which the ledger keeps the results.
+A batch of openings has a random ID, which the Rust client keeps through its retries. The API gives one to a batch that has none, which covers the gateway's resends.
+Each partition remembers which rows its last 16,384 batches added, and answers `opened` for those again. The audit log still counts them once.
+
+The ID decides only between those two answers. A caller that repeats a request over HTTP, or over gRPC without an ID, makes a new batch and gets `already_open`. So does
+a second run of `meridian accounts import`, and an attempt that comes after 16,384 other batches, which are 160 million accounts in an import.
 
 ## Tests
-`an_import_that_is_resent_counts_its_accounts_as_opened` is expected to fail.
+- `an_import_that_is_resent_counts_its_accounts_as_opened` was expected to fail, and now passes. Its scripted nodes remember the IDs as the ledger does.
+- `a_resent_batch_of_openings_gets_its_first_answer_and_is_audited_once` tests the ledger, and failed without the replay.
+- The simulator's openings now have IDs, and every run fails if one of them is answered `already_open`.
+
+The overloaded import was seen once and has no script, so it was not repeated.
 
 ## Cost
-None yet.
+Up to 400 kB in each replica's memory, and less in its checkpoints and backups. The log entry, the checkpoint, the backup, the data directory and the peers' protocol have new versions.
+Speed was not measured.

@@ -299,9 +299,10 @@ impl World<'_> {
                     self.check_time_is_not_early(time, sent);
                 }
             }
-            (Call::OpenAccounts(openings, _), Reply::Opened(results)) => {
-                let opened =
-                    results.len() == openings.len() && !results.contains(&OpeningResult::Conflict);
+            (Call::OpenAccounts(openings, batch), Reply::Opened(results)) => {
+                let opened = results.len() == openings.len()
+                    && !results.contains(&OpeningResult::Conflict)
+                    && (batch.id.is_none() || !results.contains(&OpeningResult::AlreadyOpen));
                 check!(opened, "new accounts were answered with {results:?}");
                 for (opening, result) in openings.iter().zip(results) {
                     if *result == OpeningResult::MemberSuspended {

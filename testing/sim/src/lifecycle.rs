@@ -16,6 +16,7 @@ use crate::invariants::group;
 use crate::machine::Machine;
 use crate::nodes::{ALL, name};
 use crate::trace::say;
+use crate::workload::open_new_accounts;
 use crate::world::World;
 
 /// Longer than any return to normal takes, including the longest hold-down. Only a run that is
@@ -36,7 +37,7 @@ impl World<'_> {
             self.clients.send_until_answered(
                 self.now,
                 Caller::Operator,
-                Call::open_accounts(openings.to_vec()),
+                open_new_accounts(openings.to_vec()),
             );
         }
         self.await_that("the accounts are open", |world| world.clients.are_done());

@@ -238,7 +238,7 @@ impl Workload {
     fn late_openings(&mut self, rng: &mut SimRng) -> Call {
         let first = self.late_accounts;
         self.late_accounts += rng.pick(&[1, 3, 12]);
-        Call::open_accounts(
+        open_new_accounts(
             (first..self.late_accounts).map(|number| opening(number, 70, 0)).collect(),
         )
     }
@@ -276,4 +276,12 @@ fn member(from_zero: u64) -> MemberId {
 
 fn amount(units: u64) -> Amount {
     units.try_into().expect("a valid amount")
+}
+
+/// No other batch has these accounts, so the first one's number serves as the batch's ID.
+pub fn open_new_accounts(openings: Vec<Opening>) -> Call {
+    let id = openings[0].account.get();
+    let mut call = Call::open_accounts(openings);
+    call.identify_openings(|| id);
+    call
 }

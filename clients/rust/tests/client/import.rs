@@ -98,21 +98,16 @@ fn a_bad_row_is_named_by_its_line() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The attempt that opens the account loses its reply, so the answer comes from a later one.
-    #[tokio::test]
-    #[should_panic(expected = "a new account was counted as already open")]
-    async fn an_import_that_is_resent_counts_its_accounts_as_opened() {
-        let world = World::start();
-        world.nodes.iter().for_each(|node| node.behave(Behaviour::LoseReplies));
-        let operator = client(&world, Caller::Operator);
-        let recover = async {
-            until(async || world.book.lock().unwrap().accounts.contains_key(&account(50))).await;
-            world.nodes.iter().for_each(|node| node.behave(Behaviour::Serve));
-        };
-        let (summary, ()) = tokio::join!(import(&operator, [opening(50, 7, 0)], |_| {}), recover);
-        assert_eq!(summary.unwrap().opened, 1, "a new account was counted as already open");
-    }
+/// The attempt that opens the account loses its reply, so the answer comes from a later one.
+#[tokio::test]
+async fn an_import_that_is_resent_counts_its_accounts_as_opened() {
+    let world = World::start();
+    world.nodes.iter().for_each(|node| node.behave(Behaviour::LoseReplies));
+    let operator = client(&world, Caller::Operator);
+    let recover = async {
+        until(async || world.book.lock().unwrap().accounts.contains_key(&account(50))).await;
+        world.nodes.iter().for_each(|node| node.behave(Behaviour::Serve));
+    };
+    let (summary, ()) = tokio::join!(import(&operator, [opening(50, 7, 0)], |_| {}), recover);
+    assert_eq!(summary.unwrap().opened, 1, "a new account was counted as already open");
 }

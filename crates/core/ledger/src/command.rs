@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdminOp, AdminOpId, ArchiveOffset, Attribution, CutTag, Decision, Epoch, Opening,
+    AdminOp, AdminOpId, ArchiveOffset, CutTag, Decision, Epoch, Opening, OpeningBatch,
     OpeningResult, Receipt, Timestamp, Transfer, TransferId, VerifyId,
 };
 
@@ -31,7 +31,7 @@ pub enum Command {
     /// Has no effect. A gateway logs one to learn an epoch that began after its reads arrived.
     Barrier(CallRef),
     /// Opens accounts that belong to this partition.
-    Open(CallRef, Vec<Opening>, Attribution),
+    Open(CallRef, Vec<Opening>, OpeningBatch),
     /// Submits an admin operation to the admin partition.
     AdminOp(CallRef, Box<AdminOp>),
     /// Asks the admin partition to start a verification: see [`crate::VerifyImage`].

@@ -35,6 +35,7 @@ pub use admin::admin_op::{AdminAction, AdminOp, AdminOpId, Attribution, AuditAct
 pub use admin::audit_log::AuditLog;
 pub use admin::change::{Change, Refusal};
 pub use admin::cutoff::{Cutoff, CutoffNumber, Position};
+pub use admin::opening_batch::OpeningBatch;
 pub use admin::operator::{BadOperatorName, OperatorName};
 pub use backup::cut::{BackupCut, CutTag};
 pub use backup::rebuild::{BadCut, Rebuild};

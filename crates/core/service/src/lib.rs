@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use ledger::{
     Account, AccountId, AdminOp, Attribution, AuditEntry, Cutoff, CutoffNumber, Decision, MemberId,
-    Opening, OpeningResult, Outcome, Refusal, Timestamp, Transfer, TransferId,
+    Opening, OpeningBatch, OpeningResult, Outcome, Refusal, Timestamp, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -69,7 +69,7 @@ pub enum Call {
     Feed(FeedQuery),
     Statement(Box<StatementQuery>),
     /// Opens accounts. It is for operators only, and is idempotent.
-    OpenAccounts(Vec<Opening>, Attribution),
+    OpenAccounts(Vec<Opening>, OpeningBatch),
     Status,
     /// Adds, replaces or removes a machine. It is for operators only, and is idempotent.
     ChangeMachines(Box<MachineChange>),
@@ -87,7 +87,14 @@ pub enum Call {
 
 impl Call {
     pub fn open_accounts(openings: Vec<Opening>) -> Self {
-        Self::OpenAccounts(openings, Attribution::default())
+        Self::OpenAccounts(openings, OpeningBatch::default())
+    }
+
+    /// Gives a batch of openings an ID, unless it has one. Whoever may resend the call does this first.
+    pub fn identify_openings(&mut self, random: impl FnOnce() -> u64) {
+        if let Self::OpenAccounts(_, OpeningBatch { id: id @ None, .. }) = self {
+            *id = random().max(1).try_into().ok();
+        }
     }
 
     /// Returns the transfers that the call makes.
@@ -104,7 +111,7 @@ impl Call {
     /// the audit log. The API takes the name from the certificate, so a client cannot choose it.
     pub fn attribution_mut(&mut self) -> Option<&mut Attribution> {
         match self {
-            Self::OpenAccounts(_, attribution) => Some(attribution),
+            Self::OpenAccounts(_, batch) => Some(&mut batch.attribution),
             Self::AdminOp(op) => Some(&mut op.attribution),
             _ => None,
         }

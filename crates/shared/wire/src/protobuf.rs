@@ -29,7 +29,8 @@ pub fn encode_call(call: &Call) -> call::Kind {
         Call::Lookup(id) => call::Kind::Lookup(proto::TransferQuery { id: encode_id(*id) }),
         Call::Feed(query) => call::Kind::Feed(query.into()),
         Call::Statement(query) => call::Kind::Statement(pages::encode_statement_query(query)),
-        Call::OpenAccounts(openings, _) => call::Kind::Openings(proto::Openings {
+        Call::OpenAccounts(openings, batch) => call::Kind::Openings(proto::Openings {
+            id: batch.id.map_or(0, Into::into),
             openings: openings.iter().map(encode_opening).collect(),
         }),
         Call::Status => call::Kind::Status(proto::StatusQuery {}),
@@ -55,8 +56,12 @@ pub fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
                 Call::Batch(Batch { transfers: transfers.collect::<Result<_, _>>()?, ordered })
             }
             call::Kind::Account(query) => Call::Balance(query.account.try_into()?),
-            call::Kind::Openings(proto::Openings { openings }) => {
-                open_accounts(openings, decode_opening)?
+            call::Kind::Openings(proto::Openings { openings, id }) => {
+                let mut call = open_accounts(openings, decode_opening)?;
+                if id != 0 {
+                    call.identify_openings(|| id);
+                }
+                call
             }
             call::Kind::Lookup(query) => Call::Lookup(decode_id(&query.id)?),
             call::Kind::Feed(query) => Call::Feed(pages::decode_feed_query(query)?),

@@ -14,6 +14,7 @@ pub(crate) mod admin_op;
 pub(crate) mod audit_log;
 pub(crate) mod change;
 pub(crate) mod cutoff;
+pub(crate) mod opening_batch;
 pub(crate) mod operator;
 
 use std::mem;
@@ -21,10 +22,12 @@ use std::mem;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::cutoff::Positions;
+use crate::admin::opening_batch::RecentBatches;
 use crate::commit::message::Votes;
 use crate::{
     AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditLog, CallRef, Command, CutTag,
-    Cutoff, CutoffNumber, Entry, Event, Opening, OpeningResult, Partition, Refusal, VerifyId,
+    Cutoff, CutoffNumber, Entry, Event, Opening, OpeningBatch, OpeningResult, Partition, Refusal,
+    VerifyId,
 };
 
 /// What the admin partition tells every partition to do at the end of an epoch.
@@ -53,6 +56,7 @@ pub(crate) struct AdminState {
     /// Only in the admin partition: the operations that it logged in that epoch, with any repeats.
     submitted: Vec<(CallRef, AdminOp)>,
     audit_log: AuditLog,
+    recent_batches: RecentBatches,
 }
 
 impl Partition {
@@ -109,8 +113,8 @@ impl Partition {
         self.write_audit_log(votes, events);
         for command in entry.commands {
             match command {
-                Command::Open(origin, openings, attribution) => {
-                    events.push(Event::Opened(origin, self.open_all(&openings, attribution)));
+                Command::Open(origin, openings, batch) => {
+                    events.push(Event::Opened(origin, self.open_all(&openings, batch)));
                 }
                 Command::AdminOp(origin, op) if self.id() == AuditLog::ADMIN_PARTITION => {
                     self.state.admin.submitted.push((origin, *op));
@@ -139,14 +143,20 @@ impl Partition {
         }
     }
 
-    fn open_all(&mut self, openings: &[Opening], attribution: Attribution) -> Vec<OpeningResult> {
+    fn open_all(&mut self, openings: &[Opening], batch: OpeningBatch) -> Vec<OpeningResult> {
         self.accounts.find_all(openings.iter().map(|opening| opening.account));
-        let results: Vec<_> = openings.iter().map(|&terms| self.open(terms)).collect();
+        let first_row = self.accounts.len();
+        let mut results: Vec<_> = openings.iter().map(|&terms| self.open(terms)).collect();
         let opened = openings.iter().zip(&results).filter(|it| *it.1 == OpeningResult::Opened);
         let opened = opened.map(|(opening, _)| opening.account);
         if let Some((lowest, highest)) = opened.clone().min().zip(opened.clone().max()) {
             let action = AuditAction::Opened { count: opened.count() as u32, lowest, highest };
-            self.state.admin.reports.push(Report::Opened(attribution, action));
+            self.state.admin.reports.push(Report::Opened(batch.attribution, action));
+        }
+        // This comes after the report, or the audit log would count a resent batch's accounts twice.
+        if let Some(id) = batch.id {
+            self.replay_openings(id, openings, &mut results);
+            self.state.admin.recent_batches.note(id, first_row..self.accounts.len());
         }
         results
     }

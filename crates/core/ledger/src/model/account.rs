@@ -110,6 +110,7 @@ impl Opening {
 /// The result of opening an account. Opening is idempotent, with the account's number as the key.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum OpeningResult {
+    /// It was opened by this batch, perhaps by an earlier attempt whose reply was lost.
     Opened,
     /// It was opened earlier on the same terms. Its balance may have moved since.
     AlreadyOpen,

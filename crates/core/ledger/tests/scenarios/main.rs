@@ -17,7 +17,7 @@ mod upgrades;
 
 use meridian_ledger::{
     ArchiveBatch, ArchiveOffset, Balance, CallRef, Change, Command, CutoffNumber, Event, Opening,
-    OpeningResult, Placement, Posting, Record, Timestamp, TransferId,
+    OpeningBatch, OpeningResult, Placement, Posting, Record, Timestamp, TransferId,
 };
 
 use crate::bank::{Bank, transfer};
@@ -30,6 +30,37 @@ fn opening_an_account_again_changes_nothing_and_tells_whether_the_terms_differ()
     assert_eq!(bank.open(1, 70, 5), OpeningResult::Conflict);
     assert_eq!(bank.open(1, 100, 6), OpeningResult::Conflict);
     assert_eq!(bank.balance(1), 70);
+}
+
+#[test]
+fn a_resent_batch_of_openings_gets_its_first_answer_and_is_audited_once() {
+    use OpeningResult::{AlreadyOpen, Conflict, Opened};
+    let mut bank = Bank::with(&[(0, 0)]);
+    let partition = bank.partition_of(1);
+    let new: Vec<_> = (2..).filter(|&it| bank.partition_of(it) == partition).take(2).collect();
+    let mut send = |id: u64, terms: &[(u64, i64)]| {
+        let opening = |&(number, balance): &(u64, i64)| {
+            let (account, member) = (number.try_into().unwrap(), number.try_into().unwrap());
+            Opening::new(account, member, Balance(balance), Default::default()).unwrap()
+        };
+        let batch = OpeningBatch { id: id.try_into().ok(), ..Default::default() };
+        bank.queue(
+            partition,
+            Command::Open(CallRef(0), terms.iter().map(opening).collect(), batch),
+        );
+        bank.run_epoch();
+        match bank.replica(partition).events.last() {
+            Some(Event::Opened(_, results)) => results.clone(),
+            other => panic!("the last answer is {other:?}"),
+        }
+    };
+    let batch = [(1, 0), (new[0], 5), (new[0], 5), (new[0], 6)];
+    assert_eq!(send(7, &batch), [AlreadyOpen, Opened, AlreadyOpen, Conflict]);
+    assert_eq!(send(8, &[(new[0], 5), (new[1], 0)]), [AlreadyOpen, Opened]);
+    assert_eq!(send(7, &batch), [AlreadyOpen, Opened, AlreadyOpen, Conflict]);
+    assert_eq!(send(8, &[(new[0], 5), (new[1], 0)]), [AlreadyOpen, Opened]);
+    assert_eq!(send(0, &batch), [AlreadyOpen, AlreadyOpen, AlreadyOpen, Conflict]);
+    assert_eq!(bank.audit_log().entries_after(0).count(), 3);
 }
 
 #[test]

@@ -44,5 +44,5 @@ fn this_release_executes_a_history_exactly_as_the_last_one_did() {
     let logs = postcard::to_stdvec(&bank.logs).unwrap();
     let hash =
         logs.iter().fold(0_u64, |hash, &byte| hash.wrapping_mul(257).wrapping_add(byte.into()));
-    assert_eq!((hash, Partition::DEDUP_WINDOW), (758_229_330_259_892_142, 32_768));
+    assert_eq!((hash, Partition::DEDUP_WINDOW), (10_482_101_634_760_126_894, 32_768));
 }

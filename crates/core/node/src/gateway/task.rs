@@ -1,7 +1,7 @@
 //! The steps of each kind of call.
 
 use ledger::{
-    AccountId, Attribution, AuditLog, CallRef, Command, Opening, OpeningResult, PartitionId,
+    AccountId, AuditLog, CallRef, Command, Opening, OpeningBatch, OpeningResult, PartitionId,
 };
 use service::{Call, Caller, Reply, RetryReason};
 
@@ -27,7 +27,7 @@ pub(super) enum Task {
     Open {
         shares: Vec<Share>,
         results: Vec<OpeningResult>,
-        attribution: Box<Attribution>,
+        batch: Box<OpeningBatch>,
     },
     Admin(AdminTask),
 }
@@ -64,7 +64,7 @@ impl Task {
             Call::OpenAccounts(openings, _) if openings.is_empty() => {
                 Err(Reply::Opened(Vec::new()))
             }
-            Call::OpenAccounts(openings, attribution) => {
+            Call::OpenAccounts(openings, batch) => {
                 let empty =
                     |partition| Share { partition, openings: Vec::new(), places: Vec::new() };
                 let mut shares: Vec<_> = placement.all().map(empty).collect();
@@ -77,7 +77,7 @@ impl Task {
                 Ok(Self::Open {
                     shares,
                     results: vec![OpeningResult::Conflict; openings.len()],
-                    attribution: attribution.into(),
+                    batch: batch.into(),
                 })
             }
             Call::AdminOp(op) => Ok(Self::Admin(AdminTask::Op(op))),
@@ -128,9 +128,9 @@ impl Task {
                 outbox.read(partition, origin, Query::Account(account))
             }
             Self::Query(query) => query.start(origin, outbox),
-            Self::Open { shares, attribution, .. } => {
+            Self::Open { shares, batch, .. } => {
                 for Share { partition, openings, .. } in shares {
-                    outbox.log(*partition, Command::Open(origin, openings.clone(), **attribution));
+                    outbox.log(*partition, Command::Open(origin, openings.clone(), **batch));
                 }
             }
             Self::Admin(task) => task.start(origin, outbox),

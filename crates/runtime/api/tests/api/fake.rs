@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
+use std::num::NonZeroU64;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
@@ -299,6 +300,7 @@ fn full_page(query: &service::StatementQuery) -> Reply {
 #[derive(Default)]
 pub struct Book {
     pub accounts: BTreeMap<AccountId, Account>,
+    opened_by: BTreeMap<AccountId, Option<NonZeroU64>>,
     decisions: BTreeMap<TransferId, Decision>,
 }
 
@@ -318,8 +320,20 @@ impl Book {
                 .decisions
                 .get(&id)
                 .map_or(Reply::UnknownTransfer, |&it| Reply::Decision(it.into())),
-            Call::OpenAccounts(openings, _) => {
-                Reply::Opened(openings.into_iter().map(|new| self.open(new)).collect())
+            Call::OpenAccounts(openings, batch) => {
+                let mut resent = self.opened_by.clone();
+                resent.retain(|_, id| *id == batch.id);
+                let open = |new: Opening| match self.open(new) {
+                    OpeningResult::Opened => {
+                        self.opened_by.insert(new.account, batch.id);
+                        OpeningResult::Opened
+                    }
+                    OpeningResult::AlreadyOpen if resent.remove(&new.account).is_some() => {
+                        OpeningResult::Opened
+                    }
+                    result => result,
+                };
+                Reply::Opened(openings.into_iter().map(open).collect())
             }
             other => unreachable!("{other:?} is not about the book"),
         }
