@@ -2,10 +2,12 @@
 //!
 //! An obsolete site goes on answering after a recovery has replaced its ledger, so no call would
 //! ever leave it. Only the other nodes can reveal the change, which they do by refusing a stream.
+//! A payment also waits to hear from one node of the other site, unless they are all down.
 
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
+use config::Site;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, join_all};
 use tokio::time::{Instant, timeout};
@@ -25,14 +27,15 @@ pub(crate) struct Probes(Mutex<State>);
 struct State {
     probed_at: Option<Instant>,
     hold: Option<Hold>,
+    payment_hold: Option<Hold>,
 }
 
 /// Ends once every node has answered its probe, or has had long enough.
 type Hold = Shared<BoxFuture<'static, ()>>;
 
 impl Probes {
-    /// Probes the nodes if that is due, and returns what a call must wait for. A busy client never
-    /// waits. One that is new or has been idle does, because it knows nothing recent.
+    /// Probes the nodes if that is due, and returns what a call must wait for. Only a client that is
+    /// new or has been idle waits for them all, because it knows nothing recent.
     pub fn send(&self, routes: &Routes) -> Option<Hold> {
         let mut state = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let since_last = state.probed_at.map(|time| time.elapsed());
@@ -46,5 +49,20 @@ impl Probes {
         }
         state.hold.take_if(|hold| hold.peek().is_some());
         state.hold.clone()
+    }
+
+    /// Probes one node that is not in `site`, and returns what a payment into `site` must wait for.
+    /// A dead site is not waited for.
+    pub fn send_beyond(&self, site: Site, routes: &Routes) -> Option<Hold> {
+        let mut state = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        // Payments share a probe that is under way. Its link counts as down if it has had to reconnect.
+        state.payment_hold.take_if(|hold| hold.clone().now_or_never().is_some());
+        if state.payment_hold.is_none() {
+            let routes = routes.all();
+            let mut others = routes.iter().filter(|route| route.endpoint().site != site);
+            let answer = others.find_map(|route| route.link.probe())?;
+            state.payment_hold = Some(timeout(TIMEOUT, answer).map(drop).boxed().shared());
+        }
+        state.payment_hold.clone()
     }
 }

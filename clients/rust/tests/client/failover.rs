@@ -1,3 +1,4 @@
+use std::pin::Pin;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -111,13 +112,23 @@ async fn forbidden_is_not_final_while_an_earlier_attempt_can_settle() {
     assert!(matches!(bank.transfer(single).await, Ok(TransferAnswer::Settled { .. })));
 }
 
+/// Runs a call until a node has its attempt, and returns it before it has read the answer.
+async fn sent<F: Future>(world: &World, call: F) -> Pin<Box<F>> {
+    let (mut call, before) = (Box::pin(call), received(&world.nodes));
+    while received(&world.nodes) == before {
+        assert!(call.as_mut().now_or_never().is_none());
+        tokio::task::yield_now().await;
+    }
+    call
+}
+
 #[tokio::test(start_paused = true)]
 async fn forbidden_is_final_unless_a_call_was_dropped_before_its_answer() {
     let _clock = stop_the_clock();
     let world = World::start();
     let (bank, payment) = (client(&world, member(7)), transfer(1, 50, 3, 5));
     assert_eq!(bank.transfer(payment).await.unwrap(), TransferAnswer::Forbidden);
-    assert!(bank.transfer(payment).now_or_never().is_none());
+    drop(sent(&world, bank.transfer(payment)).await);
     assert!(matches!(bank.transfer(payment).await, Err(CallError::NoAnswer(_))));
 }
 
@@ -127,8 +138,7 @@ async fn forbidden_is_not_final_while_another_call_with_its_id_waits() {
     let world = World::start();
     let (bank, payment) = (client(&world, member(7)), transfer(1, 50, 3, 5));
     assert_eq!(bank.transfer(payment).await.unwrap(), TransferAnswer::Forbidden);
-    let mut waiting = Box::pin(bank.transfer(payment));
-    assert!(waiting.as_mut().now_or_never().is_none());
+    let waiting = sent(&world, bank.transfer(payment)).await;
     assert!(matches!(bank.transfer(payment).await, Err(CallError::NoAnswer(_))));
     assert_eq!(waiting.await.unwrap(), TransferAnswer::Forbidden);
 }
@@ -139,7 +149,7 @@ async fn forbidden_is_not_final_while_an_attempt_from_another_account_can_settle
     let world = World::start();
     let (bank, foreign) = (client(&world, member(7)), transfer(1, 2, 3, 5));
     assert_eq!(bank.transfer(foreign).await.unwrap(), TransferAnswer::Forbidden);
-    assert!(bank.transfer(transfer(1, 50, 3, 5)).now_or_never().is_none());
+    drop(sent(&world, bank.transfer(transfer(1, 50, 3, 5))).await);
     assert!(matches!(bank.transfer(foreign).await, Err(CallError::NoAnswer(_))));
 }
 

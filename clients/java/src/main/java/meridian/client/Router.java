@@ -28,7 +28,8 @@ import meridian.v1.Wire;
  *
  * <p>The exception is an obsolete site, which goes on answering after a recovery has replaced its
  * ledger. Only the other nodes can reveal that, so calls also probe every node, including those
- * that they do not need.
+ * that they do not need. A payment also waits to hear from one node of the other site, unless they
+ * are all down.
  *
  * <p>One thread owns the routes and their links, so they need no locks. That thread never runs a
  * caller's code.
@@ -60,7 +61,17 @@ final class Router {
   /** Calls wait until this is complete. It is null before the first call. */
   private CompletableFuture<Void> hold;
 
+  /** Payments also wait until this is complete. */
+  private CompletableFuture<Void> paymentHold = CompletableFuture.completedFuture(null);
+
+  private final Duration probeTimeout;
+
   Router(List<List<String>> sites, Link.Dial dial, UUID storedLedger) {
+    this(sites, dial, storedLedger, PROBE_TIMEOUT);
+  }
+
+  Router(List<List<String>> sites, Link.Dial dial, UUID storedLedger, Duration probeTimeout) {
+    this.probeTimeout = probeTimeout;
     ledger = new Ledger(storedLedger);
     for (int site = 0; site < sites.size(); site++) {
       // Shuffle the nodes within each site, so that clients spread over them.
@@ -108,8 +119,8 @@ final class Router {
   }
 
   /**
-   * Probes the nodes if that is due. A busy client does not wait for their answers. One that is new
-   * or has been idle does, because it knows nothing recent.
+   * Probes the nodes if that is due. Only a client that is new or has been idle waits for them all,
+   * because it knows nothing recent.
    */
   private void probe() {
     long sinceLast = System.nanoTime() - probedAt;
@@ -119,10 +130,30 @@ final class Router {
     var probes = routes.stream().map(route -> route.link.probe()).toArray(CompletableFuture[]::new);
     probedAt = System.nanoTime();
     if (hold == null || sinceLast >= 2 * PROBE_INTERVAL.toNanos()) {
-      Duration timeout = hold == null ? FIRST_PROBE_TIMEOUT : PROBE_TIMEOUT;
+      Duration timeout = hold == null ? FIRST_PROBE_TIMEOUT : probeTimeout;
       var answered = hold = CompletableFuture.allOf(probes);
       loop.schedule(() -> answered.complete(null), timeout.toNanos(), NANOSECONDS);
     }
+  }
+
+  /**
+   * Probes one node of the site that the next call will not go to. A dead site is not waited for.
+   */
+  private CompletableFuture<Void> probeOtherSite() {
+    // Payments share a probe that is under way. Its link counts as down if it has had to reconnect.
+    if (paymentHold.isDone()) {
+      int site = choose(null).site;
+      for (Route route : routes) {
+        if (route.site != site && !route.link.isDown()) {
+          var answered = paymentHold = route.link.probe().copy();
+          Future<?> timer =
+              loop.schedule(() -> answered.complete(null), probeTimeout.toNanos(), NANOSECONDS);
+          answered.thenRun(() -> timer.cancel(false));
+          break;
+        }
+      }
+    }
+    return paymentHold;
   }
 
   /**
@@ -200,11 +231,13 @@ final class Router {
           () -> abandon("no answer in %d ms (%s)".formatted(timeout.toMillis(), lastError));
       Future<?> deadline = loop.schedule(expire, NANOSECONDS.convert(timeout), NANOSECONDS);
       probe();
-      if (hold.isDone()) {
+      boolean pays = call.hasTransfer() || call.hasBatch();
+      var awaited = pays && hold.isDone() ? probeOtherSite() : hold;
+      if (awaited.isDone()) {
         attempt();
       } else {
         // Half of the timeout is left for the call itself, however short the timeout is.
-        var released = hold.copy();
+        var released = awaited.copy();
         nextStep =
             loop.schedule(
                 () -> released.complete(null), NANOSECONDS.convert(timeout) / 2, NANOSECONDS);

@@ -453,6 +453,20 @@ class ClientTest {
     assertInstanceOf(LedgerChanged.class, failure.getCause());
   }
 
+  @Test
+  void aBusyClientPaysNothingIntoAnObsoleteSiteBetweenTwoProbes() {
+    client.close();
+    Link.Dial dial = name -> InProcessChannelBuilder.forName(name).directExecutor().build();
+    var sites = List.of(List.of("home"), List.of("other"));
+    client = new Client(new Router(sites, dial, OLD, Duration.ofHours(1)), Duration.ofMinutes(1));
+    pay();
+    // The first call's wait may have ended early, but this one's ends only with an answer.
+    pay();
+    other.ledger = NEW;
+    assertInstanceOf(LedgerChanged.class, failureOf(client.transfer(PAYMENT)));
+    assertEquals(List.of(2, 0), callCounts());
+  }
+
   /** A call after a pause waits for this probe, and would otherwise go to an obsolete site. */
   @Test
   void aProbeThatBreaksAStreamEndsOnlyOnceANewStreamHasNamedTheLedger() throws Exception {
