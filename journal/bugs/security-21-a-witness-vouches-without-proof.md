@@ -17,8 +17,7 @@ A witness that cannot prove every revocation that it reports counts as a node wi
 `revocation::a_witness_that_cannot_prove_a_revocation_does_not_vouch_for_the_key`. Without the fix b3 took the thief's topology.
 
 ## Cost
-Such a witness confirms nobody until its first link, for which it needs two data nodes that have their data. Those are needed to serve anyway.
+Such a witness confirms nobody to a node with an empty disk until its first link, for which it needs two data nodes that have their data. Those are needed to serve anyway.
 
 ## Review
-By reading only, a second engineer found no way for the witness to vouch without proof. If its policy has a revocation that no data node has, it confirms nobody for good, because they never learn that one from it;
-two data nodes then need a third to connect after a restart, which was not run.
+By reading only, a second engineer found no way for the witness to vouch without proof. But the fix could keep two data nodes apart: see [security-22](security-22-an-unproved-revocation-keeps-nodes-apart.md).

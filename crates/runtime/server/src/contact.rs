@@ -119,9 +119,10 @@ pub(crate) struct Opinion {
     pub name: String,
     pub serial: Serial,
     pub policy: Policy,
-    /// Whether the policy may lack revocations because the node has only just got its disk, or because
-    /// it is the witness and cannot prove them.
+    /// Whether the policy may lack revocations because the node has only just got its disk.
     pub is_blank: bool,
+    /// The revocations that the witness reports but cannot prove. They are not in `policy`.
+    pub unproved: BTreeSet<Serial>,
 }
 
 /// The opinions of nodes that the others do not say are revoked. A thief will say the same of the
@@ -143,7 +144,8 @@ fn believed(mut opinions: Vec<Opinion>, ours: &Policy) -> Vec<Opinion> {
 
 /// The names of the nodes that could know of a revocation.
 fn informed<'a>(opinions: impl IntoIterator<Item = &'a Opinion>) -> BTreeSet<&'a str> {
-    opinions.into_iter().filter(|it| !it.is_blank).map(|it| it.name.as_str()).collect()
+    let is_informed = |it: &&Opinion| !it.is_blank && it.unproved.is_empty();
+    opinions.into_iter().filter(is_informed).map(|it| it.name.as_str()).collect()
 }
 
 /// The node that makes a survey.
@@ -164,14 +166,20 @@ impl Asker<'_> {
     /// A majority is enough, and so are all nodes, however little they know. So are the peer and one
     /// third node, because three nodes can serve. But a data node with an empty disk cannot be one of
     /// those three, so it needs the witness as well as a data node.
-    fn has_heard_enough(&self, opinions: &[Opinion], peer: &str) -> bool {
+    ///
+    /// The data nodes never learn a revocation that the witness cannot prove. So for a node that has
+    /// its disk, the witness is still a third node unless that revocation concerns `serial`, which the
+    /// peer has presented, or someone whose opinion would be merged.
+    fn has_heard_enough(&self, opinions: &[Opinion], peer: &str, serial: Serial) -> bool {
         let (informed, has_heard) =
             (informed(opinions), |name| opinions.iter().any(|it| it.name == name));
         let has_third = if self.is_blank {
             informed.len() >= 2
                 && (informed.contains(self.witness) || !self.others.contains(&self.witness))
         } else {
-            informed.iter().any(|&name| name != peer)
+            let concerned = || opinions.iter().map(|it| it.serial).chain([serial]);
+            let doubts = |it: &Opinion| concerned().any(|serial| it.unproved.contains(&serial));
+            opinions.iter().any(|it| it.name != peer && !it.is_blank && !doubts(it))
         };
         informed.len() >= self.majority()
             || self.others.iter().all(|&name| has_heard(name))
@@ -225,6 +233,7 @@ impl Host {
     pub(crate) fn ask_about(
         self: &Arc<Self>,
         peer: &str,
+        serial: Serial,
         claimed: impl FnOnce() -> Vec<(String, String)>,
     ) -> io::Result<()> {
         if self.contact.is_in_touch() {
@@ -246,7 +255,7 @@ impl Host {
         let opinions = last.get_or_insert_with(survey).1.clone();
         drop(last);
         let mut opinions = believed(opinions, &self.gossip.policy());
-        if !asker.has_heard_enough(&opinions, peer)
+        if !asker.has_heard_enough(&opinions, peer, serial)
             && let mut claimed = claimed()
             && claimed.iter().any(|route| !routes.contains(route))
         {
@@ -254,7 +263,7 @@ impl Host {
             let answers = self.survey(&[&routes[..], &claimed].concat(), asker.majority());
             opinions = believed(answers, &self.gossip.policy());
         }
-        if asker.has_heard_enough(&opinions, peer) {
+        if asker.has_heard_enough(&opinions, peer, serial) {
             // Fewer opinions must not be merged either, because one may be a thief's.
             opinions.into_iter().for_each(|it| self.gossip.merge(it.policy));
             self.gossip.note_informed();
@@ -302,7 +311,13 @@ mod tests {
 
     fn without_revocations(node: u8) -> Opinion {
         let serial = format!("{node:032}").parse().unwrap();
-        Opinion { name: node.to_string(), serial, policy: Policy::default(), is_blank: false }
+        Opinion {
+            name: node.to_string(),
+            serial,
+            policy: Policy::default(),
+            is_blank: false,
+            unproved: BTreeSet::new(),
+        }
     }
 
     #[test]
@@ -361,7 +376,33 @@ mod tests {
                 ..without_revocations(*node)
             };
             let opinions: Vec<_> = answering.iter().map(opinion).collect();
-            assert_eq!(asker.has_heard_enough(&opinions, "1"), expected, "{case}");
+            let serial = without_revocations(1).serial;
+            assert_eq!(asker.has_heard_enough(&opinions, "1", serial), expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_revocation_that_the_witness_cannot_prove_stops_only_the_nodes_that_it_may_concern() {
+        let serial = |node| without_revocations(node).serial;
+        // The peer is node 1. Each row has the certificate that it presents, the one that the witness says
+        // is revoked, and whether the asker's disk is empty.
+        let cases: [(_, u8, u8, _, _); 5] = [
+            ("somebody else's certificate", 1, 9, false, true),
+            ("the peer's certificate", 1, 1, false, false),
+            ("another certificate for the peer's name", 9, 9, false, false),
+            ("a thief answers at the peer's address", 9, 1, false, false),
+            ("an empty asker, which would then vouch for others", 1, 9, true, false),
+        ];
+        for (case, presented, revoked, is_blank, expected) in cases {
+            let others = vec!["1", "2", "3", "4", "5", "7"];
+            let asker = Asker { others, witness: "7", is_blank };
+            let mut opinions = vec![without_revocations(1)];
+            opinions.push(Opinion { unproved: [serial(revoked)].into(), ..without_revocations(7) });
+            assert_eq!(
+                asker.has_heard_enough(&opinions, "1", serial(presented)),
+                expected,
+                "{case}"
+            );
         }
     }
 
@@ -390,7 +431,7 @@ mod tests {
                     (Policy::default(), accused.iter().map(serial).collect());
                 let stamp = Stamp { at_ms: 0, by: Default::default() };
                 policy.amend(Amendment { revoke, ..Amendment::default() }, stamp);
-                Opinion { name: node.to_string(), serial: serial(&node), policy, is_blank: false }
+                Opinion { policy, ..without_revocations(node) }
             };
             let opinions: Vec<_> = (0..).zip(accused).map(opinion).collect();
             let believed: Vec<_> = credible(&opinions).iter().map(|it| &it.name[..]).collect();
