@@ -32,9 +32,9 @@ These are in `meridian/tests/processes/revocation.rs`.
 | `a_leader_that_slept_through_a_revocation_does_nothing_for_the_thief_and_shows_nothing` | The thief got 200 for a transfer, or for an amendment |
 | `a_node_that_starts_alone_does_not_trust_a_revoked_nodes_key` | The node took the thief's policy |
 | `a_revocation_does_not_succeed_while_the_nodes_that_missed_it_serve` | The command exited with 0 |
-| `a_node_that_is_cut_off_gives_up_its_link_to_a_revoked_nodes_key` | The same |
-| `two_nodes_that_are_cut_off_together_give_up_their_links_to_a_revoked_nodes_key` | The same |
-| `a_node_of_the_site_that_holds_the_grant_gives_up_its_only_link_to_a_revoked_nodes_key` | The same |
+| `revoking_a_nodes_key_waits_for_a_node_that_is_cut_off` | The same |
+| `revoking_a_nodes_key_waits_for_two_nodes_that_are_cut_off_together` | The same |
+| `revoking_a_nodes_key_waits_for_a_node_that_is_cut_off_in_the_site_that_holds_the_grant` | The same |
 
 The last three demand that the command fails during the cut, and that the thief's link is useless once it has succeeded. They no longer need several tries.
 The member's reproduction moves no money, and the operator's cases leave the policy alone.

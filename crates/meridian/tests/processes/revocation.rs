@@ -471,17 +471,17 @@ fn is_deceived_by(stolen: &str, dir: &TestDir, nodes: &[&str], others: &[&str]) 
 }
 
 #[test]
-fn a_node_that_is_cut_off_gives_up_its_link_to_a_revoked_nodes_key() {
+fn revoking_a_nodes_key_waits_for_a_node_that_is_cut_off() {
     assert!(!is_deceived_over_an_old_link(&["b3"], &["a", "b1", "b2", "witness"]));
 }
 
 #[test]
-fn two_nodes_that_are_cut_off_together_give_up_their_links_to_a_revoked_nodes_key() {
+fn revoking_a_nodes_key_waits_for_two_nodes_that_are_cut_off_together() {
     assert!(!is_deceived_over_an_old_link(&["b2", "b3"], &["a", "b1", "witness"]));
 }
 
 #[test]
-fn a_node_of_the_site_that_holds_the_grant_gives_up_its_only_link_to_a_revoked_nodes_key() {
+fn revoking_a_nodes_key_waits_for_a_node_that_is_cut_off_in_the_site_that_holds_the_grant() {
     let dir = TestDir::with_lab();
     dir.succeed("evict a --cluster lab.json");
     dir.succeed("lab cut b1:b3 --dir .");
