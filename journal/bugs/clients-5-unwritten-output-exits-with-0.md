@@ -24,4 +24,8 @@ A second engineer sent seven commands' output to `/dev/full`, and each exited wi
 reading, because Rust's library hides that error. `statement --csv` panics, with the status 101, if stderr is full.
 
 Those three are now fixed. `a_command_fails_if_its_stdout_is_read_only_and_so_does_the_help` and `a_full_stderr_causes_no_panic` failed without that. `statement --csv` exits with 2 if it cannot say
-whether the statement is whole. `recover`, and `backup` when it warns, still panic if stderr is full.
+whether the statement is whole.
+
+`recover`, and `backup` when it warns, also panicked if stderr was full. They now go on, except that `recover` exits with 2 if it must ask the operator and cannot show what is at stake.
+`a_full_stderr_stops_a_recovery_only_if_the_operator_must_be_asked` covers both, and each exited with 101 without the fix. The shipped program has no other `println!` or `eprintln!`,
+and Clippy now refuses them in the command's crate.

@@ -1,5 +1,8 @@
 //! The `meridian` command. Each subcommand has a file under `commands/`, and returns a [`Report`].
 
+// These macros panic if the output is full. Use `report::print_line` and `report::remark`.
+#![warn(clippy::print_stdout, clippy::print_stderr)]
+
 mod admin_op;
 mod arguments;
 mod bundle;

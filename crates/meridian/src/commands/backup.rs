@@ -13,7 +13,7 @@ use service::Caller;
 
 use crate::arguments::ClusterArgs;
 use crate::progress::Progress;
-use crate::report::Report;
+use crate::report::{Report, remark};
 
 const AFTER_HELP: &str = "\
 A backup contains every transfer that was acknowledged before the backup began, and never one leg
@@ -99,7 +99,7 @@ pub struct BackupChoice {
 impl BackupChoice {
     fn trust(&self, cluster_file: Option<&Path>) -> Result<Trust> {
         if self.any_signer {
-            eprintln!("warning: the signature is not checked, so a forged backup would pass");
+            remark("warning: the signature is not checked, so a forged backup would pass");
             return Ok(Trust::Anyone);
         }
         let own = || -> Result<PathBuf> {

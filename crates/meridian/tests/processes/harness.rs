@@ -79,10 +79,15 @@ impl TestDir {
     }
 
     pub fn spawn_with(&self, words: &str, input: Stdio) -> Running {
+        Running(self.command(words).stdin(input).spawn().unwrap())
+    }
+
+    pub fn command(&self, words: &str) -> Command {
         let mut command = Command::new(PROGRAM);
         command.args(words.split_whitespace()).arg("--json").current_dir(self.path());
         command.env("TMPDIR", self.path()).env_remove("MERIDIAN_CLUSTER");
-        Running(command.stdin(input).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap())
+        command.stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
     }
 
     #[track_caller]

@@ -16,7 +16,7 @@ use recovery::{Folder, Folders, Step};
 use serde::{Deserialize, Serialize};
 use server::{Service, Survivor};
 
-use crate::report::Report;
+use crate::report::{Report, remark};
 
 pub struct Access {
     transport: Transport,
@@ -62,7 +62,7 @@ impl Access {
     pub fn perform(&mut self, cluster: &Cluster, names: &[String], step: &Step) -> Result<Folders> {
         self.is_untouched &= matches!(step, Step::Inspect);
         if !names.is_empty() {
-            eprintln!("{} {}", describe(step), names.join(", "));
+            remark(format_args!("{} {}", describe(step), names.join(", ")));
         }
         let transport = &self.transport;
         let perform = |name: &String| {
