@@ -27,3 +27,6 @@ While a site is that slow, transfers are saved in one site only, with no operato
 A second engineer ran the simulator with disks that flap, with drains and with six machines. Flapping did no harm in 6 runs. With site B at 900 ms, some reads went unanswered in 3 of 3 runs each if site A's
 fsyncs took 200 ms, if only a2's did, if a1 and a2 or all of site A were drained, and with six machines if a1 was. `site_has_very_slow_disks_while_the_other_is_not_fast` is expected to fail.
 `very_slow_disks_cause_no_grant_unless_it_helps` failed in 4 of 4 runs without the rule that the other site must be fast.
+
+Raising the 125 ms was considered, and not tried. It would only move the gap, and the nearer it comes to the 250 ms at which a disk stops being very slow, the more often a site
+would be given the grant, and hold the only copies, when all disks are slow. `meridian evict` remains the way out.
