@@ -579,3 +579,23 @@ fn a_link_ends_when_the_peers_certificate_expires() {
         now() >= expiry
     });
 }
+
+/// b3's disk is from before all the other machines were replaced, and its cluster file from after.
+/// It therefore has no address for any node of its topology.
+#[test]
+fn a_node_does_not_count_the_peers_for_which_it_has_no_address_as_heard() {
+    let dir = TestDir::with_lab();
+    let cluster = dir.cluster();
+    dir.succeed("lab kill all --dir .");
+    let mut newer = Cluster { file: dir.path().join("newer.json"), ..cluster.clone() };
+    newer.nodes.iter_mut().filter(|node| node.name != "b3").for_each(|node| node.since = 1);
+    newer.save().unwrap();
+    until(|| TcpStream::connect(&cluster.node("b3").unwrap().peer).is_err());
+    let _b3 = dir.spawn("node --cluster newer.json --name b3");
+
+    let (status, _) =
+        persist(|| https_once(&cluster, Caller::Operator, "b3", "GET /v1/policy", ""));
+    let mut link = persist(|| Impostor::connect(&cluster, "a1", "b3", GOSSIP));
+    let is_trusted = link.introduce(Topology::clone, &json!({})).is_ok();
+    assert_eq!((status, is_trusted), (503, false));
+}

@@ -204,7 +204,8 @@ impl Host {
         }
         let Some(topology) = self.directory.topology() else { return false };
         let (done, exchanges) = mpsc::channel();
-        for peer in topology.nodes() {
+        // A cluster file that is newer than the disk has no address for a machine that has gone since.
+        for peer in topology.nodes().filter(|&peer| self.directory.locate(peer).is_some()) {
             let (host, done) = (self.clone(), done.clone());
             // The exchange with this node itself succeeds at once.
             spawn("refresh", move || _ = host.tell_policy(peer).map(|()| done.send(peer)));
@@ -239,10 +240,17 @@ impl Host {
         if self.contact.is_in_touch() {
             return Ok(());
         }
-        let routes = self.directory.topology().map(|it| self.directory.routes(&it));
+        let topology = self.directory.topology();
+        let routes = topology.as_ref().map(|it| self.directory.routes(it));
         let routes = routes.unwrap_or_else(|| self.directory.listed_with_witness());
+        // A node for which this one has no address counts as silent, and not as absent.
+        let mut others: Vec<_> = match &topology {
+            Some(topology) => topology.nodes().map(|node| topology.name(node)).collect(),
+            None => routes.iter().map(|(name, _)| name.as_str()).collect(),
+        };
+        others.retain(|&name| name != self.directory.me.name);
         let asker = Asker {
-            others: routes.iter().map(|(name, _)| name.as_str()).collect(),
+            others,
             witness: &self.gossip.statements.witness,
             is_blank: self.gossip.is_blank(),
         };
