@@ -21,3 +21,6 @@ The Rust client's `policies` has a new error type, which carries the serial numb
 
 ## Review
 A second engineer reviewed it by reading only, and found no fault. If two keys are stolen, the second thief can hold up the first revocation's success only until that key is revoked too.
+
+A third read the change to the Rust client, and found that it reports only a certificate that TLS has verified. It reports none if the node rejects the operator's
+certificate, as one with a wrong clock may, so the operator's word stands there too.

@@ -26,3 +26,7 @@ their policies. That made the test below fail now and then. The command now trea
 
 ## Cost
 Shutting out stolen keys may need `--force`. An amendment has the new field `force`. A node's serial number has 94 random bits, and not 126.
+
+## Review
+A second engineer attacked it on real processes, and found two gaps: [security-25](security-25-revocations-in-a-row-stop-the-ledger.md) and
+[security-28](security-28-superseded-shuts-out-a-node-that-is-out-of-touch.md). The check also counts a node that is up but still catching up as able to serve, which was not tried.

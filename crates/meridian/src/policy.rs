@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail};
 use client::{NoPolicy, NodePolicy};
-use config::{Amendment, Cluster, Policy};
+use config::{Amendment, Cluster, Policy, Serial};
 use serde_json::{Map, Value, json};
 
 use crate::report::Report;
@@ -68,6 +68,12 @@ impl Answers {
 
     pub fn has_heard(&self, name: &str) -> bool {
         self.heard.iter().any(|(it, _)| it == name)
+    }
+
+    /// The certificate that each node presented, whether or not it then gave its policy.
+    pub fn presented(&self) -> impl Iterator<Item = (&String, Serial)> {
+        let heard = self.heard.iter().map(|(name, answer)| (name, answer.serial));
+        heard.chain(self.unheard.iter().filter_map(|(name, why)| Some((name, why.serial?))))
     }
 
     /// The nodes that run, with a certificate that is not revoked, but did not give their policies.

@@ -8,7 +8,7 @@ use config::{Certificate, Cluster, Identity};
 use serde_json::{Value, json};
 use service::{Caller, Status};
 
-use crate::harness::{LIGHT_LOAD, TIMEOUT, TestDir, https, member, until};
+use crate::harness::{LIGHT_LOAD, TIMEOUT, TestDir, https, https_once, member, until};
 
 const NODES: [&str; 7] = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"];
 
@@ -120,6 +120,41 @@ fn every_nodes_certificate_is_replaced_under_load_and_a_revoked_node_is_shut_out
     dir.succeed("certs rotate --node b3 --cluster lab.json");
     until(b3_is_up);
     dir.refuse("certs revoke --operator operator --cluster lab.json", "rotate it first");
+}
+
+/// A node that has just been shut out still counts as up for a moment.
+#[test]
+fn revocations_that_would_stop_the_ledger_between_them_need_force() {
+    let dir = TestDir::with_lab();
+    let cluster = dir.cluster();
+    let revoke = |name| {
+        let serial = Certificate::load(&cluster.node(name).unwrap().cert).unwrap().serial;
+        let body = json!({ "revoke": [serial] }).to_string();
+        https_once(&cluster, Caller::Operator, "b3", "POST /v1/policy", &body).unwrap().0
+    };
+    let statuses = thread::scope(|scope| {
+        let voters = ["a1", "a2", "b1", "b2", "witness"];
+        voters.map(|name| scope.spawn(move || revoke(name))).map(|it| it.join().unwrap())
+    });
+    assert!(statuses.iter().any(|&status| status != 200), "every voter has been shut out");
+}
+
+#[test]
+fn a_certificate_is_not_superseded_while_a_node_that_is_out_of_touch_presents_it() {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab kill all --dir .");
+    dir.succeed("lab start b3 --dir .");
+    // The new files are on the operator's machine alone.
+    let mut offline = Cluster { file: dir.path().join("offline.json"), ..dir.cluster() };
+    for node in &mut offline.nodes {
+        (node.cert, node.key) =
+            (node.cert.with_extension("next"), node.key.with_extension("next-key"));
+    }
+    offline.issue(&[Identity::Node("b3".into())].into(), 1).unwrap();
+    until(|| {
+        let revoke = dir.spawn("certs revoke --node b3 --superseded --cluster offline.json");
+        revoke.finish().1.to_string().contains("b3 still uses its old certificate")
+    });
 }
 
 #[test]

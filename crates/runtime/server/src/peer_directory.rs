@@ -50,6 +50,8 @@ pub(crate) struct PeerDirectory {
     offered: RwLock<Option<Arc<Topology>>>,
     /// The holders of the nodes' certificates that this process has been shown.
     holders: RwLock<BTreeMap<Serial, String>>,
+    /// The certificate with which each peer made its latest link.
+    linked_with: RwLock<BTreeMap<NodeId, Serial>>,
 }
 
 impl PeerDirectory {
@@ -61,6 +63,7 @@ impl PeerDirectory {
             topology: None.into(),
             offered: None.into(),
             holders: RwLock::default(),
+            linked_with: RwLock::default(),
         }
     }
 
@@ -138,6 +141,23 @@ impl PeerDirectory {
             names.extend(all.filter(|name| serials.iter().any(|it| it.is_of_node(name))));
         }
         names.into_iter().collect()
+    }
+
+    pub fn note_link(&self, peer: NodeId, serial: Serial) {
+        self.linked_with.write().unwrap_or_else(PoisonError::into_inner).insert(peer, serial);
+    }
+
+    /// The nodes that have lost their links to this policy's revocations. It includes this one.
+    pub fn nodes_shut_out_by(&self, policy: &config::Policy) -> Vec<String> {
+        let Some(topology) = self.topology() else { return Vec::new() };
+        let own = Certificate::load(&self.me.cert).ok().map(|it| it.serial);
+        let linked_with = self.linked_with.read().unwrap_or_else(PoisonError::into_inner);
+        let is_shut_out = |node: &NodeId| {
+            let is_me = topology.name(*node) == self.me.name;
+            let serial = if is_me { own } else { linked_with.get(node).copied() };
+            serial.is_some_and(|it| policy.is_revoked(it))
+        };
+        topology.nodes().filter(is_shut_out).map(|node| topology.name(node).to_owned()).collect()
     }
 
     fn route(&self, name: &str, address: &str) -> (String, String) {

@@ -1,0 +1,21 @@
+# security-25: Revocations that followed each other closely stopped the ledger without `force`
+
+**Status:** Fixed.
+
+## How it showed
+Four `POST /v1/policy` in a row, from a shell loop, each revoked one voter. All got 200, and the ledger stopped. This is a gap in the fix of
+[security-5](security-5-revoking-nodes-stops-the-ledger.md).
+
+## Cause
+The check goes by the status, in which a node that has just been shut out is still up for 130 ms. Two requests could also both pass it before either took effect.
+
+## Fix
+A node remembers the certificate of each peer's latest link. The check counts a peer as gone if that certificate is revoked. Requests that would shut a node out take turns.
+
+Requests that reach two different nodes before either has told the other can still both pass. Only a consensus could prevent that, and a revocation must work without one.
+
+## Tests
+`certificates::revocations_that_would_stop_the_ledger_between_them_need_force` revokes the five voters at once. Without the fix, all five requests got 200.
+
+## Cost
+Just after `--superseded`, a node counts as gone until it has reconnected.
