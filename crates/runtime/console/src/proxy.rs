@@ -7,6 +7,9 @@
 //!
 //! Invariant: without the key, only the static page can be fetched. With the key, only reads and a
 //! lab's fault switches are possible.
+//!
+//! Invariant: the witness speaks only for itself, and says nothing of money. It runs at the least
+//! guarded location, and the page believes whatever it is given.
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
@@ -21,12 +24,12 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{get, put};
 use axum::{Json, Router};
-use config::{Cluster, LEDGER_HEADER};
+use config::{Cluster, LEDGER_HEADER, Site};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use service::Caller;
+use service::{Caller, RetryReason};
 use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -168,7 +171,25 @@ async fn view(upstream: &Upstream, path: &str) -> Result<Box<RawValue>> {
                 .unwrap_or("it refused the request")
         );
     }
-    Ok(serde_json::from_slice::<Own>(&body)?.views.0)
+    let view = serde_json::from_slice::<Own>(&body)?.views.0;
+    if upstream.node.site == Site::Witness {
+        of_witness(&upstream.node.name, &view)
+    } else {
+        Ok(view)
+    }
+}
+
+/// The page files a view under the name that it gives, and prefers any view that says that it is a
+/// data node's. It also adds up the traffic in all views.
+fn of_witness(name: &str, view: &RawValue) -> Result<Box<RawValue>> {
+    let mut view: Value = serde_json::from_str(view.get())?;
+    let mut nodes = view["status"]["nodes"].as_array().into_iter().flatten();
+    let site = nodes.find(|node| node["name"] == name).map(|node| &node["site"]);
+    if view["status"]["seen_by"] != name || site.is_none_or(|it| it != Site::Witness.name()) {
+        bail!("it poses as another node, so its key may have been stolen");
+    }
+    (view["hottest"], view["seconds"]) = (json!([]), json!([]));
+    Ok(serde_json::value::to_raw_value(&view)?)
 }
 
 async fn read(State(shared): State<Arc<Shared>>, headers: HeaderMap, uri: Uri) -> Response {
@@ -182,6 +203,9 @@ async fn read(State(shared): State<Arc<Shared>>, headers: HeaderMap, uri: Uri) -
             "the request does not name a known node",
         );
     };
+    if upstream.node.site == Site::Witness {
+        return problem(StatusCode::SERVICE_UNAVAILABLE, "witness", RetryReason::Witness.message());
+    }
     match upstream.get(uri.path(), READ_TIMEOUT).await {
         Ok(answer) => {
             let ledger =
@@ -218,4 +242,23 @@ async fn switch(
 
 fn problem(status: StatusCode, reason: &str, message: &str) -> Response {
     (status, Json(json!({ "reason": reason, "message": message }))).into_response()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_witness_has_a_view_only_under_its_own_name_and_without_traffic() {
+        let shown = |seen_by: &str| {
+            let status =
+                json!({ "seen_by": seen_by, "nodes": [{ "name": "w", "site": "witness" }] });
+            let view = json!({ "status": status, "hottest": [1], "seconds": [2] });
+            let view = of_witness("w", &serde_json::value::to_raw_value(&view).unwrap()).ok()?;
+            serde_json::from_str::<Value>(view.get()).ok()
+        };
+        assert_eq!(shown("a1"), None);
+        let view = shown("w").unwrap();
+        assert_eq!([&view["hottest"], &view["seconds"]], [&json!([]); 2]);
+    }
 }
