@@ -34,3 +34,5 @@ Behind a proxy that hides addresses, all clients are one source. Speed was not m
 
 ## Review
 A second engineer read the rules, and ran 280 clients from one address against all nodes, all of which were served.
+A third attacked the rules by reading only, and found no way to displace a member from fewer than 64 addresses. A connection could stall for ever after its
+handshake, which needs a certificate: see [security-27](security-27-http2-without-a-preface-stays-open.md).

@@ -71,6 +71,11 @@ impl Counts {
 }
 
 impl Memory {
+    /// How many bytes have come from the connection's [`CountedStream`].
+    pub fn bytes_received(&self) -> usize {
+        self.buffers.counts().received
+    }
+
     /// Runs a connection whose socket is a [`CountedStream`], and charges for its buffers.
     ///
     /// It estimates them before each poll. The requests that the last poll woke have run by then, so

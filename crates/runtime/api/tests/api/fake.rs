@@ -189,6 +189,10 @@ impl FakeNode {
         pause
     }
 
+    pub fn runtime(&self) -> &Handle {
+        &self.runtime
+    }
+
     pub fn kill(&mut self) {
         self.life = None;
     }

@@ -1,4 +1,5 @@
 use std::process::Command;
+use std::time::Duration;
 
 use axum::body::Body;
 use hyper::client::conn::http1;
@@ -8,7 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::fake::{Behaviour, World, member};
-use crate::{Connection, order, request};
+use crate::{Connection, order, request, secure};
 
 #[tokio::test]
 async fn each_outcome_has_its_status_and_its_shape() {
@@ -315,4 +316,31 @@ async fn an_empty_last_event_id_does_not_override_the_cursor() {
         .header("last-event-id", "");
     let (status, body) = bank.send(live.body(Body::empty()).unwrap()).await;
     assert_eq!((status, &body["reason"]), (400, &json!("invalid_cursor")));
+}
+
+#[tokio::test]
+async fn a_client_that_never_begins_http2_is_disconnected() {
+    let world = World::start();
+    let begun = Connection::open(&world, member(7)).await;
+    assert_eq!(begun.get("/livez").await.0, 200);
+    let mut silent = Vec::new();
+    for sent in ["", "PRI * HTTP/2.0"] {
+        let mut stream = secure(&world, member(7), b"h2").await.into_inner();
+        stream.write_all(sent.as_bytes()).await.unwrap();
+        // The node's settings show that it has begun to serve the connection.
+        stream.read_u8().await.unwrap();
+        silent.push(stream);
+    }
+    let skip = world.nodes[0].runtime().spawn(async {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(121)).await;
+        tokio::time::resume();
+    });
+    skip.await.unwrap();
+    for mut stream in silent {
+        let (patience, mut rest) = (Duration::from_secs(60), Vec::new());
+        let end = tokio::time::timeout(patience, stream.read_to_end(&mut rest)).await;
+        assert!(end.is_ok(), "the connection is still open");
+    }
+    assert_eq!(begun.get("/livez").await.0, 200);
 }
