@@ -189,3 +189,25 @@ fn a_partial_reply_that_would_wait_for_a_ping_is_given_up_at_the_deadline() {
     assert_eq!(chain.respond([owner(), stored(1, 5)]), []);
     assert_eq!(chain.reply_at_deadline(), Reply::Retry(RetryReason::OutcomeUnknown));
 }
+
+/// Clients take any other reason to mean that the attempt can no longer settle.
+#[test]
+fn a_transfer_that_was_logged_before_its_route_was_lost_has_an_unknown_outcome() {
+    let reply_after = |mut chain: ChainFixture, route| {
+        let Fixture { gateway, config, outbox } = &mut chain.0;
+        outbox.routes[0] = route;
+        gateway.routes_changed(&[PartitionId(0)], outbox.now);
+        gateway.start_waiting_calls(config, outbox);
+        let Some(Effect::Reply(_, reply)) = outbox.effects.pop() else { panic!("no reply") };
+        reply
+    };
+    for (route, reason) in [
+        (Route::NoQuorum, RetryReason::NoQuorum),
+        (Route::OtherSiteServes, RetryReason::OtherSiteServes),
+    ] {
+        assert_eq!(reply_after(ChainFixture::start(), route), Reply::Retry(reason));
+        let mut chain = ChainFixture::start();
+        assert_eq!(chain.respond([owner(), unused(1), unused(2), unused(3), unused(4)]).len(), 4);
+        assert_eq!(reply_after(chain, route), Reply::Retry(RetryReason::OutcomeUnknown));
+    }
+}

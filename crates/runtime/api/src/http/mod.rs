@@ -123,7 +123,7 @@ async fn transfers(session: Caller, request: Request) -> Result<BatchResults, Tr
     let (ids, items): (Vec<_>, _) = transfers.into_iter().map(|it| (it.id, it.transfer)).unzip();
     let results = batch::run(&session, items, ordered, batch::START_WITHIN).await;
 
-    let refusal = match common_refusal(results.iter().flatten()) {
+    let refusal = match batch::common_refusal(results.iter().flatten()) {
         Some(limited @ RetryReason::RateLimited) => {
             return Err(TransferResult::new(None, Reply::Retry(limited)));
         }
@@ -134,19 +134,6 @@ async fn transfers(session: Caller, request: Request) -> Result<BatchResults, Tr
         Err(problem) => TransferResult::refused(id, problem),
     };
     Ok(BatchResults { refusal, results: ids.into_iter().zip(results).map(result).collect() })
-}
-
-/// If every reply is `retry`, returns the reason that best describes them all.
-fn common_refusal<'a>(replies: impl Iterator<Item = &'a Reply>) -> Option<RetryReason> {
-    let reason =
-        |reply: &Reply| if let Reply::Retry(reason) = *reply { Some(reason) } else { None };
-    let reasons: Vec<_> = replies.map(reason).collect::<Option<_>>()?;
-    reasons.into_iter().min_by_key(|reason| match reason {
-        RetryReason::OutcomeUnknown => 0,
-        RetryReason::RateLimited => 2,
-        RetryReason::NotStarted => 3,
-        _ => 1,
-    })
 }
 
 async fn account(
