@@ -599,3 +599,28 @@ fn a_node_does_not_count_the_peers_for_which_it_has_no_address_as_heard() {
     let is_trusted = link.introduce(Topology::clone, &json!({})).is_ok();
     assert_eq!((status, is_trusted), (503, false));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Site A and the witness saved the revocation. Site B and an empty witness are a majority too.
+    #[test]
+    #[should_panic(expected = "b3 has served the revoked operator")]
+    fn a_revocation_holds_although_the_witness_that_saved_it_has_lost_its_disk() {
+        let dir = TestDir::with_lab();
+        let thief = mallory(&dir);
+        dir.succeed("lab kill b --dir .");
+        dir.succeed("certs revoke --operator mallory --timeout 60 --cluster lab.json");
+        for step in ["kill a", "wipe witness", "start b", "start witness"] {
+            dir.succeed(&format!("lab {step} --dir ."));
+        }
+        let ask = || https(&thief, Caller::Operator, "b3", "GET /v1/policy", &Value::Null);
+        let mut status = None;
+        until(|| {
+            let answer = ask();
+            status = answer.as_ref().ok().map(|it| it.0);
+            answer.err().is_none_or(|error| error.kind() == ErrorKind::TimedOut)
+        });
+        assert_ne!(status, Some(200), "b3 has served the revoked operator");
+    }
+}
