@@ -29,6 +29,7 @@ scripts![
     old_leader_crashes_between_a_fetch_and_clearing_its_log,
     learner_has_an_entry_that_a_live_voter_lacks,
     voter_restarts_on_a_bad_disk_while_the_other_copy_is_out_of_reach,
+    voter_restarts_on_a_bad_disk_before_the_third_has_heard_of_its_commit,
     voter_hears_the_recovery_entry_of_its_earlier_incarnation,
 ];
 
@@ -219,6 +220,25 @@ fn voter_restarts_on_a_bad_disk_while_the_other_copy_is_out_of_reach(world: &mut
     world.hold(|packet| append(packet, A1, A3));
     world.pay_until_settled(A1);
     world.cut(A1, ALL);
+    world.restart_on_bad_disk(A2);
+    world.wait_about_a_second();
+    world.resume();
+}
+
+/// The same, but a3 has not heard that the transfer was committed, so it cannot tell a2 to wait.
+fn voter_restarts_on_a_bad_disk_before_the_third_has_heard_of_its_commit(world: &mut World) {
+    world.quiesce();
+    lose_site_b(world);
+    world.wait(300..=320);
+    world.back_up();
+    world.hold(|packet| {
+        let is_heartbeat = packet.kind() == Some(PacketKind::Heartbeat);
+        append(packet, A1, A3) && packet.partition() == Some(P0)
+            || is_heartbeat && packet.goes(A1 | A2, A3)
+    });
+    world.pay_until_settled(A1);
+    world.cut(A1, ALL);
+    world.hold(|_| false);
     world.restart_on_bad_disk(A2);
     world.wait_about_a_second();
     world.resume();
