@@ -61,6 +61,7 @@ pub fn recover<M: Machines>(
 ) -> Result<Outcome, Stop<M::Error>> {
     let mut folders = inspect(machines, survivors).map_err(Stop::Failed)?;
     check_damaged_plans(&folders).map_err(Stop::Refused)?;
+    check_plan_of_witness(&roster, &folders).map_err(Stop::Refused)?;
     let stored =
         folders.values().filter_map(|folder| folder.plan.clone()).max_by_key(|plan| plan.ledger);
     if let Some(plan) = stored.filter(|plan| plan.ledger >= roster.ledger) {
@@ -105,6 +106,18 @@ pub fn recover<M: Machines>(
     }
     convert(machines, &plan, survivors, false).map_err(Stop::Failed)?;
     start(machines, plan, survivors)
+}
+
+/// A stored plan is completed as it is, and the witness may be the only machine that has it.
+fn check_plan_of_witness(roster: &Roster, folders: &Folders) -> Result<(), Refusal> {
+    for (name, folder) in folders.iter().filter(|(name, _)| roster.is_witness(name)) {
+        if let Some(plan) = &folder.plan
+            && !plan.is_signed_with(roster.key(folders)?)
+        {
+            return Err(Refusal::FalsePlan(name.clone()));
+        }
+    }
+    Ok(())
 }
 
 /// Running nodes are read at different moments, so one may show the effects of entries that another

@@ -8,11 +8,16 @@
 //!
 //! Invariant: a term's end is recorded only once an entry of a later term has committed after it.
 //! Until then, another leader could still commit more of that term (figure 8 of the Raft paper).
+//!
+//! Invariant: a recovery believes only an end that was signed for its ledger. A false witness could
+//! otherwise rule out entries that were committed, but that no survivor knows to be.
 
 use serde::{Deserialize, Serialize};
 
 use crate::log::Log;
 use crate::log_id::LogId;
+use crate::sites_key::Signer;
+use crate::topology::GroupId;
 
 /// How many are kept although every replica has passed them, in case a disk goes back.
 const SPARE: usize = 32;
@@ -24,6 +29,8 @@ const KEPT_MAX: usize = 8_000;
 pub struct TermEnd {
     pub last: LogId,
     pub next_term: u64,
+    /// See [`Self::signed`].
+    pub code: u64,
 }
 
 impl TermEnd {
@@ -34,6 +41,7 @@ impl TermEnd {
         let end = |(first, next): (LogId, LogId)| Self {
             last: LogId { term: first.term, index: next.index - 1 },
             next_term: next.term,
+            code: 0,
         };
         ends.map(end)
     }
@@ -44,6 +52,12 @@ impl TermEnd {
         let unknown = || Self::all_in(log, committed).take_while(|end| end.next_term > known);
         let unpassed = unknown().take_while(|end| end.last.index >= passed).count();
         unknown().take(unpassed + SPARE).collect()
+    }
+
+    /// This end, with the code that shows it to be true of this group and of the signer's ledger. A
+    /// restore keeps the key and uses the same terms again, so the key alone would not be enough.
+    pub fn signed(self, Signer { key, ledger }: Signer, group: GroupId) -> Self {
+        Self { code: key.code("term end", ledger, &(group, self.last, self.next_term)), ..self }
     }
 
     /// Whether this proves that the entry was never committed.
@@ -92,7 +106,7 @@ mod tests {
 
     #[test]
     fn only_an_entry_that_the_committed_log_cannot_hold_is_ruled_out() {
-        let end = TermEnd { last: at(4, 10), next_term: 7 };
+        let end = TermEnd { last: at(4, 10), next_term: 7, code: 0 };
         let cases = [
             ("the last of the term", at(4, 10), false),
             ("one more of that term", at(4, 11), true),
@@ -114,13 +128,13 @@ mod tests {
             log.append(Entry { term, index, ..Entry::default() });
         }
         let last_known = |committed| TermEnd::all_in(&log, committed).next().unwrap();
-        assert_eq!(last_known(12), TermEnd { last: at(0, 10), next_term: 2 });
-        assert_eq!(last_known(13), TermEnd { last: at(2, 12), next_term: 5 });
+        assert_eq!(last_known(12), TermEnd { last: at(0, 10), next_term: 2, code: 0 });
+        assert_eq!(last_known(13), TermEnd { last: at(2, 12), next_term: 5, code: 0 });
     }
 
     #[test]
     fn the_witness_keeps_the_latest_ends_once_each_and_all_that_a_replica_has_not_passed() {
-        let end = |term| TermEnd { last: at(term, 10 * term), next_term: term + 1 };
+        let end = |term| TermEnd { last: at(term, 10 * term), next_term: term + 1, code: 0 };
         let mut ends = TermEnds::default();
         (1..=40).chain([40, 20, 3]).for_each(|term| ends.add(end(term)));
         for (passed, oldest) in [(0, 1), (351, 4), (401, 9)] {

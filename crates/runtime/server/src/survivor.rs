@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use config::{Cluster, Loss, Origin, Predecessor, Site};
 use ledger::PartitionId;
 use recovery::{Folder, Plan, Roster, Step};
-use replication::{Address, Machine};
+use replication::{Address, Machine, SitesKey};
 use store::Identity;
 use store::offline::{Claim, Contents};
 use uuid::Uuid;
@@ -143,6 +143,8 @@ impl Survivor<'_> {
             is_founder.then(|| setup::initial_topology(self.cluster)).transpose()?;
         let logs = Folder::of_logs(log, &checkpoints, self.is_witness()?, initial_topology);
         let superseded_by = Superseded::load(self.data)?.map(|it| it.by);
+        let placement = (!self.is_witness()?).then(|| self.cluster.placement()).transpose()?;
+        let key = placement.map(|it| SitesKey(it.sites_key()));
         Ok(Folder {
             ledger,
             sealed,
@@ -151,6 +153,7 @@ impl Survivor<'_> {
             has_damaged_plan,
             up_to_date,
             superseded_by,
+            key,
             ..logs
         })
     }

@@ -185,7 +185,9 @@ impl World<'_> {
                 self.check_refusal(ledger::PartitionId(behind), folders);
                 Seen::RecoveryWouldNotAddUp
             }
-            Failed::Refused(why @ (Refusal::Diverged(_) | Refusal::DamagedPlan(_))) => {
+            Failed::Refused(
+                why @ (Refusal::Diverged(_) | Refusal::DamagedPlan(_) | Refusal::FalsePlan(_)),
+            ) => {
                 return check!(false, "{why}");
             }
             Failed::Declined | Failed::Unreachable(_) => return,

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use ledger::PartitionId;
 use recovery::{Folder, Plan, Step};
-use replication::{GroupId, NodeId};
+use replication::{GroupId, NodeId, SitesKey};
 use uuid::Uuid;
 
 use super::command::{Failed, Stage};
@@ -156,6 +156,7 @@ impl World<'_> {
             in_use: process.is_some(),
             plan: metadata.plan.as_deref().cloned().map(Box::new),
             up_to_date: metadata.up_to_date.clone(),
+            key: (!W.has(node)).then(|| SitesKey(self.setup.placement.sites_key())),
             ..Folder::of_logs(stored.log, &checkpoints, W.has(node), initial_topology)
         };
         for fallback in disk.contents.partitions.values().filter_map(|it| it.fallback.as_ref()) {

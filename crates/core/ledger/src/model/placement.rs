@@ -50,6 +50,11 @@ impl Placement {
         SipHasher13::new_with_keys(self.hash(b"sign 0"), self.hash(b"sign 1")).hash(bytes)
     }
 
+    /// Another derived key, for what the data nodes leave with the witness.
+    pub fn sites_key(&self) -> [u8; 16] {
+        (u128::from(self.hash(b"sites 0")) << 64 | u128::from(self.hash(b"sites 1"))).to_le_bytes()
+    }
+
     pub(crate) fn hash(&self, bytes: &[u8]) -> u64 {
         SipHasher13::new_with_key(&self.key).hash(bytes)
     }
