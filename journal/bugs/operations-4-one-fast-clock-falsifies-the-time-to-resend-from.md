@@ -1,6 +1,6 @@
 # operations-4: One fast clock made the time from which members must resend false
 
-**Status:** Partly fixed. The time is still too late if all the clocks that a survivor heard were ahead.
+**Status:** Partly fixed. The time is still too late if all the data nodes' clocks were ahead and nothing shows that any more, where no fix is possible.
 
 ## How it showed
 With b3's clock 30 minutes ahead, a recovery named a time 30 minutes after a transfer that it lost. A fast clock on the admin host did the same to a backup.
@@ -21,8 +21,7 @@ The simulator now runs the same timer on each node's own wall clock. It holds ev
 Both reproductions now name a time before the lost transfer.
 
 ## Cost
-A node that hears no other clock writes no note, so the named time may be earlier. It is still too late if every clock that the node hears is ahead,
-which nothing in the cluster can know.
+A node that hears no other clock writes no note, so the named time may be earlier.
 
 ## Review
 A second engineer showed in the simulator that two clocks ahead, in a site that serves alone, put a note 30 minutes late (12 of 12 seeds). The note now takes the earliest clock in
@@ -33,9 +32,15 @@ All but one of four or more clocks could still be ahead unnoticed, since those r
 has seen that one fall behind its own monotonic clock. `nodes_note_a_true_time_although_all_clocks_but_one_are_ahead` failed 6 of 6 runs without that. A clock that is already behind when it is
 first heard now makes the named time too early, which only means more resending.
 
-`nodes_note_a_true_time_although_all_clocks_are_ahead` is expected to fail. Its nodes restart and see exactly what they would if that much time had passed, so no rule in them can pass it.
-If one of the clocks is then corrected, a running node takes it for one that has fallen behind, until a second is corrected.
+## When every clock that a node hears is ahead
+- Each clock report now carries the earliest clock that its sender hears. The peers' protocol changed for that.
+- `recover` compares each survivor's clock with the admin host's, and moves that survivor's notes back by its lead. A note that is later than its own machine's clock counts as undated.
+  An admin host whose clock is behind now makes the named time too early.
+- A running node whose own clock is set back moves its last note back too, within a second.
 
-A third engineer read the new rule, and found no other case of too late a time. The case of one corrected clock is now in the README's known issues.
+In that order, the scripts are `node_notes_a_true_time_although_it_hears_only_one_other_clock`, `recovery_states_a_true_time_although_all_clocks_are_ahead` and
+`recovery_states_a_true_time_although_all_clocks_were_ahead_until_after_the_loss`. Each failed without its part. The second replaces a script that demanded a true note from the nodes alone.
 
-`node_notes_a_true_time_although_it_hears_only_one_other_clock` is expected to fail too. That case has a fix left to try, because right clocks exist: a peer could pass on the earliest that it hears.
+**No fix is possible for the rest.** Take two histories. In one, the clocks are 20 seconds ahead when the nodes start, and are corrected once the survivors have stopped. In the other they are right, and the nodes
+start 20 seconds later. If the recovery comes at least that long after the loss, every disk and every clock is the same in both. The same holds if the admin host's clock is ahead with all the others.
+`recovery_states_a_true_time_although_all_clocks_were_ahead_until_the_survivors_stopped` is expected to fail. A lead that is shorter than one step of the command takes also goes unnoticed.

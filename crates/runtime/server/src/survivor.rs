@@ -2,10 +2,11 @@
 //! and in what order.
 
 use std::path::Path;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use config::{Cluster, Loss, Origin, Predecessor, Site};
-use ledger::PartitionId;
+use ledger::{PartitionId, Timestamp};
 use recovery::{Folder, Plan, Roster, Step};
 use replication::{Address, Machine, SitesKey};
 use store::Identity;
@@ -45,7 +46,7 @@ impl Survivor<'_> {
                 folder.add_fallback(fallback.log, fallback.checkpoint, fallback.up_to_date);
             }
         }
-        Ok(folder)
+        Ok(Folder { clock: wall_clock(), ..folder })
     }
 
     fn carry_out(&self, step: &Step) -> Result<Folder> {
@@ -169,6 +170,11 @@ impl Survivor<'_> {
     fn is_witness(&self) -> Result<bool> {
         Ok(self.cluster.node(self.name)?.site == Site::Witness)
     }
+}
+
+/// This machine's wall clock.
+pub fn wall_clock() -> Timestamp {
+    Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
 }
 
 /// Makes a cluster file that of the recovered ledger.

@@ -11,6 +11,7 @@ use replication::{Machine, NodeId, Topology};
 use uuid::Uuid;
 
 use super::succession::SealedDisks;
+use crate::clock::WallClock;
 use crate::coverage::Seen;
 use crate::failure::check;
 use crate::nodes::{ALL, Nodes, W, name};
@@ -277,7 +278,13 @@ impl Machines for Command<'_, '_> {
                 false => Err(Failed::Unreachable(node)),
             };
             match result {
-                Ok(folder) => _ = folders.insert(name(node).to_owned(), folder),
+                Ok(mut folder) => {
+                    let now = self.world.now;
+                    folder.clock = self.world.machine_mut(node).wall_clock.read(now);
+                    let operators_clock = WallClock::synchronized(0).read(now);
+                    folder.allow_for_clock(operators_clock, operators_clock);
+                    folders.insert(name(node).to_owned(), folder);
+                }
                 Err(Failed::Killed) => {
                     waiting.retain(|_| self.attempt.leaves_steps_behind);
                     self.leave_behind(waiting, step);

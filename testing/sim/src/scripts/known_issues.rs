@@ -14,10 +14,7 @@ use super::log_cuts::{
     decline_at, decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid,
     log_an_entry_that_only_site_b_gets,
 };
-use super::recoveries::{
-    expect_no_late_note_from_b3, expect_true_notes, put_clocks_ahead,
-    start_b3_beside_a_clock_that_is_ahead_too,
-};
+use super::recoveries::{expect_a_time_before, lose_site_a_while_all_clocks_are_ahead, set_clocks};
 use super::slowness::{expect_every_read_to_be_answered, slow_disks};
 use crate::clock::ms;
 use crate::failure::check;
@@ -43,8 +40,7 @@ macro_rules! known_issues {
 known_issues![
     recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
     recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down => "has paid a declined transfer",
-    nodes_note_a_true_time_although_all_clocks_are_ahead => "claims to have all from before",
-    node_notes_a_true_time_although_it_hears_only_one_other_clock => "claims to have all from before",
+    recovery_states_a_true_time_although_all_clocks_were_ahead_until_the_survivors_stopped => "told to resend only from",
     site_has_very_slow_disks_while_the_other_is_not_fast => "reads were not answered",
     last_copies_are_both_in_a_damaged_last_write => "without the committed entry",
     only_copy_of_an_entry_comes_before_a_damaged_one => "partitions settle transfers",
@@ -108,17 +104,16 @@ fn recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down
     expect_it_to_stay_unpaid(world, transfers[0], A | B1);
 }
 
-/// After the restart, the nodes see exactly what they would if half an hour had passed.
-fn nodes_note_a_true_time_although_all_clocks_are_ahead(world: &mut World) {
-    put_clocks_ahead(world, ALL);
-    world.restart(ALL);
-    expect_true_notes(world, B2);
-}
-
-/// The leaders move to b2, so b3 catches up although it reaches nobody else.
-fn node_notes_a_true_time_although_it_hears_only_one_other_clock(world: &mut World) {
-    start_b3_beside_a_clock_that_is_ahead_too(world);
-    expect_no_late_note_from_b3(world);
+/// The disks and the clocks are as they would be if the clocks had been right all along, and the nodes
+/// had been down for twenty seconds before they restarted.
+fn recovery_states_a_true_time_although_all_clocks_were_ahead_until_the_survivors_stopped(
+    world: &mut World,
+) {
+    let settled_by = lose_site_a_while_all_clocks_are_ahead(world, 20_000);
+    world.kill(B);
+    set_clocks(world, 0);
+    world.wait(20_000..=20_100);
+    expect_a_time_before(world, settled_by);
 }
 
 /// The disks are just as they would be if the power had failed a moment earlier, and torn both writes.
