@@ -1,6 +1,6 @@
 # operations-8: One corrupt bit in a receipt, and then a power loss, halts a partition for good
 
-**Status:** Partly fixed. A bit that flips between the check and the log still halts the partition.
+**Status:** Fixed.
 
 ## How it showed
 
@@ -18,7 +18,10 @@ that it is about to propose, and halts if a receipt does not match. Another repl
 have halted every follower at once.
 
 We did not build the other idea, in which a follower compares a committed receipt and takes a checkpoint. A power loss before that checkpoint would still halt the partition.
-A bit that flips after the check, while the entry is on its way to the log, is not caught. The same holds for a transfer in that entry.
+
+A bit can also flip after the check, while the entry is on its way to the log. So the leader first gives the entry a CRC and two sums, which locate and repair any one corrupt byte, and every reader
+applies them. That covers the entry's transfers too. We did not have the voters refuse such an entry: the leader's own disk would keep it, and it could win each election with a log that nobody accepts.
+Damage to several bytes in that moment is detected and not repaired, so the replicas stop as they read the entry.
 
 ## Tests
 
@@ -28,8 +31,9 @@ halted before it logged the receipt, and the ledger served after the power loss.
 
 ## Cost
 
-A leader decodes each entry and its receipts once more. Speed was not measured. No format changed.
+A leader decodes each entry and its receipts once more. An entry has 16 more bytes, and each replica computes its CRC. The entry format is now 7. Speed was not measured.
 
 ## Review
 A second engineer found by reading no sound receipt that the check refuses. The gap after the check is real: `receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart` failed
-9 of 12 runs, and is expected to fail. Closing it needs a checksum that the leader makes before its check, and that every voter tests before it stores the entry. That was not tried.
+9 of 12 runs before the entry had its code, and now passes. `an_entry_is_read_as_it_was_written_whatever_happens_to_one_byte` tries every value of every byte.
+Both failed with the repair taken out.

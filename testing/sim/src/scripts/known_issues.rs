@@ -45,21 +45,9 @@ known_issues![
     last_copies_are_both_in_a_damaged_last_write => "without the committed entry",
     only_copy_of_an_entry_comes_before_a_damaged_one => "partitions settle transfers",
     node_that_has_computed_a_wrong_balance_does_not_report_it => "b3 has reported a wrong balance",
-    receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart => "halts, because the",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
 ];
-
-/// The followers store the entry, and nothing reads the receipt's messages until they replay it.
-fn receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart(world: &mut World) {
-    world.quiesce();
-    world.corrupt_checked_receipt(A1.id(), P0);
-    world.pay_until_settled(B2);
-    world.wait(300..=320);
-    world.restart(ALL);
-    world.resume();
-    world.expect_service();
-}
 
 /// Site A alone could answer every read, but its disks are not fast enough for it to be given the grant.
 fn site_has_very_slow_disks_while_the_other_is_not_fast(world: &mut World) {
