@@ -1,6 +1,6 @@
 # ledger-7: A node with one flipped bit in a balance answers from it
 
-**Status:** Partly fixed. A flipped bit in a stored account is caught before any answer, but other corruption can still reach a client.
+**Status:** Partly fixed. A flipped bit in an account, its new balance or its index is caught before any answer, but one in a request or a reply can still reach a client.
 
 ## How it showed
 
@@ -16,24 +16,27 @@ A replica answers from its own second pass, and its digest is compared with the 
 Each row has a 64-bit check value, which is tested whenever the row is read or changed, or passed over in a search. A mismatch halts the node before it sends anything
 that came from the row. The value is not stored on disk.
 
-**What is left.** A bit that flips while a balance is being computed gets a check value that fits. Most of the accounts' hash index, the messages and the
-replies have none. The replicas' comparison finds most of that, but only after the answer. More check values would narrow the gap, but no node can close it, because
-a reply can be corrupted after its last check. Only a client that asked two nodes could.
+The balance enters the check value as a multiple, so a posting adds the same multiple of its amount, and never seals the balance that it has computed. A bit that flips in that computation halts the node
+before it answers. A flipped control byte in the hash index made an account seem unknown, so a miss is now confirmed in a second index.
+
+**What is left.** Requests, messages and replies have no check values while they are in memory, and the comparison with a limit is made once. More checks would narrow that, and we did not add them. None can close it.
+A member that sends the amount 3, and one that sends 1 whose bit flips before the first check, leave every node in the same state. Likewise a reply can be corrupted after its last check.
+Only a client that signed its requests and asked two nodes could tell.
 
 ## Tests
 
 - The scripts `node_with_a_corrupt_balance_does_not_report_it` and `node_with_a_corrupt_balance_decides_no_transfer_from_it` each failed 6 of 6 runs without the fix.
 - `any_flipped_bit_in_a_row_is_found_when_the_row_is_read_or_changed` and `a_row_with_a_corrupt_id_is_not_lost_unnoticed_when_the_index_grows` failed without it.
 - The earlier scripts of corrupt balances now give the row a check value that fits, so that they still test the replicas' comparison.
-- `node_that_has_computed_a_wrong_balance_does_not_report_it` is expected to fail.
+- `node_that_has_computed_a_wrong_balance_does_not_report_it`, `a_bit_that_flips_while_a_balance_is_computed_is_found_at_once` and `an_account_that_the_index_has_lost_is_not_taken_for_unknown` failed without the later fixes.
+- `node_that_has_posted_a_corrupt_amount_does_not_report_the_balance` and `transfer_that_is_corrupted_before_it_is_logged_moves_no_money` are expected to fail.
 
 In the reproduction on processes, the node now halts without an answer to either call.
 
 ## Cost
 
-A row has 48 bytes in place of 40, which is 240 MB more at 30 million accounts, by calculation. No format changed. Speed was not measured.
+A row has 48 bytes in place of 40, which is 240 MB more at 30 million accounts, by calculation. The second index takes 170 to 340 MB more, and doubles the work of indexing at a start or an opening. No format changed. Speed was not measured.
 
 ## Review
 A second engineer read every path that writes a row, which are an opening, a posting, a change, a funding, a checkpoint's load, a restore and the table's growth, and found none that
-leaves a stale check value. The dedup window now has check values too: see ledger-10. A flipped control byte in the accounts' index still makes an account seem unknown, by reading,
-and a transfer that is corrupted before it is logged is executed alike by every replica.
+leaves a stale check value. The dedup window now has check values too: see ledger-10.

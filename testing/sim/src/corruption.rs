@@ -6,7 +6,7 @@
 
 use std::fmt::Display;
 
-use ledger::{AccountId, PartitionId};
+use ledger::{AccountId, Command, PartitionId, Request};
 use node::{Delivery, Message};
 use replication::NodeId;
 
@@ -23,6 +23,8 @@ pub enum Memory {
     Sound,
     /// The next verdict on a credit that the node receives from another will be reversed.
     AwaitsVerdict,
+    /// A bit will flip in the amount of the next transfer that the node receives from a gateway.
+    AwaitsTransfer,
     Corrupt,
 }
 
@@ -35,7 +37,15 @@ impl World<'_> {
         process.memory = Memory::Corrupt;
     }
 
-    /// Gives the account a wrong balance with a check value that fits, as a wrong computation would.
+    pub fn flip_computed_balance(&mut self, node: NodeId, account: AccountId) {
+        say!(self, Events, "CORRUPT the computed balance of account {account} at {}", name(node));
+        let partition = self.setup.placement.of_account(account);
+        let process = self.machine_mut(node).process.as_mut().expect("it is running");
+        process.node.executor_mut(partition).expect("it holds it").flip_computed_balance(account);
+        process.memory = Memory::Corrupt;
+    }
+
+    /// Gives the account a wrong balance with a check value that fits, as a corrupt amount would.
     pub fn corrupt_balance(&mut self, node: NodeId, account: AccountId) {
         say!(self, Events, "CORRUPT the balance of account {account} at {}", name(node));
         let partition = self.setup.placement.of_account(account);
@@ -80,14 +90,28 @@ impl World<'_> {
         process.memory = Memory::AwaitsVerdict;
     }
 
+    pub fn corrupt_next_transfer(&mut self, node: NodeId) {
+        say!(self, Events, "CORRUPT the next transfer that {} receives", name(node));
+        let process = self.machine_mut(node).process.as_mut().expect("it is running");
+        process.memory = Memory::AwaitsTransfer;
+    }
+
     pub fn is_corrupt(&self, node: NodeId) -> bool {
         self.machine(node).process.as_ref().is_some_and(|it| it.memory == Memory::Corrupt)
     }
 
-    /// Corrupts a packet as it arrives, if that is due and it holds a verdict that the receiver will
-    /// use. A replica ignores one that it has taken already, for example from a receipt.
+    /// Corrupts a packet as it arrives, if that is due and it holds a transfer, or a verdict that the
+    /// receiver will use. A replica ignores one that it has taken already, for example from a receipt.
     pub fn corrupt_if_due(&mut self, envelope: &mut Envelope) {
         let node = envelope.to;
+        if let Message::Commands(_, commands) = &mut envelope.message
+            && let Some(Command::Transfer(Request { transfer, .. })) = commands.first_mut()
+            && let Some(process) = &mut self.machine_mut(node).process
+            && process.memory == Memory::AwaitsTransfer
+        {
+            transfer.amount = (transfer.amount.get() ^ 2).try_into().expect("it was not 2");
+            process.memory = Memory::Corrupt;
+        }
         let is_due = |process: &Process| process.memory == Memory::AwaitsVerdict;
         let corrupt = |Delivery { stream, first, messages }: &mut Delivery| {
             let awaited = self.executor(node, stream.to).and_then(|it| it.awaited(stream.from));

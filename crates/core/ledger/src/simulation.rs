@@ -10,8 +10,17 @@ impl Executor {
         accounts.get_to_corrupt(account).expect("the account is here").balance.0 ^= 1 << 20;
     }
 
-    /// Flips a bit in an account's balance while it is being computed, so its check value fits.
+    /// Gives an account a wrong balance with a check value that fits, as a posting with a corrupt
+    /// amount would.
     pub fn corrupt_balance(&mut self, account: AccountId) {
+        let accounts = &mut self.partition_mut().accounts;
+        let row = accounts.get_to_corrupt(account).expect("the account is here");
+        row.balance.0 ^= 1 << 20;
+        *row = row.sealed();
+    }
+
+    /// Flips a bit in an account's balance while it is being computed.
+    pub fn flip_computed_balance(&mut self, account: AccountId) {
         let mut row = self.partition_mut().accounts.get_mut(account).expect("the account is here");
         row.balance.0 ^= 1 << 20;
     }

@@ -4,12 +4,13 @@
 //! The test fails once the script passes, so whoever fixes the bug must move the script to the
 //! module of its subject. `--script NAME` runs these scripts, and `--script all` leaves them out.
 
-use service::{Call, Caller, Reply};
+use service::{Call, Caller};
 
+use super::corruptions::expect_no_wrong_balance;
 use super::duplicates::{
     clone_with_memory, quiesce_and_take_snapshot, revert, settle_on_three_voters_and_freeze_two,
 };
-use super::helpers::P0;
+use super::helpers::{P0, append};
 use super::log_cuts::{
     decline_at, decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid,
     log_an_entry_that_only_site_b_gets,
@@ -44,7 +45,8 @@ known_issues![
     site_has_very_slow_disks_while_the_other_is_not_fast => "reads were not answered",
     last_copies_are_both_in_a_damaged_last_write => "without the committed entry",
     only_copy_of_an_entry_comes_before_a_damaged_one => "partitions settle transfers",
-    node_that_has_computed_a_wrong_balance_does_not_report_it => "b3 has reported a wrong balance",
+    node_that_has_posted_a_corrupt_amount_does_not_report_the_balance => "b3 has reported a wrong balance",
+    transfer_that_is_corrupted_before_it_is_logged_moves_no_money => "a corrupt transfer has moved money",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
 ];
@@ -57,20 +59,26 @@ fn site_has_very_slow_disks_while_the_other_is_not_fast(world: &mut World) {
     expect_every_read_to_be_answered(world, A3);
 }
 
-/// The bit flips before the row's check value is computed. The node may halt or refuse, but any
-/// balance that it reports must be the true one.
-fn node_that_has_computed_a_wrong_balance_does_not_report_it(world: &mut World) {
+/// The balance and its check value both follow the amount, so they agree.
+fn node_that_has_posted_a_corrupt_amount_does_not_report_the_balance(world: &mut World) {
+    expect_no_wrong_balance(world, |world, account| world.corrupt_balance(B3.id(), account));
+}
+
+/// Every replica sees what it would if the member had sent the other amount. The answer is held back,
+/// because it is wrong too.
+fn transfer_that_is_corrupted_before_it_is_logged_moves_no_money(world: &mut World) {
     world.quiesce();
-    let account = world.clients.workload.probe_account(P0);
-    world.corrupt_balance(B3.id(), account);
-    let read = world.call(B3.id(), Caller::Operator, Call::Balance(account));
-    world.wait(100..=120);
-    if let Some(&Reply::Account(reported)) = world.clients.reply(read) {
-        let truth = world.invariants.reference(P0).ledger().account(account);
-        check!(Some(reported) == truth, "b3 has reported a wrong balance");
-    }
-    world.restart(B3);
-    world.resume();
+    let transfer = world.clients.workload.probe_transfer(P0);
+    let balance = |world: &World| {
+        let account = world.invariants.reference(P0).ledger().account(transfer.credit);
+        account.expect("it is open").balance
+    };
+    let allowed = [Some(balance(world)), balance(world).credit(transfer.amount)];
+    world.corrupt_next_transfer(world.leader(P0).expect("the cluster serves"));
+    world.hold(|packet| append(packet, ALL, B3));
+    world.call(B3.id(), Caller::Operator, Call::Transfer(transfer));
+    let is_wrong = world.run_until(ms(100), |world| !allowed.contains(&Some(balance(world))));
+    check!(!is_wrong, "a corrupt transfer has moved money");
 }
 
 /// Site A's disks would be the same if site B had stored the entry and answered `settled`. Only site B

@@ -143,7 +143,7 @@ impl Partition {
         book(
             &mut account,
             PostingSource::Funding(order),
-            balance,
+            (amount.signed(), balance),
             &mut self.state,
             &mut self.records,
         );

@@ -6,7 +6,7 @@
 //! Invariant: each entry is written to the archive and added to its member's position in the same
 //! step. Otherwise a cut-off could disagree with the postings in the member's feed.
 
-use crate::model::account_table::Row;
+use crate::model::account_table::{Row, RowMut};
 use crate::partition::State;
 use crate::{
     AccountId, AdminOpId, ArchiveBatch, Balance, FeedChecksum, Opening, OpeningResult, Partition,
@@ -46,17 +46,17 @@ pub(crate) enum PostingSource {
     Funding(AdminOpId),
 }
 
-/// Posts the change from the account's balance to `balance`. A running partition changes a balance
-/// nowhere else.
+/// Posts a change that takes the account to `balance`. A running partition changes a balance nowhere
+/// else. The change must not be derived from `balance`, since it is what checks it.
 pub(crate) fn book(
-    account: &mut Row,
+    account: &mut RowMut,
     source: PostingSource,
-    balance: Balance,
+    (change, balance): (i64, Balance),
     State { positions, row_checksum, feeds, skip_links, time, .. }: &mut State,
     records: &mut ArchiveBatch,
 ) {
-    let Row { id, member, last_record: previous, .. } = *account;
-    let (change, cutoff) = (balance.0 - account.balance.0, positions.open_cutoff());
+    let Row { id, member, last_record: previous, .. } = **account;
+    let cutoff = positions.open_cutoff();
     let (transfer, counterparty) = match source {
         PostingSource::Transfer(transfer, counterparty) => {
             positions.post(member, change);
@@ -82,6 +82,7 @@ pub(crate) fn book(
     };
     row_checksum.remove(account);
     account.last_record = feeds.write(posting, records);
+    account.expect_change(change);
     account.balance = balance;
     row_checksum.add(account);
 }

@@ -17,6 +17,10 @@ impl Amount {
         self.0
     }
 
+    pub(crate) fn signed(self) -> i64 {
+        self.0.cast_signed()
+    }
+
     pub(crate) fn wide(self) -> i128 {
         self.0.into()
     }
