@@ -13,11 +13,12 @@ The command refuses if a survivor says that the ledger serves, or if a lost mach
 Before it seals anything, the command also refuses if a survivor is in contact with a machine that is named as lost.
 
 ## Tests
-`a_machine_that_a_survivor_hears_is_not_given_up_although_the_ledger_is_unavailable` tests the new check by itself. The situation was not run on real processes, with or without the fix.
+`a_machine_that_a_survivor_hears_is_not_given_up_although_the_ledger_is_unavailable` tests the new check by itself, and still passes if the command does not make it.
+`a_machine_that_only_the_survivors_reach_is_not_given_up` runs the command on real processes, and failed without the check. Its ledger waits for a voter, and is not slow.
 
 ## Cost
 A machine that still talks to a survivor must be stopped or cut off before it can be given up.
 
 ## Review
 By reading only, a second engineer found no case in the runbook that is now refused for ever. The check sees only survivors that run, so stopping them first gets past it:
-that is the way out if the lost machine cannot be stopped, but it also leaves a slow site unprotected.
+that is the way out if the lost machine cannot be stopped, but it also leaves a slow site unprotected. We ran that, and docs/recovery.md now says so.
