@@ -1,6 +1,6 @@
 # promises-2: A node that held commits which the others had lost waited silently
 
-**Status:** Partly fixed. Two limits remain, each with a test that is expected to fail. One of them cannot be removed.
+**Status:** Partly fixed. Two limits remain, each with a test that is expected to fail. In one of them, no node can recognise the commit.
 
 ## How it showed
 After [replication-1](replication-1-power-loss-without-one-machine.md) had lost a transfer, the machine that still had it returned. The status said `a1 to catch up` for ever.
@@ -21,9 +21,9 @@ A log with a gap before it is compared [by two stored fingerprints](storage-16-a
 
 - **A checkpoint keeps 8,000 terms,** and an older log was let in unchecked. No bounded record can check every old log, so such a log now counts as another history.
 - **A leader that is reverted with its memory** writes both histories with one fingerprint. A status now has a hash of the last committed payload too. That fails once the entry has left the peers' memory, and is **still open.**
-  Only the archives differ then. By reading, a state transfer refuses an archive that ends differently, and a replica that follows the log halts at a receipt that differs, but neither names the node.
+  Only the archives differ then. By reading, a state transfer refuses an archive whose confirmed records end differently, though it overwrites later ones, and a replica that follows the log halts at a receipt that differs, but neither names the node.
   We did not make that refusal withdraw it, because a damaged source causes the same refusal.
-- **A commit that the node does not know of cannot be kept.** If only a3 had stored the entry when the power failed, Raft must replace it. If all had, and then all but a3 went back, the seven disks are
+- **A commit that the node does not know of cannot be recognised.** If only a3 had stored the entry when the power failed, Raft must replace it. If all had, and then all but a3 went back, the seven disks are
   [the same](../../docs/failures.md#lost-transfers-that-go-unnoticed), as `a_lost_commit_can_leave_the_same_disks_as_an_entry_that_never_committed` shows.
 
 ## Tests
@@ -46,3 +46,9 @@ A log that has moved away is deleted a little later. A node that has merely miss
 A second engineer found no false alarm, by reading or by running. The simulator now fails any run in which a replica sees two histories even for a moment, which no script or random run did.
 By reading, the witness's word on histories is dropped before anything uses it. The review found [replication-10](replication-10-a-lost-history-raised-the-epoch.md) and
 [replication-12](replication-12-each-entry-copied-the-list-of-terms.md).
+
+A later review ran the case of an earlier disk again on real processes, with three and six machines a site, and a3 alone was named. In scenarios, a false hash of a payload made only that node withdraw, also as the leader
+of a site alone, and the ledger went on. A false witness forced about four elections a second, so in about half an hour it could make an absent node's log too old. We did not run that to its end.
+
+In the open case, the scenario's a3 also loses its log. The review found no small fix: once the peers have compacted the entry, only their archives record it. Refusing every log that ends before the peers' checkpoints
+would stop each node that needs a state transfer. The argument about the same disks holds for recognising a commit. It does not rule out keeping a copy of every replaced entry, which we did not build.

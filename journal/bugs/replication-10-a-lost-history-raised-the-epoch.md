@@ -29,3 +29,6 @@ It also takes neither from a peer until one of that peer's groups has a quorum. 
 
 ## Review
 A second engineer reviewed the first fix by reading only, and found no new deadlock, because rejoining a group needs no report of progress.
+
+The review of the second fix found no case of ordinary use in which a peer stays unbelieved, by reading and in random runs with six machines a site. By reading, a node that has just started
+goes without a partition's messages if it reaches no replica of it that could commit, and nobody else vouches for those that it does reach.

@@ -20,7 +20,7 @@ That left a race, which a reviewer found by reading and a scenario then reproduc
 The node took its silence for agreement, rejoined by a poll, and cleared its entries. Waiting only while a peer's log has a later term and a lower index would not do, because the race also showed with a longer log.
 So each status now names the peers whose last commits the replica has on its disk, and the node waits to be named.
 
-`meridian recover` saw such a disk as an old one. It now compares the stored fingerprints, and refuses if they are of another history. If they are only beyond the kept log, it announces a loss.
+`meridian recover` refuses a disk with a gap as damaged, unless the partition's directories are missing too. It saw that disk, or one with a checkpoint of the other history, as an old one. It now compares the stored fingerprints, and refuses if they are of another history. If they are only beyond the kept log, it announces a loss.
 
 ## Tests
 In the scenarios of `lost_commits.rs`, these three failed without the fix: `lost_commits_that_follow_a_gap_are_kept_and_named`, `lost_commits_are_not_joined_to_a_checkpoint_of_the_other_history` and
@@ -31,3 +31,7 @@ So did `lost_commits_that_follow_a_gap_are_kept_although_no_peer_has_compared_th
 ## Cost
 About 30 bytes for each group in each write, and two more fields in a replica's status (protocol 13). Speed was not measured. A stranded node of the history that goes on also withdraws if it
 happens to fetch the other one's checkpoint, and must then be emptied.
+
+## Review
+By reading, a peer's word cannot be left over from an earlier start of the stranded node, and the witness's is dropped. The simulator showed that entries which a recovery had given up
+came back: see [promises-5](promises-5-commits-that-a-recovery-gave-up-came-back.md).

@@ -245,6 +245,11 @@ impl Contents {
         self.logs.keys().any(|&group| self.has_gap_in(group))
     }
 
+    /// The real store looks for a gap only in a partition that has a directory.
+    pub fn has_gap_beside_files(&self) -> bool {
+        self.partitions.keys().any(|partition| self.has_gap_in(GroupId(partition.0)))
+    }
+
     fn has_gap_in(&self, group: GroupId) -> bool {
         let first = self.logs.get(&group).and_then(|log| log.entries.front());
         first.is_some_and(|first| first.index > self.checkpoint_index(group).max(1) + 1)

@@ -71,7 +71,7 @@ impl World<'_> {
         };
         begin(self, Stage::Inspect)?;
         // The real command refuses such a disk, and at worst the operator then empties it.
-        if self.machine(node).disk.contents.has_gap() && !matches!(step, Step::Start) {
+        if self.machine(node).disk.contents.has_gap_beside_files() && !matches!(step, Step::Start) {
             self.swap_disk(node, BadDisk::Damaged);
         }
         let folder = self.inspect_directory(node);

@@ -33,6 +33,7 @@ scripts![
     last_copy_is_beside_a_damaged_end,
     two_voters_with_damaged_ends_catch_up_from_the_third,
     recovery_warns_although_the_witness_lost_a_grant_that_it_had_not_noted,
+    recovery_gives_up_the_log_of_a_partition_whose_files_are_missing,
 ];
 
 fn last_copies_are_beside_damaged_checkpoints_of_different_partitions(world: &mut World) {
@@ -298,6 +299,25 @@ fn recovery_warns_although_the_witness_lost_a_grant_that_it_had_not_noted(world:
     let plan = recover(world, A);
     world.require("some commits were on A alone", has_given_up_commits(world));
     check!(plan.risk.is_some(), "the plan says that nothing can be lost");
+}
+
+/// a3's checkpoint would close a1's gap, and bring back commits that the new ledger has replaced.
+fn recovery_gives_up_the_log_of_a_partition_whose_files_are_missing(world: &mut World) {
+    reach_compacted_logs(world);
+    super::degraded::lose_site_b(world);
+    world.quiesce_among_the_running();
+    world.kill(A3);
+    let log = |world: &World, node: Nodes| {
+        world.inspect_directory(node.id()).disk.logs[&group(P0)].clone()
+    };
+    pay_until(world, |world| log(world, A1).committed > log(world, A3).last);
+    world.kill(ALL);
+    damage_checkpoints(world, A1);
+    world.machine_mut(A1.id()).disk.contents.partitions.remove(&P0);
+    world.require("a1's log follows a gap", log(world, A1).kept_marks.is_some());
+    let plan = recover(world, A2 | B);
+    check!(plan.risk.is_some(), "the plan says that nothing can be lost");
+    world.expect_service_at(A1 | A3);
 }
 
 fn settle_on_two_voters_and_lose_power(world: &mut World) {

@@ -100,7 +100,7 @@ impl History {
     }
 
     /// It is `None` if the log has no entry of this term.
-    pub(crate) fn fingerprint(&self, term: u64) -> Option<Fingerprint> {
+    pub fn fingerprint(&self, term: u64) -> Option<Fingerprint> {
         let place = self.0.binary_search_by_key(&term, |it| it.first.term).ok()?;
         Some(self.0[place].fingerprint)
     }

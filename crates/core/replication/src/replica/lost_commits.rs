@@ -11,7 +11,7 @@
 //! ledger waits for an operator to choose.
 //!
 //! Invariant: only what Raft promises is compared, so a stale leader cannot raise a false alarm. Only a
-//! log that is too old to be compared can: see `log::history`.
+//! corrupt entry can, or a log that is too old to be compared: see `log::history`.
 //!
 //! See "Two histories" in docs/design/replication.md.
 
