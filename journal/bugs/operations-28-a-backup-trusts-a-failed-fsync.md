@@ -17,3 +17,6 @@ The note is written only after a successful fsync. A later run cuts off whatever
 
 ## Cost
 An interrupted backup copies up to 512 KiB of each partition again, and each partition takes one more fsync.
+
+## Review
+By reading, the note now covers only synced records, and a later run writes the rest again. The faulty disk showed the same mistake in [a recovery](operations-29-a-recovery-trusts-a-failed-fsync.md).

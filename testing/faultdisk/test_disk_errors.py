@@ -61,6 +61,30 @@ def test_a_backup_that_is_run_again_after_a_failed_fsync_is_whole_on_the_disk(la
     assert checked.returncode == 0, checked.stdout
 
 
+def test_a_recovery_that_is_run_again_after_a_failed_fsync_gives_no_new_id_to_an_old_log(lab):
+    lab.up(partitions=1)
+    lab.lab("kill", "all")
+    disk, env = lab.disks["b1"], lab.env | {"FAULTDISK_FOLDER": lab.dir / "nodes" / "b1"}
+    recover = [lab.program, "recover", "--lost", "a", "--yes", "--cluster", lab.dir / "lab.json"]
+    # The first renaming seals the directory. The second would give it the new ID.
+    disk.inject("rename", "/identity*", errno.EIO, skip=1, slot=1)
+    has_lost_pages = False
+    # Each is tried twice, because a run that has cut off the log's unused end saves the next one an fsync.
+    for skip in sorted([*range(50)] * 2):
+        disk.inject("fsync", "/log/*.raftlog", errno.EIO, skip=skip, count=100)
+        assert subprocess.run(recover, env=env, capture_output=True).returncode != 0
+        if disk.fired(slot=1):
+            break
+        has_lost_pages = disk.lost_pages() > 0
+    assert disk.fired(slot=1) and has_lost_pages
+
+    [log_file] = disk.data.glob("log/*.raftlog")
+    converted = log_file.read_bytes().rstrip(b"\0")
+    disk.lose_power(random.Random(1), keep=0)
+    is_kept = log_file.read_bytes().rstrip(b"\0") == converted
+    assert is_kept, "the node would start on the old ledger's log"
+
+
 def test_no_passing_error_during_a_start_is_taken_for_damage(lab):
     lab.up(partitions=1)
     books, disk = Books(lab), lab.disks["a3"]

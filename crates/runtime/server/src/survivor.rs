@@ -64,6 +64,9 @@ impl Survivor<'_> {
         // Another run of the command may have changed the directory since it was read without the
         // lock.
         let claim = Claim::new(self.data)?;
+        if let Step::Convert(_) = step {
+            claim.make_log_durable()?;
+        }
         let folder = self.describe(claim.read()?)?;
         if folder.needs(self.name, step)? {
             self.change(&claim, &folder, step)?;

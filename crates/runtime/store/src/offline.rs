@@ -120,7 +120,7 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
         let control = Control::new(data_dir.dir.clone(), drop, drop);
         let log =
             Log::read_only(&std::path::absolute(data_dir.log())?, scratch.path(), control, reaper)?;
-        let up_to_date = up_to_date.filter(|_| !log.was_truncated);
+        let up_to_date = up_to_date.filter(|_| !log.was_truncated && !log.is_unwritten());
         let (log, gaps) = log.load(&indexes)?;
         let (plan, has_damaged_plan) = match read_checked(&data_dir.recovery()) {
             Err(error) if is_damage(&error) && !sealed => (None, true),
@@ -165,6 +165,11 @@ impl Claim {
         read_folder(&self.0)
     }
 
+    /// Ensures that the log that is read next is on the disk, even if an earlier run saw its fsync fail.
+    pub fn make_log_durable(&self) -> Result<(), Error> {
+        Log::make_durable(&self.0.log()).map_err(|cause| self.error(cause))
+    }
+
     /// From now on no node starts on this directory, until [`Self::unseal_as`].
     pub fn seal(&self, identity: &Identity) -> Result<(), Error> {
         self.0.set_identity(identity, true).map_err(|cause| self.error(cause))
@@ -186,7 +191,7 @@ impl Claim {
         let file_len = if is_witness { WITNESS_LOG_FILE_LEN } else { LOG_FILE_LEN };
         let write = || {
             let log = Log::open(&self.0.log(), file_len, control, Reaper::start()?)?;
-            if log.was_truncated {
+            if log.was_truncated || log.is_unwritten() {
                 self.0.remove_up_to_date()?;
             }
             log.write(write, &mut LogBatch::default())
