@@ -142,12 +142,20 @@ impl Fetch<'_> {
     }
 
     /// Fails if the source disagrees with the end of our confirmed records, which must never be
-    /// replaced.
+    /// replaced. A corrupt record on either side has the same effect, so each side looks for one, and
+    /// has it repaired for a later fetch.
     fn check_history(&mut self, offered: ArchiveOffset) -> io::Result<()> {
         let to = self.agreed.min(offered);
-        let is_same =
-            self.is_same(ArchiveOffset(to.0.saturating_sub(Record::LEN_MAX as u64)), to)?;
-        if is_same { Ok(()) } else { Err(self.partition_files.archive.other_history()) }
+        let from = ArchiveOffset(to.0.saturating_sub(Record::LEN_MAX as u64));
+        if self.is_same(from, to)? {
+            return Ok(());
+        }
+        let archive = &self.partition_files.archive;
+        archive.scrub_around(from..to);
+        if archive.has_noted_damage() {
+            return Err(io::Error::other("the archive here must be repaired first"));
+        }
+        Err(archive.other_history())
     }
 
     fn is_same(&mut self, from: ArchiveOffset, to: ArchiveOffset) -> io::Result<bool> {

@@ -2,7 +2,7 @@
 
 use std::io::{self, Read, Write};
 
-use ledger::ArchiveOffset;
+use ledger::{ArchiveOffset, Record};
 
 use super::{BYTES_PER_SECOND, Offer, Request};
 use crate::archive::Archive;
@@ -41,6 +41,10 @@ pub fn serve(storage: &Storage, mut stream: impl Read + Write) -> io::Result<()>
                 let archive = &partition_files(partition)?.archive;
                 let is_proper =
                     from <= to && to <= archive.confirmed() && to.0 - from.0 <= STEP_LEN as u64;
+                // Nothing else would read these records, and the peer can only see that they differ.
+                if is_proper && to.0 - from.0 <= Record::LEN_MAX as u64 {
+                    archive.scrub_around(from..to);
+                }
                 frame::write_value(
                     &mut stream,
                     &is_proper.then(|| archive.fingerprint(from..to)).flatten(),

@@ -95,6 +95,30 @@ fn a_source_does_not_pass_on_its_damage_but_has_it_repaired() {
     assert!(machine.archive_bytes() == third.archive_bytes());
 }
 
+/// The two nodes compare the end of what both have. The scrub may be days away from there, and here
+/// it stays at earlier damage that nobody can repair.
+#[test]
+fn a_corrupt_record_where_a_fetch_would_begin_is_repaired_on_either_side() {
+    for is_at_the_source in [false, true] {
+        let [(machine, ..), (source, mut books, _), (third, ..)] =
+            [(); 3].map(|()| Machine::with_history(5_000));
+        let end = books.ledger.archive_end().0;
+        source.settle(&mut books, 10);
+        source.checkpoint(&books, 20);
+        for it in [&machine, &source, &third] {
+            flip(&it.path(FIRST_SEGMENT), 100);
+        }
+        machine.connect_to(&source);
+        source.connect_to(&third);
+        let damaged = if is_at_the_source { &source } else { &machine };
+        wait_until("the scrub has met the earlier damage", || damaged.wire.connections() > 0);
+
+        flip(&damaged.path(FIRST_SEGMENT), end - 1);
+        wait_until("the fetch succeeds", || machine.fetch().is_some());
+        assert!(machine.archive_bytes() == source.archive_bytes());
+    }
+}
+
 #[test]
 fn a_fetch_fails_from_a_peer_that_is_down_or_has_nothing_newer() {
     let (machine, books, _) = Machine::with_history(10);
