@@ -73,3 +73,17 @@ def test_a_power_loss_just_after_a_restore_costs_none_of_its_files(lab):
     disk.lose_power(random.Random(1), keep=0)
     kept = files()
     assert [str(it) for it in restored if kept.get(it) != restored[it]] == []
+
+
+def test_a_certificate_that_was_issued_just_before_a_power_loss_can_be_found_to_revoke_it(lab):
+    host = lab.dir / "admin-host"
+    (host / "data").mkdir(parents=True)
+    disk, env = Disk(host), lab.env | {"FAULTDISK_FOLDER": host}
+    machines = ["--site-a", "h1,h2,h3", "--site-b", "h4,h5,h6", "--witness", "h7"]
+    subprocess.run([lab.program, "init", "--dir", disk.data, *machines], check=True)
+    issue = [lab.program, "certs", "issue", "--member", "7", "--cluster", disk.data / "cluster.json"]
+    subprocess.run(issue, env=env, check=True)
+    handed_over = (disk.data / "members" / "7.pem").read_bytes()
+
+    disk.lose_power(random.Random(1), keep=0)
+    assert handed_over in [it.read_bytes() for it in disk.data.glob("issued/*.pem")]

@@ -134,8 +134,9 @@ impl Cluster {
         self.file.with_extension(format!("version-{version}.json"))
     }
 
+    /// The copy is synced, because a certificate that has been handed over could not be found without it.
     fn record_issued(&self, serial: Serial, cert: &str) -> Result<(), Error> {
-        replace_unsynced(&self.issued_file(serial), cert, PUBLIC)
+        replace(&self.issued_file(serial), cert, PUBLIC)
     }
 
     pub(crate) fn issue_by(

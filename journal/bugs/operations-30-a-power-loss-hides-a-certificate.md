@@ -1,0 +1,18 @@
+# operations-30: A power loss at the admin host could lose the record of a certificate that had been handed over
+
+**Status:** Fixed.
+
+## How it showed
+On the faulty disk, `certs issue --member 7` succeeded, and the power was cut. `issued/` then had no copy of the certificate. That directory is how a revocation by name finds a holder's certificates.
+
+## Cause
+The copy was written without an fsync, like the holder's own files. Those can be issued again, but the copy cannot.
+
+## Fix
+The copy is synced before the holder's files are written.
+
+## Tests
+`test_a_certificate_that_was_issued_just_before_a_power_loss_can_be_found_to_revoke_it`, in `testing/faultdisk`, found no copy.
+
+## Cost
+Two fsyncs for each certificate.
