@@ -16,3 +16,6 @@ Every file in `partial/` is opened without following a link, and so is `partial/
 
 ## Cost
 Three more system calls for each file that is opened; not measured. Hard links are left to the kernel's `fs.protected_hardlinks`.
+
+## Review
+By reading, every write in `partial/` goes through the new check. A directory that is swapped at the right moment can still get an empty file created elsewhere, or a file named like `0.draft` renamed or deleted. Nothing is written into it.

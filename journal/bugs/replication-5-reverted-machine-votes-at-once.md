@@ -49,3 +49,5 @@ simulator, a reverted node could stop its healthy peers: see membership-6.
 After answers came to be passed on, `the_witness_cannot_stop_a_node_by_calling_it_a_clone_or_reverted` had a false witness report answers that no node had given. No
 node stopped, and the ledger served. The script for the second history now cuts off a1 and b1 too, which makes it the history described above. It needs those three to
 be a quorum of every partition, as they are with the roles of production.
+That script's earlier form, in which only a2 is cut off and a1 and b1 freeze at once, had been dropped, and the script that passes waits 60 ms first. The earlier form still loses
+the commit in 12 of 12 runs, so it is back as `reverted_voters_peers_freeze_before_they_tell_of_its_answers`, and is expected to fail.

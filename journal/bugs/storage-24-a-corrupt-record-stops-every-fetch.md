@@ -3,7 +3,7 @@
 **Status:** Fixed.
 
 ## How it showed
-In the store's tests, we flipped the last bit of a replica's archive. Each fetch from a healthy peer then failed, for the two minutes that we tried. The scrub would have ended that, but it reads 226 GB a day, from the beginning.
+In the store's tests, we flipped the last bit of a replica's archive. Each fetch from a healthy peer then failed, for the two minutes that we tried. The scrub would have ended that, but it reads 226 GB a day.
 
 ## Cause
 A fetch first compares the last 168 bytes that both nodes have. It took any difference for another history, and told the operator to empty the data directory. Nobody noted the damage, on either side, so nobody repaired it.
@@ -15,5 +15,5 @@ The source checks the records in those bytes, and so does the fetching node if t
 `a_corrupt_record_where_a_fetch_would_begin_is_repaired_on_either_side` failed with "gave up waiting until the fetch succeeds", in its first case, which is the fetching node's.
 
 ## Cost
-The source reads up to 256 KiB more for each round of a fetch; not measured. Damage that begins over 256 KiB before those bytes still waits for the scrub ([storage-12](storage-12-the-scrub-misses-damage.md)).
+The source reads up to 256 KiB more for each round of a fetch; not measured. Damage that begins over 256 KiB before those bytes still waits for the scrub.
 If the damage is the source's, the fetching node still logs the wrong advice until the repair.

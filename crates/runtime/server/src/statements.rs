@@ -116,9 +116,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_revocation_that_only_the_witness_has_outlasts_a_recovery() {
-        let dir = tempfile::tempdir().unwrap();
+    /// A ledger, and the one that is recovered from it.
+    fn two_ledgers(dir: &Path) -> [Cluster; 2] {
         let plan = |name: &str| NodePlan {
             name: name.into(),
             site: name[..1].parse().unwrap_or(Site::Witness),
@@ -126,12 +125,20 @@ mod tests {
             peer: format!("{name}:7401"),
         };
         let plans = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"].map(plan).into();
-        let old = Cluster::create(&dir.path().join("cluster.json"), 1.try_into().unwrap(), plans);
-        let old = old.unwrap();
+        let old = Cluster::create(&dir.join("cluster.json"), 1.try_into().unwrap(), plans).unwrap();
         let new = Cluster { id: config::new_ledger_id(Some(old.id)), ..old.clone() };
-        let start = |cluster: &Cluster, name: &str| {
-            Statements::open(cluster, cluster.node(name).unwrap(), &dir.path().join(name)).unwrap()
-        };
+        [old, new]
+    }
+
+    fn start(cluster: &Cluster, name: &str) -> Statements {
+        let data = cluster.file.with_file_name(name);
+        Statements::open(cluster, cluster.node(name).unwrap(), &data).unwrap()
+    }
+
+    #[test]
+    fn a_revocation_that_only_the_witness_has_outlasts_a_recovery() {
+        let dir = tempfile::tempdir().unwrap();
+        let [old, new] = two_ledgers(dir.path());
         let (stolen, none): (Serial, _) =
             (format!("{:032}", 7).parse().unwrap(), Policy::default());
         let mut policy = none.clone();
@@ -151,5 +158,32 @@ mod tests {
         let told = told.expect("the stolen certificate works again");
         assert!(told.topology.is_none() && told.policy.evicted.is_none());
         assert!(start(&old, "a1").verify(&own, &none).is_none());
+    }
+
+    mod known_issues {
+        use super::*;
+
+        /// Site A runs on after the recovery, and has not heard which operators have been revoked since.
+        /// One of them revokes a certificate there, and a false witness passes that on.
+        #[test]
+        #[should_panic(expected = "the obsolete site has revoked")]
+        fn a_false_witness_brings_no_revocation_that_an_obsolete_site_made_after_the_recovery() {
+            let dir = tempfile::tempdir().unwrap();
+            let [old, new] = two_ledgers(dir.path());
+            let serial_of =
+                |name| config::Certificate::load(&new.node(name).unwrap().cert).unwrap().serial;
+            let revoking = |name| {
+                let at_ms = telemetry::unix_time().as_millis() as u64 + 3_600_000;
+                let stamp = Stamp { at_ms, by: Default::default() };
+                Policy { revoked: [(serial_of(name), stamp)].into(), ..Policy::default() }
+            };
+            let signed = start(&old, "a1").sign(revoking("b2").into(), None);
+            let takes_it = |own: Policy| {
+                let told = start(&new, "b1").verify(&signed, &own);
+                told.is_some_and(|it| it.policy.is_revoked(serial_of("b2")))
+            };
+            assert!(!takes_it(revoking("a1")), "revoking the lost machines is no way out");
+            assert!(!takes_it(Policy::default()), "the obsolete site has revoked b2's certificate");
+        }
     }
 }

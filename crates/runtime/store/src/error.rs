@@ -25,7 +25,8 @@ pub enum Error {
     Unidentified(PathBuf),
     #[error(
         "{0} is a symbolic link that root has not made, and a recovery would change the file that it leads to. \
-         No node makes links, so find out who did. Then delete it, or name this machine as lost"
+         No node makes links, so find out who did. If an operator did, give it to root with `chown -h root`. \
+         Otherwise delete it, or name this machine as lost"
     )]
     Link(PathBuf),
     #[error("{0} already holds a node's data; a new cluster needs an empty directory")]

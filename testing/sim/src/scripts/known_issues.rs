@@ -48,6 +48,7 @@ known_issues![
     node_that_has_posted_a_corrupt_amount_does_not_report_the_balance => "b3 has reported a wrong balance",
     transfer_that_is_corrupted_before_it_is_logged_moves_no_money => "a corrupt transfer has moved money",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
+    reverted_voters_peers_freeze_before_they_tell_of_its_answers => "without the committed entry",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
 ];
 
@@ -126,6 +127,16 @@ fn only_copy_of_an_entry_comes_before_a_damaged_one(world: &mut World) {
     super::damage::damage_entries(world, [(A1, shared + 2), (A2, shared + 1)]);
     world.start(ALL);
     world.expect_service();
+}
+
+/// a1 and b1 reach the others, but freeze a few milliseconds after the snapshot.
+fn reverted_voters_peers_freeze_before_they_tell_of_its_answers(world: &mut World) {
+    let (snapshot, others) = (quiesce_and_take_snapshot(world, A2), A3 | B2 | B3 | W);
+    world.cut(A2, others);
+    settle_on_three_voters_and_freeze_two(world);
+    revert(world, snapshot);
+    world.reconnect(A2, others);
+    world.expect_refusal_at(B2);
 }
 
 /// From the snapshot until after the revert, the others hear nothing from a1, a2 and b1. To them and to

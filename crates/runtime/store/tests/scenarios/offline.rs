@@ -108,3 +108,20 @@ fn a_reading_opens_no_checkpoint_for_writing() {
     let event = inotify::Reader::new(&watcher, &mut buffer).next().map(|event| event.events());
     assert_eq!(event, Err(rustix::io::Errno::AGAIN));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The service has been stopped, so this takes a process of its user that runs outside it.
+    #[test]
+    #[should_panic(expected = "the link was followed")]
+    fn a_recovery_follows_no_link_that_is_made_after_its_check() {
+        let other = tempfile::NamedTempFile::new().unwrap();
+        let mut machine = Machine::founder(&[PARTITION]);
+        machine.crash();
+        let claim = Claim::new(&machine.path("")).unwrap();
+        std::os::unix::fs::symlink(other.path(), machine.path("recovery.draft")).unwrap();
+        let _ = claim.store_plan(b"the plan");
+        assert!(len_of(other.path()) == 0, "the link was followed");
+    }
+}
