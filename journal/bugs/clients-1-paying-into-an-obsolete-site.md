@@ -43,10 +43,14 @@ took a call to be sent once it had been polled, and now wait until a node has it
 ## Cost
 A client keeps a connection to every node. If a node is silent, the first call waits up to a second, and so does each run of a command. No wait is more than half of the call's timeout.
 
-Each payment takes one more round trip, and the other site gets up to one ping for each. If that site goes silent, payments wait 125 ms for each of its nodes in turn.
+Each payment takes one more round trip, and the other site gets up to one ping for each. If that site goes silent, payments wait 125 ms once.
+A site that answers pings slowly delays every payment by up to that much, even if it is evicted. The drills do not show these waits, because their load does not go through a client.
 In three pairs of runs of the Python client, on a lab on an overloaded machine, the median of a lone transfer rose by 1.8 to 3.4 ms from 11 to 16 ms. With 64 calls at once it made
 15 to 42% fewer transfers. Rust and Java were not measured.
 
 ## Review
 Three engineers read the periodic probes, and one ran 280 Python clients of 140 banks against a lab, all of which were served. The late answer to an earlier ping can end a probe, which matters
 only within one round trip. It made a Python test fail in 1 of 100 runs, so the tests of a broken stream switch the timer's pings off.
+
+A fourth found on a lab that the wait for each payment made a frozen site cost three or four waits: see [clients-21](clients-21-payments-waited-for-each-silent-node.md). By reading, a ping does not count
+against a member's rate limit, and a client that knows or reaches only one site does not wait.

@@ -17,6 +17,9 @@ use crate::routes::Routes;
 const INTERVAL: Duration = Duration::from_secs(1);
 /// How long calls wait for a node that does not answer a probe.
 const TIMEOUT: Duration = Duration::from_millis(125);
+/// After a wait in vain, payments do not wait for this long. That is enough for the links to find
+/// which nodes are down.
+const WAIT_PAUSE: Duration = Duration::from_millis(250);
 /// The first probe must also connect.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -27,11 +30,12 @@ pub(crate) struct Probes(Mutex<State>);
 struct State {
     probed_at: Option<Instant>,
     hold: Option<Hold>,
-    payment_hold: Option<Hold>,
+    /// Its result is the time from which a payment needs a new one.
+    payment_hold: Option<Hold<Instant>>,
 }
 
 /// Ends once every node has answered its probe, or has had long enough.
-type Hold = Shared<BoxFuture<'static, ()>>;
+type Hold<T = ()> = Shared<BoxFuture<'static, T>>;
 
 impl Probes {
     /// Probes the nodes if that is due, and returns what a call must wait for. Only a client that is
@@ -52,16 +56,24 @@ impl Probes {
     }
 
     /// Probes one node that is not in `site`, and returns what a payment into `site` must wait for.
-    /// A dead site is not waited for.
-    pub fn send_beyond(&self, site: Site, routes: &Routes) -> Option<Hold> {
+    /// A dead site is not waited for, and one that goes silent only once.
+    pub fn send_beyond(&self, site: Site, routes: &Routes) -> Option<Hold<Instant>> {
         let mut state = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let now = Instant::now();
         // Payments share a probe that is under way. Its link counts as down if it has had to reconnect.
-        state.payment_hold.take_if(|hold| hold.clone().now_or_never().is_some());
+        state.payment_hold.take_if(|hold| hold.clone().now_or_never().is_some_and(|it| it <= now));
         if state.payment_hold.is_none() {
-            let routes = routes.all();
-            let mut others = routes.iter().filter(|route| route.endpoint().site != site);
-            let answer = others.find_map(|route| route.link.probe())?;
-            state.payment_hold = Some(timeout(TIMEOUT, answer).map(drop).boxed().shared());
+            let mut others = routes.all().to_vec();
+            others.retain(|route| route.endpoint().site != site);
+            let answer = timeout(TIMEOUT, others.iter().find_map(|route| route.link.probe())?);
+            let hold = async move {
+                if answer.await.is_ok() {
+                    return now;
+                }
+                others.iter().for_each(|route| drop(route.link.probe()));
+                now + TIMEOUT + WAIT_PAUSE
+            };
+            state.payment_hold = Some(hold.boxed().shared());
         }
         state.payment_hold.clone()
     }

@@ -112,6 +112,23 @@ async fn forbidden_is_not_final_while_an_earlier_attempt_can_settle() {
     assert!(matches!(bank.transfer(single).await, Ok(TransferAnswer::Settled { .. })));
 }
 
+/// The clock moves only once, so a second wait would end only when the clock restarts.
+#[tokio::test(start_paused = true)]
+async fn payments_wait_only_once_for_a_site_that_has_gone_silent() {
+    let _clock = stop_the_clock();
+    let world = World::start();
+    let bank = client(&world, member(7));
+    assert!(bank.transfer(transfer(1, 1, 2, 5)).await.is_ok());
+    let _paused: Vec<_> = world.nodes[3..].iter().map(FakeNode::pause).collect();
+    let (began, wait) = (tokio::time::Instant::now(), Duration::from_millis(130));
+    let mut held = Box::pin(bank.transfer(transfer(2, 1, 2, 5)));
+    assert!(held.as_mut().now_or_never().is_none());
+    tokio::time::advance(wait).await;
+    assert!(held.await.is_ok());
+    assert!(bank.transfer(transfer(3, 1, 2, 5)).await.is_ok());
+    assert_eq!((began.elapsed(), world.balance(2)), (wait, 15));
+}
+
 /// Runs a call until a node has its attempt, and returns it before it has read the answer.
 async fn sent<F: Future>(world: &World, call: F) -> Pin<Box<F>> {
     let (mut call, before) = (Box::pin(call), received(&world.nodes));

@@ -44,6 +44,12 @@ final class Router {
   /** How long calls wait for a node that does not answer a probe. */
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(125);
 
+  /**
+   * After a wait in vain, payments do not wait for this long. That is enough for the links to find
+   * which nodes are down.
+   */
+  private static final Duration WAIT_PAUSE = Duration.ofMillis(250);
+
   /** The first probe must also connect. */
   private static final Duration FIRST_PROBE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -64,6 +70,7 @@ final class Router {
   /** Payments also wait until this is complete. */
   private CompletableFuture<Void> paymentHold = CompletableFuture.completedFuture(null);
 
+  private long noPaymentHoldUntil = System.nanoTime();
   private final Duration probeTimeout;
 
   Router(List<List<String>> sites, Link.Dial dial, UUID storedLedger) {
@@ -137,17 +144,23 @@ final class Router {
   }
 
   /**
-   * Probes one node of the site that the next call will not go to. A dead site is not waited for.
+   * Probes one node of the site that the next call will not go to. A dead site is not waited for,
+   * and one that goes silent only once.
    */
   private CompletableFuture<Void> probeOtherSite() {
     // Payments share a probe that is under way. Its link counts as down if it has had to reconnect.
-    if (paymentHold.isDone()) {
+    if (paymentHold.isDone() && System.nanoTime() - noPaymentHoldUntil >= 0) {
       int site = choose(null).site;
       for (Route route : routes) {
         if (route.site != site && !route.link.isDown()) {
           var answered = paymentHold = route.link.probe().copy();
-          Future<?> timer =
-              loop.schedule(() -> answered.complete(null), probeTimeout.toNanos(), NANOSECONDS);
+          Runnable giveUp =
+              () -> {
+                noPaymentHoldUntil = System.nanoTime() + WAIT_PAUSE.toNanos();
+                routes.stream().filter(it -> it.site != site).forEach(it -> it.link.probe());
+                answered.complete(null);
+              };
+          Future<?> timer = loop.schedule(giveUp, probeTimeout.toNanos(), NANOSECONDS);
           answered.thenRun(() -> timer.cancel(false));
           break;
         }

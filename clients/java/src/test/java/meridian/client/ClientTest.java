@@ -467,6 +467,20 @@ class ClientTest {
     assertEquals(List.of(2, 0), callCounts());
   }
 
+  /** Payments would otherwise wait for each of its nodes in turn. */
+  @Test
+  void oneWaitProbesEveryNodeOfASiteThatHasGoneSilent() throws IOException {
+    var third = new ScriptedNode();
+    serve("third", third);
+    client.close();
+    connect(List.of(List.of("home"), List.of("other", "third")), OLD);
+    pay();
+    other.setPaused(true);
+    third.setPaused(true);
+    pay();
+    assertTrue(other.backlog() > 0 && third.backlog() > 0);
+  }
+
   /** A call after a pause waits for this probe, and would otherwise go to an obsolete site. */
   @Test
   void aProbeThatBreaksAStreamEndsOnlyOnceANewStreamHasNamedTheLedger() throws Exception {

@@ -53,6 +53,11 @@ final class ScriptedNode extends LedgerGrpc.LedgerImplBase implements ServerInte
     work();
   }
 
+  /** How many messages it has left unanswered because it is paused. */
+  synchronized int backlog() {
+    return backlog.size();
+  }
+
   /** Names its ledger, and refuses a stream that names another, as a real node does. */
   @Override
   public <Q, A> ServerCall.Listener<Q> interceptCall(
