@@ -26,3 +26,8 @@ The overloaded import was seen once and has no script, so it was not repeated.
 ## Cost
 Up to 400 kB in each replica's memory, and less in its checkpoints and backups. The log entry, the checkpoint, the backup, the data directory and the peers' protocol have new versions.
 Speed was not measured.
+
+## Review
+On a lab, a second engineer got the first answer again after a restore and after a recovery, and `already_open` with another ID or none. `meridian verify` passed after the restore. A caller that used one ID for every batch
+stalled the ledger: see [clients-22](clients-22-a-reused-batch-id-stalled-the-ledger.md). The bound of 16,384 was only read, and has no test.
+The simulator's check failed in 5 of 30 seeds when its batches were sent without IDs.

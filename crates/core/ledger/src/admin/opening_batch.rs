@@ -52,13 +52,41 @@ impl Partition {
         results: &mut [OpeningResult],
     ) {
         let attempts = self.state.admin.recent_batches.0.iter().filter(|(it, _)| *it == id);
-        let rows = attempts.flat_map(|(_, rows)| rows.clone());
-        let mut opened: BTreeSet<_> = rows.map(|row| self.accounts.id_of_row(row)).collect();
+        // The ranges ascend. They may cover millions of rows, if a caller uses one ID for every batch.
+        let ranges: Vec<_> = attempts.map(|(_, rows)| rows).collect();
+        let was_added = |row: usize| {
+            let range = ranges.get(ranges.partition_point(|rows| rows.end <= row));
+            range.is_some_and(|rows| rows.contains(&row))
+        };
+        let mut replayed = BTreeSet::new();
         for (opening, result) in openings.iter().zip(results) {
             // An account that is in the batch twice was opened only by the first of the two.
-            if *result == OpeningResult::AlreadyOpen && opened.remove(&opening.account) {
+            if *result == OpeningResult::AlreadyOpen
+                && self.accounts.place_of(opening.account).is_some_and(was_added)
+                && replayed.insert(opening.account)
+            {
                 *result = OpeningResult::Opened;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Balance, PartitionId, Placement};
+
+    /// A caller may give all its batches one ID, and every transfer waits while a batch is executed.
+    /// The other batch's rows do not exist here, so reading one would panic.
+    #[test]
+    fn a_batch_reads_no_rows_of_other_batches_that_had_its_id() {
+        let placement = Placement { key: [0; 16], partitions: 1.try_into().unwrap() };
+        let mut partition = Partition::new(PartitionId(0), placement);
+        let (account, member) = (1.try_into().unwrap(), 1.try_into().unwrap());
+        let openings = [Opening::new(account, member, Balance(0), Default::default()).unwrap()];
+        let batch = OpeningBatch { id: Some(NonZeroU64::MIN), ..Default::default() };
+        assert_eq!(partition.open_all(&openings, batch), [OpeningResult::Opened]);
+        partition.state.admin.recent_batches.note(NonZeroU64::MIN, 1..1_000);
+        assert_eq!(partition.open_all(&openings, batch), [OpeningResult::Opened]);
     }
 }
