@@ -29,3 +29,4 @@ whether the statement is whole.
 `recover`, and `backup` when it warns, also panicked if stderr was full. They now go on, except that `recover` exits with 2 if it must ask the operator and cannot show what is at stake.
 `a_full_stderr_stops_a_recovery_only_if_the_operator_must_be_asked` covers both, and each exited with 101 without the fix. The shipped program has no other `println!` or `eprintln!`,
 and Clippy now refuses them in the command's crate.
+A third engineer, by reading only, found no write to stderr left in the program that can panic.

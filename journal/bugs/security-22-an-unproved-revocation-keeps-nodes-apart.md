@@ -21,3 +21,6 @@ The data nodes still do not enforce that revocation, as they did not when three 
 
 ## Cost
 None known. No format changed.
+
+## Review
+By reading only, a second engineer found no way for the witness to confirm a certificate that it says is revoked. A statement from before a recovery proves its revocations, so it leaves none unproved.
