@@ -1,6 +1,6 @@
 # storage-18: Damage to the very last write of a log passes for a torn write
 
-**Status:** Open. One fsync for each write cannot show the difference, and a second one was not tried.
+**Status:** Partly fixed. A data node now notices the loss. The witness's shortened log still passes for an old disk.
 
 ## How it showed
 By reading, and then in a script. Site A serves alone, a1 and a2 commit an entry, and the power fails before either writes again. Both disks then lose a sector of
@@ -16,16 +16,21 @@ These two histories leave the same bytes on both disks. In one, the power fails 
 In the other, the write is fsynced and acknowledged, the power fails, and that sector is then lost.
 
 ## Fix
-None. Believing the manifest of a half-readable last write would make the ledger wait for an operator after some ordinary power losses. Telling the two histories apart
-takes a second fsync, of another sector, before every acknowledgement. That would double the disk's share of every commit, and we have not built it.
+`log/node-state`, which has the number of a write, is now written and fsynced after every write to the log, before that write is acknowledged. A log that ends before that number
+admits a loss, as after [storage-19](storage-19-a-deleted-log-file-passes-for-an-old-disk.md), and a quorum of such disks waits. A torn write leaves the earlier number.
 
-The simulator now agrees with the store: if the last write stored all the damaged entries, it undoes that whole write and records nothing. The two scripts that need
-a stored end now make one more, empty write first, and demand what they did before.
+We rejected believing the manifest of a half-readable last write. It needs no second fsync, but the ledger would wait for an operator after some ordinary power losses.
 
-A deleted newest file is [storage-19](storage-19-a-deleted-log-file-passes-for-an-old-disk.md), which is fixed on the data nodes.
+The witness notices its loss too, but only a disaster recovery takes account of that. It matters if a learner had the third copy, because only two voters then count as lost.
+Four disks must be hit at once. A data node forgets its loss when its log grows again, and the witness has no entries, so it needs another rule, which we have not written.
 
 ## Tests
-Expected to fail: `last_copies_are_both_in_a_damaged_last_write`, and `a_lost_sector_in_the_very_last_write_is_not_taken_for_a_torn_write` on the real store.
+`last_copies_are_both_in_a_damaged_last_write` and, on the real store, `a_lost_sector_in_the_very_last_write_is_not_taken_for_a_torn_write` were expected to fail, and now pass unchanged.
+The simulator's disk follows the store by hand, so only the second shows the fix. `last_copies_and_the_witness_all_lose_the_ends_of_their_logs` is expected to fail.
+
+Three tests of the store made a torn or shortened log out of a completed write, and failed with the fix. They now put back or remove `log/node-state`, or demand that the loss is admitted.
 
 ## Cost
-None.
+A second fsync for each write. At the contract load the median rose from 7.2 to 9.0 ms, and the p99 from 10.9 to 14.1 ms: see [report 126](../reports/126-cost-of-a-second-fsync.md).
+The limits for slow and hung disks apply to the whole write, so half the fsync time now reaches them. If a quorum's last writes are damaged, the operator needs `recover`,
+even if another replica has every entry. No format changed.

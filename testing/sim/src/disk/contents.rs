@@ -33,7 +33,6 @@ pub struct Contents {
 /// What it takes to undo the log's last write.
 #[derive(Default)]
 pub struct LastWrite {
-    has_node_state: bool,
     lost_ends: BTreeMap<GroupId, LogId>,
     groups: Vec<(GroupId, Undo)>,
 }
@@ -180,7 +179,7 @@ impl Contents {
 
     /// Returns what the real store loads when the entries from `index` to the last are corrupt.
     pub fn after_a_damaged_end(&self, group: GroupId, index: u64) -> Self {
-        if self.looks_torn_if_damaged_from(group, index) {
+        if self.is_last_write_from(group, index) {
             return self.without_last_write();
         }
         let mut contents = self.clone();
@@ -197,13 +196,13 @@ impl Contents {
     }
 
     /// Whether the very last write stored all the entries from `index` on.
-    pub fn looks_torn_if_damaged_from(&self, group: GroupId, index: u64) -> bool {
+    fn is_last_write_from(&self, group: GroupId, index: u64) -> bool {
         let writes = self.last_write.groups.iter().filter(|(of, _)| *of == group);
         let appended = writes.map(|(_, undo)| undo.appended as u64).sum();
         (1..=appended).contains(&(self.last_index(group) + 1).saturating_sub(index))
     }
 
-    /// The real store drops that write for every group, and knows of no loss unless it changed the node's state.
+    /// The real store drops that write for every group, and knows only that something is lost.
     fn without_last_write(&self) -> Self {
         let mut contents = Self { last_write: Rc::default(), ..self.clone() };
         for (group, undo) in self.last_write.groups.iter().rev() {
@@ -211,26 +210,15 @@ impl Contents {
         }
         contents.logs.retain(|_, log| !log.state.is_empty());
         contents.lost_ends = self.last_write.lost_ends.clone();
-        if self.last_write.has_node_state {
-            contents.note_truncation();
-        }
+        contents.note_truncation();
         contents
     }
 
     /// Returns what the real store loads when its log has been truncated to what it was in `earlier`.
-    /// The node's state has a second copy, which shows the loss if it has changed since.
+    /// The second copy of the node's state shows that something is lost.
     pub fn after_truncation_to(&self, earlier: &Self) -> Self {
         let (logs, last_write) = (earlier.logs.clone(), Rc::default());
         let mut contents = Self { logs, last_write, ..self.clone() };
-        if self.node_state != earlier.node_state {
-            contents.note_truncation();
-        }
-        contents
-    }
-
-    /// Returns what the real store loads when the log's newest file, which was begun after `earlier`, is missing.
-    pub fn without_log_file_after(&self, earlier: &Self) -> Self {
-        let mut contents = self.after_truncation_to(earlier);
         contents.note_truncation();
         contents
     }
@@ -256,7 +244,7 @@ impl Contents {
     }
 
     pub fn write(&mut self, write: LogWrite) {
-        let (has_node_state, lost_ends) = (write.node_state.is_some(), self.lost_ends.clone());
+        let lost_ends = self.lost_ends.clone();
         self.node_state = write.node_state.or(self.node_state.take());
         let mut groups = Vec::new();
         for write in write.groups {
@@ -267,7 +255,7 @@ impl Contents {
             self.lost_ends.retain(|&of, end| of != group || stays(*end));
             groups.push((group, log.write(write)));
         }
-        self.last_write = LastWrite { has_node_state, lost_ends, groups }.into();
+        self.last_write = LastWrite { lost_ends, groups }.into();
     }
 
     pub fn read(&self, LogRead { group, from, to, bytes_max }: LogRead) -> Vec<Entry> {

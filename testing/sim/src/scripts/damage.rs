@@ -28,6 +28,7 @@ scripts![
     gap_is_closed_with_a_peers_checkpoint_and_then_its_entries,
     gap_is_not_closed_with_an_entry_that_was_never_committed,
     last_copies_are_both_at_a_damaged_end,
+    last_copies_are_both_in_a_damaged_last_write,
     last_copies_are_both_in_a_missing_log_file,
     nodes_that_have_caught_up_after_a_missing_log_file_count_again,
     last_copy_is_beside_a_damaged_end,
@@ -196,6 +197,13 @@ fn last_copies_are_both_at_a_damaged_end(world: &mut World) {
         world.machine_mut(node).disk.contents.write(LogWrite::default());
         world.swap_disk(node, DamagedEnd(P0, index));
     }
+    expect_a_wait_for_the_volumes_of_a1_and_a2(world);
+}
+
+/// The logs are just as they would be if the power had failed a moment earlier, and torn both writes.
+fn last_copies_are_both_in_a_damaged_last_write(world: &mut World) {
+    let index = lose_power_as_two_voters_commit(world);
+    (A1 | A2).iter().for_each(|node| world.swap_disk(node, DamagedEnd(P0, index)));
     expect_a_wait_for_the_volumes_of_a1_and_a2(world);
 }
 

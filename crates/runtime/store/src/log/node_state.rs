@@ -3,8 +3,9 @@
 //! That state seldom changes, so the log has it only once, and a log whose end is cut off would lose it
 //! without a trace. A disaster recovery could then say that no site had served alone.
 //!
-//! The copy has the number of the write after which it was made. It is also made after the first write
-//! to each of the log's files, and at a start, so that a deleted file leaves a trace.
+//! The copy has the number of the write after which it was made. It is made again after every write,
+//! and at a start. A last write that is damaged, cut off or deleted can then be told from a torn one, which
+//! was never acknowledged. That takes a second fsync, because a disk may reorder the sectors under one.
 //!
 //! Invariant: the copy is written after the log, and before the write is reported as done. So it has
 //! every grant that the node has announced, and a copy that is newer than the log proves a loss.
@@ -26,6 +27,11 @@ pub fn read_copy(dir: &Path) -> io::Result<Option<Record>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         read => Ok(Record::decode(&read?)),
     }
+}
+
+/// Until the node first stores its state, the copy has only the number of the write.
+pub fn has_state(copy: &Record) -> bool {
+    !copy.payload.is_empty()
 }
 
 /// Overwrites the copy in place, which takes one fsync. If that is torn, the log has the state.

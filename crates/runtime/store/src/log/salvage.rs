@@ -54,6 +54,7 @@ impl Salvage {
         let newest_file = appended.map(|file| file.seq).max();
         let (mut entries, mut manifest) = (BTreeMap::new(), None);
         let copied = node_state.as_ref().map_or(0, |record| record.serial);
+        node_state = node_state.filter(node_state::has_state);
         let mut last_write = copied;
         for file in files {
             let contents = fs_err::read(file.build_file_path(dir))?;

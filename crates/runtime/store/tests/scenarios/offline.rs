@@ -50,6 +50,7 @@ fn a_recovery_follows_no_link_that_the_nodes_user_has_made() {
     for name in ["identity.draft", "log/node-state", "checkpoints/0.1"] {
         let mut machine = Machine::founder(&[PARTITION]);
         machine.crash();
+        let _ = std::fs::remove_file(machine.path(name));
         std::os::unix::fs::symlink(other.path(), machine.path(name)).unwrap();
         // This fails unless the test runs as root, and is needed only then.
         let _ = std::os::unix::fs::lchown(machine.path(name), Some(NOBODY), None);
