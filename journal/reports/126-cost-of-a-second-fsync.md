@@ -6,7 +6,8 @@ The [second fsync](../bugs/storage-18-a-damaged-last-write-passes-for-a-torn-one
 one of them barely. The CPU time and the bytes written did not change measurably.
 
 We ran `meridian bench --seconds 30 --seed 11` on an otherwise idle machine, alternately without and with the fix. No run had a violation, a `retry`, an election or a grant.
-Both builds have the clients' [wait for the other site](../bugs/clients-1-paying-into-an-obsolete-site.md), but not yet the second index of the accounts or the entries' error-correcting code.
+Neither build has the second index of the accounts or the entries' error-correcting code, which came later. The load does not use the client libraries, so the figures leave out
+their [wait for the other site](../bugs/clients-1-paying-into-an-obsolete-site.md).
 
 | Fsyncs | p50, ms | p99, ms | p99.9, ms | CPU for a transfer, µs | Bytes written for a transfer | Wait for the host, s |
 |---|---|---|---|---|---|---|
