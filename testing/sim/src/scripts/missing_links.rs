@@ -11,6 +11,7 @@ scripts![
     site_dies_while_a_deposed_leader_is_ahead_and_cut_from_the_witness,
     only_replica_with_a_quorum_is_far_behind,
     only_replica_with_a_quorum_has_entries_of_a_deposed_leader,
+    only_replica_with_a_quorum_is_below_its_vote_floor,
 ];
 
 /// a2 reaches a quorum, but needs the vote of a1, whose log is longer. a1 no longer leads, so a2
@@ -60,4 +61,21 @@ fn only_replica_with_a_quorum_has_entries_of_a_deposed_leader(world: &mut World)
     world.kill(leader);
     world.reconnect(A1, ALL);
     world.expect_service_at(A1);
+}
+
+/// a2 has restarted and rejoined, and has yet to get the entries that would let it campaign.
+fn only_replica_with_a_quorum_is_below_its_vote_floor(world: &mut World) {
+    lose_site_b(world);
+    world.hold(|packet| append(packet, ALL, A2) && packet.partition() == Some(P0));
+    world.kill(A2);
+    world.expect_voters(A1 | A3 | W);
+    world.start(A2);
+    world.reach("a2 has rejoined", |world| {
+        world.partitions().all(|it| world.replica(A2.id(), it).is_some_and(|it| it.admitted))
+    });
+    world.cut(A3, W);
+    world.wait(200..=220);
+    world.kill(A1);
+    world.hold(|_| false);
+    world.expect_service_at(A2);
 }

@@ -82,7 +82,10 @@ impl Replica {
         if cluster.now() >= since.max(self.election.quiet_until) + backoff * ahead {
             self.election.wait(cluster.now() + backoff);
             self.pull_entries(cluster);
-            self.campaign(cluster);
+            // A replica below its vote floor only pulls. It may be the only one that reaches a quorum.
+            if own.reaches_floor {
+                self.campaign(cluster);
+            }
         }
     }
 
@@ -111,7 +114,7 @@ impl Replica {
             let followed = self.raft.leader_id == u64::from(node.0);
             if status.term < own.term { followed } else { status.leads }
         };
-        if able().any(leads) || !self.restart_recovery.allows_vote_for(own.durable) {
+        if able().any(leads) {
             return None;
         }
         // A peer that still heard the lost leader when it last reported may have more entries by

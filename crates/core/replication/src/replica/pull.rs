@@ -49,8 +49,9 @@ impl Replica {
             status.last.max(status.durable) <= last && (status.reaches_floor || is_witness)
         };
         let votes: NodeSet = peers().filter(would_vote).map(|(node, _)| node).collect();
-        if !self.election.drags_on(cluster) || self.log_config.voters.is_quorum(votes.with(self.me))
-        {
+        let could_win = self.log_config.voters.is_quorum(votes.with(self.me))
+            && self.restart_recovery.allows_vote_for(last);
+        if !self.election.drags_on(cluster) || could_win {
             return None;
         }
         let (node, status) = peers()
