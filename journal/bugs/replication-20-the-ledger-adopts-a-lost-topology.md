@@ -1,6 +1,6 @@
 # replication-20: A node that returns from a lost history makes the ledger adopt that history's moves
 
-**Status:** Open. It needs a whole quorum to go back to disks from before a change of machines.
+**Status:** Partly fixed. It remains for a node that meets the returning one while it knows of no working leader of partition 0.
 
 ## How it showed
 By reading, and then in the replication scenarios. We added a4, let four replicas move to it, and put every disk but a3's and a4's back to a time before the moves. Those nodes resumed.
@@ -8,17 +8,23 @@ When a3 returned it withdrew, as it should, but the others had already adopted i
 and waited for *a node with this cluster's data*.
 
 ## Cause
-A node adopts any later topology from a data node before it looks at anything else in the packet, so the histories are compared too late. The replicas then leave without a `Vacated` entry, and each moved group's `changed_at`
+A node adopted any later topology from a data node before it looked at anything else in the packet, so the histories were compared too late. The replicas then leave without a `Vacated` entry, and each moved group's `changed_at`
 is a position in the other history, which no log need reach. By reading, a site that serves alone could so lose both copies of a new transfer, if two of its replicas had moved. We did not run that.
 
 ## Fix
-None yet, and we wrote none. Nodes with different versions ignore each other's heartbeats, which is what fences a replaced machine, so the comparison cannot simply come first. The topology is also adopted as two nodes connect.
-It could carry the fingerprint of the log that decided it. But a node whose log is shorter and of an earlier term could not tell that from being behind, and nor could one without partition 0.
+Nodes with different versions ignore each other's heartbeats, which is what fences a replaced machine, so the comparison cannot simply come first. That fence is unchanged.
 
-Until then, the runbook says to keep such nodes stopped.
+While partition 0 has a leader that can commit, a node now takes a later topology only from that leader, or if its own log has the same one. To the fence, that is no different from a lost packet.
+A leader that hears of a version which its log lacks proposes the present topology under a still later version. If the leader has been deposed, that never commits. Otherwise the returning node adopts it,
+the histories are compared as usual, and the node withdraws.
+
+**What is left.** A node that knows of no such leader adopts the topology as before, because after an honest power loss it must. We considered letting it compare logs first, and did not write that.
+The witness has no log to compare, so it would adopt the topology alone. The others would then ignore it, and none of them could finish restart recovery.
+By reading, a machine that was replaced or removed only in the lost history still exits if the returning node connects to it before the leader has acted. The runbook therefore still says to keep such nodes stopped.
 
 ## Tests
-`the_ledger_does_not_adopt_the_moves_of_a_lost_history` is expected to fail, and does so with both harms.
+`the_ledger_does_not_adopt_the_moves_of_a_lost_history` failed without the fix with "a1 has deleted a log". It now also checks that a3 keeps its logs and is named, and runs once more with the topology shown as the nodes connect.
+`the_ledger_does_not_adopt_the_moves_of_a_lost_history_while_it_has_no_leader` is expected to fail. We did not run either on real processes.
 
 ## Cost
-None.
+A node that has just lost partition 0's leader may learn of a new topology up to one failure timeout later. No format changes. Speed was not measured.

@@ -80,8 +80,36 @@ impl Replicator {
         self.should_reconcile = true;
     }
 
-    /// Adopts `next` if it is a later version. It must be one that the first group has committed.
+    /// Reports the topology that a data node showed as it connected. The node may pass it over for
+    /// now, and will hear of it again in the heartbeats.
     pub fn learn_topology(&mut self, next: Arc<Topology>) {
+        self.hear_of_topology(None, next);
+    }
+
+    /// A peer's later topology may have been committed only in a history that is lost. Adopting it would
+    /// delete replicas that never moved. So while the first group has a leader that can commit, a node
+    /// waits to hear it from that leader, whose log has every version of this history.
+    ///
+    /// A leader that lacks the version proposes the present topology under a still later one. If it has
+    /// been deposed, that never commits. Otherwise the peer adopts it, and the histories are compared.
+    pub(super) fn hear_of_topology(&mut self, from: Option<NodeId>, next: Arc<Topology>) {
+        let (cluster, first) = (&mut self.cluster, self.replicas.get_mut(GroupId::FIRST));
+        if !cluster.topology().may_become(&next) {
+            return;
+        }
+        let leader = cluster.serving_leader(GroupId::FIRST).map(|(node, _)| node);
+        if leader.is_none() || leader == from || first.as_ref().is_some_and(|it| it.awaits(&next)) {
+            self.adopt_topology(next);
+        } else if let Some(replica) = first.filter(|it| it.may_decide(cluster)) {
+            let version = next.version();
+            tracing::warn!(version, "a peer has a topology that this leader's log lacks");
+            let present = Topology { version: version + 1, ..Topology::clone(cluster.topology()) };
+            replica.decide(cluster, present);
+        }
+    }
+
+    /// Adopts `next` if it is a later version. It must be one that the first group has committed.
+    fn adopt_topology(&mut self, next: Arc<Topology>) {
         let Some(before) = self.cluster.adopt_topology(next.clone()) else { return };
         log_changes(&before, &next);
         (self.should_reconcile, self.should_heartbeat) = (true, true);
@@ -115,7 +143,7 @@ impl Replicator {
     pub(super) fn follow_topology(&mut self) {
         if let Some(decided) = self.replicas.get_mut(GroupId::FIRST).and_then(Replica::take_decided)
         {
-            self.learn_topology(decided);
+            self.adopt_topology(decided);
         }
         let cluster = &mut self.cluster;
         if cluster.is_retired() || !self.writer.has_stored(cluster.topology().version()) {

@@ -2,7 +2,7 @@
 //! have prevented. Its disk is the only record of them.
 
 use meridian_replication::disk::Entry;
-use meridian_replication::{Change, GroupId, Mode, NodeId};
+use meridian_replication::{Change, GroupId, Mode, NodeId, Site};
 
 use crate::SECOND;
 use crate::world::{ALL, Disk, GROUPS, MS, SITE_A, SITE_B, WITNESS, World};
@@ -501,44 +501,100 @@ fn a_lost_commit_can_leave_the_same_disks_as_an_entry_that_never_committed() {
     }
 }
 
+/// Replicas moved to a4 in the lost history, and in that one alone. a3 and a4 are down.
+fn resume_without_the_moves_to_a4() -> World {
+    let mut world = World::founded_as_in_production();
+    world.proposing = false;
+    world.run(300 * MS);
+    let earlier: Vec<_> = OTHERS.iter().map(|&it| world.machine(it).disk.clone()).collect();
+    let history = world.history_lengths();
+    for _ in 0..3 {
+        world.kill(ALL);
+        world.start(ALL);
+        world.run(SECOND);
+    }
+    world.proposing = true;
+    world.add_a4();
+    world.run(3 * SECOND);
+    world.kill(&[ALL, &[8]].concat());
+    OTHERS.iter().zip(earlier).for_each(|(&node, disk)| world.machine(node).disk = disk);
+    world.machine(3).disk.given_up = true;
+    world.rewind_history(&history);
+    world.start(OTHERS);
+    world.run(SECOND);
+    assert!(world.serves());
+    world
+}
+
+/// The second time, the nodes hear of a3's topology as they connect.
+#[test]
+fn the_ledger_does_not_adopt_the_moves_of_a_lost_history() {
+    for is_introduced in [false, true] {
+        let mut world = resume_without_the_moves_to_a4();
+        let before = last_entries(&world.machine(3).disk);
+        world.start(&[3]);
+        if is_introduced {
+            let lost = world.node(3).topology().clone();
+            OTHERS.iter().for_each(|&node| world.node(node).learn_topology(lost.clone()));
+        }
+        world.run(SECOND);
+        let has_its_logs = last_entries(&world.machine(1).disk).iter().all(Option::is_some);
+        assert!(has_its_logs, "a1 has deleted a log");
+        assert!(last_entries(&world.machine(3).disk) == before, "a3 has lost its log");
+        let awaited = world.node(1).overview().waiting_for;
+        assert!(awaited.iter().any(|it| it.starts_with("a3 to be examined")), "{awaited:?}");
+        restart_the_others(&mut world);
+        assert!(world.serves(), "the ledger does not resume");
+    }
+}
+
+/// Every group moves a replica of b3, so each has changed since the end of a3's log.
+#[test]
+fn a_node_remembers_its_lost_commits_although_every_group_has_moved_a_replica() {
+    let mut world = resume_without_the_last_commits();
+    assert_a3_keeps_its_disk_and_is_named(&mut world);
+    grow_the_logs(&mut world, 1);
+    world.kill(&[3]);
+    world.run(SECOND);
+    world.add("b4", Site::B);
+    world.run(3 * SECOND);
+    world.node(1).change_machines(&Change::Remove { name: "b3".into(), since: 0 }).unwrap();
+    world.run(3 * SECOND);
+    assert_eq!(world.node(1).topology().find("b3"), None);
+    world.start(&[3]);
+    world.run(SECOND);
+    world.kill(&[3]);
+    world.start(&[3]);
+    assert!(world.node(3).holds_lost_commits(), "a3 has forgotten that it withdrew");
+}
+
+/// a3 has withdrawn, and some of its replicas have moved away since. Its terms are the highest.
+#[test]
+fn a_recovery_lets_a_node_that_had_withdrawn_take_part_again() {
+    let mut world = resume_without_the_commits_after_elections(3);
+    assert_a3_keeps_its_disk_and_is_named(&mut world);
+    world.add_a4();
+    world.run(3 * SECOND);
+    assert!((0..GROUPS).any(|group| !world.node(3).holds_group(GroupId(group))));
+    world.kill(&[3]);
+    world.machine(3).disk.convert(NodeId(3));
+    world.start(&[3]);
+    assert!(!world.node(3).holds_lost_commits());
+}
+
 mod known_issues {
     use super::*;
 
-    /// Replicas moved to a4 in the lost history, and in that one alone. a4 stays down.
+    /// No leader can say that it lacks a3's topology, because they all start together.
     #[test]
-    #[should_panic(expected = "a1 has deleted a log, and the ledger does not resume")]
-    fn the_ledger_does_not_adopt_the_moves_of_a_lost_history() {
-        let mut world = World::founded_as_in_production();
-        world.proposing = false;
-        world.run(300 * MS);
-        let earlier: Vec<_> = OTHERS.iter().map(|&it| world.machine(it).disk.clone()).collect();
-        let history = world.history_lengths();
-        for _ in 0..3 {
-            world.kill(ALL);
-            world.start(ALL);
-            world.run(SECOND);
-        }
-        world.proposing = true;
-        world.add_a4();
-        world.run(3 * SECOND);
-        world.kill(&[ALL, &[8]].concat());
-        OTHERS.iter().zip(earlier).for_each(|(&node, disk)| world.machine(node).disk = disk);
-        world.machine(3).disk.given_up = true;
-        world.rewind_history(&history);
-        world.start(OTHERS);
+    #[should_panic(expected = "a1 has adopted the lost moves")]
+    fn the_ledger_does_not_adopt_the_moves_of_a_lost_history_while_it_has_no_leader() {
+        let mut world = resume_without_the_moves_to_a4();
+        world.kill(OTHERS);
+        world.start(ALL);
         world.run(SECOND);
-        assert!(world.serves());
-
-        world.start(&[3]);
-        world.run(SECOND);
-        let has_its_logs = last_entries(&world.machine(1).disk).iter().all(Option::is_some);
-        restart_the_others(&mut world);
-        let harms = [
-            (!has_its_logs).then_some("a1 has deleted a log"),
-            (!world.serves()).then_some("the ledger does not resume"),
-        ];
-        let harms: Vec<_> = harms.into_iter().flatten().collect();
-        assert!(harms.is_empty(), "{}", harms.join(", and "));
+        let has_its_replicas = (0..GROUPS).all(|group| world.node(1).holds_group(GroupId(group)));
+        assert!(has_its_replicas, "a1 has adopted the lost moves");
     }
 
     #[test]

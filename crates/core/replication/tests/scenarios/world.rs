@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_replication::disk::{Entry, LogRead, LogWrite, StoredGroup, StoredLog};
-use meridian_replication::offline::{DiskSummary, LogSummary};
+use meridian_replication::offline::{DiskSummary, GroupStart, LogSummary, NewStart, NodeSet};
 use meridian_replication::*;
 
 pub const MS: Duration = Duration::from_millis(1);
@@ -51,14 +51,41 @@ impl Disk {
         }
     }
 
+    /// Makes the write of a disaster recovery that keeps this disk's logs, and its voters.
+    pub fn convert(&mut self, me: NodeId) {
+        let disk = self.summaries();
+        let old = disk.topology.clone().unwrap();
+        let term = 1 + disk.logs.values().map(|log| log.term).max().unwrap();
+        let keep = |log: &LogSummary| GroupStart {
+            after: log.last,
+            old_voters: log.voters,
+            voters: log.voters.incoming,
+            emptied: NodeSet::EMPTY,
+            reverted: NodeSet::EMPTY,
+            term_ends: Default::default(),
+        };
+        let machines = old.nodes().map(|node| (node, old.machine(node).unwrap().clone()));
+        let start = NewStart::new(
+            disk.grant,
+            LogCut { term, last_epoch: 0, stable_epoch: 0 },
+            disk.logs.values().map(keep).collect(),
+            (&old, machines.collect(), old.version() + 1),
+        );
+        self.write(disk.conversion(me, &start));
+    }
+
     /// The first group's log, as a disaster recovery reads it.
     pub fn summary(&self) -> LogSummary {
+        self.summaries().logs[&GroupId(0)].clone()
+    }
+
+    fn summaries(&self) -> DiskSummary {
         let checkpoints: Vec<_> = self
             .checkpoints
             .iter()
             .map(|(&group, (applied, _))| (group, applied.clone()))
             .collect();
-        DiskSummary::of(self.stored(), &checkpoints, false, None).logs[&GroupId(0)].clone()
+        DiskSummary::of(self.stored(), &checkpoints, false, None)
     }
 
     fn stored(&self) -> StoredLog {
@@ -221,8 +248,12 @@ impl World {
 
     /// Adds a4 as node 8, and starts it.
     pub fn add_a4(&mut self) {
-        let address = Address { api: "a4:1".into(), peer: "a4:2".into() };
-        let change = Change::Add { name: "a4".into(), site: Site::A, address };
+        self.add("a4", Site::A);
+    }
+
+    pub fn add(&mut self, name: &str, site: Site) {
+        let address = Address { api: format!("{name}:1"), peer: format!("{name}:2") };
+        let change = Change::Add { name: name.into(), site, address };
         self.node(1).change_machines(&change).unwrap();
         self.run(100 * MS);
         self.topology = Topology::clone(self.node(1).topology());
