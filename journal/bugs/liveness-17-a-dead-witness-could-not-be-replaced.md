@@ -17,3 +17,10 @@ A change of the topology no longer waits for that. It answers no member's reques
 
 ## Cost
 None that we know of. Speed was not measured.
+
+## Review
+A second engineer asked whether a site that has been given up can now replace its witness and pay again. In the scenarios, a site that had restarted could not, because it has no leader. One that had never stopped could,
+but also without a change of leader, so this fix did not cause that. [The failures page](../../docs/failures.md) now says so. By reading, a recovery's topology outranks any that a surviving log has.
+
+In the simulator, reads stopped too while a new leader waited for the witness, in 3 of 3 runs, although that page said that they go on. We corrected the page and left the wait. A read needs an entry in a new epoch,
+and that entry could complete an epoch whose outcomes a recovery would reverse.
