@@ -25,3 +25,7 @@ excuse any node that stops without having been cloned or reverted.
 ## Cost
 The node is out of service for about 300 ms. If only the witness has the claim, the witness stays out until the peer that told it returns, or until an operator restarts the node
 as the status asks. A running node must not step down on the witness's word, or a false witness could send them all into a restart recovery that needs its help.
+
+## Review
+Running it on a node that was reverted with its memory showed that beginning again was not all that a restart does: see membership-16. By reading, votes and acknowledgements in flight are
+dropped at both ends, clones that take turns are as safe as restarts, and the witness cannot make a data node begin again.

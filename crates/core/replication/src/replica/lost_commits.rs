@@ -90,8 +90,12 @@ impl Replica {
         if self.restart_recovery.has_rejoined() {
             self.restart_recovery = RestartRecovery::begin(self.group);
             self.catch_up.needs = None;
-            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
-            self.drain_raft(cluster);
+            self.step_down(cluster);
         }
+    }
+
+    pub fn step_down(&mut self, cluster: &mut ClusterView) {
+        self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        self.drain_raft(cluster);
     }
 }
