@@ -22,4 +22,7 @@ So did 680 without the fix, so the script is the real guard.
 
 ## Cost
 Availability. While one partition waits, a restarted node rejoins no other. A node that is cut off from every replica of some partition rejoins none. With more than three
-machines in a site, most nodes rejoin no sooner than 150 ms after a start. Nothing was measured.
+machines in a site, most nodes rejoin no sooner than 150 ms after a start if a voter is out of their reach. Otherwise they poll, which took 18 ms in the simulator.
+
+## Review
+Running it with six machines a site showed that two waits could depend on each other: see replication-19. An ordinary restart is not held for 150 ms, because a poll is not.
