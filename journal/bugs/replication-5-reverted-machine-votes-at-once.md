@@ -41,7 +41,8 @@ their rule. `reverted_voter_meets_only_peers_that_it_never_answered_since` is th
 No real virtual machine was tried.
 
 ## Cost
-A heartbeat has about 30 more bytes for each node, and as much again for each node that its sender does not reach, up to four. The peers' protocol is 13. Speed was not measured.
+A heartbeat has about 30 more bytes for each node, and up to twice as much again for each node that its sender does not reach, up to four. By calculation, that is at most
+6 KB with 24 machines. The peers' protocol is 13. Speed was not measured.
 
 ## Review
 By reading, ordinary restarts, replacements and empty disks cannot make a node believe that it was reverted, and the witness's word stops no data node. In the
@@ -51,3 +52,5 @@ node stopped, and the ledger served. The script for the second history now cuts 
 be a quorum of every partition, as they are with the roles of production.
 That script's earlier form, in which only a2 is cut off and a1 and b1 freeze at once, had been dropped, and the script that passes waits 60 ms first. The earlier form still loses
 the commit in 12 of 12 runs, so it is back as `reverted_voters_peers_freeze_before_they_tell_of_its_answers`, and is expected to fail.
+By reading, no relayed answer loses the witness's mark, and none from a replaced machine or an earlier process stops an honest node. The two gaps that could be narrowed now have scripts that are expected to fail:
+`reverted_voter_was_heard_of_only_by_a_node_that_has_restarted` and `reverted_voter_votes_before_the_news_of_its_answers_arrives`. Running a reverted leader found replication-18.

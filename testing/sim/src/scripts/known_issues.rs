@@ -49,6 +49,9 @@ known_issues![
     transfer_that_is_corrupted_before_it_is_logged_moves_no_money => "a corrupt transfer has moved money",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
     reverted_voters_peers_freeze_before_they_tell_of_its_answers => "without the committed entry",
+    reverted_voter_was_heard_of_only_by_a_node_that_has_restarted => "without the committed entry",
+    reverted_voter_votes_before_the_news_of_its_answers_arrives => "without the committed entry",
+    reverted_leader_logs_a_transfer_before_it_hears_from_anyone => "and the other replicas",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
 ];
 
@@ -156,6 +159,48 @@ fn reverted_voter_meets_only_peers_that_it_never_answered_since(world: &mut Worl
     revert(world, snapshot);
     world.reconnect(A2, others);
     world.expect_refusal_at(B2);
+}
+
+/// Only b3 hears that a2 is answering, and no disk stores that.
+fn reverted_voter_was_heard_of_only_by_a_node_that_has_restarted(world: &mut World) {
+    revert_a2_after_only_b3_has_heard_of_it(world);
+    world.restart(B3);
+    world.reconnect(A2 | B3, A2 | B2 | B3 | W);
+    world.expect_refusal_at(B2);
+}
+
+/// b3 has the news, and is back a second after a2. Until then, the others cannot tell this from a dead b3.
+fn reverted_voter_votes_before_the_news_of_its_answers_arrives(world: &mut World) {
+    revert_a2_after_only_b3_has_heard_of_it(world);
+    world.reconnect(A2, B2 | W);
+    world.wait_about_a_second();
+    world.reconnect(B3, A2 | B2 | W);
+    world.expect_refusal_at(B2);
+}
+
+fn revert_a2_after_only_b3_has_heard_of_it(world: &mut World) {
+    let snapshot = quiesce_and_take_snapshot(world, A2);
+    world.cut(A1 | A2 | B1 | B3, A3 | B2 | W);
+    world.cut(A2, B3);
+    world.wait(60..=70);
+    settle_on_three_voters_and_freeze_two(world);
+    revert(world, snapshot);
+}
+
+/// a1 notices the revert and exits. But its log now has other entries than its peers' under the same
+/// term and index, and Raft takes them for the same.
+fn reverted_leader_logs_a_transfer_before_it_hears_from_anyone(world: &mut World) {
+    let snapshot = quiesce_and_take_snapshot(world, A1);
+    world.pay_until_settled(A1);
+    world.cut(A1, ALL);
+    world.wait(20..=30);
+    revert(world, snapshot);
+    world.pay(A1);
+    world.wait(20..=30);
+    world.reconnect(A1, ALL);
+    world.reach("a1 has stopped", |world| !world.running().has(A1.id()));
+    world.start(A1);
+    world.expect_service();
 }
 
 /// The copy has the original's claim. To it and to site B, this is the same as if the only witness had
