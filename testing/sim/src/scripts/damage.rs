@@ -27,6 +27,7 @@ scripts![
     last_copies_have_different_damaged_entries,
     gap_is_closed_with_a_peers_checkpoint_and_then_its_entries,
     gap_is_not_closed_with_an_entry_that_was_never_committed,
+    gap_is_closed_although_the_first_source_had_a_replaced_entry,
     last_copies_are_both_at_a_damaged_end,
     last_copies_are_both_in_a_damaged_last_write,
     last_copies_are_both_in_a_missing_log_file,
@@ -139,8 +140,9 @@ fn gap_is_closed_with_a_peers_checkpoint_and_then_its_entries(world: &mut World)
     world.expect_service();
 }
 
-/// The old leader's last entry was replaced, and is the only one that is left at its index.
-fn gap_is_not_closed_with_an_entry_that_was_never_committed(world: &mut World) {
+/// Site A serves alone, and the power fails. Returns an old leader, its two peers, and the index after which
+/// they have replaced its entries.
+fn replace_an_old_leaders_last_entry(world: &mut World) -> (Nodes, Vec<Nodes>, u64) {
     log_without_checkpoints(world);
     super::degraded::lose_site_b(world);
     world.quiesce_among_the_running();
@@ -156,6 +158,12 @@ fn gap_is_not_closed_with_an_entry_that_was_never_committed(world: &mut World) {
     world.quiesce_among_the_running();
     world.kill(ALL);
     world.repair_links();
+    (old, others, shared)
+}
+
+/// The old leader's last entry was replaced, and is the only one that is left at its index.
+fn gap_is_not_closed_with_an_entry_that_was_never_committed(world: &mut World) {
+    let (_, others, shared) = replace_an_old_leaders_last_entry(world);
     damage_entries(world, [(others[0], shared + 1), (others[1], shared + 1)]);
     world.start(A | W);
     world.expect_refusal_at(A);
@@ -165,6 +173,20 @@ fn gap_is_not_closed_with_an_entry_that_was_never_committed(world: &mut World) {
     for node in others.iter().map(|it| it.id()) {
         world.swap_disk(node, Earlier(world.machine(node).volumes.len() - 1));
     }
+    world.start(ALL);
+    world.expect_service();
+}
+
+/// The two sources are asked in turn. The witness stays down, so that no leader can close the gap.
+fn gap_is_closed_although_the_first_source_had_a_replaced_entry(world: &mut World) {
+    let (old, others, shared) = replace_an_old_leaders_last_entry(world);
+    let (stranded, whole) = (others[0], others[1]);
+    world.swap_disk(stranded.id(), DamagedEntryAt(P0, shared + 1));
+    world.start(old | stranded);
+    world.expect_refusal_at(old | stranded);
+    world.wait_about_a_second();
+    world.start(whole);
+    world.await_that("the gap is closed", |world| !world.disk(stranded).has_gap());
     world.start(ALL);
     world.expect_service();
 }

@@ -86,9 +86,11 @@ impl Replica {
             return;
         }
         if previous != end {
-            if previous.index == end.index {
-                // An earlier source had entries that were never committed.
+            if previous.index == end.index && !gap.pulled.is_empty() {
+                // An earlier source had entries that were never committed. It may be asked next, so
+                // this one must be asked again first.
                 gap.pulled.clear();
+                self.pull_for_gap(cluster);
             } else if oldest && previous.index > end.index {
                 gap.source_begins_at = Some(previous.index);
             }
