@@ -21,3 +21,7 @@ A checkpoint is read once in a pass, and a pass over a large archive takes days.
 
 ## Cost
 Up to ten small writes a second. The scrub reads no more than before. The effect on speed was not measured.
+
+## Review
+A second engineer read it for a place beyond the archive's end, a checkpoint that is replaced or sent while it is read, and a full disk, and found no fault. None of those was run. A replaced checkpoint keeps its
+disk space until the scrub has read it to the end.

@@ -4,7 +4,7 @@
 
 ## How it showed
 By reading, and then in a script. Site A serves alone with a3 down, and a1 and a2 both lose their newest log file, as a script that frees disk space might do.
-The site resumed without the transfers in those files. No test of this ran on real processes.
+The site resumed without the transfers in those files. It was not seen on real processes.
 
 ## Cause
 Nothing in the older files says that a later one was begun. `log/node-state` showed a loss only if the grant or the topology had changed since, and even then restart recovery
@@ -24,3 +24,7 @@ The model test of the salvage now accepts an unknown end, but only if the newest
 ## Cost
 One more fsync for each 64 MiB of log, and for each 256 KiB on the witness. Its effect on speed was not measured. A quorum that has lost its newest files now waits for `meridian recover`,
 even if another replica has every commit, since nobody can know that. No format changed.
+
+## Review
+A second engineer deleted the newest of two files on a1 and a2 in a lab. The ledger waited. It served with every transfer once a copy of one volume was back, and in another lab `meridian recover` announced the loss, and
+its ledger survived a restart. Reading found no honest start that reports an unknown end, but did find [storage-22](storage-22-a-missing-log-without-a-note.md). Random runs delete no log file.

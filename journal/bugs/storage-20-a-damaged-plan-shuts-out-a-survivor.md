@@ -18,3 +18,7 @@ On real processes, `two_voters_that_stay_down_after_a_power_loss_can_be_given_up
 
 ## Cost
 A survivor's report has one more field, so the command and the survivors must be of one release.
+
+## Review
+A second engineer saw the rule's test fail without the rule, and the process test fail without the store's change. In two labs a recovery was killed, and then a sealed survivor's plan was damaged, or every converted one's.
+The command refused, and finished with the first verdict once an intact plan had been copied in. For the sealed survivor its message still advises a restart, and only docs/recovery.md has the right advice.

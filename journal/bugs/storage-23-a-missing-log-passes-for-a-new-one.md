@@ -19,8 +19,9 @@ The checkpoints now go before the note, so that a crash between the two changes 
 When we put the logs and the checkpoints back, it served again and had its last transfer.
 
 ## Cost
-One node that has lost its log copies its checkpoints again. A node that has no note, because it has not caught up since it was last empty or damaged, still looks like an old disk.
+One node that has lost its log copies its checkpoints again. A node that has no note, because it has not caught up since it was last empty or damaged, still looks like an old disk if `log/node-state` is gone too.
 
 ## Review
 By reading, no honest directory has a note, a checkpoint and an unwritten log. A first start and a restore have no note, a salvage removes it before it moves the log, and a move or a fetch leaves the log's manifest.
 A store test showed that a recovery lacked the check: see [storage-25](storage-25-a-recovery-trusts-a-missing-log.md).
+Another showed that `log/node-state` can stand in for a missing note: see [storage-22](storage-22-a-missing-log-without-a-note.md).

@@ -35,7 +35,7 @@ still set aside if its last manifest is seen to be lost, or both copies of the g
 - In `testing/sim/src/scripts/damage.rs`, five scripts fail if stranded entries are dropped. `last_copies_are_both_at_a_damaged_end` failed 20 of 20 runs with the stored end
   ignored: "a1 leads term 4 without the committed entry". Random runs damage checkpoints, entries and ends.
 - `last_copies_have_different_damaged_entries` was expected to fail, and now passes. `gap_is_closed_with_a_peers_checkpoint_and_then_its_entries` failed 6 of 6 runs without that first
-  fetch, and `gap_is_not_closed_with_an_entry_that_was_never_committed` fails if the entries are taken unchecked. The marks alone also stop that case. No test on real processes closes a gap with entries.
+  fetch, and `gap_is_not_closed_with_an_entry_that_was_never_committed` fails if the entries are taken unchecked. The marks alone also stop that case. No test in CI closes a gap with entries on real processes.
 - Expected to fail: `only_copy_of_an_entry_comes_before_a_damaged_one`.
 
 On real processes the reproduction ends in `normal`, with all 100 transfers. So it does with a batch's header damaged on both nodes, where the cluster used to wait. It now leaves
@@ -52,3 +52,6 @@ and found no way to lose a commit. Those cases were not run. A stranded replica 
 Another engineer then ran the salvage against a model, with random writes and damage. That found [storage-14](storage-14-a-salvage-splices-two-logs.md) and [storage-15](storage-15-one-sector-costs-two-writes.md),
 and reading found [storage-16](storage-16-a-stranded-log-joins-another-history.md) and [storage-17](storage-17-damaged-ends-stop-the-ledger.md). On a real node, `testing/faultdisk/test_salvage.py` cut the power at every write, fsync and rename of a salvage, and failed every
 file operation in turn: no entry was lost.
+
+A third read `gap.rs` against other histories, uncommitted entries, marks from before a recovery and a false witness, whose pulls are dropped. That found no wrong entry, but did find
+[storage-21](storage-21-two-sources-undo-each-other.md). In six labs, a1 and a2 closed gaps with a3's entries and lost no transfer. In one, a power loss tore the write of about 120 large entries that closed the gap.
