@@ -29,3 +29,7 @@ The scripts of promises-4 show that true ends are still believed, even across a 
 ## Cost
 An end takes up to ten more bytes, in messages and on the witness's disk. The data directory's format and the peers' protocol changed. If only the witness and the lost machines knew of a change
 of machines, an out-of-date cluster file is no longer noticed, as was always so with an empty witness. Speed was not measured.
+
+## Review
+A second engineer found, by reading, no way in which the key reaches the witness or a member, no honest end without its code, and no genuine end that is false when replayed in the same ledger.
+The witness's term, grant number and ledger ID were still believed without a bound, which a unit test showed: see [operations-23](operations-23-a-false-witness-uses-up-the-terms.md).

@@ -18,7 +18,7 @@
 use replication::{GroupId, Location, Machine};
 use uuid::Uuid;
 
-use crate::plan::{check_damaged_plans, check_ledgers};
+use crate::plan::{check_damaged_plans, check_ledgers, check_numbers_of_witness};
 use crate::{Folder, Folders, Plan, Refusal, Risk, Roster, Step};
 
 /// The operator and the surviving machines, as a recovery sees them.
@@ -86,6 +86,7 @@ pub fn recover<M: Machines>(
         roster.ledger = plan.ledger;
     }
 
+    check_numbers_of_witness(&roster, &folders).map_err(Stop::Refused)?;
     let ids = folders
         .values()
         .flat_map(|it| it.ledger.into_iter().chain(it.plan.as_ref().map(|it| it.ledger)));

@@ -187,7 +187,10 @@ impl World<'_> {
                 Seen::RecoveryWouldNotAddUp
             }
             Failed::Refused(
-                why @ (Refusal::Diverged(_) | Refusal::DamagedPlan(_) | Refusal::FalsePlan(_)),
+                why @ (Refusal::Diverged(_)
+                | Refusal::DamagedPlan(_)
+                | Refusal::FalsePlan(_)
+                | Refusal::FalseNumber(_)),
             ) => {
                 return check!(false, "{why}");
             }
