@@ -40,3 +40,5 @@ A row has 48 bytes in place of 40, which is 240 MB more at 30 million accounts, 
 ## Review
 A second engineer read every path that writes a row, which are an opening, a posting, a change, a funding, a checkpoint's load, a restore and the table's growth, and found none that
 leaves a stale check value. The dedup window now has check values too: see ledger-10.
+
+A later review read the four places that change a balance, which are a debit, a credit, a funding and a restore. Each announces its exact change, even at the limits of the range, so none halts a sound node.

@@ -1,6 +1,6 @@
 # operations-4: One fast clock made the time from which members must resend false
 
-**Status:** Partly fixed. The time is still too late if all the data nodes' clocks were ahead and nothing shows that any more, where no fix is possible.
+**Status:** Partly fixed. The time is still too late if all the data nodes' clocks were ahead and nothing shows that any more, where no fix is possible, and in the case of operations-22.
 
 ## How it showed
 With b3's clock 30 minutes ahead, a recovery named a time 30 minutes after a transfer that it lost. A fast clock on the admin host did the same to a backup.
@@ -44,3 +44,7 @@ In that order, the scripts are `node_notes_a_true_time_although_it_hears_only_on
 **No fix is possible for the rest.** Take two histories. In one, the clocks are 20 seconds ahead when the nodes start, and are corrected once the survivors have stopped. In the other they are right, and the nodes
 start 20 seconds later. If the recovery comes at least that long after the loss, every disk and every clock is the same in both. The same holds if the admin host's clock is ahead with all the others.
 `recovery_states_a_true_time_although_all_clocks_were_ahead_until_the_survivors_stopped` is expected to fail. A lead that is shorter than one step of the command takes also goes unnoticed.
+
+## Second review
+A later review found by reading that the witness has no say in these times, and that each new rule only makes them earlier. It showed in the simulator that a note from before a restart is not moved back:
+see [operations-22](operations-22-a-stored-note-misses-a-clocks-correction.md). The argument above does not cover that case.

@@ -37,3 +37,6 @@ A leader decodes each entry and its receipts once more. An entry has 16 more byt
 A second engineer found by reading no sound receipt that the check refuses. The gap after the check is real: `receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart` failed
 9 of 12 runs before the entry had its code, and now passes. `an_entry_is_read_as_it_was_written_whatever_happens_to_one_byte` tries every value of every byte.
 Both failed with the repair taken out.
+
+A later review found by reading no wrong repair, since the CRC must match afterwards, and no reader that skips the repair. A status hashes the first 64 bytes as they are stored. If one of those is corrupt in only
+one replica, that replica can still withdraw as being of another history, although it reads the entry correctly.

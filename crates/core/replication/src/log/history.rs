@@ -33,7 +33,7 @@ pub struct Fingerprint(u64);
 
 impl Fingerprint {
     /// A hash of a payload's length and first bytes, which is cheap enough for every heartbeat. A node's
-    /// entries begin with an epoch and a time.
+    /// entries begin with a checksum of the rest.
     pub(crate) fn of_payload(payload: &[u8]) -> Self {
         let start = Self::default().mix(payload.len() as u64);
         let (words, rest) = payload[..payload.len().min(64)].as_chunks();
