@@ -12,7 +12,7 @@ Once the voters have shrunk to one site's three machines, no commit involves the
 ## Fix
 This is the exact rule. In the site that holds the grant, a gateway answers a transfer, an opening or an admin operation only after a round trip to the witness or the other site
 that began after the call arrived. The round trip is a ping that runs beside the commit, and touches no disk. A node whose failure detector has lost both refuses at once, and its status says why.
-Any running witness ends the wait, even an empty one. Reads go on.
+Any running witness ends the wait, even an empty one. Reads go on until a leader changes. They then wait too, because a read's entry could complete an epoch that a recovery would reverse.
 
 A transfer that arrives within 130 ms after the cut may still be decided, but it is answered `retry`. A lookup can show its outcome.
 
