@@ -7,34 +7,43 @@ from collections.abc import Sequence
 
 from meridian.v1 import ledger_pb2 as wire
 
+Content = tuple[int, int, int]  # The debit account, the credit account and the amount.
+
 
 class Doubts:
     def __init__(self) -> None:
-        self._debits: dict[bytes, dict[int, int]] = {}  # For each ID, how many attempts debit each account.
+        # For each ID, how many attempts have each content.
+        self._attempts: dict[bytes, dict[Content, int]] = {}
 
     def open(self, call: wire.Call) -> None:
         for transfer in _transfers(call):
-            counts = self._debits.setdefault(transfer.id, {})
-            counts[transfer.debit] = counts.get(transfer.debit, 0) + 1
+            counts, content = self._attempts.setdefault(transfer.id, {}), _content(transfer)
+            counts[content] = counts.get(content, 0) + 1
 
     def close(self, call: wire.Call, reply: wire.Reply) -> None:
         """Takes a node's reply to one attempt."""
         transfers = _transfers(call)
         replies = reply.batch.replies if reply.HasField("batch") else [reply] * len(transfers)
         for transfer, answer in zip(transfers, replies, strict=False):
-            counts = self._debits.get(transfer.id, {})
+            counts, content = self._attempts.get(transfer.id, {}), _content(transfer)
             if answer.WhichOneof("kind") in ("settled", "declined", "conflict"):
                 counts.clear()
-            elif answer.retry.reason != wire.Retry.REASON_OUTCOME_UNKNOWN and transfer.debit in counts:
-                counts[transfer.debit] -= 1
-                if not counts[transfer.debit]:
-                    del counts[transfer.debit]
+            elif answer.HasField("invalid"):
+                counts.pop(content, None)  # Every attempt with this content is as malformed.
+            elif answer.retry.reason != wire.Retry.REASON_OUTCOME_UNKNOWN and content in counts:
+                counts[content] -= 1
+                if not counts[content]:
+                    del counts[content]
             if not counts:
-                self._debits.pop(transfer.id, None)
+                self._attempts.pop(transfer.id, None)
 
     def debits(self, id: bytes) -> list[int]:
         """Returns the accounts that an unanswered attempt with this ID could still debit."""
-        return list(self._debits.get(id, ()))
+        return [debit for debit, _, _ in self._attempts.get(id, ())]
+
+
+def _content(transfer: wire.Transfer) -> Content:
+    return transfer.debit, transfer.credit, transfer.amount
 
 
 def _transfers(call: wire.Call) -> Sequence[wire.Transfer]:

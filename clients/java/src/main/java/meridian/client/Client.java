@@ -51,6 +51,11 @@ public final class Client implements AutoCloseable {
           "the transfer was forbidden, but an earlier attempt has no answer, and can settle if the"
               + " debit account is opened; if the account is wrong, correct it and keep the ID");
 
+  private static final Outcome MALFORMED_IN_DOUBT =
+      new Outcome.Unknown(
+          "the transfer is malformed, but an earlier attempt with its ID has no answer, and can"
+              + " settle; correct it and keep the ID");
+
   /** Completes the callers' futures, so that a slow callback cannot block the connections. */
   private static final Executor CALLBACKS = Executors.newWorkStealingPool();
 
@@ -291,15 +296,16 @@ public final class Client implements AutoCloseable {
    *
    * <p>{@code forbidden} also means that the debit account does not exist <em>yet</em>. An earlier
    * attempt that waits in a frozen node would settle once it does. Only another member's account is
-   * forbidden for good.
+   * forbidden for good. {@code invalid} says nothing of an earlier attempt with another content.
    */
   private CompletableFuture<Outcome> outcome(Wire.Transfer sent, Wire.Reply reply) {
     var outcome = CompletableFuture.completedFuture(Codec.outcome(reply));
-    if (reply.hasForbidden()) {
+    if (reply.hasForbidden() || reply.hasInvalid()) {
+      Outcome inDoubt = reply.hasForbidden() ? IN_DOUBT : MALFORMED_IN_DOUBT;
       for (long debit : pinnedTo.doubts.debits(sent.getId())) {
         var query = Wire.AccountQuery.newBuilder().setAccount(debit);
         var read = call(Wire.Call.newBuilder().setAccount(query));
-        outcome = outcome.thenCombine(read, (soFar, it) -> it.hasForbidden() ? soFar : IN_DOUBT);
+        outcome = outcome.thenCombine(read, (soFar, it) -> it.hasForbidden() ? soFar : inDoubt);
       }
     }
     return outcome;

@@ -14,13 +14,13 @@ import meridian.v1.Wire;
  * meanwhile.
  */
 final class Doubts {
-  /** For each ID, how many attempts debit each account. */
-  private final Map<ByteString, Map<Long, Long>> debits = new HashMap<>();
+  /** For each ID, how many attempts have each content. */
+  private final Map<ByteString, Map<Wire.Transfer, Long>> attempts = new HashMap<>();
 
   synchronized void open(Wire.Call call) {
     for (Wire.Transfer transfer : transfers(call)) {
-      var counts = debits.computeIfAbsent(transfer.getId(), id -> new HashMap<>(2));
-      counts.merge(transfer.getDebit(), 1L, Long::sum);
+      var counts = attempts.computeIfAbsent(transfer.getId(), id -> new HashMap<>(2));
+      counts.merge(transfer, 1L, Long::sum);
     }
   }
 
@@ -38,17 +38,22 @@ final class Doubts {
 
   /** Returns the accounts that an unanswered attempt with this ID could still debit. */
   synchronized List<Long> debits(ByteString id) {
-    return List.copyOf(debits.getOrDefault(id, Map.of()).keySet());
+    return attempts.getOrDefault(id, Map.of()).keySet().stream()
+        .map(Wire.Transfer::getDebit)
+        .distinct()
+        .toList();
   }
 
   private void close(Wire.Transfer transfer, Wire.Reply reply) {
-    Map<Long, Long> counts = debits.get(transfer.getId());
+    Map<Wire.Transfer, Long> counts = attempts.get(transfer.getId());
     if (counts == null || reply.getRetry().getReason() == Wire.Retry.Reason.REASON_OUTCOME_UNKNOWN) {
       return;
     }
-    counts.computeIfPresent(transfer.getDebit(), (debit, count) -> count > 1 ? count - 1 : null);
+    // If one attempt is malformed, so is every other with the same content.
+    counts.computeIfPresent(
+        transfer, (same, count) -> count > 1 && !reply.hasInvalid() ? count - 1 : null);
     if (counts.isEmpty() || reply.hasSettled() || reply.hasDeclined() || reply.hasConflict()) {
-      debits.remove(transfer.getId());
+      attempts.remove(transfer.getId());
     }
   }
 

@@ -288,6 +288,22 @@ class ClientTest {
   }
 
   @Test
+  void invalidIsNotFinalWhileAnAttemptWithAnotherContentCanSettle() {
+    forbidAfter(reply("retry {reason: REASON_OUTCOME_UNKNOWN}"), "unknown_account {}");
+    assertInstanceOf(Outcome.Unknown.class, pay());
+    home.script = other.script = call -> reply(call.hasAccount() ? "account {}" : "invalid {}");
+    var malformed = new Transfer(PAYMENT.id(), PAYMENT.debit(), PAYMENT.credit(), 0);
+    assertInstanceOf(Outcome.Unknown.class, client.transfer(malformed).join());
+  }
+
+  @Test
+  void invalidIsFinalAfterAnAttemptWithTheSameContent() {
+    home.script = call -> reply("retry {reason: REASON_OUTCOME_UNKNOWN}");
+    other.script = call -> reply(call.hasAccount() ? "account {}" : "invalid {}");
+    assertInstanceOf(Outcome.Rejected.class, pay());
+  }
+
+  @Test
   void anotherMembersAccountIsForbiddenForGood() {
     forbidAfter(reply("retry {reason: REASON_OUTCOME_UNKNOWN}"), "forbidden {}");
     assertInstanceOf(Outcome.Rejected.class, pay());
