@@ -16,3 +16,6 @@ A wait on an open stream counts however it ends.
 
 ## Cost
 None.
+
+## Review
+A second engineer read the fix, and found nothing.

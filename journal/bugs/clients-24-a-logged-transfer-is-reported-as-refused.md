@@ -21,3 +21,7 @@ Once a transfer has been logged, the only reason that it gets is `outcome_unknow
 
 ## Cost
 The transfers that are in flight at a cut no longer learn that the other site serves. A client tries the other site first all the same.
+
+## Review
+A second engineer searched the clients, the checkers, the drills and the documents for anything that expects the old reasons for a logged transfer, and found nothing.
+They found [clients-25](clients-25-invalid-beside-another-attempt.md) beside it.

@@ -20,3 +20,6 @@ A node without an address counts as silent, in both places.
 
 ## Cost
 A node whose peers have all been replaced needs the addresses in a peer's topology, and a third node, before it trusts that peer. No format changes.
+
+## Review
+A second engineer read `ask_about` together with the fix of security-22, and found no conflict. The same reading led to [security-30](security-30-a-slow-witness-exhausts-threads.md).

@@ -1,6 +1,6 @@
 # security-25: Revocations that followed each other closely stopped the ledger without `force`
 
-**Status:** Fixed.
+**Status:** Partly fixed. Requests that reach two nodes at the same moment can still both pass.
 
 ## How it showed
 Four `POST /v1/policy` in a row, from a shell loop, each revoked one voter. All got 200, and the ledger stopped. This is a gap in the fix of
@@ -16,6 +16,10 @@ Requests that reach two different nodes before either has told the other can sti
 
 ## Tests
 `certificates::revocations_that_would_stop_the_ledger_between_them_need_force` revokes the five voters at once. Without the fix, all five requests got 200.
+`certificates::known_issues::revocations_at_different_nodes_that_would_stop_the_ledger_between_them_need_force` is expected to fail.
 
 ## Cost
 Just after `--superseded`, a node counts as gone until it has reconnected.
+
+## Review
+A second engineer read the fix for rotations and replacements that it might refuse, and found none. They added the test of two nodes, and found [security-32](security-32-a-node-that-catches-up-counts-as-a-voter.md).

@@ -20,3 +20,6 @@ The witness's view is still shown if the operator chooses it, or if no data node
 
 ## Cost
 The calls that the witness refuses are no longer in the console's charts.
+
+## Review
+A second engineer ran the browser's tests, which passed, and found nothing by reading the proxy.

@@ -17,3 +17,6 @@ The connection is closed if the preface has not come after 120 s.
 
 ## Cost
 One more timer for each connection. Speed was not measured.
+
+## Review
+A second engineer read the fix, and found no honest connection that it closes.

@@ -16,3 +16,6 @@ It looks at every certificate that was presented.
 
 ## Cost
 None.
+
+## Review
+A second engineer found that a node that rejects the operator's certificate was still overlooked: see [security-31](security-31-a-node-that-rejects-the-operator-counts-as-stopped.md).

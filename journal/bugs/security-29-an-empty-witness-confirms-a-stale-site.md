@@ -1,6 +1,6 @@
 # security-29: A site that had missed a revocation served the revoked operator, once the witness had lost its disk
 
-**Status:** Open. No small fix is safe.
+**Status:** Partly fixed. A disk that has gone back to before the revocation, and is not empty, still confirms the policy.
 
 ## How it showed
 Site B was down while an operator was revoked, which succeeded. Site A then died, the witness lost its disk, and site B and the witness were started. b3 showed the revoked
@@ -11,13 +11,18 @@ A node without a leader acts for an operator once it has heard from a majority, 
 It counts as informed again as soon as it has heard two data nodes, although both may have missed the revocation.
 
 ## Fix
-None was tried. These nodes see just what they would see if nobody had been revoked, so they would have to refuse every operator until an empty witness has met a leader or both
-sites. That must be stored and passed on, and it leaves no way to revoke a stolen key in the outage in which a recovery is due.
+A node that has had no leader since it got its disk says so with its policy, and does not count towards that majority, unless every node is heard. That holds for data nodes too.
+Nothing new is stored: after a restart, a log entry or the `up-to-date` note shows that the disk has had a leader.
 
-Until then, [copy the policy](../../docs/security.md#revoking-a-nodes-key) to a data node that has missed a revocation, before it starts.
+An old copy of a disk has both. Site B and such a witness see just what they would see after a power loss in which nobody was revoked, so only refusing every operator
+without a leader would help. That was not done, because it would leave no way to revoke a key in any outage. [Copy the policy](../../docs/security.md#revoking-a-nodes-key) to such a disk before it starts.
 
 ## Tests
-`revocation::known_issues::a_revocation_holds_although_the_witness_that_saved_it_has_lost_its_disk` is expected to fail.
+`revocation::a_revocation_holds_although_the_witness_that_saved_it_has_lost_its_disk` got 200 without the fix. It now demands 503 from b3 and from the witness, also after the
+witness has restarted with a policy on its disk, and 401 once site A is back. `a_witness_with_a_new_disk_confirms_the_policy_once_it_has_had_a_leader` tests that the refusal ends.
+
+`revocation::known_issues::a_revocation_holds_although_the_disk_of_the_witness_that_saved_it_has_gone_back` is expected to fail.
 
 ## Cost
-None.
+While the ledger is stopped, one site and an empty witness refuse operators' requests about the policy and backups, until another node runs or a recovery has been made.
+The policy's exchange between nodes has one more field.

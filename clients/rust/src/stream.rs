@@ -147,8 +147,10 @@ impl Endpoint {
     }
 
     /// Opens a new connection, and returns it with the serial number of the node's certificate.
+    /// `presented` is told that number as soon as it is known, even if the node then rejects the caller.
     pub(crate) async fn connect_http2<B>(
         &self,
+        presented: impl FnOnce(Serial),
     ) -> Result<(http2::SendRequest<B>, Serial), AttemptError>
     where
         B: hyper::body::Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>>
@@ -163,10 +165,11 @@ impl Endpoint {
             .connect(self.server_name.clone(), socket)
             .await
             .map_err(explained)?;
-        // In TLS 1.3, a client learns that its certificate was rejected only when it first reads.
-        secured.fill_buf().await.map_err(explained)?;
         let node = Certificate::of_peer(secured.get_ref().1)
             .ok_or_else(|| AttemptError("it is not a node".into()))?;
+        presented(node.serial);
+        // In TLS 1.3, a client learns that its certificate was rejected only when it first reads.
+        secured.fill_buf().await.map_err(explained)?;
         let mut http = http2::Builder::new(TokioExecutor::new());
         let handshake = http
             .initial_connection_window_size(wire::CONNECTION_WINDOW)
@@ -211,7 +214,7 @@ impl Endpoint {
         >,
         AttemptError,
     > {
-        let (requests, _) = self.connect_http2().await?;
+        let (requests, _) = self.connect_http2(drop).await?;
         let known = self.ledger;
         let transport = tower::service_fn(move |request| {
             let (mut requests, known) = (requests.clone(), known.clone());

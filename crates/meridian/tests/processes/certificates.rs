@@ -6,7 +6,7 @@ use std::{fs, thread};
 use client::Endpoint;
 use config::{Certificate, Cluster, Identity};
 use serde_json::{Value, json};
-use service::{Caller, Status};
+use service::{Caller, CatchUp, NodeStatus, Status};
 
 use crate::harness::{LIGHT_LOAD, TIMEOUT, TestDir, https, https_once, member, until};
 
@@ -178,7 +178,7 @@ fn a_revocation_that_would_stop_the_ledger_needs_force() {
         serde_json::from_value(dir.succeed("status --cluster lab.json")).unwrap();
     let names = |names: &str| names.split(' ').map(str::to_owned).collect::<Vec<_>>();
     status.grant = None;
-    status.nodes.iter_mut().for_each(|node| node.up = true);
+    status.nodes.iter_mut().for_each(|node| (node.up, node.catch_up) = (true, None));
     status.partitions.iter_mut().for_each(|it| it.voters = names("a1 a2 b1 b2 witness"));
     assert!(!config::could_serve_without(&status, &names("a1 b1 b2")));
     assert!(config::could_serve_without(&status, &names("b1 b2 b3")));
@@ -213,4 +213,65 @@ fn a_revocation_that_would_stop_the_ledger_needs_force() {
     assert!(!revoked());
     dir.spawn(&format!("certs revoke {voters} --force --timeout 0 --cluster lab.json")).finish();
     assert!(revoked());
+}
+
+/// One partition in a healthy cluster, as a1 sees it.
+fn healthy_status() -> Status {
+    let node = |name: &str| NodeStatus {
+        name: name.into(),
+        site: if name == "witness" { name } else { &name[..1] }.into(),
+        up: true,
+        ready: true,
+        ..NodeStatus::default()
+    };
+    let voters = ["a1", "a2", "b1", "b2", "witness"];
+    let partition =
+        json!({ "id": 0, "leader": "a1", "term": 1, "voters": voters, "replicas": NODES[..6] });
+    let status = json!({
+        "seen_by": "a1", "mode": "normal", "grant_number": 0, "draining": false, "topology_version": 0,
+        "moving": false, "waiting_for": [], "nodes": NODES.map(node), "partitions": [partition],
+    });
+    serde_json::from_value(status).unwrap()
+}
+
+#[test]
+fn a_node_that_is_still_copying_a_partition_does_not_make_a_revocation_safe() {
+    let (mut status, shut_out) = (healthy_status(), ["a1", "b1"].map(str::to_owned));
+    assert!(config::could_serve_without(&status, &shut_out));
+    (status.nodes[1].ready, status.nodes[1].catch_up) =
+        (false, Some(CatchUp { percent: 1, seconds_left: None }));
+    assert!(!config::could_serve_without(&status, &shut_out));
+}
+
+mod known_issues {
+    use super::*;
+    use crate::fake::World;
+
+    /// a2 has just restarted, and cannot rejoin once its group has no quorum.
+    #[test]
+    #[should_panic(expected = "a2 has been counted")]
+    fn a_node_that_has_not_rejoined_does_not_make_a_revocation_safe() {
+        let (mut status, shut_out) = (healthy_status(), ["a1", "b1"].map(str::to_owned));
+        status.nodes[1].ready = false;
+        assert!(!config::could_serve_without(&status, &shut_out), "a2 has been counted");
+    }
+
+    /// The nodes are scripted, to hold the moment before either has told the other.
+    #[test]
+    #[should_panic(expected = "every data voter has been shut out")]
+    fn revocations_at_different_nodes_that_would_stop_the_ledger_between_them_need_force() {
+        let world = World::start();
+        world.nodes.iter().for_each(|node| node.see(healthy_status()));
+        let (cluster, operator) = (&world.cluster, Caller::Operator);
+        let serial = |name| Certificate::load(&cluster.node(name).unwrap().cert).unwrap().serial;
+        let revoke = |node, names: &[&'static str]| {
+            let serials: Vec<_> = names.iter().copied().map(serial).collect();
+            https(cluster, operator, node, "POST /v1/policy", &json!({ "revoke": serials }))
+                .unwrap()
+                .0
+        };
+        assert_eq!(revoke("a3", &["a1", "a2", "b1", "b2"]), 409);
+        let statuses = [revoke("a3", &["a1", "a2"]), revoke("b3", &["b1", "b2"])];
+        assert_ne!(statuses, [200, 200], "every data voter has been shut out");
+    }
 }

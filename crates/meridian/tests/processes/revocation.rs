@@ -600,20 +600,124 @@ fn a_node_does_not_count_the_peers_for_which_it_has_no_address_as_heard() {
     assert_eq!((status, is_trusted), (503, false));
 }
 
+/// Site A and the witness saved the revocation. Site B and an empty witness are a majority too.
+#[test]
+fn a_revocation_holds_although_the_witness_that_saved_it_has_lost_its_disk() {
+    let dir = TestDir::with_lab();
+    let thief = mallory(&dir);
+    dir.succeed("lab kill b --dir .");
+    dir.succeed("certs revoke --operator mallory --timeout 60 --cluster lab.json");
+    // The witness learns this from site B, so that its disk has a policy when it starts again.
+    let limit = PolicyFile::open(&thief.node("b3").unwrap().data).unwrap();
+    limit.change(|it| it.merge(serde_json::from_value(false_limit()).unwrap())).unwrap();
+    for step in ["kill a", "wipe witness", "start b"] {
+        dir.succeed(&format!("lab {step} --dir ."));
+    }
+    let ask = |cluster, node| https_once(cluster, Caller::Operator, node, "GET /v1/policy", "");
+    let cluster = dir.cluster();
+    for _ in 0..2 {
+        dir.succeed("lab kill witness --dir .");
+        start(&dir, "witness");
+        for node in ["b3", "witness"] {
+            until(|| nodes_up(&cluster, node) == 4);
+            assert_eq!(ask(&thief, node).unwrap().0, 503, "{node} has served the revoked operator");
+        }
+    }
+    dir.succeed("lab start a --dir .");
+    until(|| ask(&thief, "b3").is_ok_and(|it| it.0 == 401));
+    until(|| ask(&cluster, "b3").is_ok_and(|it| it.0 == 200));
+}
+
+fn nodes_up(cluster: &Cluster, seen_by: &str) -> usize {
+    let status = https(cluster, Caller::Operator, seen_by, "GET /v1/status", &Value::Null);
+    let nodes = status.ok().and_then(|it| it.1["nodes"].as_array().cloned()).unwrap_or_default();
+    nodes.iter().filter(|it| it["up"] == true).count()
+}
+
+/// Site B alone has no leader after a restart, so only the witness can confirm its policy.
+#[test]
+fn a_witness_with_a_new_disk_confirms_the_policy_once_it_has_had_a_leader() {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab wipe witness --dir .");
+    dir.succeed("lab up --dir .");
+    until(|| dir.cluster().node("witness").unwrap().data.join("up-to-date").exists());
+    for step in ["kill all", "start b", "start witness"] {
+        dir.succeed(&format!("lab {step} --dir ."));
+    }
+    let ask = || https_once(&dir.cluster(), Caller::Operator, "b3", "GET /v1/policy", "");
+    until(|| ask().is_ok_and(|it| it.0 == 200));
+}
+
+/// `--stopped` is refused for a node whose certificate has been seen.
+#[tokio::test]
+async fn a_node_that_rejects_the_operators_certificate_is_seen_to_run() {
+    let (world, other) = (World::start(), World::start());
+    let cluster = Cluster { operator: other.cluster.operator.clone(), ..world.cluster.clone() };
+    let a1 = Certificate::load(&cluster.nodes[0].cert).unwrap().serial;
+    // On a busy machine the node may not answer in time.
+    for _ in 0..20 {
+        let (_, answer) = client::policies(&cluster, None).await.unwrap().remove(0);
+        if answer.err().unwrap().serial == Some(a1) {
+            return;
+        }
+    }
+    panic!("a1 would be taken for stopped");
+}
+
+/// A node dials a peer whenever a link from it ends, to see whether it still runs.
+#[test]
+fn a_false_witness_that_answers_slowly_ties_up_few_threads() {
+    const LINKS: usize = 150;
+    let dir = TestDir::with_lab();
+    let cluster = dir.cluster();
+    dir.succeed("lab kill witness --dir .");
+    let port = persist(|| TcpListener::bind(&cluster.node("witness").unwrap().peer));
+    port.set_nonblocking(true).unwrap();
+    let (_until_the_end, ended) = mpsc::channel::<()>();
+    thread::spawn(move || {
+        let mut sockets = Vec::new();
+        while ended.recv_timeout(Duration::from_millis(50)) == Err(RecvTimeoutError::Timeout) {
+            while let Ok((mut socket, _)) = port.accept() {
+                // This begins a TLS record of 16 KiB.
+                let _ = socket.write_all(&[22, 3, 3, 64, 0]);
+                sockets.push(socket);
+            }
+            sockets.retain_mut(|socket| socket.write_all(&[0]).is_ok());
+        }
+    });
+    for _ in 0..LINKS {
+        persist(|| {
+            Impostor::connect(&cluster, "witness", "a1", MESSAGES)?
+                .introduce(Topology::clone, &json!({}))
+        });
+    }
+    let threads = format!("/proc/{}/task", cluster.node("a1").unwrap().pid.unwrap());
+    until(|| {
+        let name = |it: fs::DirEntry| fs::read_to_string(it.path().join("comm")).ok();
+        let names = fs::read_dir(&threads).unwrap().flatten().filter_map(name);
+        names.filter(|it| it.trim() == "guest").count() < LINKS / 2
+    });
+}
+
 mod known_issues {
     use super::*;
 
-    /// Site A and the witness saved the revocation. Site B and an empty witness are a majority too.
+    /// Site A and the witness saved the revocation, and nothing shows that the witness's disk is old.
     #[test]
     #[should_panic(expected = "b3 has served the revoked operator")]
-    fn a_revocation_holds_although_the_witness_that_saved_it_has_lost_its_disk() {
+    fn a_revocation_holds_although_the_disk_of_the_witness_that_saved_it_has_gone_back() {
         let dir = TestDir::with_lab();
         let thief = mallory(&dir);
+        let (disk, old) = (&thief.node("witness").unwrap().data, dir.path().join("old"));
+        dir.succeed("lab kill witness --dir .");
+        assert!(Command::new("cp").arg("-a").args([disk, &old]).status().unwrap().success());
+        dir.succeed("lab up --dir .");
         dir.succeed("lab kill b --dir .");
         dir.succeed("certs revoke --operator mallory --timeout 60 --cluster lab.json");
-        for step in ["kill a", "wipe witness", "start b", "start witness"] {
-            dir.succeed(&format!("lab {step} --dir ."));
-        }
+        dir.succeed("lab kill all --dir .");
+        fs::rename(disk, dir.path().join("lost")).and_then(|()| fs::rename(old, disk)).unwrap();
+        dir.succeed("lab start b --dir .");
+        dir.succeed("lab start witness --dir .");
         let ask = || https(&thief, Caller::Operator, "b3", "GET /v1/policy", &Value::Null);
         let mut status = None;
         until(|| {

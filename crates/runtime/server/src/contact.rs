@@ -197,7 +197,8 @@ impl Host {
     /// Whether this node knows every revocation that has succeeded. It may block to find out.
     ///
     /// A revocation succeeds only once it has reached one of every majority, and one of every set of
-    /// the witness and two nodes of a site. So it is enough to hear from either.
+    /// the witness and two nodes of a site. So it is enough to hear from either. That one node may have
+    /// lost its disk since, so a node that has had no leader with its disk counts only if all are heard.
     pub(crate) fn confirm_policy(self: &Arc<Self>) -> bool {
         if self.contact.is_in_touch() {
             return true;
@@ -214,10 +215,19 @@ impl Host {
         let deadline = Instant::now() + REFRESH_TIMEOUT;
         let (mut heard, patience) =
             (NodeSet::EMPTY, || deadline.saturating_duration_since(Instant::now()));
+        let mut unheard = topology.nodes().count();
+        let may_have_forgotten = |name: &str| {
+            self.gossip.peer_awaits_first_leader(name)
+                || name == self.directory.me.name && self.gossip.awaits_first_leader()
+        };
         while let Ok(peer) = exchanges.recv_timeout(patience()) {
-            heard = heard.with(peer);
+            unheard -= 1;
+            if !may_have_forgotten(topology.name(peer)) {
+                heard = heard.with(peer);
+            }
             let has_two = |site| (heard & topology.at(Location::Site(site))).len() >= 2;
-            if heard.len() as usize > topology.nodes().count() / 2
+            if unheard == 0
+                || heard.len() as usize > topology.nodes().count() / 2
                 || heard.has(topology.witness()) && Site::BOTH.into_iter().any(has_two)
             {
                 return true;

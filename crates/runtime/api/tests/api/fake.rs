@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::num::NonZeroU64;
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::Duration;
 
 use config::{Cluster, Loss, NodePlan, PolicyFile, Predecessor, Site, new_ledger_id};
@@ -132,6 +132,8 @@ struct State {
     name: String,
     book: Arc<Mutex<Book>>,
     desk: Mutex<Desk>,
+    /// The status to give, in place of one that has only this node.
+    seen: OnceLock<Status>,
 }
 
 struct Desk {
@@ -150,7 +152,12 @@ impl FakeNode {
     ) -> Self {
         let desk =
             Desk { behaviour: Behaviour::Serve, held: Vec::new(), received: 0, rounds: 0 }.into();
-        let state = Arc::new(State { name: node.name.clone(), book: book.clone(), desk });
+        let state = Arc::new(State {
+            name: node.name.clone(),
+            book: book.clone(),
+            desk,
+            seen: OnceLock::new(),
+        });
         let (tls, backend) = (cluster.api_server_tls(node).unwrap(), state.clone());
         let policy = Arc::new(PolicyFile::open(&node.data).unwrap());
         let runtime = Builder::new_current_thread().enable_all().build().unwrap();
@@ -168,6 +175,11 @@ impl FakeNode {
         let mut desk = self.state.desk.lock().unwrap();
         desk.behaviour = behaviour;
         self.state.work(&mut desk);
+    }
+
+    /// Makes the node give this status, and know the certificates of the nodes in it.
+    pub fn see(&self, status: Status) {
+        self.state.seen.set(status).unwrap();
     }
 
     /// How many calls have reached the backend.
@@ -205,6 +217,11 @@ impl Backend for State {
 
     fn verify(&self, _: VerifyRequest) -> Result<Verification, OtherVerification> {
         Err(OtherVerification)
+    }
+
+    fn nodes_with(&self, serials: &[config::Serial]) -> Vec<String> {
+        let names = self.seen.get().into_iter().flat_map(|it| &it.nodes).map(|it| it.name.clone());
+        names.filter(|name| serials.iter().any(|it| it.is_of_node(name))).collect()
     }
 
     fn begin_cut(&self, _: ledger::CutTag) {}
@@ -264,6 +281,9 @@ impl State {
     }
 
     fn status(&self, behaviour: Behaviour) -> Reply {
+        if let Some(status) = self.seen.get() {
+            return Reply::Status(Box::new(status.clone()));
+        }
         let (name, site) = (self.name.clone(), self.name[..1].to_owned());
         Reply::Status(Box::new(Status {
             seen_by: name.clone(),
