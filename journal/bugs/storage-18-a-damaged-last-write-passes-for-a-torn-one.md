@@ -34,3 +34,7 @@ Three tests of the store made a torn or shortened log out of a completed write, 
 A second fsync for each write. At the contract load the median rose from 7.2 to 9.0 ms, and the p99 from 10.9 to 14.1 ms: see [report 126](../reports/126-cost-of-a-second-fsync.md).
 The limits for slow and hung disks apply to the whole write, so half the fsync time now reaches them. If a quorum's last writes are damaged, the operator needs `recover`,
 even if another replica has every entry. No format changed.
+
+## Review
+A second engineer found by reading no crash, failed fsync, salvage or recovery that leaves the copy newer than a sound log. A file-by-file copy of a running node's directory can, and it does lack writes.
+On real processes under load, no node admitted a loss after six kills of a node, a site or the whole cluster. No power loss was run.
