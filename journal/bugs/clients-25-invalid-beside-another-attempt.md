@@ -17,3 +17,6 @@ They look after `invalid` too. They now count attempts by their whole content, a
 
 ## Cost
 A malformed transfer is reported as unknown if another malformed one with its ID has had no answer.
+
+## Review
+A second engineer read the fix and found nothing: a node calls a whole batch invalid only above 1,000 transfers, which neither client sends, so a well-formed attempt stays in doubt.

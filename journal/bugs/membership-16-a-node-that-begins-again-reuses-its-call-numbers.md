@@ -22,3 +22,6 @@ Each passes 18 of 18 with it.
 
 ## Cost
 The calls that are in flight when a node begins again must be sent again. Speed was not measured.
+
+## Review
+A second engineer read the fix and found nothing: only a received packet changes the incarnation, and the gateway checks for that after each one.

@@ -17,3 +17,6 @@ The recovery refuses a witness that is more than 2^32 ahead of every surviving d
 
 ## Cost
 None for a true witness. No format changed.
+
+## Review
+A second engineer read the fix, and found no true or empty witness that it refuses, also after an interrupted recovery or with an old cluster file.

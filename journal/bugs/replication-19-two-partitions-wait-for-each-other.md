@@ -17,3 +17,6 @@ A node uses its entry if the partition has a quorum in contact only with nodes t
 
 ## Cost
 A narrow case of replication-15 is back, by reading: a partition gives an emptied node an entry and then loses its quorum, while a loss in another cannot yet be seen as a quorum of lost disks.
+
+## Review
+A second engineer read the fix, and found nothing beyond the case under Cost.

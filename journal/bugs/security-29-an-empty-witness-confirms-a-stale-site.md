@@ -26,3 +26,6 @@ witness has restarted with a policy on its disk, and 401 once site A is back. `a
 ## Cost
 While the ledger is stopped, one site and an empty witness refuse operators' requests about the policy and backups, until another node runs or a recovery has been made.
 The policy's exchange between nodes has one more field.
+
+## Review
+A second engineer read the fix for a first start, a restore, a recovery with an empty witness and an added machine, and found no refusal beyond the cost above.

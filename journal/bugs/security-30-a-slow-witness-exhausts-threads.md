@@ -17,3 +17,6 @@ A node keeps at most 64 unfinished connections to the witness, and closes the ol
 
 ## Cost
 One more file descriptor during each exchange with the witness.
+
+## Review
+A second engineer read the fix and found nothing: only a node's own connections to the witness count, so a stranger cannot take their places, and 24 honest machines should stay below the limit.

@@ -17,3 +17,6 @@ It notes it as soon as it has verified it. A node whose own certificate cannot b
 
 ## Cost
 None.
+
+## Review
+A second engineer read the fix and found nothing: a node is seen to run only once it has proved its key in the handshake.

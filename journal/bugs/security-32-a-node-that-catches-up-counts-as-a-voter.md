@@ -19,3 +19,6 @@ harmless revocations would be refused at random. The status does not say whether
 
 ## Cost
 A node that copies one partition is counted in none.
+
+## Review
+A second engineer read the fix and found nothing: it only refuses more, during a state transfer, and `force` still overrides it.

@@ -17,3 +17,6 @@ It asks the same source again at once, from the beginning of the gap.
 
 ## Cost
 None.
+
+## Review
+A second engineer read the fix and found nothing: it asks again only after dropping entries, and checks what it pulls as before.

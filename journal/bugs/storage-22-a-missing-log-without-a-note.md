@@ -17,3 +17,6 @@ The copy of the node's state also proves that there was a log. The node sets its
 
 ## Cost
 Such a node copies its checkpoints again. One that has lost the whole directory `log/`, and has no note, still looks like an old disk.
+
+## Review
+A second engineer read the fix and found nothing: the copy is written only after the log's fsync, so neither a first start nor a restore can look like a missing log.
