@@ -18,3 +18,6 @@ On the lab, one payment took 142 ms in two runs, and two payments took 160 and 1
 
 ## Cost
 If one node of a new ledger is silent, payments can reach the obsolete site for one more round trip, until another node answers its probe.
+
+## Review
+A second engineer read the three clients' changes, and found nothing beyond the stated cost.

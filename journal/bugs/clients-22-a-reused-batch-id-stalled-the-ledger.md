@@ -16,3 +16,6 @@ The partition looks up the row of each account that is already open, and checks 
 
 ## Cost
 None known. No format changed.
+
+## Review
+A second engineer read the change, and found nothing. The ranges ascend and do not overlap, so the search gives the same answers.

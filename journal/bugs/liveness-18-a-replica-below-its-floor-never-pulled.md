@@ -17,3 +17,6 @@ Without the fix, the script `only_replica_with_a_quorum_is_below_its_vote_floor`
 
 ## Cost
 None that we know of. Speed was not measured.
+
+## Review
+A second engineer read the election and the pull, and found no way for a replica below its floor to campaign or vote. It can delay another candidate by one backoff, since it now has a place in the line.

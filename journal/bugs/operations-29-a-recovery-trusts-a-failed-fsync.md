@@ -16,3 +16,6 @@ A conversion writes the newest log files again before it reads them, as a start 
 
 ## Cost
 Each survivor writes up to two log files of 64 MiB once more; not measured.
+
+## Review
+A second engineer read the change, and found nothing. The files are written again under the lock and before the reading that decides whether to convert.

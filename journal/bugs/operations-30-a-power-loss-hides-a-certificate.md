@@ -16,3 +16,6 @@ The copy is synced before the holder's files are written.
 
 ## Cost
 Two fsyncs for each certificate.
+
+## Review
+A second engineer read the change. Both ways of issuing sync the copy and `issued/` first. If the call has to create `issued/`, it does not itself sync the directory above.

@@ -20,3 +20,6 @@ It was not run on real processes.
 
 ## Cost
 None that we know of.
+
+## Review
+A second engineer read the plan and the verdict, and found nothing. The simulator's test for a gap matches the store's, and it empties fewer disks than before.

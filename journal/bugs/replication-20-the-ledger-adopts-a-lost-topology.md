@@ -28,3 +28,6 @@ By reading, a machine that was replaced or removed only in the lost history stil
 
 ## Cost
 A node that has just lost partition 0's leader may learn of a new topology up to one failure timeout later. No format changes. Speed was not measured.
+
+## Review
+A second engineer found by running that the fix let a returning node delete the only copy of the lost commits: see [replication-22](replication-22-a-node-deleted-the-only-lost-commits.md). Every node learnt of an added machine with each link of a1 cut in turn, in either direction or both. By reading, the fence holds and a deposed leader's version cannot commit, but a second returning node may have a lost topology with the very version that the leader chose.

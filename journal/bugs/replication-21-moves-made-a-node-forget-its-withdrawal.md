@@ -18,3 +18,6 @@ A start drops the record only if its term is below that of the last recovery, as
 
 ## Cost
 None.
+
+## Review
+A second engineer read the start and the conversion, and found nothing. A conversion either clears the record or leaves the log's term below the recovery's.

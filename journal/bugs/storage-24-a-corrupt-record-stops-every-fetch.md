@@ -17,3 +17,6 @@ The source checks the records in those bytes, and so does the fetching node if t
 ## Cost
 The source reads up to 256 KiB more for each round of a fetch; not measured. Damage that begins over 256 KiB before those bytes still waits for the scrub.
 If the damage is the source's, the fetching node still logs the wrong advice until the repair.
+
+## Review
+A second engineer read both sides of the fetch, and found nothing. The search is bounded, and it repairs only records that fail their own check.

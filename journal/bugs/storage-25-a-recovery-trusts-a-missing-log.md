@@ -16,3 +16,6 @@ A recovery ignores the note beside a log without any write, and deletes it befor
 
 ## Cost
 Such a survivor no longer tells the verdict from when to resend.
+
+## Review
+A second engineer read the change, and found nothing. The note is deleted before the first write, so a second run cannot believe it.

@@ -93,10 +93,20 @@ impl Replicator {
     /// A leader that lacks the version proposes the present topology under a still later one. If it has
     /// been deposed, that never commits. Otherwise the peer adopts it, and the histories are compared.
     pub(super) fn hear_of_topology(&mut self, from: Option<NodeId>, next: Arc<Topology>) {
-        let (cluster, first) = (&mut self.cluster, self.replicas.get_mut(GroupId::FIRST));
-        if !cluster.topology().may_become(&next) {
+        if !self.cluster.topology().may_become(&next) {
             return;
         }
+        if self.would_lose_its_history_to(&next) {
+            if !std::mem::replace(&mut self.has_refused_a_topology, true) {
+                tracing::error!(
+                    version = next.version(),
+                    "a peer's topology lacks the moves that gave this node its replicas: it may have \
+                     commits that the others have lost, and its data directory must be kept"
+                );
+            }
+            return;
+        }
+        let (cluster, first) = (&mut self.cluster, self.replicas.get_mut(GroupId::FIRST));
         let leader = cluster.serving_leader(GroupId::FIRST).map(|(node, _)| node);
         if leader.is_none() || leader == from || first.as_ref().is_some_and(|it| it.awaits(&next)) {
             self.adopt_topology(next);
@@ -106,6 +116,17 @@ impl Replicator {
             let present = Topology { version: version + 1, ..Topology::clone(cluster.topology()) };
             replica.decide(cluster, present);
         }
+    }
+
+    /// Whether `next` is of another history, and would take away all of this node's replicas. It would then
+    /// delete its logs without having compared any. Within one history, `changed_at` never falls.
+    fn would_lose_its_history_to(&self, next: &Topology) -> bool {
+        let (me, own) = (self.cluster.me(), self.cluster.topology());
+        let groups = || self.replicas.iter().map(|replica| replica.group);
+        let goes_back = |it| next.group_config(it).changed_at < own.group_config(it).changed_at;
+        own.machine(me).is_some_and(|machine| next.has(me, machine.since))
+            && groups().all(|group| !next.group_config(group).data().has(me))
+            && groups().any(goes_back)
     }
 
     /// Adopts `next` if it is a later version. It must be one that the first group has committed.

@@ -548,6 +548,47 @@ fn the_ledger_does_not_adopt_the_moves_of_a_lost_history() {
     }
 }
 
+/// a4 was added in both histories, and got its replicas only in the lost one. Its disk is the only
+/// record of that history, and it is down.
+fn resume_without_any_replica_of_a4() -> World {
+    let mut world = World::founded_as_in_production();
+    world.proposing = false;
+    world.add_a4();
+    world.kill(&[8]);
+    world.run(300 * MS);
+    let earlier: Vec<_> = ALL.iter().map(|&it| world.machine(it).disk.clone()).collect();
+    let history = world.history_lengths();
+    world.proposing = true;
+    world.start(&[8]);
+    world.run(3 * SECOND);
+    world.kill(&[ALL, &[8]].concat());
+    ALL.iter().zip(earlier).for_each(|(&node, disk)| world.machine(node).disk = disk);
+    world.machine(8).disk.given_up = true;
+    world.rewind_history(&history);
+    world.start(ALL);
+    world.run(SECOND);
+    assert!(world.serves());
+    world
+}
+
+#[test]
+fn a_node_keeps_its_lost_commits_although_it_got_all_its_replicas_in_the_lost_history() {
+    let mut world = resume_without_any_replica_of_a4();
+    let before = last_entries(&world.machine(8).disk);
+    assert!(before.iter().any(Option::is_some), "no replica had moved to a4");
+    for _ in 0..2 {
+        world.start(&[8]);
+        world.run(SECOND);
+        assert!(last_entries(&world.machine(8).disk) == before, "a4 has deleted its logs");
+        assert!(world.serves());
+        world.kill(ALL);
+        world.start(ALL);
+        world.run(SECOND);
+        assert!(world.serves(), "the ledger does not resume");
+        world.kill(&[8]);
+    }
+}
+
 /// Every group moves a replica of b3, so each has changed since the end of a3's log.
 #[test]
 fn a_node_remembers_its_lost_commits_although_every_group_has_moved_a_replica() {
@@ -584,6 +625,23 @@ fn a_recovery_lets_a_node_that_had_withdrawn_take_part_again() {
 
 mod known_issues {
     use super::*;
+
+    /// The leader hears of a4's topology as it connects, and has outbid it before a4 gets a heartbeat.
+    #[test]
+    #[should_panic(expected = "a4 is not named")]
+    fn the_status_names_a_node_that_got_all_its_replicas_in_a_lost_history() {
+        let mut world = resume_without_any_replica_of_a4();
+        world.start(&[8]);
+        let lost = world.node(8).topology().clone();
+        ALL.iter().for_each(|&node| world.node(node).learn_topology(lost.clone()));
+        world.cut(&[8], ALL);
+        world.run(100 * MS);
+        world.heal();
+        world.run(SECOND);
+        let awaited = world.node(1).overview().waiting_for;
+        let is_named = awaited.iter().any(|it| it.starts_with("a4 to be examined"));
+        assert!(is_named, "a4 is not named: {awaited:?}");
+    }
 
     /// No leader can say that it lacks a3's topology, because they all start together.
     #[test]
