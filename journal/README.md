@@ -214,8 +214,13 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [clients-15](bugs/clients-15-an-empty-answer-loses-the-cursor.md) | The guide's feed reader lost its cursor on an empty answer | Fixed |
 | [clients-16](bugs/clients-16-a-huge-cursor-breaks-streams.md) | A huge cursor broke the Python and Java clients' streams | Fixed |
 | [clients-17](bugs/clients-17-python-overruns-its-timeout.md) | Under overload, the Python client returned long after its timeout | Fixed |
-| [clients-18](bugs/clients-18-a-resent-import-miscounts.md) | A resent import counts new accounts as already open | Open |
+| [clients-18](bugs/clients-18-a-resent-import-miscounts.md) | A resent import counted new accounts as already open | Fixed |
 | [clients-19](bugs/clients-19-many-long-cursors-in-one-message.md) | Many long cursors together could break a client's stream | Fixed |
+| [clients-21](bugs/clients-21-payments-waited-for-each-silent-node.md) | When the other site froze, payments waited 125 ms for each of its nodes in turn | Fixed |
+| [clients-22](bugs/clients-22-a-reused-batch-id-stalled-the-ledger.md) | An operator who gave every batch of openings the same ID made each batch stall the ledger for longer | Fixed |
+| [clients-23](bugs/clients-23-a-cancelled-follower-never-fails-over.md) | The Rust client's follower stayed with a frozen node for ever, if its waits were cancelled | Fixed |
+| [clients-24](bugs/clients-24-a-logged-transfer-is-reported-as-refused.md) | A node reported a transfer that it had logged as refused, so a later `forbidden` passed for final | Fixed |
+| [clients-25](bugs/clients-25-invalid-beside-another-attempt.md) | Python and Java returned `Rejected` for a malformed transfer while an earlier attempt could settle | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -238,6 +243,8 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [liveness-12](bugs/liveness-12-three-gaps-in-status-and-leadership.md) | The status misled in two cases, and leadership stayed on a node that could log no transfer | Fixed |
 | [liveness-13](bugs/liveness-13-a-shared-stall-caused-a-grant.md) | A stall of every disk gave one site the grant, and the cluster waited if that site then died | Fixed |
 | [liveness-14](bugs/liveness-14-recover-gave-up-a-slow-site.md) | `recover` could give up a site that was only slow, and out of the operator's reach | Fixed |
+| [liveness-17](bugs/liveness-17-a-dead-witness-could-not-be-replaced.md) | A leader that waited for a dead witness did not let it be replaced | Fixed |
+| [liveness-18](bugs/liveness-18-a-replica-below-its-floor-never-pulled.md) | A partition had no leader if only a replica below its vote floor reached a quorum | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Partly fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -250,9 +257,11 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [membership-10](bugs/membership-10-a-held-reply-is-one-tick-late.md) | A chain that was given up at its deadline was answered one tick later | Fixed |
 | [membership-11](bugs/membership-11-the-witness-forgets-a-clone.md) | The witness could forget a clone, and a transfer was lost | Fixed |
 | [membership-12](bugs/membership-12-a-false-witness-stops-every-commit-with-claims.md) | A false witness could stop every commit by making one claim after another | Fixed |
-| [membership-13](bugs/membership-13-a-nodes-own-lost-claim-looks-like-a-clone.md) | A claim from a fast clock and a lost disk is taken for a clone's | Open |
+| [membership-13](bugs/membership-13-a-nodes-own-lost-claim-looks-like-a-clone.md) | A claim from a fast clock and a lost disk is taken for a clone's | Fixed |
 | [membership-14](bugs/membership-14-a-replacement-does-not-await-its-revocation.md) | `machines replace` and `remove` counted a revocation as done once one node had saved it | Fixed |
 | [membership-15](bugs/membership-15-running-nodes-are-shown-as-down.md) | The status waited for nodes to come back that were running | Fixed |
+| [membership-16](bugs/membership-16-a-node-that-begins-again-reuses-its-call-numbers.md) | A reverted node that began again in place took old answers for new calls | Fixed |
+| [membership-19](bugs/membership-19-a-removed-node-deleted-its-lost-commits.md) | Removing a node that had withdrawn with lost commits deleted their only record | Fixed |
 | [operations-1](bugs/operations-1-catching-up-destroys-the-only-consistent-copy.md) | A site that was catching up overwrote its only consistent copy, so losing the other site lost what both had saved | Fixed |
 | [operations-2](bugs/operations-2-a-given-up-site-goes-on-settling.md) | A site that was given up went on settling, although it had met the new ledger | Fixed |
 | [operations-3](bugs/operations-3-recover-gives-up-a-site-that-has-returned.md) | `recover` gave up a site that came back while the command waited at its prompt | Fixed |
@@ -260,7 +269,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [operations-5](bugs/operations-5-a-long-audit-log-stops-all-backups.md) | Once the audit log passed 64 MiB, no backup ever succeeded again | Fixed |
 | [operations-6](bugs/operations-6-a-truncated-witness-log-hides-the-grant.md) | `recover` said that nothing can be lost after the witness's log was truncated | Fixed |
 | [operations-7](bugs/operations-7-a-recovery-waits-for-the-empty-site.md) | A recovery gave the grant to the site with empty disks, and service waited for a full copy | Fixed |
-| [operations-8](bugs/operations-8-corrupt-receipt-halts-a-partition.md) | One corrupt bit in a receipt, and then a power loss, halts a partition for good | Partly fixed |
+| [operations-8](bugs/operations-8-corrupt-receipt-halts-a-partition.md) | One corrupt bit in a receipt, and then a power loss, halts a partition for good | Fixed |
 | [operations-10](bugs/operations-10-an-empty-fallback-after-a-damaged-checkpoint.md) | A replica that repaired a damaged checkpoint while its site was behind got an empty fallback | Fixed |
 | [operations-12](bugs/operations-12-a-rehearsal-has-the-real-clusters-keys.md) | A rehearsal's machines got keys that were valid in the real cluster | Fixed |
 | [operations-13](bugs/operations-13-a-rehearsal-writes-the-newest-backup.md) | A rehearsal could write the newest backup of the real ledger | Fixed |
@@ -270,9 +279,19 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [operations-19](bugs/operations-19-a-backup-kept-asking-nodes-that-were-cut-off.md) | A backup kept asking for its cut at nodes that had been cut off | Fixed |
 | [operations-20](bugs/operations-20-the-lab-killed-paused-machines.md) | In a lab, the end of one machine could kill the paused ones and the relay | Fixed |
 | [operations-21](bugs/operations-21-the-first-two-clocks-dated-a-note.md) | The first two clocks that a node heard dated its note, although it had heard right ones since | Fixed |
+| [operations-22](bugs/operations-22-a-stored-note-misses-a-clocks-correction.md) | A note from before a restart does not follow a correction of the clock | Open |
+| [operations-23](bugs/operations-23-a-false-witness-uses-up-the-terms.md) | A false witness could make a recovery use up the ledger's terms | Fixed |
+| [operations-25](bugs/operations-25-a-recovery-forgets-a-revocation.md) | A recovery made a revoked certificate work again, although the surviving witness had the revocation | Fixed |
+| [operations-26](bugs/operations-26-a-backup-writes-through-links.md) | Whoever could write to the backup directory could have any of the operator's files overwritten | Fixed |
+| [operations-27](bugs/operations-27-a-recovery-follows-the-nodes-links.md) | Whoever had taken over a node could become root on its machine during a recovery | Partly fixed |
+| [operations-28](bugs/operations-28-a-backup-trusts-a-failed-fsync.md) | A backup that was run again after a failed fsync reported success, and could not be restored | Fixed |
+| [operations-29](bugs/operations-29-a-recovery-trusts-a-failed-fsync.md) | A recovery that was run again after a failed fsync gave the new ID to a log that was not on the disk | Fixed |
+| [operations-30](bugs/operations-30-a-power-loss-hides-a-certificate.md) | A power loss at the admin host could lose the record of a certificate that had been handed over | Fixed |
+| [operations-31](bugs/operations-31-an-obsolete-site-revokes-through-the-witness.md) | A false witness can bring the recovered ledger a revocation that the obsolete site made afterwards | Open |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Partly fixed |
+| [promises-5](bugs/promises-5-commits-that-a-recovery-gave-up-came-back.md) | Commits that a recovery had given up came back from a log that followed a gap | Fixed |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |
 | [replication-3](bugs/replication-3-running-learners-had-the-transfer.md) | A leader was elected without a transfer that running learners held | Fixed |
@@ -282,11 +301,17 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [replication-7](bugs/replication-7-a-partition-went-on-beside-a-waiting-one.md) | A partition went on with bad disks while another waited for the right ones | Fixed |
 | [replication-8](bugs/replication-8-the-wrong-nodes-withdraw.md) | A node that returned with lost commits of a later term made all the others withdraw | Fixed |
 | [replication-9](bugs/replication-9-recover-kept-the-lost-history.md) | A recovery kept a lost history in place of the one that had gone on | Fixed |
-| [replication-10](bugs/replication-10-a-lost-history-raised-the-epoch.md) | A node with a lost history made the ledger execute every epoch up to its own | Partly fixed |
+| [replication-10](bugs/replication-10-a-lost-history-raised-the-epoch.md) | A node with a lost history made the ledger execute every epoch up to its own | Fixed |
 | [replication-11](bugs/replication-11-the-runbook-emptied-both-histories.md) | When both histories served, the runbook had the operator empty every node | Fixed |
 | [replication-12](bugs/replication-12-each-entry-copied-the-list-of-terms.md) | Each committed entry made a copy of the log's whole list of terms | Fixed |
 | [replication-14](bugs/replication-14-a-late-clock-reading-after-a-restart.md) | A restarted leader took a late clock reading for a recent one | Fixed |
-| [replication-15](bugs/replication-15-emptied-nodes-rejoin-a-partition-that-kept-its-leader.md) | While one partition waits for its volumes, the emptied nodes rejoin another that kept its leader | Open |
+| [replication-15](bugs/replication-15-emptied-nodes-rejoin-a-partition-that-kept-its-leader.md) | While one partition waits for its volumes, the emptied nodes rejoin another that kept its leader | Partly fixed |
+| [replication-18](bugs/replication-18-a-reverted-leader-reuses-its-term.md) | A leader that is reverted with its memory logs other entries under the same term and index | Open |
+| [replication-19](bugs/replication-19-two-partitions-wait-for-each-other.md) | Two restarted nodes each waited for the other's partition | Fixed |
+| [replication-20](bugs/replication-20-the-ledger-adopts-a-lost-topology.md) | A node that returns from a lost history makes the ledger adopt that history's moves | Partly fixed |
+| [replication-21](bugs/replication-21-moves-made-a-node-forget-its-withdrawal.md) | Ordinary moves made a node forget that it had withdrawn with lost commits | Fixed |
+| [replication-22](bugs/replication-22-a-node-deleted-the-only-lost-commits.md) | A node that had got all its replicas in a lost history deleted the only copy of that history | Partly fixed |
+| [replication-23](bugs/replication-23-an-innocent-node-stops-as-reverted.md) | A node that had never been reverted stopped as if it had been | Fixed |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
@@ -304,9 +329,19 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [security-16](bugs/security-16-a-key-with-the-nodes-own-name.md) | A node took a topology from a key with its own name | Fixed |
 | [security-17](bugs/security-17-a-late-thread-lets-a-revoked-key-through.md) | A node that had saved a revocation could still read from the revoked key | Fixed |
 | [security-18](bugs/security-18-a-stale-status-confirms-a-revocation.md) | `certs revoke` succeeded on the word of nodes that had not noticed a cut yet | Fixed |
-| [security-19](bugs/security-19-a-false-witness-shortens-a-recovery.md) | A false witness can make a recovery give up acknowledged transfers | Open |
+| [security-19](bugs/security-19-a-false-witness-shortens-a-recovery.md) | A false witness can make a recovery give up acknowledged transfers | Fixed |
 | [security-20](bugs/security-20-a-node-that-answers-counts-as-stopped.md) | A revocation succeeded without a node that was named as stopped, although that node answered | Fixed |
 | [security-21](bugs/security-21-a-witness-vouches-without-proof.md) | A witness that knew of a revocation vouched for the revoked key | Fixed |
+| [security-22](bugs/security-22-an-unproved-revocation-keeps-nodes-apart.md) | A revocation that only the witness had kept two data nodes from connecting | Fixed |
+| [security-24](bugs/security-24-a-peer-without-an-address-counts-as-heard.md) | A node counted peers for which it had no address as heard, and acted for a revoked operator | Fixed |
+| [security-25](bugs/security-25-revocations-in-a-row-stop-the-ledger.md) | Revocations that followed each other closely stopped the ledger without `force` | Partly fixed |
+| [security-26](bugs/security-26-a-false-witness-fills-the-console.md) | A false witness could give the console a false status, and false balances and outcomes | Fixed |
+| [security-27](bugs/security-27-http2-without-a-preface-stays-open.md) | A connection that never began HTTP/2 was never closed | Fixed |
+| [security-28](bugs/security-28-superseded-shuts-out-a-node-that-is-out-of-touch.md) | `certs revoke --superseded` revoked the certificate that a node still presented | Fixed |
+| [security-29](bugs/security-29-an-empty-witness-confirms-a-stale-site.md) | A site that had missed a revocation served the revoked operator, once the witness had lost its disk | Partly fixed |
+| [security-30](bugs/security-30-a-slow-witness-exhausts-threads.md) | A false witness could tie up any number of a data node's threads | Fixed |
+| [security-31](bugs/security-31-a-node-that-rejects-the-operator-counts-as-stopped.md) | `--stopped` was accepted for a running node that rejected the operator's certificate | Fixed |
+| [security-32](bugs/security-32-a-node-that-catches-up-counts-as-a-voter.md) | The check before a revocation counted on a node that was still catching up | Partly fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
@@ -314,12 +349,20 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [storage-5](bugs/storage-5-deleted-index-stops-the-node.md) | Deleting the ID index under a running node stopped the node later | Fixed |
 | [storage-10](bugs/storage-10-small-files-have-no-checksum.md) | One flipped bit could unseal a data directory, or change the news that its ledger was replaced | Fixed |
 | [storage-11](bugs/storage-11-a-read-error-in-the-scrub-stops-the-node.md) | A read error in the scrub stopped the node, so a bad sector was never repaired | Fixed |
-| [storage-12](bugs/storage-12-the-scrub-misses-damage.md) | The scrub skips checkpoints, and begins again after each start | Open |
+| [storage-12](bugs/storage-12-the-scrub-misses-damage.md) | The scrub skipped checkpoints, and began again after each start | Fixed |
 | [storage-13](bugs/storage-13-the-audit-log-stays-in-memory.md) | The audit log and the cut-offs stay in memory for ever | Open |
 | [storage-14](bugs/storage-14-a-salvage-splices-two-logs.md) | A salvage replaced a damaged entry with one from before the log was cleared | Fixed |
 | [storage-15](bugs/storage-15-one-sector-costs-two-writes.md) | One bad sector across the last two writes passed for a torn write | Fixed |
 | [storage-16](bugs/storage-16-a-stranded-log-joins-another-history.md) | A node with lost commits and a damaged checkpoint gave them up, or joined them to the other history | Fixed |
 | [storage-17](bugs/storage-17-damaged-ends-stop-the-ledger.md) | Two damaged ends stopped the ledger, although a third replica had every entry | Fixed |
+| [storage-18](bugs/storage-18-a-damaged-last-write-passes-for-a-torn-one.md) | Damage to the very last write of a log passes for a torn write | Partly fixed |
+| [storage-19](bugs/storage-19-a-deleted-log-file-passes-for-an-old-disk.md) | A log whose newest file had been deleted passed for an old disk, so a quorum could lose transfers without a word | Fixed |
+| [storage-20](bugs/storage-20-a-damaged-plan-shuts-out-a-survivor.md) | A damaged `recovery` file kept an intact survivor out of the next recovery | Fixed |
+| [storage-21](bugs/storage-21-two-sources-undo-each-other.md) | A gap was never closed if one of its two sources had a replaced entry | Fixed |
+| [storage-22](bugs/storage-22-a-missing-log-without-a-note.md) | A node whose only log file was deleted passed for an old disk, unless it had the note `up-to-date` | Fixed |
+| [storage-23](bugs/storage-23-a-missing-log-passes-for-a-new-one.md) | With `log/` missing on every machine, the cluster resumed from its checkpoints | Fixed |
+| [storage-24](bugs/storage-24-a-corrupt-record-stops-every-fetch.md) | One corrupt record at the end of a replica's archive made every fetch fail | Fixed |
+| [storage-25](bugs/storage-25-a-recovery-trusts-a-missing-log.md) | A recovery could take a directory whose log was missing for a whole one | Fixed |
 
 ## How to read an entry
 

@@ -1,6 +1,6 @@
 # replication-15: While one partition waits for its volumes, the emptied nodes rejoin another that kept its leader
 
-**Status:** Fixed.
+**Status:** Partly fixed. The fix of replication-19 has brought back a narrow case, which has no test.
 
 ## How it showed
 In a random run, nine of twelve data nodes started on empty disks while the rest ran on. Partition 0 waited for its volumes. Partition 1 still had a quorum, took the
