@@ -163,6 +163,8 @@ pub struct ReplicaProbe {
     /// The voters, including the outgoing ones if the configuration is joint.
     pub voters: Vec<NodeId>,
     pub joint: bool,
+    /// The incoming and the outgoing voters. The second set is empty unless the configuration is joint.
+    pub halves: [NodeSet; 2],
     /// The nodes that it would poll after a restart, which include those that have only just lost their votes.
     pub possible_voters: NodeSet,
     /// Whether raft-rs counts other voters than those.
@@ -247,6 +249,7 @@ impl Replicator {
             up: status.up,
             voters: status.voters.all().iter().collect(),
             joint: status.voters.is_joint(),
+            halves: [status.voters.incoming, status.voters.outgoing],
             possible_voters: status.possible_voters,
             miscounts: self.replicas.get(group).is_some_and(|replica| {
                 let counts =

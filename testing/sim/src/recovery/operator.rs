@@ -1,6 +1,7 @@
 //! The simulated operators who recover a ledger. A careless one acts during the random faults, and
 //! a careful one finishes any interrupted recovery at the end.
 
+use ledger::PartitionId;
 use recovery::{Plan, Refusal};
 use replication::NodeId;
 use service::Reply;
@@ -10,6 +11,7 @@ use super::command::{Attempt, Failed, Stage, node_named};
 use crate::clients::Sent;
 use crate::clock::ms;
 use crate::coverage::Seen;
+use crate::disk::Contents;
 use crate::failure::fail;
 use crate::faults::BadDisk;
 use crate::nodes::{A, ALL, B, Nodes, W, name};
@@ -95,7 +97,57 @@ impl World<'_> {
             }
             failures.push(failed);
         }
+        let given_up = self.setup.nodes.those(|it| self.machine(it).ledger != self.ledgers.active);
+        let lost_quorum = self.quorum_lost_with(given_up);
         self.rejoin(self.outsiders());
+        self.start(ALL);
+        if let Some((partition, lost)) = lost_quorum {
+            self.mount_if_asked_to(partition, lost, given_up);
+        }
+    }
+
+    /// A voter that is down and about to move hands its vote on, even to a machine that a recovery has
+    /// given up. Emptying that machine may then leave a majority of a partition's voters without their
+    /// disks, and the ledger must wait. In that case this returns the partition and those voters.
+    fn quorum_lost_with(&self, given_up: Nodes) -> Option<(PartitionId, Nodes)> {
+        let bad = given_up | self.bad_disks();
+        self.partitions().find_map(|partition| {
+            let sound = (self.setup.nodes - bad).iter();
+            let replicas = sound.filter_map(|node| self.replica(node, partition));
+            let newest = replicas.filter(|it| !it.voters.is_empty()).max_by_key(|it| it.durable)?;
+            newest.halves.iter().find_map(|half| {
+                let voters: Nodes = half.iter().collect();
+                let is_lost = 2 * (voters & bad).count() > voters.count();
+                (is_lost && !(voters & given_up).is_empty()).then_some((partition, voters & bad))
+            })
+        })
+    }
+
+    /// Follows the runbook, but only if the ledger goes on waiting for these disks in this partition.
+    fn mount_if_asked_to(&mut self, partition: PartitionId, lost: Nodes, given_up: Nodes) {
+        let has = |text: &str, word: String| {
+            text.split(|it: char| !it.is_alphanumeric()).any(|it| it == word)
+        };
+        let names_them = |line: &String| {
+            line.split_once("Mount their volumes").is_some_and(|(disks, place)| {
+                lost.iter().all(|node| has(disks, name(node).to_string()))
+                    && (place.contains("every partition") || has(place, partition.0.to_string()))
+            })
+        };
+        let asks = |world: &Self| {
+            let mut nodes = world.setup.nodes.iter().filter_map(|node| world.node(node));
+            nodes.any(|node| node.status().waiting_for.iter().any(names_them))
+        };
+        self.run(ms(500));
+        if self.run_until(ms(1000), |world| !asks(world) || world.leader(partition).is_some()) {
+            return;
+        }
+        for node in (lost - given_up).iter() {
+            let machine = self.machine_mut(node);
+            let Some(volume) = machine.lost.first() else { continue };
+            machine.volumes.push(Contents::clone(volume));
+            self.swap_disk(node, BadDisk::Earlier(self.machine(node).volumes.len() - 1));
+        }
         self.start(ALL);
     }
 
