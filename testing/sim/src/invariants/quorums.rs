@@ -6,7 +6,7 @@
 //! a majority that has no conflict. This check needs only one restart to reveal a bug. To lose a
 //! transfer would take two bad disks and a change of leader as well.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ledger::PartitionId;
 use replication::simulation::{Assertion, ReplicaProbe};
@@ -27,8 +27,9 @@ pub struct Quorums {
     met_at: BTreeMap<(u64, u64), u64>,
     /// For each incarnation, the value of `sent` at its last packet.
     last_sent_at: BTreeMap<u64, u64>,
-    /// The incarnations that have reported the end of their restart recovery in a partition.
-    rejoined: BTreeSet<(u64, PartitionId)>,
+    /// The value of `sent` when an incarnation first reported the end of its restart recovery in a
+    /// partition.
+    rejoined_at: BTreeMap<(u64, PartitionId), u64>,
     /// For each partition and term, the acknowledgements that may still count towards a commit.
     acknowledgements: BTreeMap<(PartitionId, u64), Vec<Acknowledgement>>,
 }
@@ -51,7 +52,9 @@ impl Quorums {
         incarnations.extend((!incarnations.contains(&incarnation)).then_some(incarnation));
         self.last_sent_at.insert(incarnation, self.sent);
         self.met_at.entry((incarnation, to_incarnation)).or_insert(self.sent);
-        self.rejoined.extend(packet.rejoined_groups().map(|it| (incarnation, PartitionId(it.0))));
+        for group in packet.rejoined_groups() {
+            self.rejoined_at.entry((incarnation, PartitionId(group.0))).or_insert(self.sent);
+        }
         if let (Some(group), Some((term, Assertion::Acknowledgement(index)))) =
             (packet.group(), packet.assertion())
         {
@@ -121,15 +124,20 @@ impl Quorums {
     /// One meeting is no conflict: that of the witness with a clone which has never taken part. The
     /// original has then run on and lost nothing, and the clone has no vote to misuse. The data nodes
     /// cannot tell this from a witness that has made the clone up, so they must go on counting the original.
+    ///
+    /// Of two copies of a machine, the one that started first can be the last to take part. A process
+    /// that fell silent before the sender of `other` had rejoined is therefore not a later one.
     fn outdates(&self, one: &Acknowledgement, other: &Acknowledgement) -> bool {
+        let rejoined_at = self.rejoined_at.get(&(other.incarnation, other.partition));
         let mut later_incarnations = self.incarnations[&other.machine]
             .iter()
             .rev()
-            .take_while(|&&incarnation| incarnation != other.incarnation);
+            .take_while(|&&incarnation| incarnation != other.incarnation)
+            .filter(|&later| rejoined_at.is_none_or(|&at| self.last_sent_at[later] > at));
         let is_idle_clone = |later, met_at| {
             W.has(one.machine.0)
                 && self.last_sent_at[&other.incarnation] > met_at
-                && !self.rejoined.contains(&(later, other.partition))
+                && !self.rejoined_at.contains_key(&(later, other.partition))
         };
         later_incarnations.any(|&later| {
             self.met_at
