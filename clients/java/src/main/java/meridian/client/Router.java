@@ -110,9 +110,20 @@ final class Router {
       return CompletableFuture.failedFuture(new NoAnswer(RetryCause.CLOSED.why()));
     }
     var pending = new PendingCall(call, timeout, ledger);
+    // A thread that waits for a future helps to run its callbacks, and those of `answer` change the
+    // links. So the caller gets another future. It is no `copy`, which would wrap the exception.
+    var result = new CompletableFuture<Wire.Reply>();
+    pending.answer.whenComplete(
+        (reply, error) -> {
+          if (error == null) {
+            result.complete(reply);
+          } else {
+            result.completeExceptionally(error);
+          }
+        });
     pendingCalls.add(pending);
     loop.execute(pending::start);
-    return pending.answer;
+    return result;
   }
 
   synchronized void close() {

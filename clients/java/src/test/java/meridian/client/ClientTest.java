@@ -107,6 +107,27 @@ class ClientTest {
     return List.of(home.calls.size(), other.calls.size());
   }
 
+  /** Any thread that waits for a future, or runs one of its callbacks, may also run the others. */
+  @Test
+  void theFutureThatACallerGetsHasNoCallbackOfTheRoutersThread() {
+    var arrived = new CompletableFuture<Void>();
+    home.script =
+        call -> {
+          arrived.complete(null);
+          return null;
+        };
+    Link.Dial dial = name -> InProcessChannelBuilder.forName(name).directExecutor().build();
+    var router = new Router(List.of(List.of("home")), dial, null);
+    try {
+      var call = Wire.Call.newBuilder().setTransfer(Codec.encode(PAYMENT)).build();
+      var reply = router.call(call, Duration.ofMinutes(1), router.ledger());
+      arrived.join();
+      assertEquals(0, reply.getNumberOfDependents());
+    } finally {
+      router.close();
+    }
+  }
+
   @Test
   void aCursorThatWouldBreakTheStreamIsRefusedWithoutBeingSent() {
     home.says(reply("feed {}"));
