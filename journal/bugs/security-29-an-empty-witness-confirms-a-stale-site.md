@@ -1,6 +1,6 @@
 # security-29: A site that had missed a revocation served the revoked operator, once the witness had lost its disk
 
-**Status:** Partly fixed. A disk that has gone back to before the revocation, and is not empty, still confirms the policy.
+**Status:** Fixed.
 
 ## How it showed
 Site B was down while an operator was revoked, which succeeded. Site A then died, the witness lost its disk, and site B and the witness were started. b3 showed the revoked
@@ -11,21 +11,33 @@ A node without a leader acts for an operator once it has heard from a majority, 
 It counts as informed again as soon as it has heard two data nodes, although both may have missed the revocation.
 
 ## Fix
-A node that has had no leader since it got its disk says so with its policy, and does not count towards that majority, unless every node is heard. That holds for data nodes too.
-Nothing new is stored: after a restart, a log entry or the `up-to-date` note shows that the disk has had a leader.
+A node that has had no leader **since it started** says so with its policy, and does not count towards that majority, unless every node is heard. That holds for data nodes too.
+A disk goes back only across a restart. A process that has had a leader got every earlier revocation from it, and has forgotten none that it saved since.
 
-An old copy of a disk has both. Site B and such a witness see just what they would see after a power loss in which nobody was revoked, so only refusing every operator
-without a leader would help. That was not done, because it would leave no way to revoke a key in any outage. [Copy the policy](../../docs/security.md#revoking-a-nodes-key) to such a disk before it starts.
+The first fix counted a node once its *disk* had had a leader. An old copy of a disk has, so it still confirmed a stale policy. These two histories look the same to site B and the witness:
+
+1. Everything loses power, and only site B and the witness start. Nobody was revoked.
+2. Site A and the witness save a revocation while site B is down. Everything stops, the witness's disk goes back, and site B and the witness start.
+
+So the operator has to be refused in both. We rejected two ways around that. To let an unconfirmed operator revoke, and see nothing, would let a thief revoke every other key for good.
+To let a revocation succeed only once both sites have it would leave no way to revoke a key while one site serves alone, which is when the thief can move money.
+
+**What no protocol can prevent.** If every node that saved a revocation goes back, the disks are those of a cluster in which nobody was revoked. A witness that is reverted with its memory
+does not restart, so it still counts. But it can give site B the grant as well, which is [membership-8](membership-8-witness-cloned-with-its-memory.md), and that site then has a leader and asks nobody.
 
 ## Tests
-`revocation::a_revocation_holds_although_the_witness_that_saved_it_has_lost_its_disk` got 200 without the fix. It now demands 503 from b3 and from the witness, also after the
-witness has restarted with a policy on its disk, and 401 once site A is back. `a_witness_with_a_new_disk_confirms_the_policy_once_it_has_had_a_leader` tests that the refusal ends.
+All are in `revocation`.
 
-`revocation::known_issues::a_revocation_holds_although_the_disk_of_the_witness_that_saved_it_has_gone_back` is expected to fail.
+- `a_revocation_holds_although_the_witness_that_saved_it_has_lost_its_disk` got 200 without the first fix.
+- `a_revocation_holds_although_the_disk_of_the_witness_that_saved_it_has_gone_back` is the second history, and got 200 without the second fix.
+- `a_revocation_holds_although_the_disk_of_a_data_node_that_saved_it_has_gone_back` shows that the fault was not the witness's alone, and that the refusal ends once every node runs.
+- `a_witness_with_a_new_disk_confirms_the_policy_once_it_has_had_a_leader` demanded service in the first history. Site B now loses its leader without a restart there, and must still be served.
+- `two_nodes_with_empty_disks_do_not_vouch_for_a_revoked_nodes_key_to_each_other` read a policy after a power loss with a1 down, and timed out with the fix. It now starts a1 before that reading.
 
 ## Cost
-While the ledger is stopped, one site and an empty witness refuse operators' requests about the policy and backups, until another node runs or a recovery has been made.
+While the ledger waits after a power loss and any node is down, operators' requests about the policy and backups are refused, so nothing can be revoked, drained or evicted. That ends when the node runs,
+when there is a leader, or after a recovery. No member's or operator's key is of use meanwhile, but a stolen node's key can be shut out only by a firewall. The same holds in any other wait, if too many of the nodes that run have restarted during it.
 The policy's exchange between nodes has one more field.
 
 ## Review
-A second engineer read the fix for a first start, a restore, a recovery with an empty witness and an added machine, and found no refusal beyond the cost above.
+A second engineer read the first fix for a first start, a restore, a recovery with an empty witness and an added machine, and found no refusal beyond its cost.

@@ -315,7 +315,7 @@ fn two_nodes_with_empty_disks_do_not_vouch_for_a_revoked_nodes_key_to_each_other
     for step in ["kill all", "wipe b2", "wipe b3"] {
         dir.succeed(&format!("lab {step} --dir ."));
     }
-    let _thief = listen_as_a1(&cluster, true_one, false_limit());
+    let thief = listen_as_a1(&cluster, true_one, false_limit());
     start(&dir, "b2");
     start(&dir, "b3");
     let mut link = persist(|| Impostor::connect(&cluster, "a1", "b3", GOSSIP));
@@ -323,6 +323,12 @@ fn two_nodes_with_empty_disks_do_not_vouch_for_a_revoked_nodes_key_to_each_other
     for node in ["a2", "a3", "b1", "witness"] {
         start(&dir, node);
     }
+    until(|| nodes_up(&cluster, "b3") >= 6);
+    // Every node has restarted, so b3 shows its policy only once the true a1 runs too.
+    drop(thief);
+    until(|| TcpStream::connect(&cluster.node("a1").unwrap().peer).is_err());
+    dir.succeed("certs rotate --node a1 --cluster lab.json");
+    start(&dir, "a1");
     assert!(!has_taken_a_limit(&dir));
 }
 
@@ -634,18 +640,48 @@ fn nodes_up(cluster: &Cluster, seen_by: &str) -> usize {
     nodes.iter().filter(|it| it["up"] == true).count()
 }
 
-/// Site B alone has no leader after a restart, so only the witness can confirm its policy.
+/// Site B has no leader once the site with the grant has died, so only the witness can confirm its policy.
 #[test]
 fn a_witness_with_a_new_disk_confirms_the_policy_once_it_has_had_a_leader() {
     let dir = TestDir::with_lab();
     dir.succeed("lab wipe witness --dir .");
     dir.succeed("lab up --dir .");
     until(|| dir.cluster().node("witness").unwrap().data.join("up-to-date").exists());
-    for step in ["kill all", "start b", "start witness"] {
-        dir.succeed(&format!("lab {step} --dir ."));
-    }
-    let ask = || https_once(&dir.cluster(), Caller::Operator, "b3", "GET /v1/policy", "");
+    dir.succeed("evict b --cluster lab.json");
+    dir.succeed("lab kill a --dir .");
+    let cluster = dir.cluster();
+    until(|| nodes_up(&cluster, "b3") == 4);
+    // By then b3 is out of touch, and has to ask the others.
+    thread::sleep(config::REVOCATION_SPREADS_WITHIN);
+    let ask = || https_once(&cluster, Caller::Operator, "b3", "GET /v1/policy", "");
     until(|| ask().is_ok_and(|it| it.0 == 200));
+}
+
+/// Site B and a1 are a majority without the witness, and only a1 had saved the revocation.
+#[test]
+fn a_revocation_holds_although_the_disk_of_a_data_node_that_saved_it_has_gone_back() {
+    let dir = TestDir::with_lab();
+    let thief = mallory(&dir);
+    let (disk, old) = (&thief.node("a1").unwrap().data, dir.path().join("old"));
+    dir.succeed("lab kill a1 --dir .");
+    assert!(Command::new("cp").arg("-a").args([disk, &old]).status().unwrap().success());
+    dir.succeed("lab up --dir .");
+    dir.succeed("lab kill b --dir .");
+    dir.succeed("certs revoke --operator mallory --timeout 60 --cluster lab.json");
+    dir.succeed("lab kill all --dir .");
+    fs::rename(disk, dir.path().join("lost")).and_then(|()| fs::rename(old, disk)).unwrap();
+    dir.succeed("lab start b --dir .");
+    dir.succeed("lab start a1 --dir .");
+    let cluster = dir.cluster();
+    let ask = |cluster, request, body| https_once(cluster, Caller::Operator, "b3", request, body);
+    until(|| nodes_up(&cluster, "b3") == 4);
+    for (request, body) in [("GET /v1/policy", ""), ("POST /v1/policy", "{}"), (RECORDS, "")] {
+        let (status, answer) = ask(&thief, request, body).unwrap();
+        assert!(status == 503 && answer.contains("out_of_touch"), "{request}: {answer}");
+    }
+    dir.succeed("lab start all --dir .");
+    until(|| ask(&thief, "GET /v1/policy", "").is_ok_and(|it| it.0 == 401));
+    until(|| ask(&cluster, "GET /v1/policy", "").is_ok_and(|it| it.0 == 200));
 }
 
 /// `--stopped` is refused for a node whose certificate has been seen.
@@ -699,32 +735,27 @@ fn a_false_witness_that_answers_slowly_ties_up_few_threads() {
     });
 }
 
-mod known_issues {
-    use super::*;
-
-    /// Site A and the witness saved the revocation, and nothing shows that the witness's disk is old.
-    #[test]
-    #[should_panic(expected = "b3 has served the revoked operator")]
-    fn a_revocation_holds_although_the_disk_of_the_witness_that_saved_it_has_gone_back() {
-        let dir = TestDir::with_lab();
-        let thief = mallory(&dir);
-        let (disk, old) = (&thief.node("witness").unwrap().data, dir.path().join("old"));
-        dir.succeed("lab kill witness --dir .");
-        assert!(Command::new("cp").arg("-a").args([disk, &old]).status().unwrap().success());
-        dir.succeed("lab up --dir .");
-        dir.succeed("lab kill b --dir .");
-        dir.succeed("certs revoke --operator mallory --timeout 60 --cluster lab.json");
-        dir.succeed("lab kill all --dir .");
-        fs::rename(disk, dir.path().join("lost")).and_then(|()| fs::rename(old, disk)).unwrap();
-        dir.succeed("lab start b --dir .");
-        dir.succeed("lab start witness --dir .");
-        let ask = || https(&thief, Caller::Operator, "b3", "GET /v1/policy", &Value::Null);
-        let mut status = None;
-        until(|| {
-            let answer = ask();
-            status = answer.as_ref().ok().map(|it| it.0);
-            answer.err().is_none_or(|error| error.kind() == ErrorKind::TimedOut)
-        });
-        assert_ne!(status, Some(200), "b3 has served the revoked operator");
-    }
+/// Site A and the witness saved the revocation, and nothing shows that the witness's disk is old.
+#[test]
+fn a_revocation_holds_although_the_disk_of_the_witness_that_saved_it_has_gone_back() {
+    let dir = TestDir::with_lab();
+    let thief = mallory(&dir);
+    let (disk, old) = (&thief.node("witness").unwrap().data, dir.path().join("old"));
+    dir.succeed("lab kill witness --dir .");
+    assert!(Command::new("cp").arg("-a").args([disk, &old]).status().unwrap().success());
+    dir.succeed("lab up --dir .");
+    dir.succeed("lab kill b --dir .");
+    dir.succeed("certs revoke --operator mallory --timeout 60 --cluster lab.json");
+    dir.succeed("lab kill all --dir .");
+    fs::rename(disk, dir.path().join("lost")).and_then(|()| fs::rename(old, disk)).unwrap();
+    dir.succeed("lab start b --dir .");
+    dir.succeed("lab start witness --dir .");
+    let ask = || https(&thief, Caller::Operator, "b3", "GET /v1/policy", &Value::Null);
+    let mut status = None;
+    until(|| {
+        let answer = ask();
+        status = answer.as_ref().ok().map(|it| it.0);
+        answer.err().is_none_or(|error| error.kind() == ErrorKind::TimedOut)
+    });
+    assert_ne!(status, Some(200), "b3 has served the revoked operator");
 }

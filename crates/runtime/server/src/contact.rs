@@ -198,7 +198,8 @@ impl Host {
     ///
     /// A revocation succeeds only once it has reached one of every majority, and one of every set of
     /// the witness and two nodes of a site. So it is enough to hear from either. That one node may have
-    /// lost its disk since, so a node that has had no leader with its disk counts only if all are heard.
+    /// restarted on an earlier disk, which nothing shows. So a node that has had no leader since it started
+    /// counts only if all are heard.
     pub(crate) fn confirm_policy(self: &Arc<Self>) -> bool {
         if self.contact.is_in_touch() {
             return true;
