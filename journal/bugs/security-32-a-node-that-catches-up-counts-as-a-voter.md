@@ -1,6 +1,6 @@
 # security-32: The check before a revocation counted on a node that was still catching up
 
-**Status:** Partly fixed. A node that is up and copies nothing still counts, although it may not have rejoined.
+**Status:** Fixed.
 
 ## How it showed
 It was found by reading. With a status in which a2 was still copying a partition, the check let a1 and b1 be revoked without `force`, although the voters that are left cannot commit without a2.
@@ -10,15 +10,16 @@ It was not tried on processes.
 The check asked only whether a node is up.
 
 ## Fix
-A node that is in a state transfer does not count. Demanding that each node be `ready` would cover the rest, but no node is ready during an election in any of its partitions, so
-harmless revocations would be refused at random. The status does not say whether a node has rejoined.
+A node that is in a state transfer does not count, and neither does one that has not finished restart recovery in all its partitions. The status now says that, as `rejoined`.
+Demanding that each node be `ready` would have refused harmless revocations at random, because no node is ready during an election in any of its partitions.
 
 ## Tests
 `certificates::a_node_that_is_still_copying_a_partition_does_not_make_a_revocation_safe` failed without the fix.
-`certificates::known_issues::a_node_that_has_not_rejoined_does_not_make_a_revocation_safe` is expected to fail.
+So did `a_node_that_has_not_rejoined_does_not_make_a_revocation_safe`. `the_status_says_which_nodes_have_rejoined` tests the new field on processes, and
+`an_election_does_not_make_a_harmless_revocation_need_force` that it is enough.
 
 ## Cost
-A node that copies one partition is counted in none.
+A node that copies one partition, or has not rejoined one, is counted in none. The status has one more field. The peers' protocol is unchanged.
 
 ## Review
-A second engineer read the fix and found nothing: it only refuses more, during a state transfer, and `force` still overrides it.
+A second engineer read the first half of the fix and found nothing: it only refuses more, during a state transfer, and `force` still overrides it.

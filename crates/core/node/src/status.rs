@@ -110,6 +110,7 @@ pub(crate) fn status(
         },
         machine: topology.machine(node.node).map(machine_status).unwrap_or_default(),
         up: node.up,
+        rejoined: node.rejoined,
         ready: node.ready,
         drain_state: match node.drain_state {
             replication::DrainState::Serving => DrainState::Serving,

@@ -60,6 +60,10 @@ pub struct NodeStatus {
     #[serde(flatten)]
     pub machine: MachineStatus,
     pub up: bool,
+    /// Whether the node is up, and has finished restart recovery in all its partitions. Unlike
+    /// `ready`, this stays true during an election.
+    #[serde(default)]
+    pub rejoined: bool,
     /// Whether the node is up, has finished restart recovery, and is caught up in all its
     /// partitions.
     pub ready: bool,

@@ -243,18 +243,42 @@ fn a_node_that_is_still_copying_a_partition_does_not_make_a_revocation_safe() {
     assert!(!config::could_serve_without(&status, &shut_out));
 }
 
+/// a2 has just restarted, and cannot rejoin once its group has no quorum.
+#[test]
+fn a_node_that_has_not_rejoined_does_not_make_a_revocation_safe() {
+    let (mut status, shut_out) = (healthy_status(), ["a1", "b1"].map(str::to_owned));
+    status.nodes[1].ready = false;
+    assert!(!config::could_serve_without(&status, &shut_out), "a2 has been counted");
+}
+
+/// No node is ready while one of its partitions elects a leader.
+#[test]
+fn an_election_does_not_make_a_harmless_revocation_need_force() {
+    let mut status = healthy_status();
+    status.nodes.iter_mut().for_each(|node| (node.ready, node.rejoined) = (false, true));
+    assert!(config::could_serve_without(&status, &["a1", "b1"].map(str::to_owned)));
+}
+
+/// After a power loss no node rejoins while a voter stays down.
+#[test]
+fn the_status_says_which_nodes_have_rejoined() {
+    let dir = TestDir::with_lab();
+    let count = |field: &str| {
+        let status = https(&dir.cluster(), bank(), "b3", "GET /v1/status", &Value::Null);
+        let nodes = status.ok().and_then(|it| it.1["nodes"].as_array().cloned());
+        nodes.unwrap_or_default().iter().filter(|it| it[field] == true).count()
+    };
+    until(|| count("rejoined") == 7);
+    for step in ["kill all", "start b", "start witness"] {
+        dir.succeed(&format!("lab {step} --dir ."));
+    }
+    until(|| count("up") == 4);
+    assert_eq!(count("rejoined"), 0);
+}
+
 mod known_issues {
     use super::*;
     use crate::fake::World;
-
-    /// a2 has just restarted, and cannot rejoin once its group has no quorum.
-    #[test]
-    #[should_panic(expected = "a2 has been counted")]
-    fn a_node_that_has_not_rejoined_does_not_make_a_revocation_safe() {
-        let (mut status, shut_out) = (healthy_status(), ["a1", "b1"].map(str::to_owned));
-        status.nodes[1].ready = false;
-        assert!(!config::could_serve_without(&status, &shut_out), "a2 has been counted");
-    }
 
     /// The nodes are scripted, to hold the moment before either has told the other.
     #[test]

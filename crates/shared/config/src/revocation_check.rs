@@ -15,6 +15,8 @@ pub fn could_serve_without(status: &Status, shut_out: &[String]) -> bool {
             let node = status.nodes.iter().find(|node| node.name == **name && node.up);
             // A node that is still copying a partition cannot take anybody's place in it.
             let node = node.filter(|node| node.catch_up.is_none());
+            // One that has restarted does not vote yet, and may need the others in order to rejoin.
+            let node = node.filter(|node| node.ready || node.rejoined);
             node.is_some_and(|node| sites.iter().any(|site| site.name() == node.site))
                 && !shut_out.contains(name)
         };
