@@ -24,3 +24,8 @@ but also without a change of leader, so this fix did not cause that. [The failur
 
 In the simulator, reads stopped too while a new leader waited for the witness, in 3 of 3 runs, although that page said that they go on. We corrected the page and left the wait. A read needs an entry in a new epoch,
 and that entry could complete an epoch whose outcomes a recovery would reverse.
+
+That wait breaks no promise beyond F14, which was given up for the loss of the witness. It takes a change of leader on top of two faults, and refusing is always allowed (B15). It is not forced on every protocol, though.
+The site holds the grant, so nobody else commits, and reads could ask each partition's quorum for its commit index instead of logging a barrier. We did not build that second path for reads. It would serve only while every transfer is refused,
+and a mistake in it would be a wrong answer. `site_dies_and_then_the_witness_and_then_a_leader` demands reads before the change of leader, `retry` and the reason in the status after it, and service once a witness runs, even an empty one.
+The runbook had no row for that reason, and now has.

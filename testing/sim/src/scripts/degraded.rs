@@ -2,7 +2,7 @@
 
 use ledger::PartitionId;
 use replication::Site;
-use service::{Call, Caller};
+use service::{Call, Caller, Reply};
 
 use super::helpers::{P0, raft};
 use super::scripts;
@@ -17,6 +17,7 @@ scripts![
     site_dies_and_then_the_leader,
     site_dies_and_then_a_follower,
     site_dies_and_then_the_witness,
+    site_dies_and_then_the_witness_and_then_a_leader,
     holder_is_cut_from_the_witness_as_a_transfer_arrives,
     holder_reaches_the_other_site_and_not_the_witness,
     site_dies_and_then_the_leader_restarts,
@@ -86,6 +87,33 @@ fn site_dies_and_then_the_witness(world: &mut World) {
     }
     world.start(W);
     world.expect_service();
+}
+
+/// Reads go on without the witness, but a new leader may log no barrier until somebody outside its site
+/// has stored the change. The load is stopped, because the first barrier in another partition's log could
+/// release a read, and rightly so.
+fn site_dies_and_then_the_witness_and_then_a_leader(world: &mut World) {
+    lose_site_b(world);
+    world.stop_load();
+    world.kill(W);
+    world.expect_refusal_in_isolation_at(A);
+    let read = world.read(A2);
+    world.expect("a2 has answered a read", |world| world.is_answered(read));
+    let leader = Nodes::from(world.leader(P0).expect("reads are served"));
+    world.kill(leader);
+    world.wait_about_a_second();
+    for gateway in (A & world.running()).iter().map(Nodes::from) {
+        let read = world.read(gateway);
+        world.expect("the read has a reply", |world| world.clients.reply(read).is_some());
+        let reply = world.clients.reply(read);
+        check!(matches!(reply, Some(Reply::Retry(_))), "{gateway} has answered {reply:?}");
+        world.expect_reason(gateway, "the witness or the other site to store the change of leader");
+    }
+    if world.rng.percent(50) {
+        world.swap_disk(W.id(), BadDisk::Empty);
+    }
+    world.start(W);
+    world.resume();
 }
 
 /// The transfers commit long before the failure detector notices the second cut.
