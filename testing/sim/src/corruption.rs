@@ -11,7 +11,6 @@ use node::{Delivery, Message};
 use replication::NodeId;
 
 use crate::failure::check;
-use crate::machine::Process;
 use crate::network::Envelope;
 use crate::nodes::name;
 use crate::trace::say;
@@ -26,6 +25,10 @@ pub enum Memory {
     /// A bit will flip in the amount of the next transfer that the node receives from a gateway.
     AwaitsTransfer,
     Corrupt,
+    /// The memory is corrupt, and the next verdict that the node sends to each peer will be reversed.
+    SendsWrongVerdicts,
+    /// The memory is sound, so the node must not halt. But it has been sent a reversed verdict.
+    Misled,
 }
 
 impl World<'_> {
@@ -96,8 +99,22 @@ impl World<'_> {
         process.memory = Memory::AwaitsTransfer;
     }
 
+    pub fn corrupt_sent_verdicts(&mut self, node: NodeId) {
+        say!(self, Events, "CORRUPT the verdicts that {} sends", name(node));
+        let process = self.machine_mut(node).process.as_mut().expect("it is running");
+        process.memory = Memory::SendsWrongVerdicts;
+    }
+
     pub fn is_corrupt(&self, node: NodeId) -> bool {
-        self.machine(node).process.as_ref().is_some_and(|it| it.memory == Memory::Corrupt)
+        matches!(self.memory(node), Some(Memory::Corrupt | Memory::SendsWrongVerdicts))
+    }
+
+    pub fn is_misled(&self, node: NodeId) -> bool {
+        self.memory(node) == Some(Memory::Misled)
+    }
+
+    fn memory(&self, node: NodeId) -> Option<Memory> {
+        self.machine(node).process.as_ref().map(|it| it.memory)
     }
 
     /// Corrupts a packet as it arrives, if that is due and it holds a transfer, or a verdict that the
@@ -112,18 +129,20 @@ impl World<'_> {
             transfer.amount = (transfer.amount.get() ^ 2).try_into().expect("it was not 2");
             process.memory = Memory::Corrupt;
         }
-        let is_due = |process: &Process| process.memory == Memory::AwaitsVerdict;
+        let afterwards = match (self.memory(envelope.from), self.memory(node)) {
+            (_, Some(Memory::AwaitsVerdict)) => Memory::Corrupt,
+            (Some(Memory::SendsWrongVerdicts), Some(Memory::Sound)) => Memory::Misled,
+            _ => return,
+        };
         let corrupt = |Delivery { stream, first, messages }: &mut Delivery| {
             let awaited = self.executor(node, stream.to).and_then(|it| it.awaited(stream.from));
             let taken = awaited.and_then(|it| it.0.checked_sub(first.0)).unwrap_or(u64::MAX);
             messages.iter_mut().skip(taken as usize).any(|it| it.corrupt_verdict())
         };
         if let Message::Deliveries(deliveries) = &mut envelope.message
-            && self.machine(node).process.as_ref().is_some_and(is_due)
             && deliveries.iter_mut().any(corrupt)
         {
-            self.machine_mut(node).process.as_mut().expect("it is running").memory =
-                Memory::Corrupt;
+            self.machine_mut(node).process.as_mut().expect("it is running").memory = afterwards;
         }
     }
 

@@ -4,13 +4,14 @@
 //! The test fails once the script passes, so whoever fixes the bug must move the script to the
 //! module of its subject. `--script NAME` runs these scripts, and `--script all` leaves them out.
 
+use node::Message;
 use service::{Call, Caller};
 
 use super::corruptions::expect_no_wrong_balance;
 use super::duplicates::{
     clone_with_memory, quiesce_and_take_snapshot, revert, settle_on_three_voters_and_freeze_two,
 };
-use super::helpers::{P0, append};
+use super::helpers::{P0, P1, append};
 use super::log_cuts::{
     decline_at, decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid,
     log_an_entry_that_only_site_b_gets,
@@ -48,6 +49,8 @@ known_issues![
     only_copy_of_an_entry_comes_before_a_damaged_one => "partitions settle transfers",
     node_that_has_posted_a_corrupt_amount_does_not_report_the_balance => "b3 has reported a wrong balance",
     transfer_that_is_corrupted_before_it_is_logged_moves_no_money => "a corrupt transfer has moved money",
+    corrupt_machine_halts_no_healthy_one => "b3 halts, because",
+    corrupt_machine_gets_no_wrong_receipt_logged => "in the reference, this replica's result",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
     reverted_voters_peers_freeze_before_they_tell_of_its_answers => "without the committed entry",
     reverted_voter_was_heard_of_only_by_a_node_that_has_restarted => "without the committed entry",
@@ -84,6 +87,37 @@ fn transfer_that_is_corrupted_before_it_is_logged_moves_no_money(world: &mut Wor
     world.call(B3.id(), Caller::Operator, Call::Transfer(transfer));
     let is_wrong = world.run_until(ms(100), |world| !allowed.contains(&Some(balance(world))));
     check!(!is_wrong, "a corrupt transfer has moved money");
+}
+
+/// b3 takes a message from one replica of another partition, and compares it with no other.
+fn corrupt_machine_halts_no_healthy_one(world: &mut World) {
+    send_wrong_verdicts(world, B2, B3);
+    world.resume();
+}
+
+/// b1 confirms the result of the leader a1, because both have taken the same wrong verdict.
+fn corrupt_machine_gets_no_wrong_receipt_logged(world: &mut World) {
+    send_wrong_verdicts(world, A2, A1 | B1);
+    world.resume();
+}
+
+/// The receivers' own replicas of partition 1 fall behind, and the only other one that they hear of is
+/// the sender's. Their replicas of partition 0 therefore take its verdicts, and miss a credit.
+fn send_wrong_verdicts(world: &mut World, sender: Nodes, receivers: Nodes) {
+    world.quiesce();
+    world.hold(move |packet| {
+        append(packet, ALL, receivers) && packet.partition() == Some(P1)
+            || packet.goes(DATA - sender - receivers, receivers)
+                && matches!(packet.message, Message::Progress(..))
+    });
+    let pay = |world: &mut World| {
+        let transfer = world.clients.workload.probe_transfer_between(P1, P0);
+        world.call(sender.id(), Caller::Operator, Call::Transfer(transfer));
+        world.wait(60..=70);
+    };
+    (0..3).for_each(|_| pay(world));
+    world.corrupt_sent_verdicts(sender.id());
+    (0..5).for_each(|_| pay(world));
 }
 
 /// Site A's disks would be the same if site B had stored the entry and answered `settled`. Only site B

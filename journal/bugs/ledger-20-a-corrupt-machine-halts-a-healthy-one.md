@@ -1,0 +1,26 @@
+# ledger-20: A machine with corrupt memory halts a healthy one
+
+**Status:** Open.
+
+## How it showed
+It was known from the design, and has now been shown in the simulator. b3's replica of partition 1 fell behind, so its replica of partition 0 took that partition's verdicts from b2. b2 reversed one.
+b3 missed a credit, and halted when the epoch's receipt committed. b2 went on running.
+
+## Cause
+A replica takes each message from one replica of the sending partition, and executes it at once. If the message was wrong before it got its checksum, the healthy machine's state is wrong too, and cannot be undone in memory.
+Halting is then the safe thing to do. Until it halts, the node can give wrong answers, as in [ledger-7](ledger-7-flipped-bit-is-answered.md).
+
+## Fix
+None was built. We considered two.
+
+- A replica could wait for the same message from two machines. Every pass that crosses machines would then wait for the slower of two, and a partition with one working replica nearby would depend on the other site.
+- A halted node could start again by itself. But it cannot tell whether its own memory was at fault, so a faulty machine would return, and give wrong answers again.
+
+## Tests
+`corrupt_machine_halts_no_healthy_one` is expected to fail. It ended in "b3 halts" in 6 of 6 runs. `follower_that_takes_a_corrupt_verdict_halts` shows that starting such a node cures it.
+
+## Cost
+None.
+
+## Review
+None yet.
