@@ -1,19 +1,27 @@
 # operations-22: A note from before a restart does not follow a correction of the clock
 
-**Status:** Open. The time to resend from is too late if all the clocks were ahead, and are corrected after a survivor has restarted.
+**Status:** Fixed.
 
 ## How it showed
 In a review of operations-4, all the clocks were 20 seconds ahead while site A settled a transfer alone. Site A was lost, site B restarted, and its clocks were then corrected while its nodes ran.
 A recovery 20 seconds later named a time after that transfer.
 
 ## Cause
-`UpToDateTimer` moves back only the last note that its own process has made. A node that cannot catch up after a restart makes none, so the stored one stays. By reading, the note in a fallback is never moved either.
+`UpToDateTimer` moved back only the last note that its own process had made. A node that cannot catch up after a restart makes none, so the stored one stayed. The note in a fallback was never moved either.
 
 ## Fix
-None was tried, for lack of time. Unlike the rest of operations-4, this can be fixed, because the node sees its clock go back. It would have to read its stored notes at a start, and move them by each such step.
+From the start of its process, a node compares its wall clock with its monotonic one. Whenever the wall clock falls back by 200 ms or more, the store moves the `up-to-date` note and each fallback's
+note back by as much, rounded up to a second. That replaces the correction of the last note in memory. A step is never dropped, and is stored after any note that rests on an earlier reading.
+
+A step forward that is later undone also moves the notes. A suspended machine looks the same as such a step, and would otherwise hide a correction.
 
 ## Tests
-`recovery_states_a_true_time_although_all_clocks_were_ahead_until_after_a_restart` is expected to fail. It was not run on real processes.
+- `recovery_states_a_true_time_although_all_clocks_were_ahead_until_after_a_restart` failed with "told to resend only from", and is unchanged.
+- `the_notes_of_an_earlier_process_follow_a_clock_that_is_set_back` checks the real store, with a fallback, and that a damaged fallback gets no new checksum.
+- `each_step_back_is_reported_once_and_small_ones_add_up` checks the arithmetic.
 
 ## Cost
-None.
+No format changes. Each step rewrites the fallbacks' logs, and a checkpoint that may need a fallback waits for that. A note that was true moves back too, so the members may resend more than they need to.
+
+A node that dies before it has stored the step is like one that was stopped during the correction, which remains of [operations-4](operations-4-one-fast-clock-falsifies-the-time-to-resend-from.md).
+So is a clock that is corrected gradually, because Linux then slows the monotonic clock too.

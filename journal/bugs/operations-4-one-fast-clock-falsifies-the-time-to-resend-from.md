@@ -1,6 +1,6 @@
 # operations-4: One fast clock made the time from which members must resend false
 
-**Status:** Partly fixed. The time is still too late if all the data nodes' clocks were ahead and nothing shows that any more, where no fix is possible, and in the case of operations-22.
+**Status:** Partly fixed. The time is still too late if all the data nodes' clocks were ahead and nothing shows that any more, where no fix is possible.
 
 ## How it showed
 With b3's clock 30 minutes ahead, a recovery named a time 30 minutes after a transfer that it lost. A fast clock on the admin host did the same to a backup.
@@ -47,4 +47,4 @@ start 20 seconds later. If the recovery comes at least that long after the loss,
 
 ## Second review
 A later review found by reading that the witness has no say in these times, and that each new rule only makes them earlier. It showed in the simulator that a note from before a restart is not moved back:
-see [operations-22](operations-22-a-stored-note-misses-a-clocks-correction.md). The argument above does not cover that case.
+see [operations-22](operations-22-a-stored-note-misses-a-clocks-correction.md). The argument above does not cover that case, which has since been fixed.

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use node::disk::Done;
 use node::{CallId, Input, Node, Time};
-use recovery::UpToDateTimer;
+use recovery::{ClockWatch, UpToDateTimer};
 use replication::{Maintenance, NodeId, Topology};
 use uuid::Uuid;
 
@@ -53,6 +53,7 @@ pub struct Process {
     /// for another at once. This detects a busy loop.
     pub idle_iterations: u32,
     pub up_to_date: UpToDateTimer,
+    pub clock_watch: ClockWatch,
 }
 
 impl Machine {
@@ -112,7 +113,7 @@ impl Machine {
 }
 
 impl Process {
-    pub fn new(node: Node, first_iteration: Time) -> Self {
+    pub fn new(node: Node, first_iteration: Time, clock_watch: ClockWatch) -> Self {
         Self {
             node,
             inbox: Vec::new(),
@@ -123,6 +124,7 @@ impl Process {
             calls: BTreeMap::new(),
             idle_iterations: 0,
             up_to_date: UpToDateTimer::default(),
+            clock_watch,
         }
     }
 }

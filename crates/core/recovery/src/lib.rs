@@ -36,4 +36,4 @@ pub use plan::{Plan, Refusal, Roster};
 pub use procedure::{Machines, Outcome, Stop, recover};
 pub use risk::{Reason, Risk};
 pub use survivor::{Folder, Folders, Step, StepRefused};
-pub use up_to_date::UpToDateTimer;
+pub use up_to_date::{ClockWatch, UpToDateTimer};

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use crate::archive::Archive;
 use crate::checkpoint::{self, Stack};
 use crate::data_dir::DataDir;
-use crate::error::damage;
+use crate::error::{damage, is_damage};
 use crate::files::{create_dir, sync_dir};
 use crate::frame::{FrameReader, FrameWriter};
 use crate::offline::read_note;
@@ -51,6 +51,9 @@ struct Header {
     state: Vec<u8>,
     entries: usize,
 }
+
+/// An entry's index, its term, whether it changes the membership, its context and its data.
+type EntryItem = (u64, u64, bool, Vec<u8>, Vec<u8>);
 
 /// A running store's part in keeping fallbacks.
 #[derive(Default)]
@@ -94,18 +97,59 @@ pub fn keep(
     create_dir(&dir)?;
     link(&data_dir.checkpoints(), &dir, partition, old)?;
     let header = Header { checkpoint_index, up_to_date, state, entries: entries.len() };
-    let draft = dir.join(LOG).with_extension("draft");
-    let mut frames = FrameWriter::new(File::create(&draft)?)?;
-    write_item(&mut frames, &header)?;
-    for Entry { index, term, entry_type, context, data, .. } in &entries {
-        let is_conf_change = *entry_type != Default::default();
-        write_item(&mut frames, &(index, term, is_conf_change, &context[..], &data[..]))?;
-    }
-    frames.finish()?.sync_all()?;
-    fs_err::rename(draft, dir.join(LOG))?;
-    sync_dir(&dir)?;
+    write_log(&dir, &header, |frames| {
+        for Entry { index, term, entry_type, context, data, .. } in &entries {
+            let is_conf_change = *entry_type != Default::default();
+            write_item(frames, &(index, term, is_conf_change, &context[..], &data[..]))?;
+        }
+        Ok(())
+    })?;
     tracing::info!(partition = partition.0, "keeping a fallback until this site has caught up");
     Ok(())
+}
+
+/// Makes or replaces the file `log`, atomically and durably.
+fn write_log(
+    dir: &Path,
+    header: &Header,
+    write_entries: impl FnOnce(&mut FrameWriter<File>) -> io::Result<()>,
+) -> io::Result<()> {
+    let draft = dir.join(LOG).with_extension("draft");
+    let mut frames = FrameWriter::new(File::create(&draft)?)?;
+    write_item(&mut frames, header)?;
+    write_entries(&mut frames)?;
+    frames.finish()?.sync_all()?;
+    fs_err::rename(draft, dir.join(LOG))?;
+    sync_dir(dir)
+}
+
+/// Moves the time in each fallback's note back. One that fails does not keep the others from moving.
+pub fn set_notes_back(storage: &Storage, seconds: u64) -> io::Result<()> {
+    let (_changing, mut result) = (storage.fallbacks.changing.lock(), Ok(()));
+    for (_, outage) in outages(&storage.data_dir)? {
+        for entry in fs_err::read_dir(outage)? {
+            match set_note_back(&entry?.path(), seconds) {
+                // A recovery passes over a fallback that is unfinished or damaged.
+                Err(error) if is_damage(&error) => {}
+                moved => result = result.and(moved),
+            }
+        }
+    }
+    result
+}
+
+/// The entries are checked as they are copied, so that damage does not get a new checksum.
+fn set_note_back(dir: &Path, seconds: u64) -> io::Result<()> {
+    let mut old = FrameReader::new(BufReader::new(File::open(dir.join(LOG))?))?;
+    let mut header: Header = read_item(&mut old)?;
+    let Some(note) = &mut header.up_to_date else { return Ok(()) };
+    note.set_back(seconds);
+    write_log(dir, &header, |frames| {
+        for _ in 0..header.entries {
+            write_item(frames, &read_item::<EntryItem>(&mut old)?)?;
+        }
+        old.finish()
+    })
 }
 
 /// Deletes the fallbacks of the outages that have ended.
@@ -137,8 +181,7 @@ pub fn read(data_dir: &DataDir, partition: PartitionId) -> io::Result<Option<Fal
     let mut frames = FrameReader::new(BufReader::new(File::open(dir.join(LOG))?))?;
     let Header { checkpoint_index, up_to_date, state, entries } = read_item(&mut frames)?;
     let read_entry = |_| {
-        let (index, term, is_conf_change, context, data): (_, _, bool, Vec<u8>, Vec<u8>) =
-            read_item(&mut frames)?;
+        let (index, term, is_conf_change, context, data): EntryItem = read_item(&mut frames)?;
         let entry_type =
             if is_conf_change { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
         let (context, data) = (context.into(), data.into());

@@ -60,6 +60,7 @@ pub struct PartitionFiles {
 }
 
 /// An older checkpoint and the log after it. See [`Fallbacks`].
+#[derive(Clone)]
 pub struct Fallback {
     pub outage: u64,
     pub checkpoint: Option<Rc<CheckpointFile>>,
@@ -122,6 +123,13 @@ impl Contents {
         }
         self.files(partition).checkpoint = Some(file);
         true
+    }
+
+    /// Moves the time in the note back, and in those of the fallbacks.
+    pub fn set_notes_back(&mut self, seconds: u64) {
+        let fallbacks = self.partitions.values_mut().filter_map(|it| it.fallback.as_mut());
+        let notes = fallbacks.map(|it| &mut Rc::make_mut(it).up_to_date);
+        notes.chain([&mut self.metadata.up_to_date]).flatten().for_each(|it| it.set_back(seconds));
     }
 
     /// Replaces a partition's checkpoint and log with its fallback, or with nothing if it has none.

@@ -46,10 +46,14 @@ impl World<'_> {
     /// Updates the node's stored record of when it was last up to date. Call it before each
     /// iteration.
     pub fn note_if_up_to_date(&mut self, node: NodeId) {
-        let Machine { process, clock, disk, .. } = &mut self.machines[nodes::index(node)];
+        let Machine { process, clock, wall_clock, disk, .. } =
+            &mut self.machines[nodes::index(node)];
         let (process, reading) = (process.as_mut().expect("it is running"), clock.read(self.now));
         if let Some(note) = process.up_to_date.poll(reading, &process.node) {
             disk.contents.metadata.up_to_date = Some(note);
+        }
+        if let seconds @ 1.. = process.clock_watch.poll(wall_clock.read(self.now), reading) {
+            disk.contents.set_notes_back(seconds);
         }
     }
 

@@ -43,7 +43,6 @@ known_issues![
     recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
     recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down => "has paid a declined transfer",
     recovery_states_a_true_time_although_all_clocks_were_ahead_until_the_survivors_stopped => "told to resend only from",
-    recovery_states_a_true_time_although_all_clocks_were_ahead_until_after_a_restart => "told to resend only from",
     site_has_very_slow_disks_while_the_other_is_not_fast => "reads were not answered",
     last_copies_and_the_witness_all_lose_the_ends_of_their_logs => "without the committed entry",
     only_copy_of_an_entry_comes_before_a_damaged_one => "partitions settle transfers",
@@ -146,18 +145,6 @@ fn recovery_states_a_true_time_although_all_clocks_were_ahead_until_the_survivor
 ) {
     let settled_by = lose_site_a_while_all_clocks_are_ahead(world, 20_000);
     world.kill(B);
-    set_clocks(world, 0);
-    world.wait(20_000..=20_100);
-    expect_a_time_before(world, settled_by);
-}
-
-/// The survivors see their clocks go back, but each corrects only a note that its present process has made.
-fn recovery_states_a_true_time_although_all_clocks_were_ahead_until_after_a_restart(
-    world: &mut World,
-) {
-    let settled_by = lose_site_a_while_all_clocks_are_ahead(world, 20_000);
-    world.restart(B);
-    world.wait(2100..=2200);
     set_clocks(world, 0);
     world.wait(20_000..=20_100);
     expect_a_time_before(world, settled_by);

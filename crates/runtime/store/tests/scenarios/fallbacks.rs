@@ -4,6 +4,7 @@
 use meridian_store::offline::{self, Claim};
 use node::disk::{Job, LookupResult};
 use replication::disk::{Fallbacks, GroupWrite};
+use replication::offline::UpToDate;
 
 use crate::books::Books;
 use crate::machine::{Machine, PARTITION, entries, files_in, flip, len_of, wait_until};
@@ -77,6 +78,31 @@ fn a_fallback_outlasts_checkpoints_and_restarts_until_its_outage_has_ended() {
 
     keep(&machine, 8, false);
     wait_until("the later one is deleted", || !machine.path("fallback/7").exists());
+}
+
+#[test]
+fn the_notes_of_an_earlier_process_follow_a_clock_that_is_set_back() {
+    let (mut machine, mut books) = falling_behind();
+    let note = |at| UpToDate { at, stored: Default::default(), grant: Default::default() };
+    machine.store().note_up_to_date(&note(100)).unwrap();
+    machine.settle(&mut books, 1);
+    machine.checkpoint(&books, 30);
+    machine.store().note_up_to_date(&note(200)).unwrap();
+    machine.crash();
+    machine.start();
+    let dir = machine.path("");
+    let before = offline::read_fallbacks(&dir).unwrap().pop().unwrap();
+
+    machine.store().set_notes_back(20).unwrap();
+    let after = offline::read_fallbacks(&dir).unwrap().pop().unwrap();
+    assert_eq!(offline::read(&dir).unwrap().up_to_date, Some(note(180)));
+    assert_eq!(after.up_to_date, Some(note(80)));
+    assert!(after.log.entries == before.log.entries && after.log.state == before.log.state);
+
+    let log = machine.path("fallback/5/0/log");
+    flip(&log, len_of(&log) - 20);
+    machine.store().set_notes_back(20).unwrap();
+    assert_eq!(fallback_of(&machine), None, "the damage has got a new checksum");
 }
 
 #[test]
