@@ -29,6 +29,12 @@ pub enum Error {
          Otherwise delete it, or name this machine as lost"
     )]
     Link(PathBuf),
+    #[error(
+        "a recovery changes the data directory {dir} as its owner, user {user}, who was refused ({cause}); \
+         give that file to the owner with `chown -h`, or let the owner through the directories above it. If \
+         a link leads out of the directory, find out who made it"
+    )]
+    NotTheOwners { dir: PathBuf, user: u32, cause: io::Error },
     #[error("{0} already holds a node's data; a new cluster needs an empty directory")]
     Occupied(PathBuf),
     #[error(

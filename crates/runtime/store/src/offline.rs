@@ -23,9 +23,10 @@ use crate::data_dir::DataDir;
 use crate::error::{damage, is_damage};
 use crate::fallback;
 pub use crate::fallback::Fallback;
-use crate::files::{Reaper, checked, give_to_owner_of, replace, sync_dir, with_checksum};
+use crate::files::{Reaper, checked, replace, sync_dir, with_checksum};
 use crate::frame::{FrameReader, FrameWriter, read_value, write_value};
 use crate::log::{LOG_FILE_LEN, Log, WITNESS_LOG_FILE_LEN};
+use crate::owner::Owner;
 use crate::{Error, Identity};
 
 /// A running node may replace a checkpoint and compact its log between our reading of the one and
@@ -153,58 +154,63 @@ fn reading_error(data_dir: &DataDir, cause: io::Error) -> Error {
 }
 
 /// The right to change a directory. No node can start on it while this lives.
-pub struct Claim(DataDir);
+///
+/// Invariant: every change goes through [`Self::as_owner`].
+pub struct Claim {
+    data_dir: DataDir,
+    owner: Option<Owner>,
+}
 
 impl Claim {
     /// Fails if a node is using the directory. A missing directory is created.
     pub fn new(dir: &Path) -> Result<Self, Error> {
-        DataDir::claim_for_recovery(dir).map(Self)
+        let data_dir = DataDir::claim_for_recovery(dir)?;
+        let owner = Owner::to_become_for(dir).map_err(|cause| Error::disk(dir, cause))?;
+        Ok(Self { data_dir, owner })
     }
 
     pub fn read(&self) -> Result<Contents, Error> {
-        read_folder(&self.0)
+        read_folder(&self.data_dir)
     }
 
     /// Ensures that the log that is read next is on the disk, even if an earlier run saw its fsync fail.
     pub fn make_log_durable(&self) -> Result<(), Error> {
-        Log::make_durable(&self.0.log()).map_err(|cause| self.error(cause))
+        self.change(|data_dir| Log::make_durable(&data_dir.log()))
     }
 
     /// From now on no node starts on this directory, until [`Self::unseal_as`].
     pub fn seal(&self, identity: &Identity) -> Result<(), Error> {
-        self.0.set_identity(identity, true).map_err(|cause| self.error(cause))
+        self.change(|data_dir| data_dir.set_identity(identity, true))
     }
 
     /// Deletes a damaged plan that the recovery has found it can do without.
     pub fn remove_plan(&self) -> Result<(), Error> {
-        let removed = fs_err::remove_file(self.0.recovery()).and_then(|()| sync_dir(&self.0.dir));
-        removed.map_err(|cause| self.error(cause))
+        self.change(|it| fs_err::remove_file(it.recovery()).and_then(|()| sync_dir(&it.dir)))
     }
 
     pub fn store_plan(&self, plan: &[u8]) -> Result<(), Error> {
-        replace(&self.0.recovery(), &with_checksum(plan)).map_err(|cause| self.error(cause))
+        self.change(|data_dir| replace(&data_dir.recovery(), &with_checksum(plan)))
     }
 
     pub fn write_log(&self, write: LogWrite, is_witness: bool) -> Result<(), Error> {
         let (failed, failure) = std::sync::mpsc::channel();
-        let control = Control::new(self.0.dir.clone(), drop, move |error| drop(failed.send(error)));
+        let dir = self.data_dir.dir.clone();
+        let control = Control::new(dir, drop, move |error| drop(failed.send(error)));
         let file_len = if is_witness { WITNESS_LOG_FILE_LEN } else { LOG_FILE_LEN };
-        let write = || {
-            let log = Log::open(&self.0.log(), file_len, control, Reaper::start()?)?;
+        self.change(|data_dir| {
+            let log = Log::open(&data_dir.log(), file_len, control, Reaper::start()?)?;
             if log.was_truncated || log.is_unwritten() {
-                self.0.remove_up_to_date()?;
+                data_dir.remove_up_to_date()?;
             }
             log.write(write, &mut LogBatch::default())
-        };
-        on_its_own_thread(write).map_err(|cause| self.error(cause))?;
+        })?;
         failure.try_recv().map_or(Ok(()), Err)
     }
 
     /// Deletes a partition's checkpoint, if it has one. Its log must have been cleared first, since a
     /// log without its checkpoint counts as damage.
     pub fn remove_checkpoint(&self, partition: PartitionId) -> Result<(), Error> {
-        checkpoint::remove_files(&self.0.checkpoints(), partition, 0)
-            .map_err(|cause| self.error(cause))
+        self.change(|data_dir| checkpoint::remove_files(&data_dir.checkpoints(), partition, 0))
     }
 
     /// Replaces a partition's checkpoint and log with its fallback, or with nothing if that has been
@@ -212,30 +218,45 @@ impl Claim {
     pub fn revert(&self, partition: PartitionId) -> Result<(), Error> {
         let write =
             |group| self.write_log(LogWrite { node_state: None, groups: vec![group] }, false);
-        let fallback = fallback::read(&self.0, partition).map_err(|cause| self.error(cause))?;
+        let fallback = self.change(|data_dir| fallback::read(data_dir, partition))?;
         write(clearing(GroupId(partition.0)))?;
         self.remove_checkpoint(partition)?;
-        fallback::link_back(&self.0, partition).map_err(|cause| self.error(cause))?;
+        self.change(|data_dir| fallback::link_back(data_dir, partition))?;
         fallback.map_or(Ok(()), |fallback| write(fallback.log.into_write()))
     }
 
     pub fn remove_fallback(&self, partition: PartitionId) -> Result<(), Error> {
-        fallback::remove(&self.0, partition).map_err(|cause| self.error(cause))
+        self.change(|data_dir| fallback::remove(data_dir, partition))
     }
 
     /// Gives the directory to another ledger and removes the seal, in one atomic step.
     pub fn unseal_as(&self, identity: &Identity) -> Result<(), Error> {
-        let unseal = || {
-            let (dir, log) = (&self.0.dir, self.0.log());
-            give_to_owner_of(dir, &log)?;
-            fs_err::read_dir(&log)?.try_for_each(|entry| give_to_owner_of(dir, &entry?.path()))?;
-            self.0.set_identity(identity, false)
-        };
-        unseal().map_err(|cause| self.error(cause))
+        self.change(|data_dir| data_dir.set_identity(identity, false))
     }
 
-    fn error(&self, cause: io::Error) -> Error {
-        Error::disk(&self.0.dir, cause)
+    /// Does the work on a thread of its own, with no more rights than the directory's owner has. So no
+    /// link leads it to another user's file, and the node can use the files that it makes.
+    pub fn as_owner<T: Send>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send,
+    ) -> Result<T, Error> {
+        let done = on_its_own_thread(|| {
+            self.owner.map(Owner::become_on_this_thread).transpose()?;
+            work()
+        });
+        done.map_err(|cause| match self.owner {
+            Some(Owner { user, .. }) if cause.kind() == io::ErrorKind::PermissionDenied => {
+                Error::NotTheOwners { dir: self.data_dir.dir.clone(), user, cause }
+            }
+            _ => Error::disk(&self.data_dir.dir, cause),
+        })
+    }
+
+    fn change<T: Send>(
+        &self,
+        work: impl FnOnce(&DataDir) -> io::Result<T> + Send,
+    ) -> Result<T, Error> {
+        self.as_owner(|| work(&self.data_dir))
     }
 }
 

@@ -2,6 +2,8 @@
 //! checkpoints.
 
 use std::mem::MaybeUninit;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 
 use meridian_store::offline::Claim;
 use meridian_store::{Error, offline};
@@ -9,7 +11,7 @@ use node::disk::LookupResult;
 use replication::disk::{GroupWrite, LogWrite};
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 
-use crate::machine::{Machine, PARTITION, entries, files_in, flip, len_of};
+use crate::machine::{Machine, PARTITION, entries, files_in, flip, identity, len_of};
 
 #[test]
 fn damage_to_the_body_of_any_file_of_a_checkpoint_is_found() {
@@ -110,19 +112,52 @@ fn a_reading_opens_no_checkpoint_for_writing() {
     assert_eq!(event, Err(rustix::io::Errno::AGAIN));
 }
 
-mod known_issues {
-    use super::*;
+/// The service has been stopped, so this takes a process of its user that runs outside it.
+#[test]
+fn a_recovery_follows_no_link_that_is_made_after_its_check() {
+    let other = tempfile::NamedTempFile::new().unwrap();
+    let mut machine = Machine::founder(&[PARTITION]);
+    machine.crash();
+    let claim = Claim::new(&machine.path("")).unwrap();
+    std::os::unix::fs::symlink(other.path(), machine.path("recovery.draft")).unwrap();
+    let _ = claim.store_plan(b"the plan");
+    assert!(len_of(other.path()) == 0, "the link was followed");
+}
 
-    /// The service has been stopped, so this takes a process of its user that runs outside it.
-    #[test]
-    #[should_panic(expected = "the link was followed")]
-    fn a_recovery_follows_no_link_that_is_made_after_its_check() {
-        let other = tempfile::NamedTempFile::new().unwrap();
-        let mut machine = Machine::founder(&[PARTITION]);
-        machine.crash();
-        let claim = Claim::new(&machine.path("")).unwrap();
-        std::os::unix::fs::symlink(other.path(), machine.path("recovery.draft")).unwrap();
-        let _ = claim.store_plan(b"the plan");
-        assert!(len_of(other.path()) == 0, "the link was followed");
+/// Only root has more rights than the directory's owner, so for any other user there is nothing to test.
+#[test]
+fn a_recovery_changes_a_directory_with_no_more_rights_than_its_owner_has() {
+    const NOBODY: u32 = 65_534;
+    if !rustix::process::geteuid().is_root() {
+        return;
     }
+    let (mut machine, (mut roots, ..)) = (Machine::founder_in_memory(), Machine::with_history(10));
+    machine.crash();
+    roots.crash();
+    let dir = machine.path("");
+    for path in files_in(&dir).into_iter().chain([dir.clone(), dir.join("log")]) {
+        std::os::unix::fs::chown(path, Some(NOBODY), Some(NOBODY)).unwrap();
+    }
+    let claim = Claim::new(&dir).unwrap();
+    let write = || LogWrite { node_state: None, groups: vec![entries(0, 2..30, 1)] };
+    claim.seal(&identity("ours", "a1")).unwrap();
+    claim.store_plan(b"the plan").unwrap();
+    claim.write_log(write(), false).unwrap();
+    claim.unseal_as(&identity("next", "a1")).unwrap();
+    assert!(files_in(&dir).iter().all(|file| file.metadata().unwrap().uid() == NOBODY));
+
+    let state = || {
+        let state = |file: PathBuf| (file.metadata().unwrap().uid(), std::fs::read(&file).unwrap());
+        files_in(&roots.path("")).into_iter().map(state).collect::<Vec<_>>()
+    };
+    let before = state();
+    for name in ["log", "checkpoints"] {
+        let _ = std::fs::remove_dir_all(dir.join(name));
+        std::os::unix::fs::symlink(roots.path(name), dir.join(name)).unwrap();
+    }
+    let refusal = claim.write_log(write(), false);
+    let _ = (claim.remove_checkpoint(PARTITION), claim.unseal_as(&identity("next", "a1")));
+    assert!(state() == before, "root's files have been changed through a link");
+    assert!(refusal.unwrap_err().to_string().contains("chown"));
+    assert!(rustix::process::geteuid().is_root(), "the caller has lost its own rights");
 }
