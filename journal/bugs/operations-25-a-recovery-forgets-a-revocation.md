@@ -25,3 +25,4 @@ No format changes. The witness keeps the old statement until a new one covers it
 ## Review
 By reading, no statement can undo a revocation, an old one brings no topology, a rehearsal has another authority, and a restore revokes the old signers. A unit test showed that the fix
 lets an obsolete site revoke through a false witness: see [operations-31](operations-31-an-obsolete-site-revokes-through-the-witness.md).
+Since its fix, the recovery saves these revocations on the survivors, and a running node takes none from an earlier ledger.

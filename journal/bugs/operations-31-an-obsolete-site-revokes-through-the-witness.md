@@ -1,20 +1,28 @@
 # operations-31: A false witness can bring the recovered ledger a revocation that the obsolete site made afterwards
 
-**Status:** Open. Revoking the lost machines' certificates ends it.
+**Status:** Fixed.
 
 ## How it showed
 By reading the fix of [operations-25](operations-25-a-recovery-forgets-a-revocation.md), and in a unit test. It takes three things: a lost site that runs on without news of the recovery, a false witness, and the key of an operator
 whom that site still accepts. That operator can revoke any certificate or set any rate limit there, and the witness passes it on. It can stop the new ledger, but gives nobody access and changes no balance.
 
 ## Cause
-A node takes the revocations and rate limits from any statement of an earlier ledger, and cannot tell when that was signed.
+A node took the revocations and rate limits from any statement of an earlier ledger, and could not tell when that was signed.
 
 ## Fix
-None. Comparing a revocation's time with the recovery's would drop a true revocation whenever a clock is wrong, and let a stolen key back in. That is worse, and so is undoing the earlier fix.
-A node could take such statements only from its first exchange with the witness after the recovery. It would have to store that the exchange is over, and we did not try it.
+A running node again ignores every statement of another ledger. The recovery passes them on instead: the witness reports its statements with each step, and the command sends them
+to each data node with the conversion. That node checks the signatures, and saves the revocations and rate limits of the ledger that is being replaced before its directory is unsealed.
+Once the last survivor is converted, there is no way in.
+
+We rejected two other fixes. Comparing a revocation's time with the recovery's would drop a true revocation whenever a clock is wrong. Taking such statements only in a node's first exchange
+with the witness would let a false witness put that exchange off, and every emptied node would have a first exchange again.
 
 ## Tests
-`a_false_witness_brings_no_revocation_that_an_obsolete_site_made_after_the_recovery` is expected to fail. It first checks that the statement is ignored once its signer is revoked.
+`a_false_witness_brings_no_revocation_that_an_obsolete_site_made_after_the_recovery` failed with "the obsolete site has revoked", and is unchanged.
+
+`a_revocation_that_only_the_witness_has_outlasts_a_recovery` demanded that a running node take the old statement, which is this bug. It now demands the revocation of the conversion, and also that
+a revoked signer and an older ledger are ignored. `a_revocation_that_only_the_witness_has_is_saved_by_each_survivor_before_it_starts` runs an interrupted recovery on real processes, and fails if the conversion saves nothing.
 
 ## Cost
-None.
+A survivor's report and the command's request each have one more field, so both must be of one release, as before. No stored format changes. A false witness can still bring what the lost site signed before
+the recovery was finished, which cannot be told from a true revocation.

@@ -475,3 +475,34 @@ fn a_site_that_returns_while_the_survivors_are_sealed_can_still_be_kept() {
     assert_eq!(report["may_lose_transfers"], false, "{report}");
     assert_eq!(machines.pay(0)["replayed"], true);
 }
+
+/// The witness is converted in the first run, so the second takes its statements from a reading alone.
+#[test]
+fn a_revocation_that_only_the_witness_has_is_saved_by_each_survivor_before_it_starts() {
+    let machines = Installation::serving();
+    machines.succeed("certs issue --member 7");
+    let certificate = machines.path("prod", "members/7.pem");
+    let serial = config::Certificate::load(&certificate).unwrap().serial;
+    let has_saved = |machine| {
+        let policy = config::PolicyFile::open(&machines.path(machine, "var/lib/meridian"));
+        policy.unwrap().current().is_revoked(serial)
+    };
+    machines.systemctl("stop", &SITE_B);
+    until(|| machines.run("status").1["grant"] == "a");
+    assert_eq!(machines.pay(0)["outcome"], "settled");
+    machines.succeed("certs revoke --member 7");
+    let statements = machines.path("witness", "var/lib/meridian/statements");
+    until(|| fs::read_to_string(&statements).unwrap().contains(&serial.to_string()));
+    machines.systemctl("stop", &SITE_A);
+    assert!(!SITE_B.into_iter().any(has_saved));
+
+    fs::write(machines.path("b2", "fail-before-Convert"), "").unwrap();
+    assert_eq!(machines.run(RECOVER).0, Some(2));
+    assert_eq!(SITE_B.map(has_saved), [true, false, true]);
+    for machine in SURVIVORS {
+        fs::write(machines.path(machine, "fail-before-Start"), "").unwrap();
+    }
+    assert_eq!(machines.run(RECOVER).0, Some(2));
+    assert!(has_saved("b2"), "the stolen certificate works again");
+    machines.succeed(RECOVER);
+}

@@ -3,6 +3,8 @@
 //! A data node signs both in a *statement* whenever it tells them to the witness. The witness keeps
 //! the statements and passes them on, and a data node believes nothing else that it says of either.
 //! Replaying an old statement changes nothing, because policies only merge and topologies only rise.
+//! A running node ignores another ledger's statements, because a site that a recovery has given up may
+//! run on and sign more. The recovery itself passes on those that the witness has: see [`inherit`].
 //!
 //! Invariant: the witness stores a statement before it acts on it. After a crash it could otherwise
 //! have a topology that it cannot prove, and a site that lacks that topology would ignore it.
@@ -10,11 +12,13 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use config::{Cluster, Identity, Notary, Policy, Signed, Site};
+use config::{Certificate, Cluster, Identity, Notary, Policy, PolicyFile, Signed, Site};
 use replication::{NODES_MAX, Topology};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use uuid::Uuid;
+
+const FILE: &str = "statements";
 
 #[derive(Deserialize, Serialize)]
 pub(crate) struct Statement {
@@ -25,6 +29,19 @@ pub(crate) struct Statement {
 }
 
 impl Statement {
+    fn of(
+        (signer, text): (Certificate, &str),
+        ledger: Uuid,
+        witness: &str,
+        policy: &Policy,
+    ) -> Option<Self> {
+        let is_data_node = matches!(&signer.identity, Identity::Node(it) if it != witness);
+        if !is_data_node || policy.is_revoked(signer.serial) {
+            return None;
+        }
+        serde_json::from_str(text).ok().filter(|it: &Self| it.ledger == ledger)
+    }
+
     fn covers(&self, other: &Self) -> bool {
         let version = |it: &Self| it.topology.as_ref().map(|topology| topology.version());
         version(self) >= version(other) && self.policy.covers(&other.policy)
@@ -43,12 +60,11 @@ pub(crate) struct Statements {
 
 impl Statements {
     pub fn open(cluster: &Cluster, me: &config::Node, data: &Path) -> Result<Self, config::Error> {
-        let witness = cluster.nodes.iter().find(|node| node.site == Site::Witness);
-        let file = data.join("statements");
+        let file = data.join(FILE);
         Ok(Self {
             notary: Notary::new(cluster, me)?,
             ledger: cluster.id,
-            witness: witness.expect("a cluster file has a witness").name.clone(),
+            witness: witness_of(cluster).to_owned(),
             carried: watch::Sender::new(Signed::load_all(&file)?.into()),
             file,
         })
@@ -61,22 +77,8 @@ impl Statements {
 
     /// Returns the statement, if a data node of this ledger has signed it with a certificate that
     /// `policy` does not revoke.
-    ///
-    /// Of an earlier ledger's statement it returns the revocations and the rate limits. After a disaster
-    /// recovery the witness may be the only survivor that has them.
     pub fn verify(&self, signed: &Signed, policy: &Policy) -> Option<Statement> {
-        let (signer, text) = self.notary.verify(signed)?;
-        let is_data_node = matches!(&signer.identity, Identity::Node(it) if *it != self.witness);
-        if !is_data_node || policy.is_revoked(signer.serial) {
-            return None;
-        }
-        let statement: Statement = serde_json::from_str(text).ok()?;
-        if statement.ledger >= self.ledger {
-            return (statement.ledger == self.ledger).then_some(statement);
-        }
-        let Policy { revoked, limits, .. } = Arc::unwrap_or_clone(statement.policy);
-        let policy = Policy { revoked, limits, ..Policy::default() }.into();
-        Some(Statement { ledger: statement.ledger, policy, topology: None })
+        Statement::of(self.notary.verify(signed)?, self.ledger, &self.witness, policy)
     }
 
     pub fn verify_all(&self, signed: &[Signed], policy: &Policy) -> Vec<Statement> {
@@ -108,6 +110,39 @@ impl Statements {
             true
         });
     }
+}
+
+fn witness_of(cluster: &Cluster) -> &str {
+    let witness = cluster.nodes.iter().find(|node| node.site == Site::Witness);
+    &witness.expect("a cluster file has a witness").name
+}
+
+/// The statements in the witness's data directory, encoded for [`inherit`].
+pub(crate) fn stored(data: &Path) -> Result<String, config::Error> {
+    Ok(serde_json::to_string(&Signed::load_all(&data.join(FILE))?).expect("it is plain data"))
+}
+
+/// Saves the revocations and rate limits of `old_ledger`'s statements in the policy of a data node that
+/// a recovery converts. The witness may be the only survivor that has them.
+///
+/// What a false witness has made up is passed over, so that it cannot stop the recovery.
+pub(crate) fn inherit(
+    cluster: &Cluster,
+    old_ledger: Uuid,
+    stored: &str,
+    data: &Path,
+) -> Result<(), config::Error> {
+    let (file, stored): (_, Vec<Signed>) =
+        (PolicyFile::open(data)?, serde_json::from_str(stored).unwrap_or_default());
+    let ours = file.current();
+    for signed in stored.iter().take(NODES_MAX) {
+        let read = |it| Statement::of(it, old_ledger, witness_of(cluster), &ours);
+        if let Some(statement) = signed.verify(cluster)?.and_then(read) {
+            let Policy { revoked, limits, .. } = Arc::unwrap_or_clone(statement.policy);
+            file.enforce(|ours| ours.merge(Policy { revoked, limits, ..Policy::default() }));
+        }
+    }
+    file.save().map(drop)
 }
 
 #[cfg(test)]
@@ -150,40 +185,49 @@ mod tests {
         let signed = start(&old, "a1").sign(policy.clone().into(), Some(topology.clone()));
         start(&old, "witness").carry(&signed, &policy);
 
-        let (witness, b1) = (start(&new, "witness"), start(&new, "b1"));
-        let own = b1.sign(none.clone().into(), Some(topology));
-        witness.carry(&own, &policy);
-        let told = b1.verify_all(&witness.carried(), &none);
-        let told = told.iter().find(|it| it.policy.is_revoked(stolen));
-        let told = told.expect("the stolen certificate works again");
-        assert!(told.topology.is_none() && told.policy.evicted.is_none());
+        let stored = stored(&dir.path().join("witness")).unwrap();
+        let inherited = |name, from: Uuid| {
+            inherit(&new, from, &stored, &dir.path().join(name)).unwrap();
+            PolicyFile::open(&dir.path().join(name)).unwrap().current()
+        };
+        let told = inherited("b1", old.id);
+        assert!(told.is_revoked(stolen), "the stolen certificate works again");
+        assert!(told.evicted.is_none());
+        let own = start(&new, "b1").sign(none.clone().into(), Some(topology));
         assert!(start(&old, "a1").verify(&own, &none).is_none());
+
+        assert_eq!(*inherited("b2", new.id), none, "a second recovery believes the obsolete site");
+        let revoke = vec![Certificate::load(&old.node("a1").unwrap().cert).unwrap().serial];
+        let (amendment, stamp) = (
+            Amendment { revoke, ..Amendment::default() },
+            Stamp { at_ms: 0, by: Default::default() },
+        );
+        PolicyFile::open(&dir.path().join("b3"))
+            .unwrap()
+            .change(|it| it.amend(amendment, stamp))
+            .unwrap();
+        assert!(!inherited("b3", old.id).is_revoked(stolen), "a revoked signer is believed");
     }
 
-    mod known_issues {
-        use super::*;
-
-        /// Site A runs on after the recovery, and has not heard which operators have been revoked since.
-        /// One of them revokes a certificate there, and a false witness passes that on.
-        #[test]
-        #[should_panic(expected = "the obsolete site has revoked")]
-        fn a_false_witness_brings_no_revocation_that_an_obsolete_site_made_after_the_recovery() {
-            let dir = tempfile::tempdir().unwrap();
-            let [old, new] = two_ledgers(dir.path());
-            let serial_of =
-                |name| config::Certificate::load(&new.node(name).unwrap().cert).unwrap().serial;
-            let revoking = |name| {
-                let at_ms = telemetry::unix_time().as_millis() as u64 + 3_600_000;
-                let stamp = Stamp { at_ms, by: Default::default() };
-                Policy { revoked: [(serial_of(name), stamp)].into(), ..Policy::default() }
-            };
-            let signed = start(&old, "a1").sign(revoking("b2").into(), None);
-            let takes_it = |own: Policy| {
-                let told = start(&new, "b1").verify(&signed, &own);
-                told.is_some_and(|it| it.policy.is_revoked(serial_of("b2")))
-            };
-            assert!(!takes_it(revoking("a1")), "revoking the lost machines is no way out");
-            assert!(!takes_it(Policy::default()), "the obsolete site has revoked b2's certificate");
-        }
+    /// Site A runs on after the recovery, and has not heard which operators have been revoked since.
+    /// One of them revokes a certificate there, and a false witness passes that on.
+    #[test]
+    fn a_false_witness_brings_no_revocation_that_an_obsolete_site_made_after_the_recovery() {
+        let dir = tempfile::tempdir().unwrap();
+        let [old, new] = two_ledgers(dir.path());
+        let serial_of =
+            |name| config::Certificate::load(&new.node(name).unwrap().cert).unwrap().serial;
+        let revoking = |name| {
+            let at_ms = telemetry::unix_time().as_millis() as u64 + 3_600_000;
+            let stamp = Stamp { at_ms, by: Default::default() };
+            Policy { revoked: [(serial_of(name), stamp)].into(), ..Policy::default() }
+        };
+        let signed = start(&old, "a1").sign(revoking("b2").into(), None);
+        let takes_it = |own: Policy| {
+            let told = start(&new, "b1").verify(&signed, &own);
+            told.is_some_and(|it| it.policy.is_revoked(serial_of("b2")))
+        };
+        assert!(!takes_it(revoking("a1")), "revoking the lost machines is no way out");
+        assert!(!takes_it(Policy::default()), "the obsolete site has revoked b2's certificate");
     }
 }

@@ -14,6 +14,7 @@ use store::offline::{Claim, Contents};
 use uuid::Uuid;
 
 use crate::setup::{self, ClusterIdentity};
+use crate::statements;
 use crate::supersession::Superseded;
 
 /// Whatever runs the node on this machine, such as systemd.
@@ -32,6 +33,8 @@ pub struct Survivor<'a> {
     pub name: &'a str,
     pub data: &'a Path,
     pub service: &'a dyn Service,
+    /// The witness's [`Folder::statements`], as it last reported them.
+    pub statements: &'a str,
 }
 
 impl Survivor<'_> {
@@ -45,6 +48,9 @@ impl Survivor<'_> {
             for fallback in store::offline::read_fallbacks(self.data)? {
                 folder.add_fallback(fallback.log, fallback.checkpoint, fallback.up_to_date);
             }
+        }
+        if self.is_witness()? {
+            folder.statements = statements::stored(self.data)?;
         }
         Ok(Folder { clock: wall_clock(), ..folder })
     }
@@ -94,6 +100,12 @@ impl Survivor<'_> {
             }
             Step::Convert(plan) => {
                 claim.store_plan(&serde_json::to_vec(plan)?)?;
+                if !self.is_witness()? {
+                    let Self { cluster, statements, data, .. } = *self;
+                    claim.as_owner(|| {
+                        Ok(statements::inherit(cluster, plan.old_ledger, statements, data))
+                    })??;
+                }
                 let me =
                     plan.start.topology.find(self.name).context("the plan has no such machine")?;
                 if !folder.has_written(plan) {

@@ -48,18 +48,27 @@ impl Notary {
     /// Returns the signer and the text, if the signature is by an unexpired certificate of this
     /// cluster. The caller must decide whether to trust that signer.
     pub fn verify<'a>(&self, signed: &'a Signed) -> Option<(Certificate, &'a str)> {
-        let certificate = CertificateDer::from(&signed.certificate[..]);
-        self.ca_verifier.verify_client_cert(&certificate, &[], UnixTime::now()).ok()?;
-        let (_, parsed) = x509_parser::parse_x509_certificate(&certificate).ok()?;
-        let key = &parsed.public_key().subject_public_key.data;
-        let message = [CONTEXT, signed.text.as_bytes()].concat();
-        let mut algorithms = provider().signature_verification_algorithms.all.iter();
-        algorithms.find(|it| it.verify_signature(key, &message, &signed.signature).is_ok())?;
-        Some((Certificate::parse(&certificate)?, &signed.text))
+        signed.verify_with(&*self.ca_verifier)
     }
 }
 
 impl Signed {
+    /// Like [`Notary::verify`], for a caller that signs nothing and so needs no valid key of its own.
+    pub fn verify(&self, cluster: &Cluster) -> Result<Option<(Certificate, &str)>, Error> {
+        Ok(self.verify_with(&*cluster.ca_verifier()?))
+    }
+
+    fn verify_with(&self, ca_verifier: &dyn ClientCertVerifier) -> Option<(Certificate, &str)> {
+        let certificate = CertificateDer::from(&self.certificate[..]);
+        ca_verifier.verify_client_cert(&certificate, &[], UnixTime::now()).ok()?;
+        let (_, parsed) = x509_parser::parse_x509_certificate(&certificate).ok()?;
+        let key = &parsed.public_key().subject_public_key.data;
+        let message = [CONTEXT, self.text.as_bytes()].concat();
+        let mut algorithms = provider().signature_verification_algorithms.all.iter();
+        algorithms.find(|it| it.verify_signature(key, &message, &self.signature).is_ok())?;
+        Some((Certificate::parse(&certificate)?, &self.text))
+    }
+
     /// A missing or damaged file counts as empty. It needs no checksum, as each text is signed.
     pub fn load_all(path: &Path) -> Result<Vec<Self>, Error> {
         match fs::read(path) {

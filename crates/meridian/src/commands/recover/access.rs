@@ -10,7 +10,7 @@ use std::process::{Command, Stdio};
 use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
-use config::{Cluster, Node};
+use config::{Cluster, Node, Site};
 use lab::{Lab, Target};
 use recovery::{Folder, Folders, Step};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ use crate::report::{Report, remark};
 pub struct Access {
     transport: Transport,
     is_untouched: bool,
+    /// The witness's [`Folder::statements`], from its latest answer.
+    statements: String,
 }
 
 enum Transport {
@@ -37,6 +39,7 @@ struct Request {
     name: String,
     since: u64,
     authority: String,
+    statements: String,
     step: Step,
 }
 
@@ -49,7 +52,7 @@ impl Access {
                  --shell 'ssh {name} sudo'",
             )?),
         };
-        Ok(Self { transport, is_untouched: true })
+        Ok(Self { transport, is_untouched: true, statements: String::new() })
     }
 
     /// Returns true if the machines have only been inspected, so that nothing has changed.
@@ -65,23 +68,29 @@ impl Access {
             remark(format_args!("{} {}", describe(step), names.join(", ")));
         }
         let transport = &self.transport;
+        let statements = if let Step::Convert(_) = step { &self.statements[..] } else { "" };
         let perform = |name: &String| {
             let (node, asked) = (cluster.node(name)?, server::wall_clock());
             let directory = match transport {
-                Transport::Lab(lab) => in_lab(lab, cluster, node, step),
-                Transport::Shell(shell) => through_shell(shell, cluster, node, step),
+                Transport::Lab(lab) => in_lab(lab, cluster, node, step, statements),
+                Transport::Shell(shell) => through_shell(shell, cluster, node, step, statements),
             };
             let mut directory = directory.with_context(|| format!("on {name}"))?;
             directory.allow_for_clock(asked, server::wall_clock());
             Ok((name.clone(), directory))
         };
-        thread::scope(|scope| {
+        let folders: Folders = thread::scope(|scope| {
             let workers: Vec<_> = names.iter().map(|name| scope.spawn(|| perform(name))).collect();
             workers
                 .into_iter()
                 .map(|worker| worker.join().expect("a step does not panic"))
-                .collect()
-        })
+                .collect::<Result<_>>()
+        })?;
+        let witness = cluster.nodes.iter().find(|node| node.site == Site::Witness);
+        if let Some(folder) = witness.and_then(|witness| folders.get(&witness.name)) {
+            self.statements = folder.statements.clone();
+        }
+        Ok(folders)
     }
 }
 
@@ -95,10 +104,16 @@ fn describe(step: &Step) -> &'static str {
     }
 }
 
-fn in_lab(lab: &Lab, cluster: &Cluster, node: &Node, step: &Step) -> Result<Folder> {
+fn in_lab(
+    lab: &Lab,
+    cluster: &Cluster,
+    node: &Node,
+    step: &Step,
+    statements: &str,
+) -> Result<Folder> {
     let service = &LabProcess(lab, node.name.parse()?);
-    Survivor { cluster, owns_cluster_file: false, name: &node.name, data: &node.data, service }
-        .perform(step)
+    let (name, data) = (&node.name, &node.data);
+    Survivor { cluster, owns_cluster_file: false, name, data, service, statements }.perform(step)
 }
 
 struct LabProcess<'a>(&'a Lab, Target);
@@ -113,13 +128,20 @@ impl Service for LabProcess<'_> {
     }
 }
 
-fn through_shell(shell: &str, cluster: &Cluster, node: &Node, step: &Step) -> Result<Folder> {
+fn through_shell(
+    shell: &str,
+    cluster: &Cluster,
+    node: &Node,
+    step: &Step,
+    statements: &str,
+) -> Result<Folder> {
     let host = node.api.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
     let line = shell.replace("{name}", &node.name).replace("{host}", host)
         + " meridian recover-step --json";
     let (name, release) = (node.name.clone(), service::RELEASE.to_owned());
     let (since, authority) = (node.since, authority(cluster)?);
-    let request = Request { release, name, since, authority, step: step.clone() };
+    let (statements, step) = (statements.to_owned(), step.clone());
+    let request = Request { release, name, since, authority, statements, step };
     let mut command = Command::new("sh");
     command.args(["-c", &line]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().with_context(|| format!("cannot run `{line}`"))?;
@@ -181,8 +203,9 @@ pub fn run_step(args: StepArgs) -> Result<Report> {
         "this machine is not the {name} that your cluster file lists, because one has replaced the \
          other; check the --shell command, and that the file is the current one"
     );
+    let (data, statements) = (&args.data, &request.statements);
     let survivor =
-        Survivor { cluster, owns_cluster_file: true, name, data: &args.data, service: &args };
+        Survivor { cluster, owns_cluster_file: true, name, data, service: &args, statements };
     Ok(Report::new(&survivor.perform(&request.step)?, ""))
 }
 
