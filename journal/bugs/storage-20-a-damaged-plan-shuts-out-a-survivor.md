@@ -21,4 +21,4 @@ A survivor's report has one more field, so the command and the survivors must be
 
 ## Review
 A second engineer saw the rule's test fail without the rule, and the process test fail without the store's change. In two labs a recovery was killed, and then a sealed survivor's plan was damaged, or every converted one's.
-The command refused, and finished with the first verdict once an intact plan had been copied in. For the sealed survivor its message still advises a restart, and only docs/recovery.md has the right advice.
+The command refused, and finished with the first verdict once an intact plan had been copied in. For the sealed survivor its message advised a restart, which cannot help. It now says to copy the plan, and `the_error_for_a_sealed_folders_damaged_plan_advises_no_restart` failed without that.

@@ -42,11 +42,11 @@ pub enum Error {
     )]
     Sealed(PathBuf),
     #[error(
-        "the data directory {dir} is damaged ({cause}); restart its node while the other survivors run, so \
-         that it repairs what it can from them, and then run the command again. If the damage remains, name \
-         this machine as lost, or stop its node and move everything out of the directory"
+        "the data directory {dir} is damaged ({cause}); {}, and then run the command again. If the damage \
+         remains, name this machine as lost, or stop its node and move everything out of the directory",
+        repair(*is_sealed)
     )]
-    Damaged { dir: PathBuf, cause: io::Error },
+    Damaged { dir: PathBuf, is_sealed: bool, cause: io::Error },
     #[error(
         "the data directory {dir} belongs to {found}, but this is {expected}; use this node's own directory, or an empty one"
     )]
@@ -77,6 +77,15 @@ impl Error {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::Full { dir, cause },
             _ => Self::Disk { dir, cause },
         }
+    }
+}
+
+fn repair(is_sealed: bool) -> &'static str {
+    if is_sealed {
+        "it is sealed, so no node can start on it to repair it. If the damaged file is `recovery`, copy that \
+         from another survivor of the interrupted recovery"
+    } else {
+        "restart its node while the other survivors run, so that it repairs what it can from them"
     }
 }
 

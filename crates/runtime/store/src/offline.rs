@@ -148,7 +148,10 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
 
 fn reading_error(data_dir: &DataDir, cause: io::Error) -> Error {
     match is_damage(&cause) {
-        true => Error::Damaged { dir: data_dir.dir.clone(), cause },
+        true => {
+            let is_sealed = matches!(data_dir.identity(), Ok(Some((_, true))));
+            Error::Damaged { dir: data_dir.dir.clone(), is_sealed, cause }
+        }
         false => Error::disk(&data_dir.dir, cause),
     }
 }

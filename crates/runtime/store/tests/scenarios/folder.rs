@@ -132,6 +132,19 @@ fn a_damaged_plan_keeps_a_folder_from_being_read_only_while_it_is_sealed() {
     assert!(!claim.read().unwrap().has_damaged_plan);
 }
 
+/// No node starts on a sealed directory.
+#[test]
+fn the_error_for_a_sealed_folders_damaged_plan_advises_no_restart() {
+    let mut machine = Machine::founder(&[]);
+    machine.crash();
+    let claim = Claim::new(&machine.path("")).unwrap();
+    claim.seal(&identity("ours", "a1")).unwrap();
+    claim.store_plan(b"7").unwrap();
+    flip(&machine.path("recovery"), 0);
+    let error = offline::read(&machine.path("")).unwrap_err().to_string();
+    assert!(!error.contains("restart its node") && error.contains("copy"), "{error}");
+}
+
 #[test]
 fn no_flipped_bit_changes_the_news_of_a_successor_or_the_plan_of_a_recovery() {
     let mut machine = Machine::founder(&[]);
