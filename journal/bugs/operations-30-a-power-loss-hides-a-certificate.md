@@ -15,7 +15,8 @@ The copy is synced before the holder's files are written.
 `test_a_certificate_that_was_issued_just_before_a_power_loss_can_be_found_to_revoke_it`, in `testing/faultdisk`, found no copy.
 
 ## Cost
-Two fsyncs for each certificate.
+Three fsyncs for each certificate.
 
 ## Review
-A second engineer read the change. Both ways of issuing sync the copy and `issued/` first. If the call has to create `issued/`, it does not itself sync the directory above.
+A second engineer read the change. Both ways of issuing sync the copy and `issued/` first. If the call had to create `issued/`, the directory above was synced only when the cluster file was saved. That covered every command that succeeded, but an interrupted one could leave
+the holder's files without a record. That directory is now synced first too. `test_the_first_record_of_a_certificate_is_durable_before_the_holders_files_are_written` found no copy without that.

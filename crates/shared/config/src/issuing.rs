@@ -135,8 +135,10 @@ impl Cluster {
     }
 
     /// The copy is synced, because a certificate that has been handed over could not be found without it.
+    /// So is the name of its directory, which may be new.
     fn record_issued(&self, serial: Serial, cert: &str) -> Result<(), Error> {
-        replace(&self.issued_file(serial), cert, PUBLIC)
+        replace(&self.issued_file(serial), cert, PUBLIC)?;
+        File::open(self.directory()).and_then(|it| it.sync_all()).of_file("sync", self.directory())
     }
 
     pub(crate) fn issue_by(
