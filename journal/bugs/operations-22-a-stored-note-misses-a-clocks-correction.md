@@ -20,6 +20,8 @@ A step forward that is later undone also moves the notes. A suspended machine lo
 - `the_notes_of_an_earlier_process_follow_a_clock_that_is_set_back` checks the real store, with a fallback, and that a damaged fallback gets no new checksum.
 - `each_step_back_is_reported_once_and_small_ones_add_up` checks the arithmetic.
 
+We also ran the case on real processes, with a preloaded library that put their wall clocks 20 seconds ahead. The earlier program named a time 14 seconds after the lost transfer, and this one a time 7 seconds before it.
+
 ## Cost
 No format changes. Each step rewrites the fallbacks' logs, and a checkpoint that may need a fallback waits for that. A note that was true moves back too, so the members may resend more than they need to.
 

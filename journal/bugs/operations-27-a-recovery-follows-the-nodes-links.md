@@ -25,6 +25,8 @@ No test runs a process that holds no lock.
 for links after the check, and failed with "root's files have been changed through a link". It tests nothing unless it runs as root. Its first draft ran `cp` and `chown`, whose
 processes inherited other tests' locks for a moment and made those fail.
 
+We also recovered seven installed nodes that ran as another user than root, through `--shell`. The ledger served again, and that user owned every file. That run had no systemd, and no fallback. We ran the store's test that puts one back on a directory of that user instead.
+
 ## Cost
 Each step lists those directories; not measured. A log file that belongs to root now stops a recovery until the operator gives it to the owner, and the message says so. A recovery can no longer use the
 blocks that a full file system keeps for root. It still reads as root, and it trusts the directories above the data directory, which are root's in an installation.
