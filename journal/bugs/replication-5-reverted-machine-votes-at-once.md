@@ -1,7 +1,7 @@
 # replication-5: A virtual machine that was reverted with its memory voted at once, on its old disk
 
 **Status:** Partly fixed. It is noticed once news of an answer since the snapshot reaches it, through any chain of running nodes. No protocol can close the case without such news.
-Storing the news on disk, or asking the hypervisor, could narrow the rest, and neither was tried.
+The news survives a restart of the data nodes that have it. Asking the hypervisor could narrow the rest, and we have none to try it on.
 
 ## How it showed
 a1, a2 and b1 had a transfer. a1 and b1 froze, a2 was reverted, and b2 was elected without the transfer.
@@ -19,6 +19,10 @@ No process starts, so restart recovery does not run. Peers even accepted an inca
   nobody counts the witness beside it.
 - Passing the news on once was not enough. A node that has lost contact with another now relays all that it knows of that one's answers, to everybody. Whatever has
   passed through the witness carries its incarnation. Such news stops no data node, cannot displace other news, and counts only against that witness.
+- The news was lost when the nodes that had it restarted. A data node now stores it with its own state, every second and whenever a peer falls silent, which a machine does before
+  it is reverted. It stores nothing on the witness's word, and the witness stores nothing, so a lie still ends with that witness's process. Stored news is about one incarnation, and is
+  dropped with it, and with a machine that is replaced. The logs could not serve instead: they do not say who acknowledged an entry, and `PeerCommits` is only first-hand.
+  A crash still loses the last second's news, which matters only if the snapshot is as recent as that.
 
 **What cannot be fixed.** Take two histories, in both of which b2 and the witness are cut off from a1, a2 and b1 at the time T.
 
@@ -38,11 +42,15 @@ their rule. `reverted_voter_meets_only_peers_that_it_never_answered_since` is th
 `reverted_voter_was_heard_of_only_by_a_node_that_cannot_reach_it`, `reverted_voter_was_heard_of_only_by_a_witness_that_cannot_reach_it` and
 `news_of_a_reverted_voters_answers_is_passed_on_three_times` each lost a commit in 4 of 4 seeds without `Rule::RelayAnswers`, and pass 18 of 18 with it.
 `the_witness_cannot_stop_a_node_by_relaying_false_answers` covers a false witness, and stopped a data node without the mark.
+`reverted_voter_was_heard_of_only_by_a_node_that_has_restarted` and `reverted_voter_was_heard_only_by_a_node_that_was_killed_before_the_revert` each lost a commit in 24 of 24 seeds
+without `Rule::StoreAnswers`. The first needs the write at a silence, and the second the one at intervals. `stored_answer_to_a_replaced_machine_stops_nobody` covers a replacement.
 No real virtual machine was tried.
 
 ## Cost
 A heartbeat has about 30 more bytes for each node, and up to twice as much again for each node that its sender does not reach, up to four. By calculation, that is at most
 6 KB with 24 machines. The peers' protocol is 13. Speed was not measured.
+The node's stored state has a new field, which every write copies to `log/node-state`. By calculation it has about 35 bytes for each peer, and 25 more for each pair of a silent peer and
+another node: 7 KB if a site of 12 machines is down. An idle data node now writes to its log once a second, and each data node writes once more when a peer falls silent.
 
 ## Review
 By reading, ordinary restarts, replacements and empty disks cannot make a node believe that it was reverted, and the witness's word stops no data node. In the
@@ -52,5 +60,5 @@ node stopped, and the ledger served. The script for the second history now cuts 
 be a quorum of every partition, as they are with the roles of production.
 That script's earlier form, in which only a2 is cut off and a1 and b1 freeze at once, had been dropped, and the script that passes waits 60 ms first. The earlier form still loses
 the commit in 12 of 12 runs, so it is back as `reverted_voters_peers_freeze_before_they_tell_of_its_answers`, and is expected to fail.
-By reading, no relayed answer loses the witness's mark, and none from a replaced machine or an earlier process stops an honest node. The two gaps that could be narrowed now have scripts that are expected to fail:
-`reverted_voter_was_heard_of_only_by_a_node_that_has_restarted` and `reverted_voter_votes_before_the_news_of_its_answers_arrives`. Running a reverted leader found replication-18.
+By reading, no relayed answer loses the witness's mark, and none from a replaced machine or an earlier process stops an honest node. That review found two gaps, the news that a restart loses and the news that
+arrives after an election. Running a reverted leader found replication-18.

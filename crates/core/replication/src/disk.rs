@@ -7,6 +7,7 @@ use std::sync::Arc;
 pub use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
+use crate::answer::Relayed;
 use crate::claim::Claims;
 use crate::codec::decode;
 use crate::grant::Grant;
@@ -115,4 +116,6 @@ pub(crate) struct NodeState {
     pub claims: Claims,
     /// `None` until the first write.
     pub topology: Option<Arc<Topology>>,
+    /// What a data node knows of its peers' answers, which shows whether one has been reverted.
+    pub answers: Arc<[Relayed]>,
 }

@@ -4,6 +4,7 @@
 use bytes::Bytes;
 use raft::StateRole;
 
+pub use crate::answer::{Answer, Relayed};
 use crate::claim::Claim;
 use crate::codec::decode;
 use crate::disk::NodeState;
@@ -12,7 +13,7 @@ pub use crate::grant::Grant;
 use crate::log::config::Applied;
 use crate::log_id::LogId;
 use crate::packet::Packet;
-pub use crate::packet::{Answer, Body, Message, Relayed};
+pub use crate::packet::{Body, Message};
 use crate::replica::GroupState;
 use crate::replica_status::Backlog;
 use crate::replicator::Replicator;

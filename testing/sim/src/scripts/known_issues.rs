@@ -9,7 +9,8 @@ use service::{Call, Caller};
 
 use super::corruptions::expect_no_wrong_balance;
 use super::duplicates::{
-    clone_with_memory, quiesce_and_take_snapshot, revert, settle_on_three_voters_and_freeze_two,
+    clone_with_memory, quiesce_and_take_snapshot, revert, revert_a2_after_only_b3_has_heard_of_it,
+    settle_on_three_voters_and_freeze_two,
 };
 use super::helpers::{P0, P1, append};
 use super::log_cuts::{
@@ -52,7 +53,6 @@ known_issues![
     corrupt_machine_gets_no_wrong_receipt_logged => "in the reference, this replica's result",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
     reverted_voters_peers_freeze_before_they_tell_of_its_answers => "without the committed entry",
-    reverted_voter_was_heard_of_only_by_a_node_that_has_restarted => "without the committed entry",
     reverted_voter_votes_before_the_news_of_its_answers_arrives => "without the committed entry",
     reverted_leader_logs_a_transfer_before_it_hears_from_anyone => "and the other replicas",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
@@ -195,14 +195,6 @@ fn reverted_voter_meets_only_peers_that_it_never_answered_since(world: &mut Worl
     world.expect_refusal_at(B2);
 }
 
-/// Only b3 hears that a2 is answering, and no disk stores that.
-fn reverted_voter_was_heard_of_only_by_a_node_that_has_restarted(world: &mut World) {
-    revert_a2_after_only_b3_has_heard_of_it(world);
-    world.restart(B3);
-    world.reconnect(A2 | B3, A2 | B2 | B3 | W);
-    world.expect_refusal_at(B2);
-}
-
 /// b3 has the news, and is back a second after a2. Until then, the others cannot tell this from a dead b3.
 fn reverted_voter_votes_before_the_news_of_its_answers_arrives(world: &mut World) {
     revert_a2_after_only_b3_has_heard_of_it(world);
@@ -210,15 +202,6 @@ fn reverted_voter_votes_before_the_news_of_its_answers_arrives(world: &mut World
     world.wait_about_a_second();
     world.reconnect(B3, A2 | B2 | W);
     world.expect_refusal_at(B2);
-}
-
-fn revert_a2_after_only_b3_has_heard_of_it(world: &mut World) {
-    let snapshot = quiesce_and_take_snapshot(world, A2);
-    world.cut(A1 | A2 | B1 | B3, A3 | B2 | W);
-    world.cut(A2, B3);
-    world.wait(60..=70);
-    settle_on_three_voters_and_freeze_two(world);
-    revert(world, snapshot);
 }
 
 /// a1 notices the revert and exits. But its log now has other entries than its peers' under the same

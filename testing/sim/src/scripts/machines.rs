@@ -20,6 +20,7 @@ scripts![
     replaced_leader_runs_on_with_a_peer_that_has_not_heard,
     replaced_node_returns_to_peers_with_old_disks,
     replaced_node_starts_again_beside_its_successor,
+    stored_answer_to_a_replaced_machine_stops_nobody,
     machine_that_a_partition_waits_for_is_not_replaced,
     two_operators_replace_one_machine_at_two_leaders,
     whole_site_is_replaced_while_the_other_serves_alone,
@@ -81,6 +82,24 @@ fn replaced_node_returns_to_peers_with_old_disks(world: &mut World) {
     world.start(B1 | B2);
     world.connect_zombie(B1 | B2);
     world.expect_refusal_at(B1 | B2);
+}
+
+/// b3 has stored that a2 answered a1, which a2 rightly forgets when a1 is replaced. b3 is killed either
+/// before it hears of the replacement, or as soon as it has stored it.
+fn stored_answer_to_a_replaced_machine_stops_nobody(world: &mut World) {
+    world.cut(A2, B3);
+    world.wait(200..=300);
+    world.kill(A1);
+    if world.rng.percent(50) {
+        world.kill(B3);
+    }
+    replace(world, A1);
+    world.wait(30..=40);
+    world.restart(B3);
+    world.repair_links();
+    world.wait_about_a_second();
+    check!(world.running().has(A2.id()), "a2 has stopped, and it was never reverted");
+    world.expect_service();
 }
 
 /// A start outbids every claim that it hears of, so only the topology keeps the old machine out.

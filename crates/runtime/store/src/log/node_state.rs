@@ -1,6 +1,6 @@
 //! A second copy of the node's own state, which holds the grant and the topology, in a file of its own.
 //!
-//! That state seldom changes, so the log has it only once, and a log whose end is cut off would lose it
+//! The log has that state only where it changes, and a log whose end is cut off would lose the change
 //! without a trace. A disaster recovery could then say that no site had served alone.
 //!
 //! The copy has the number of the write after which it was made. It is made again after every write,
