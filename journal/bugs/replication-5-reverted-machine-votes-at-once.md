@@ -1,7 +1,7 @@
 # replication-5: A virtual machine that was reverted with its memory voted at once, on its old disk
 
 **Status:** Partly fixed. It is noticed once news of an answer since the snapshot reaches it, through any chain of running nodes. No protocol can close the case without such news.
-The news survives a restart of the data nodes that have it. Asking the hypervisor could narrow the rest, and we have none to try it on.
+The news survives a restart of the data nodes that have it, and no election overtakes news that its voters had before they began. Asking the hypervisor could narrow the rest, and we have none to try it on.
 
 ## How it showed
 a1, a2 and b1 had a transfer. a1 and b1 froze, a2 was reverted, and b2 was elected without the transfer.
@@ -23,6 +23,10 @@ No process starts, so restart recovery does not run. Peers even accepted an inca
   it is reverted. It stores nothing on the witness's word, and the witness stores nothing, so a lie still ends with that witness's process. Stored news is about one incarnation, and is
   dropped with it, and with a machine that is replaced. The logs could not serve instead: they do not say who acknowledged an entry, and `PeerCommits` is only first-hand.
   A crash still loses the last second's news, which matters only if the snapshot is as recent as that.
+- Only heartbeats carried the news, so while they were lost, a candidate that had it could still be elected with the reverted node's vote. A request for a vote and a granted vote now
+  remind their receiver of its answers, and a pre-vote tells the candidate of the other voters'. A node that disputes the witness raises `claims_learnt`, so its vote counts only
+  after the heartbeat that says so. The node judges itself, as it does for a heartbeat. We did not build the reverse, in which a vote names its sender's progress and the candidate
+  compares that with its news: an honest voter goes on answering after it has voted, so over a slow link its every vote would look out of date.
 
 **What cannot be fixed.** Take two histories, in both of which b2 and the witness are cut off from a1, a2 and b1 at the time T.
 
@@ -32,6 +36,19 @@ No process starts, so restart recovery does not run. Peers even accepted an inca
 a2, b2 and the witness have the same memory and disks in both, and receive the same packets from then on. In the first they are a sound quorum. No clock helps: a
 machine that was suspended and one that was reverted read the same, and see their wall clocks corrected by the same step. Treating every pause as a restart would make
 them wait in both, and a pause has no least length. A hypervisor's generation ID would differ, where there is one. We could test none.
+
+**News that arrives after the election** is the same case, since a1 itself has the news and may wake at any time. In `reverted_voter_votes_before_the_news_of_its_answers_arrives`, b3 brings it:
+
+1. a1, a2, b1 and b3 are cut off at T. a2 freezes, and the other three die. Later a2 wakes and reaches b2 and the witness.
+2. A snapshot of a2 is taken at T, and the same four are cut off. They commit a transfer, and a1 and b1 freeze. a2 is reverted and reaches b2 and the witness. b3 is back a second later.
+
+For that second, a2, b2 and the witness cannot tell the two apart. We built three things against it.
+
+| Attempt | Result |
+|---|---|
+| Votes carry the news, as above | Kept, for the case that it does close. The script still fails in 24 of 24 seeds, because no voter has the news |
+| A candidate that needs the witness waits until it reaches four of the six replicas | The script passes, but no site can take over: `site_a_dies` and `link_is_cut` are stuck in 6 of 6 seeds |
+| Such a candidate waits for both learners, unless a site holds the grant | The script passes, and so do the three failovers that we ran. But with the learners in contact and the news only at a1 and b1, the transfer is lost in 6 of 6 seeds. Waiting for those two would undo `one_machine_dies_in_each_site`. It would turn three dead machines into an outage and leave the loss, so it was dropped |
 
 ## Tests
 `voter_is_reverted_to_a_snapshot_from_before_its_last_start`, `voter_is_reverted_to_a_snapshot_of_the_same_process` and
@@ -44,6 +61,11 @@ their rule. `reverted_voter_meets_only_peers_that_it_never_answered_since` is th
 `the_witness_cannot_stop_a_node_by_relaying_false_answers` covers a false witness, and stopped a data node without the mark.
 `reverted_voter_was_heard_of_only_by_a_node_that_has_restarted` and `reverted_voter_was_heard_only_by_a_node_that_was_killed_before_the_revert` each lost a commit in 24 of 24 seeds
 without `Rule::StoreAnswers`. The first needs the write at a silence, and the second the one at intervals. `stored_answer_to_a_replaced_machine_stops_nobody` covers a replacement.
+`election_overtakes_the_heartbeats_that_would_stop_a_reverted_voter` and `election_overtakes_the_witnesss_news_of_a_reverted_voter` each lost a commit in 24 of 24 seeds without
+`Rule::RemindInElections`, and pass 60 of 60 with it. The second at first gave the news 25 ms to reach the witness, and failed in 2 of 24 seeds. In the one that we traced, it arrived between the witness's
+pre-vote and its vote. That is news that comes too late, and a further round would only move the moment. `the_witness_cannot_stop_a_node_with_false_reminders` covers a false witness.
+The votes now save `reverted_voter_was_heard_of_only_by_a_witness_that_cannot_reach_it` even without `Rule::RelayAnswers`, so
+`witnesss_news_of_a_reverted_voter_needs_no_election` checks that path in its place.
 No real virtual machine was tried.
 
 ## Cost
@@ -51,6 +73,7 @@ A heartbeat has about 30 more bytes for each node, and up to twice as much again
 6 KB with 24 machines. The peers' protocol is 13. Speed was not measured.
 The node's stored state has a new field, which every write copies to `log/node-state`. By calculation it has about 35 bytes for each peer, and 25 more for each pair of a silent peer and
 another node: 7 KB if a site of 12 machines is down. An idle data node now writes to its log once a second, and each data node writes once more when a peer falls silent.
+Every packet has one more byte. By calculation, a vote or a request has about 200 more with seven nodes, and a granted pre-vote 1 KB, or 4 KB with 24 machines.
 
 ## Review
 By reading, ordinary restarts, replacements and empty disks cannot make a node believe that it was reverted, and the witness's word stops no data node. In the

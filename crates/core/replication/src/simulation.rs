@@ -94,6 +94,10 @@ impl Packet {
         }
     }
 
+    pub fn reminders_mut(&mut self) -> &mut Vec<Relayed> {
+        &mut self.reminders
+    }
+
     pub fn body_mut(&mut self) -> &mut Body {
         &mut self.body
     }

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Replicator;
+use crate::answer::Answer;
 use crate::claim::Claims;
 use crate::log_id::LogId;
 use crate::packet::{Body, Message, Packet};
@@ -39,6 +40,9 @@ impl Replicator {
         {
             return None;
         }
+        // Its answers could stop a data node if they passed for another data node's word.
+        let mark = |answer: &mut Answer| answer.by_witness = Some(packet.from_incarnation);
+        packet.reminders.iter_mut().flat_map(|it| &mut it.answers).for_each(mark);
         match &mut packet.body {
             // A witness that reported a checkpoint could be asked for it, and supply any balances.
             Body::Heartbeat(heartbeat) => {
@@ -62,11 +66,8 @@ impl Replicator {
                 let statuses = self.cluster.topology().groups().zip(heartbeat.statuses.iter());
                 heartbeat.statuses = statuses.map(believed).collect();
                 heartbeat.disk.sync_time = heartbeat.disk.sync_time.min(SYNC_TIME_MAX);
-                // These could stop a data node if they passed for another data node's word.
                 let relayed = Arc::make_mut(&mut heartbeat.relayed).iter_mut();
-                for answer in relayed.flat_map(|it| &mut it.answers).chain(&mut heartbeat.answers) {
-                    answer.by_witness = Some(packet.from_incarnation);
-                }
+                relayed.flat_map(|it| &mut it.answers).chain(&mut heartbeat.answers).for_each(mark);
             }
             // A pong proves only that the witness is in contact.
             Body::Pong(_) => {}

@@ -254,6 +254,38 @@ fn the_witness_cannot_stop_a_node_by_relaying_false_answers() {
     assert!(world.node(2).is_listening(NodeId(7), GROUP));
 }
 
+/// Every packet of its reminds the nodes of answers that none has given, as if a data node had reported them.
+#[test]
+fn the_witness_cannot_stop_a_node_with_false_reminders() {
+    let mut world = world();
+    let mut reminders = Vec::new();
+    world.forge(move |from, _, packet| {
+        if let (2, Body::Heartbeat(heartbeat)) = (from, packet.body_mut()) {
+            let claim = heartbeat.claims.of(NodeId(2));
+            let answer =
+                |to| Answer { to: NodeId(to), claim, stamp: Duration::MAX, by_witness: None };
+            let reminder = |of: u8| Relayed {
+                of: NodeId(of),
+                incarnation: heartbeat.claims.of(NodeId(of.clamp(1, 7))).incarnation(),
+                answers: [0, 2, 7, 200].map(answer).into(),
+            };
+            reminders = [0, 1, 3, 4, 5, 6, 200].map(reminder).into();
+        }
+        if from == 7 {
+            packet.reminders_mut().clone_from(&reminders);
+        }
+    });
+    world.run(200 * MS);
+    assert_no_data_node_has_stopped(&mut world);
+    assert!(!world.node(3).is_alive(NodeId(7)), "node 3 has not been reminded");
+    world.kill(&[1]);
+    world.run(SECOND);
+    assert!(world.serves());
+    world.start(&[1]);
+    world.run(SECOND);
+    assert_no_data_node_has_stopped(&mut world);
+}
+
 /// A data node ignores a peer's Raft messages until it has seen the claims that the peer knew.
 #[test]
 fn the_witness_cannot_stop_the_ledger_with_ever_new_claims() {
