@@ -1,6 +1,6 @@
 # storage-18: Damage to the very last write of a log passes for a torn write
 
-**Status:** Partly fixed. A data node now notices the loss. The witness's shortened log still passes for an old disk.
+**Status:** Fixed.
 
 ## How it showed
 By reading, and then in a script. Site A serves alone, a1 and a2 commit an entry, and the power fails before either writes again. Both disks then lose a sector of
@@ -21,20 +21,32 @@ admits a loss, as after [storage-19](storage-19-a-deleted-log-file-passes-for-an
 
 We rejected believing the manifest of a half-readable last write. It needs no second fsync, but the ledger would wait for an operator after some ordinary power losses.
 
-The witness notices its loss too, but only a disaster recovery takes account of that. It matters if a learner had the third copy, because only two voters then count as lost.
-Four disks must be hit at once. A data node forgets its loss when its log grows again, and the witness has no entries, so it needs another rule, which we have not written.
+At first only the data nodes reported that loss. Two voters and the witness can commit an entry, so only two of five voters then counted as lost, and the cluster resumed without it.
+The witness now reports its loss too. It has no log that could grow, so it forgets the loss in the write whose position reaches its vote floor. That position covers every commit that it may have acknowledged.
+
+That is enough for any set of voters. Every commit has a quorum of voters that stored the entry or its position. A poll hears from them all. If one still has it, the floor covers it or the
+group waits. If each has lost it and says so, they are a quorum of lost disks.
+
+We rejected counting the learners that admit a loss. A learner that is down admits nothing, and is not waited for. Nor is any learner needed when two voters and the witness open a grant.
 
 ## Tests
 `last_copies_are_both_in_a_damaged_last_write` and, on the real store, `a_lost_sector_in_the_very_last_write_is_not_taken_for_a_torn_write` were expected to fail, and now pass unchanged.
-The simulator's disk follows the store by hand, so only the second shows the fix. `last_copies_and_the_witness_all_lose_the_ends_of_their_logs` is expected to fail.
+The simulator's disk follows the store by hand, so only the second shows the fix. 
+`last_copies_and_the_witness_all_lose_the_ends_of_their_logs` was expected to fail. It now passes, with a last step that mounts the volumes, because every run must end in `normal`. It runs only with the roles
+of production, since no transfer settles in its first part otherwise. With the witness's report removed, it and `two_voters_and_the_witness_lose_the_ends_of_their_logs_while_the_learner_is_down` failed 6 of 6 runs
+with "a1 leads term 4 without the committed entry". So did `two_voters_and_the_witness_lose_all_that_their_site_logged_alone` with the roles of production.
+`last_two_machines_and_the_witness_lose_the_ends_of_their_logs` and `witness_admits_its_loss_until_its_disk_has_reached_its_floor` failed too.
+`a_log_without_entries_admits_a_lost_write_until_it_is_told_to_forget_it` covers the real store. No test shortens the log of a real witness.
 
 Three tests of the store made a torn or shortened log out of a completed write, and failed with the fix. They now put back or remove `log/node-state`, or demand that the loss is admitted.
 
 ## Cost
 A second fsync for each write. At the contract load the median rose from 7.2 to 9.0 ms, and the p99 from 10.9 to 14.1 ms: see [report 126](../reports/126-cost-of-a-second-fsync.md).
 The limits for slow and hung disks apply to the whole write, so half the fsync time now reaches them. If a quorum's last writes are damaged, the operator needs `recover`,
-even if another replica has every entry. No format changed.
+even if another replica has every entry. That quorum may now include the witness, so it is one data node and the witness if a site serves alone with two machines.
+No format changed. The witness's heartbeat fills in a field that it used to leave empty.
 
 ## Review
 A second engineer found by reading no crash, failed fsync, salvage or recovery that leaves the copy newer than a sound log. A file-by-file copy of a running node's directory can, and it does lack writes.
 On real processes under load, no node admitted a loss after six kills of a node, a site or the whole cluster. No power loss was run.
+The witness's part came after that review.

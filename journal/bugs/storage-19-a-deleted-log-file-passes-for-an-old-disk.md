@@ -1,6 +1,6 @@
 # storage-19: A log whose newest file had been deleted passed for an old disk, so a quorum could lose transfers without a word
 
-**Status:** Fixed. That holds for the data nodes. The witness notices the loss too, but only a disaster recovery takes account of it: see [storage-18](storage-18-a-damaged-last-write-passes-for-a-torn-one.md).
+**Status:** Fixed. For the witness, see [storage-18](storage-18-a-damaged-last-write-passes-for-a-torn-one.md).
 
 ## How it showed
 By reading, and then in a script. Site A serves alone with a3 down, and a1 and a2 both lose their newest log file, as a script that frees disk space might do.

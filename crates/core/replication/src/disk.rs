@@ -16,7 +16,8 @@ use crate::topology::{GroupId, Topology};
 
 /// The [lost end](StoredLog::lost_ends) of a log that is known to have lost its last writes, but not
 /// what they held. No replica reaches it, so the disk counts as lost, just as an empty one does. Like
-/// an empty one, it stops doing so when its log next grows, which takes restart recovery.
+/// an empty one, it stops doing so when its log next grows, which takes restart recovery. The
+/// witness has no entries, so it says when: see [`GroupWrite::forgets_loss`].
 pub const UNKNOWN_END: LogId = LogId { term: u64::MAX, index: u64::MAX };
 
 /// A write that must be atomic, and fsynced before it is reported as done. Only one is in flight at
@@ -41,6 +42,8 @@ pub struct GroupWrite {
     pub compact_below: Option<u64>,
     /// Replaces the group's state.
     pub state: Vec<u8>,
+    /// Drops the group's [lost end](StoredLog::lost_ends), because that state covers what was lost.
+    pub forgets_loss: bool,
 }
 
 /// Asks for the entries from `from` and below `to`: at least one, and then no more than
@@ -105,7 +108,7 @@ impl StoredGroup {
     /// The write that makes this the group's whole log.
     pub fn into_write(self) -> GroupWrite {
         let Self { group, state, entries } = self;
-        GroupWrite { group, clear: true, entries, compact_below: None, state }
+        GroupWrite { group, clear: true, entries, compact_below: None, state, forgets_loss: false }
     }
 }
 

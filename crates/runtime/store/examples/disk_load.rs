@@ -131,6 +131,7 @@ impl Node {
                     .filter(|_| compacts(group))
                     .map(u64::from),
                 state: vec![7; 30],
+                forgets_loss: false,
             });
             self.store
                 .submit(Job::WriteLog(LogWrite { node_state: None, groups: groups.collect() }));

@@ -260,7 +260,7 @@ impl Contents {
             let [before, last] = [log.entries.back(), write.entries.last()]
                 .map(|entry| entry.map(|it| LogId { term: it.term, index: it.index }));
             let stays = |end| if end == UNKNOWN_END { last <= before } else { Some(end) > last };
-            self.lost_ends.retain(|&of, end| of != group || stays(*end));
+            self.lost_ends.retain(|&of, end| of != group || stays(*end) && !write.forgets_loss);
             groups.push((group, log.write(write)));
         }
         self.last_write = LastWrite { lost_ends, groups }.into();

@@ -32,6 +32,11 @@ scripts![
     last_copies_are_both_in_a_damaged_last_write,
     last_copies_are_both_in_a_missing_log_file,
     nodes_that_have_caught_up_after_a_missing_log_file_count_again,
+    last_copies_and_the_witness_all_lose_the_ends_of_their_logs,
+    two_voters_and_the_witness_lose_the_ends_of_their_logs_while_the_learner_is_down,
+    two_voters_and_the_witness_lose_all_that_their_site_logged_alone,
+    last_two_machines_and_the_witness_lose_the_ends_of_their_logs,
+    witness_admits_its_loss_until_its_disk_has_reached_its_floor,
     last_copy_is_beside_a_damaged_end,
     two_voters_with_damaged_ends_catch_up_from_the_third,
     recovery_warns_although_the_witness_lost_a_grant_that_it_had_not_noted,
@@ -259,6 +264,95 @@ fn nodes_that_have_caught_up_after_a_missing_log_file_count_again(world: &mut Wo
     check!(!admits_a_loss(A1) && !admits_a_loss(A2), "a node still counts as lost");
     super::degraded::lose_site_b(world);
     world.restart(A | W);
+    world.expect_service();
+}
+
+/// The transfer is on a1, b1 and the learner a3, and the witness has completed its quorum. Only two
+/// of those three are voters, so it takes the witness to make a quorum of lost disks.
+fn last_copies_and_the_witness_all_lose_the_ends_of_their_logs(world: &mut World) {
+    log_without_checkpoints(world);
+    world.quiesce();
+    world.hold(|packet| packet.goes(ALL, A2 | B2 | B3));
+    world.kill(A2 | B2 | B3);
+    world.wait(0..=1);
+    world.pay_until_settled(A1);
+    world.kill(ALL);
+    world.repair_links();
+    (A1 | A3 | B1 | W).iter().for_each(|it| world.swap_disk(it, Truncated));
+    world.start(ALL);
+    world.expect_refusal_at(A);
+    mount_volumes(world, A1 | A3 | B1 | W);
+}
+
+/// The learner still has the transfer, but is not waited for unless the others show a loss.
+fn two_voters_and_the_witness_lose_the_ends_of_their_logs_while_the_learner_is_down(
+    world: &mut World,
+) {
+    log_without_checkpoints(world);
+    world.kill(A2 | B2 | B3);
+    world.pay_until_settled(A1);
+    world.kill(ALL);
+    expect_a_wait_after_truncation(world, A1 | B1 | W, ALL - A3);
+}
+
+/// The logs that are left say that both sites vote, and two of five voters are no quorum.
+fn two_voters_and_the_witness_lose_all_that_their_site_logged_alone(world: &mut World) {
+    log_without_checkpoints(world);
+    super::degraded::lose_site_b(world);
+    world.pay_until_settled(A1);
+    world.kill(ALL);
+    expect_a_wait_after_truncation(world, A1 | A2 | W, ALL - A3);
+}
+
+/// The witness is the third voter of a site that serves alone. a2 has every entry, but that cannot be known.
+fn last_two_machines_and_the_witness_lose_the_ends_of_their_logs(world: &mut World) {
+    log_without_checkpoints(world);
+    super::degraded::lose_site_b_and_a3(world);
+    world.quiesce_among_the_running();
+    world.back_up();
+    world.kill(ALL);
+    expect_a_wait_after_truncation(world, A1 | W, A | W);
+}
+
+/// A restart does not make the nodes forget their losses.
+fn expect_a_wait_after_truncation(world: &mut World, truncated: Nodes, started: Nodes) {
+    truncated.iter().for_each(|node| world.swap_disk(node, Truncated));
+    world.start(started);
+    world.expect_refusal_at(A & started);
+    world.restart(truncated);
+    world.expect_refusal_at(A & started);
+    world.expect_reason(A1, "Mount their volumes");
+    mount_volumes(world, truncated);
+}
+
+fn mount_volumes(world: &mut World, nodes: Nodes) {
+    world.kill(ALL);
+    for node in nodes.iter() {
+        world.swap_disk(node, Earlier(world.machine(node).volumes.len() - 1));
+    }
+    world.start(ALL);
+    world.expect_service();
+}
+
+/// Until then, only its memory covers what it has lost. Afterwards two more bad disks must be no quorum.
+fn witness_admits_its_loss_until_its_disk_has_reached_its_floor(world: &mut World) {
+    log_without_checkpoints(world);
+    world.pay_until_settled(A1);
+    world.swap_disk(W.id(), Truncated);
+    world.hold(|packet| raft(packet, ALL, W));
+    world.start(W);
+    world.reach("the witness has rejoined", |world| world.p0_replica(W).admitted);
+    world.wait_about_a_second();
+    world.restart(W);
+    world.wait_about_a_second();
+    check!(world.p0_replica(W).lost_end.is_some(), "the witness has forgotten its loss too early");
+    world.repair_links();
+    world.expect_service();
+    world.quiesce();
+    check!(world.p0_replica(W).lost_end.is_none(), "the witness still counts as lost");
+    world.kill(ALL);
+    (A1 | B1).iter().for_each(|node| world.swap_disk(node, Truncated));
+    world.start(ALL);
     world.expect_service();
 }
 

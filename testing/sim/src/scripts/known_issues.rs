@@ -45,7 +45,6 @@ known_issues![
     recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down => "has paid a declined transfer",
     recovery_states_a_true_time_although_all_clocks_were_ahead_until_the_survivors_stopped => "told to resend only from",
     site_has_very_slow_disks_while_the_other_is_not_fast => "reads were not answered",
-    last_copies_and_the_witness_all_lose_the_ends_of_their_logs => "without the committed entry",
     only_copy_of_an_entry_comes_before_a_damaged_one => "partitions settle transfers",
     node_that_has_posted_a_corrupt_amount_does_not_report_the_balance => "b3 has reported a wrong balance",
     transfer_that_is_corrupted_before_it_is_logged_moves_no_money => "a corrupt transfer has moved money",
@@ -148,22 +147,6 @@ fn recovery_states_a_true_time_although_all_clocks_were_ahead_until_the_survivor
     set_clocks(world, 0);
     world.wait(20_000..=20_100);
     expect_a_time_before(world, settled_by);
-}
-
-/// The transfer is on a1, b1 and the learner a3, and the witness has completed its quorum. Only the
-/// two voters among those count as lost, and the witness passes for one with an old disk.
-fn last_copies_and_the_witness_all_lose_the_ends_of_their_logs(world: &mut World) {
-    super::damage::log_without_checkpoints(world);
-    world.quiesce();
-    world.hold(|packet| packet.goes(ALL, A2 | B2 | B3));
-    world.kill(A2 | B2 | B3);
-    world.wait(0..=1);
-    world.pay_until_settled(A1);
-    world.kill(ALL);
-    world.repair_links();
-    (A1 | A3 | B1 | W).iter().for_each(|it| world.swap_disk(it, crate::faults::BadDisk::Truncated));
-    world.start(ALL);
-    world.expect_refusal_at(A);
 }
 
 /// a1 and a2 have every entry between them, but each store drops those before its damaged one.

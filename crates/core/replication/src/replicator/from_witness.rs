@@ -16,6 +16,7 @@ use std::time::Duration;
 use super::Replicator;
 use crate::answer::Answer;
 use crate::claim::Claims;
+use crate::disk::UNKNOWN_END;
 use crate::log_id::LogId;
 use crate::packet::{Body, Message, Packet};
 use crate::replica_status::ReplicaStatus;
@@ -53,13 +54,16 @@ impl Replicator {
                     return None;
                 }
                 let believed = |(group, status): (GroupId, &Option<ReplicaStatus>)| {
-                    let ReplicaStatus { rejoined, term, term_known_outside, durable, .. } =
-                        (*status)?;
+                    let ReplicaStatus {
+                        rejoined, term, term_known_outside, durable, lost_end, ..
+                    } = (*status)?;
                     is_plausible(group, term).then(|| ReplicaStatus {
                         rejoined,
                         term,
                         term_known_outside,
                         durable,
+                        // This can only hold up service, as the claim of an empty disk can.
+                        lost_end: lost_end.map(|_| UNKNOWN_END),
                         ..ReplicaStatus::default()
                     })
                 };

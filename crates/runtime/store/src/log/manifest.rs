@@ -86,6 +86,7 @@ impl GroupManifest {
             }
         }
         self.lost_end = self.lost_end.filter(|&end| match end {
+            _ if write.forgets_loss => false,
             UNKNOWN_END => self.last() <= last_before,
             _ => Some(end) > self.last(),
         });

@@ -128,7 +128,14 @@ impl Salvage {
                     len += bytes.len();
                 }
                 let state = listed.state.clone();
-                let write = GroupWrite { group, clear: false, entries, compact_below: None, state };
+                let write = GroupWrite {
+                    group,
+                    clear: false,
+                    entries,
+                    compact_below: None,
+                    state,
+                    forgets_loss: false,
+                };
                 log.write(LogWrite { node_state: None, groups: vec![write] }, &mut batch)?;
             }
             // Those writes have made the new log grow, but have brought nothing back.

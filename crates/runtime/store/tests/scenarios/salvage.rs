@@ -84,7 +84,8 @@ impl Model {
         group.state = state.clone();
         let node_state = dice.random_ratio(1, 30).then(|| state.clone());
         self.node_state = node_state.clone().or(self.node_state.take());
-        let write = GroupWrite { group: id, clear, entries, compact_below, state };
+        let write =
+            GroupWrite { group: id, clear, entries, compact_below, state, forgets_loss: false };
         LogWrite { node_state, groups: vec![write] }
     }
 }
