@@ -16,7 +16,7 @@ A node uses its entry if the partition has a quorum in contact only with nodes t
 `site_dies_just_after_voters_of_different_partitions_have_restarted` failed in 6 of 6 seeds without the fix, and passes 18 of 18 with it.
 
 ## Cost
-A narrow case of replication-15 is back, by reading: a partition gives an emptied node an entry and then loses its quorum, while a loss in another cannot yet be seen as a quorum of lost disks.
+It brought back a narrow case of [replication-15](replication-15-emptied-nodes-rejoin-a-partition-that-kept-its-leader.md). So a node whose own disk is empty or seen to be old still waits.
 
 ## Review
 A second engineer read the fix, and found nothing beyond the case under Cost.
