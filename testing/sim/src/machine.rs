@@ -1,7 +1,7 @@
 //! One simulated machine: its disk, its clocks, and the node's process while that is running.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use node::disk::Done;
 use node::{CallId, Input, Node, Time};
@@ -37,6 +37,8 @@ pub struct Machine {
     /// prevent that loss, so these still count towards P1 until the node has caught up. A machine
     /// shares them with its clones.
     pub lost: Vec<Rc<Contents>>,
+    /// Those of them that were in this very machine, and not in a clone or a predecessor.
+    pub swapped_out: Vec<Weak<Contents>>,
 }
 
 pub struct Process {
@@ -74,6 +76,7 @@ impl Machine {
             disk,
             backup: Contents::default(),
             lost: Vec::new(),
+            swapped_out: Vec::new(),
             maintenance: Maintenance::default(),
         }
     }
@@ -104,6 +107,12 @@ impl Machine {
 
     pub fn disks(&self) -> impl Iterator<Item = &Contents> {
         [&self.disk.contents].into_iter().chain(self.lost.iter().map(Rc::as_ref))
+    }
+
+    /// The lost disks that an operator could mount on this machine again, oldest first.
+    pub fn unmounted(&self) -> impl Iterator<Item = &Contents> {
+        let is_own = |disk| self.swapped_out.iter().any(|it| it.as_ptr() == Rc::as_ptr(disk));
+        self.lost.iter().filter(move |&disk| is_own(disk)).map(Rc::as_ref)
     }
 
     /// The same disks, for another machine of this node to count as lost.

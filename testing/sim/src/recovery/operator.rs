@@ -3,7 +3,8 @@
 
 use ledger::PartitionId;
 use recovery::{Plan, Refusal};
-use replication::NodeId;
+use replication::simulation::stored_ballot;
+use replication::{LogId, NodeId};
 use service::Reply;
 use strum::IntoEnumIterator;
 
@@ -110,8 +111,8 @@ impl World<'_> {
     /// given up. Emptying that machine may then leave a majority of a partition's voters without their
     /// disks, and the ledger must wait. In that case this returns the partition and those voters.
     fn quorum_lost_with(&self, given_up: Nodes) -> Option<(PartitionId, Nodes)> {
-        let bad = given_up | self.bad_disks();
         self.partitions().find_map(|partition| {
+            let bad = given_up | self.setup.nodes.those(|it| self.is_old_or_empty(it, partition));
             let sound = (self.setup.nodes - bad).iter();
             let replicas = sound.filter_map(|node| self.replica(node, partition));
             let newest = replicas.filter(|it| !it.voters.is_empty()).max_by_key(|it| it.durable)?;
@@ -121,6 +122,24 @@ impl World<'_> {
                 (is_lost && !(voters & given_up).is_empty()).then_some((partition, voters & bad))
             })
         })
+    }
+
+    /// Whether the disk is empty, admits a loss, or ends before one that this machine has had. Only a quorum of
+    /// those may make the ledger wait for volumes. It is not enough that a clone has stored more.
+    fn is_old_or_empty(&self, node: NodeId, partition: PartitionId) -> bool {
+        let (machine, group) = (self.machine(node), crate::invariants::group(partition));
+        let ballot = |disk: &Contents| {
+            stored_ballot(disk.logs.get(&group).map(|log| &log.state[..]), W.has(node))
+        };
+        let disk = &machine.disk.contents;
+        let is_empty = if W.has(node) {
+            ballot(disk).0 == 0
+        } else {
+            disk.last_index(group) <= LogId::ORIGIN.index
+        };
+        let end = |disk: &Contents| disk.last_index(group).max(ballot(disk).2.index);
+        let is_old = machine.unmounted().any(|volume| end(volume) > end(disk));
+        !machine.lost.is_empty() && (is_empty || is_old || disk.lost_ends.contains_key(&group))
     }
 
     /// Follows the runbook, but only if the ledger goes on waiting for these disks in this partition.
@@ -144,8 +163,8 @@ impl World<'_> {
         }
         for node in (lost - given_up).iter() {
             let machine = self.machine_mut(node);
-            let Some(volume) = machine.lost.first() else { continue };
-            machine.volumes.push(Contents::clone(volume));
+            let Some(volume) = machine.unmounted().next().cloned() else { continue };
+            machine.volumes.push(volume);
             self.swap_disk(node, BadDisk::Earlier(self.machine(node).volumes.len() - 1));
         }
         self.start(ALL);
