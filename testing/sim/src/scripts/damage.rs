@@ -24,6 +24,7 @@ scripts![
     every_voter_has_a_damaged_checkpoint,
     leader_with_a_damaged_entry_does_not_hold_up_the_others,
     two_voters_with_damaged_entries_catch_up_from_the_third,
+    power_fails_again_after_two_voters_have_given_up_their_damaged_logs,
     last_copies_have_different_damaged_entries,
     gap_is_closed_with_a_peers_checkpoint_and_then_its_entries,
     gap_is_not_closed_with_an_entry_that_was_never_committed,
@@ -123,6 +124,24 @@ fn two_voters_with_damaged_entries_catch_up_from_the_third(world: &mut World) {
     world.quiesce_among_the_running();
     world.kill(ALL);
     (A1 | A2).iter().for_each(|node| world.swap_disk(node, DamagedEntry(P0)));
+    world.start(A | W);
+    world.expect_service();
+}
+
+/// a3 has every entry throughout. The other two have cleared their logs, and have been sent nothing yet.
+fn power_fails_again_after_two_voters_have_given_up_their_damaged_logs(world: &mut World) {
+    log_without_checkpoints(world);
+    super::degraded::lose_site_b(world);
+    world.quiesce_among_the_running();
+    world.kill(ALL);
+    (A1 | A2).iter().for_each(|node| world.swap_disk(node, DamagedEntry(P0)));
+    world.hold(|packet| raft(packet, ALL, A1 | A2) && packet.partition() == Some(P0));
+    world.start(A | W);
+    world.reach("both have rejoined without their entries", |world| {
+        [A1, A2].iter().all(|&it| world.p0_replica(it).admitted && !world.disk(it).has_gap())
+    });
+    world.kill(ALL);
+    world.repair_links();
     world.start(A | W);
     world.expect_service();
 }

@@ -11,8 +11,8 @@
 //! then starts again, as if nothing had been damaged.
 //!
 //! If no peer has such a checkpoint, the replica needs a leader to fill the gap. It then rejoins as
-//! one with an old disk does, and gives the entries up. If no leader can be elected without them, it
-//! pulls the missing entries instead: see `gap`.
+//! one with an old disk does, and gives the entries up, but remembers where they ended. If no leader can
+//! be elected without them, it pulls the missing entries instead: see `gap`.
 //!
 //! The entries may be of another history than the peers': see `lost_commits`. A stranded log has no
 //! fingerprints to show that, so every write stores two, as `Marks`. The peers compare
@@ -57,10 +57,9 @@ impl Stranded {
 impl Replica {
     /// Whether the replica must stay in restart recovery, because a checkpoint may yet close its gap.
     ///
-    /// It also waits for a peer to rejoin first. Replicas that have given up their entries look like
-    /// old disks, and a quorum of those would keep all the others from rejoining. That peer must say
-    /// that it has this one's last commit, or these entries may be the only record of it. Its silence is
-    /// not enough, because it may not have seen the marks yet.
+    /// It also waits for a peer to rejoin first. That peer must say that it has this one's last commit,
+    /// or these entries may be the only record of it. Its silence is not enough, because it may not have
+    /// seen the marks yet.
     pub(super) fn keeps_stranded_log(&self, cluster: &ClusterView) -> bool {
         let marks = self.storage.kept_marks.unwrap_or_default();
         let has_it_all = |status: &ReplicaStatus| {
@@ -76,9 +75,12 @@ impl Replica {
         })
     }
 
-    /// Call it when the replica has rejoined. The next write clears the log.
+    /// Call it when the replica has rejoined. The next write clears the log, and records where it ended.
+    /// Without that record, a quorum of such replicas would look like old disks after another power loss.
+    /// The ledger would then wait for ever, although a peer has every entry.
     pub(super) fn give_up_stranded_log(&mut self) {
-        if self.storage.stranded.take().is_some() {
+        if let Some(stranded) = self.storage.stranded.take() {
+            self.lost_end = self.lost_end.max(Some(stranded.last()));
             self.storage.kept_marks = None;
             tracing::warn!(
                 group = self.group.0,
