@@ -6,7 +6,9 @@ use recovery::Refusal;
 use replication::{LogId, Site};
 
 use super::degraded::{cut_off_site_b, lose_site_b};
-use super::helpers::{P0, P1};
+use super::helpers::{P0, P1, append};
+use super::machines::{A4, make_change};
+use super::moves::add_a4;
 use super::recoveries::{attempt, recover};
 use super::scripts;
 use crate::disk::Task;
@@ -23,6 +25,7 @@ scripts![
     holder_is_lost_after_its_grant_was_renewed,
     holder_is_lost_in_a_second_outage,
     holder_is_lost_after_a_recovery_in_the_middle_of_a_catch_up,
+    holder_is_lost_while_a_stopped_machine_is_being_removed,
     recovery_that_is_killed_as_it_puts_fallbacks_back_is_finished,
     recovery_is_refused_if_a_site_that_catches_up_has_lost_its_fallbacks,
     fallbacks_are_deleted_once_both_sites_serve,
@@ -105,6 +108,46 @@ fn holder_is_lost_after_a_recovery_in_the_middle_of_a_catch_up(world: &mut World
     recover_from_fallbacks(world, &saved);
 }
 
+/// The stopped machine's replica of the second partition must not move while the first is behind.
+fn holder_is_lost_while_a_stopped_machine_is_being_removed(world: &mut World) {
+    let (stopped, saved) = remove_a_stopped_machine_that_has_the_only_copy(world);
+    world.wait(2000..=2100);
+    world.kill(A);
+    world.start(stopped);
+    world.wait_about_a_second();
+    recover_from_fallbacks(world, &saved);
+}
+
+/// One voter has site B's only copy of the second partition's last entries, so the other replicas'
+/// fallbacks lack them. Site B returns without it, and catches up in every partition but the first.
+/// Returns that machine, and what both sites had saved.
+pub(super) fn remove_a_stopped_machine_that_has_the_only_copy(
+    world: &mut World,
+) -> (Nodes, Vec<LogId>) {
+    add_a4(world);
+    world.reach("the moves have ended", |world| {
+        world.partitions().any(|it| world.replicas_of(it).has(A4.id())) && world.is_normal()
+    });
+    world.wait_about_a_second();
+    world.reach("it has a leader", |world| world.voters(P1).is_some());
+    let voters = world.voters(P1).unwrap_or_default() & B;
+    let stopped = Nodes::from(voters.iter().next().expect("site B votes"));
+    let others = site_b(world) - stopped;
+    world.hold(move |packet| append(packet, ALL, others) && packet.partition() == Some(P1));
+    (0..2).for_each(|_| world.pay_until_settled(A2));
+    world.kill(B);
+    let saved = world.invariants.saved_in_site[Site::B as usize].clone();
+    world.wait(2000..=2100);
+    world.repair_links();
+    hold_first_partition(world);
+    world.start(others);
+    world.wait_about_a_second();
+    for change in [world.addition().expect("there is room"), world.removal_of(stopped)] {
+        make_change(world, &change);
+    }
+    (stopped, saved)
+}
+
 fn recovery_that_is_killed_as_it_puts_fallbacks_back_is_finished(world: &mut World) {
     cut_off_site_b(world);
     catch_up_in_part(world);
@@ -159,7 +202,7 @@ fn outages_at(world: &World, partition: PartitionId) -> [u64; 3] {
     [B1, B2, B3].map(|node| fallback(node).map_or(0, |it| it.outage))
 }
 
-fn hold_first_partition(world: &mut World) {
+pub(super) fn hold_first_partition(world: &mut World) {
     world.hold(|packet| packet.goes(A, B) && packet.partition() == Some(P0));
 }
 
@@ -197,7 +240,7 @@ fn lose_site_a(world: &mut World) {
 }
 
 /// `saved` has each partition's last entry that was committed while both sites served.
-fn recover_from_fallbacks(world: &mut World, saved: &[LogId]) {
+pub(super) fn recover_from_fallbacks(world: &mut World, saved: &[LogId]) {
     world.require("both sites have served", !saved.is_empty());
     let plan = recover(world, A);
     world.require("the recovery needs a fallback", !plan.fallbacks.is_empty());
