@@ -1,6 +1,6 @@
 # replication-22: A node that had got all its replicas in a lost history deleted the only copy of that history
 
-**Status:** Partly fixed. The node keeps its disk and logs an error, but the status may not say that it has lost commits.
+**Status:** Partly fixed. The node keeps its disk and is named. A machine that was added only in the lost history keeps its disk too, but is not named.
 
 ## How it showed
 By reading the fix of [replication-20](replication-20-the-ledger-adopts-a-lost-topology.md), and then in the replication scenarios. We added a4, let four replicas move to it, and put every other disk back to a time
@@ -10,15 +10,30 @@ between the addition and the moves. When a4 returned, it deleted its logs and jo
 The leader now logs the present topology under a later version, which the returning node adopts. That topology gave a4 no replica, so it had no log to compare, and a node without replicas deletes its old logs at once.
 
 ## Fix
-A node refuses a topology that would take away all its replicas, if the `changed_at` of one of those groups is earlier than in its own. That never happens within one history. To the others it is like a node that is down.
-It does not withdraw, because the other topology may be the lost one.
+The first fix made a node refuse a topology that took away all its replicas, if the `changed_at` of one of those groups was earlier than in its own. The node then looked as if it were down.
+It also still deleted its logs once the ledger had made a later move in each of its groups, which we have now reproduced. A topology cannot show which history a log is of, so that refusal is gone.
 
-**What is left.** The node is named only if it compares its logs before the later version reaches it. Otherwise it ignores the ledger, and the status shows it only as absent. By reading, it still deletes its logs if the ledger has since moved a replica in each of its groups, at a later position than the lost moves.
-Also by reading, a machine that was added only in the lost history exits as if it had been removed. It keeps its disk, and is not named either.
+The logs are now compared instead. A node names the last commit and the fingerprints of each *former log* in its heartbeats, and the group's leader confirms or contradicts them, by the rule for stranded logs.
+The node believes only a leader that can commit, and only an answer that repeats those marks. Until all its former logs are confirmed it deletes none. It also starts no replica, and no move to it begins,
+because catching up from an empty log would pass for proof of its history. If a log is contradicted while every group serves, the node withdraws and says so in its heartbeats.
+A node with no replica does not store that. It need not, because it has no vote, and keeps its logs until they are compared again.
+
+A log without commits needs no answer, and nor does one from before a disaster recovery. A machine that is being removed is dismissed only once its logs are confirmed, or it is down or has withdrawn.
+
+**What is left.**
+- A machine that was added only in the lost history exits as if it had been removed, and keeps its disk. The status names only the topology's machines, and listening to others would undo the fence around replaced ones.
+- By reading, a former log that is longer than the ledger's and ends in a later term is contradicted only when the ledger has grown as long, because a deposed leader sees the same in an honest log. It is kept, and the status says that its node waits for the leaders.
+- By reading, the marks do not tell apart the two histories of a leader that was [reverted with its memory](promises-2-a-node-with-lost-commits-waited-silently.md).
 
 ## Tests
-`a_node_keeps_its_lost_commits_although_it_got_all_its_replicas_in_the_lost_history` failed without the fix with "a4 has deleted its logs".
-`the_status_names_a_node_that_got_all_its_replicas_in_a_lost_history` is expected to fail. We did not run either on real processes.
+`a_node_keeps_its_lost_commits_although_it_got_all_its_replicas_in_the_lost_history` failed without any fix, and `a_node_keeps_its_lost_commits_although_the_ledger_has_since_made_later_moves_in_every_group` with the first,
+both with "a4 has deleted its logs". `the_status_names_a_node_that_got_all_its_replicas_in_a_lost_history` failed with the first fix too.
+`a_node_deletes_the_logs_that_have_moved_away_once_their_leaders_have_compared_them` and `a_machine_that_is_removed_deletes_all_its_logs_first` check that an honest node is not held up.
+`the_status_names_a_machine_that_was_added_only_in_a_lost_history` is expected to fail. We did not run any of them on real processes.
 
 ## Cost
-Such a node stays out until an operator empties its data directory or replaces it. No format changes.
+A heartbeat has three more fields, which take three bytes while no log waits. A log that has moved is deleted about two heartbeats later, and a running machine is removed that much later.
+A node that cannot reach the leader of a former log starts no new replica meanwhile. One whose former log is more than 8,000 leaders old must now be emptied by an operator. Speed was not measured.
+
+## Review
+A second engineer read the first fix, and found no honest history in which `changed_at` falls. That engineer wrote the second fix.

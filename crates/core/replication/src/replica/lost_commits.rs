@@ -19,6 +19,7 @@ use super::Replica;
 use crate::cluster_view::ClusterView;
 use crate::failover::restart_recovery::RestartRecovery;
 use crate::log::marks::Marks;
+use crate::packet::Verdict;
 use crate::replica_status::ReplicaStatus;
 use crate::topology::NodeId;
 use crate::topology::voters::NodeSet;
@@ -61,6 +62,17 @@ impl Replica {
             || status.stranded_marks.is_some_and(|it| it.contradict(history, own, recovered_in))
             || history.differs_in(theirs.term, status.committed_fingerprint)
             || history.differs_in(status.last.term, status.last_fingerprint)
+    }
+
+    /// Compares the log of a replica that has moved away with this one, if this replica leads. There is no
+    /// verdict yet on a log that may only be ahead of this one.
+    pub fn judge(&self, marks: Marks, recovered_in: u64) -> Option<Verdict> {
+        self.leading()?;
+        let own = self.committed_position();
+        if marks.contradict(self.log().history(), own, recovered_in) {
+            return Some(Verdict::Contradicted);
+        }
+        (marks.committed().index <= own.index).then_some(Verdict::Confirmed)
     }
 
     /// Whether this group has a leader of another history, which could commit with the nodes of that

@@ -69,6 +69,7 @@ impl Replicator {
                 };
                 let statuses = self.cluster.topology().groups().zip(heartbeat.statuses.iter());
                 heartbeat.statuses = statuses.map(believed).collect();
+                (heartbeat.has_withdrawn, heartbeat.former_logs) = Default::default();
                 heartbeat.disk.sync_time = heartbeat.disk.sync_time.min(SYNC_TIME_MAX);
                 let relayed = Arc::make_mut(&mut heartbeat.relayed).iter_mut();
                 relayed.flat_map(|it| &mut it.answers).chain(&mut heartbeat.answers).for_each(mark);

@@ -24,8 +24,10 @@ impl Replicator {
     /// cannot compare their logs, so a node that has just started waits until some group has let it rejoin.
     pub fn may_report_to(&self, peer: NodeId) -> bool {
         let mut replicas = self.replicas.iter().peekable();
+        let has_nothing =
+            replicas.peek().is_none() && !self.cluster.has_unconfirmed_logs(self.cluster.me());
         !self.has_diverged_from(peer)
-            && (replicas.peek().is_none() || replicas.any(|it| it.restart_recovery.has_rejoined()))
+            && (has_nothing || replicas.any(|it| it.restart_recovery.has_rejoined()))
     }
 
     /// Whether the peer's epochs and results may be believed. One that has never stopped may have lost commits
@@ -76,7 +78,9 @@ impl Replicator {
                 "the other nodes serve without entries that are committed here: this node takes no \
                  further part, and its data directory must be kept"
             );
+            self.remains_hold_lost_commits |= self.cluster.is_former_log_contradicted();
         }
+        self.cluster.note_withdrawal();
         self.replicas.iter_mut().for_each(Replica::note_lost_commits);
     }
 
@@ -90,6 +94,7 @@ impl Replicator {
             live.any(|node| self.cluster.status(node, group).is_some_and(|it| it.serves))
         };
         let groups = || self.cluster.topology().groups();
-        groups().any(has_rival) && groups().all(is_led)
+        (groups().any(has_rival) || self.cluster.is_former_log_contradicted())
+            && groups().all(is_led)
     }
 }

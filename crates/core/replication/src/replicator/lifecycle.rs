@@ -96,16 +96,6 @@ impl Replicator {
         if !self.cluster.topology().may_become(&next) {
             return;
         }
-        if self.would_lose_its_history_to(&next) {
-            if !std::mem::replace(&mut self.has_refused_a_topology, true) {
-                tracing::error!(
-                    version = next.version(),
-                    "a peer's topology lacks the moves that gave this node its replicas: it may have \
-                     commits that the others have lost, and its data directory must be kept"
-                );
-            }
-            return;
-        }
         let (cluster, first) = (&mut self.cluster, self.replicas.get_mut(GroupId::FIRST));
         let leader = cluster.serving_leader(GroupId::FIRST).map(|(node, _)| node);
         if leader.is_none() || leader == from || first.as_ref().is_some_and(|it| it.awaits(&next)) {
@@ -116,17 +106,6 @@ impl Replicator {
             let present = Topology { version: version + 1, ..Topology::clone(cluster.topology()) };
             replica.decide(cluster, present);
         }
-    }
-
-    /// Whether `next` is of another history, and would take away all of this node's replicas. It would then
-    /// delete its logs without having compared any. Within one history, `changed_at` never falls.
-    fn would_lose_its_history_to(&self, next: &Topology) -> bool {
-        let (me, own) = (self.cluster.me(), self.cluster.topology());
-        let groups = || self.replicas.iter().map(|replica| replica.group);
-        let goes_back = |it| next.group_config(it).changed_at < own.group_config(it).changed_at;
-        own.machine(me).is_some_and(|machine| next.has(me, machine.since))
-            && groups().all(|group| !next.group_config(group).data().has(me))
-            && groups().any(goes_back)
     }
 
     /// Adopts `next` if it is a later version. It must be one that the first group has committed.
@@ -144,8 +123,9 @@ impl Replicator {
         }
         let has_withdrawn = self.holds_lost_commits();
         for (group, place) in next.groups().zip(&mut self.replicas.0) {
-            if place.take_if(|_| !next.group_config(group).data().has(self.cluster.me())).is_some()
-            {
+            let has_moved = !next.group_config(group).data().has(self.cluster.me());
+            if let Some(replica) = place.take_if(|_| has_moved) {
+                self.cluster.note_former_log(group, replica.marks());
                 self.remains.insert(group, Remains::Log);
                 self.remains_hold_lost_commits |= has_withdrawn;
             }
@@ -170,24 +150,27 @@ impl Replicator {
         if cluster.is_retired() || !self.writer.has_stored(cluster.topology().version()) {
             return;
         }
+        // An empty replica would pass for proof that this node is of the ledger's history.
+        let may_hold = !cluster.has_unconfirmed_logs(cluster.me());
         for (group, place) in cluster.topology().groups().zip(&self.replicas.0) {
             if let Some(remains @ Remains::Files) = self.remains.get_mut(&group) {
                 *remains = Remains::FilesBeingDeleted;
                 cluster.emit(Effect::Release(group));
             }
             let is_in_group = cluster.group_config(group).data().has(cluster.me());
-            if is_in_group && place.is_none() && !self.remains.contains_key(&group) {
+            if may_hold && is_in_group && place.is_none() && !self.remains.contains_key(&group) {
                 cluster.emit(Effect::Hold(group));
                 self.remains.insert(group, Remains::FilesBeingMade);
             }
         }
     }
 
-    /// A log that has moved away may hold commits that the others have lost. So it is kept until a
-    /// leader counts this node as caught up in some other group, or its place is needed again.
+    /// A log that has moved away may hold commits that the others have lost. So none goes until the
+    /// leaders have confirmed them all: see `cluster_view::former_logs`. A log that is still in use may hold
+    /// such commits too, so the node must also be caught up in one, unless the place is needed again.
     /// A node that has withdrawn keeps them all, even if it is being removed.
     pub(super) fn clear_logs(&mut self) -> Vec<GroupWrite> {
-        if self.holds_lost_commits() {
+        if self.holds_lost_commits() || self.cluster.has_unconfirmed_logs(self.cluster.me()) {
             return Vec::new();
         }
         let (cluster, replicas) = (&self.cluster, &self.replicas);

@@ -589,6 +589,82 @@ fn a_node_keeps_its_lost_commits_although_it_got_all_its_replicas_in_the_lost_hi
     }
 }
 
+/// The leader hears of a4's topology as it connects, and has outbid it before a4 gets a heartbeat.
+#[test]
+fn the_status_names_a_node_that_got_all_its_replicas_in_a_lost_history() {
+    let mut world = resume_without_any_replica_of_a4();
+    world.start(&[8]);
+    let lost = world.node(8).topology().clone();
+    ALL.iter().for_each(|&node| world.node(node).learn_topology(lost.clone()));
+    world.cut(&[8], ALL);
+    world.run(100 * MS);
+    world.heal();
+    world.run(SECOND);
+    let awaited = world.node(1).overview().waiting_for;
+    let is_named = awaited.iter().any(|it| it.starts_with("a4 to be examined"));
+    assert!(is_named, "a4 is not named: {awaited:?}");
+}
+
+/// The ledger moves a replica of b3 in every group, so nothing in its topology is earlier than in a4's.
+#[test]
+fn a_node_keeps_its_lost_commits_although_the_ledger_has_since_made_later_moves_in_every_group() {
+    let mut world = resume_without_any_replica_of_a4();
+    world.add("b4", Site::B);
+    world.run(3 * SECOND);
+    world.node(1).change_machines(&Change::Remove { name: "b3".into(), since: 0 }).unwrap();
+    world.run(3 * SECOND);
+    assert_eq!(world.node(1).topology().find("b3"), None);
+    let (before, topology) = (world.machine(8).disk.clone(), world.node(1).topology().clone());
+    for _ in 0..2 {
+        world.start(&[8]);
+        world.run(SECOND);
+        let after = &world.machine(8).disk;
+        assert!(after.logs == before.logs, "a4 has deleted its logs");
+        assert!(after.checkpoints == before.checkpoints, "a checkpoint is gone");
+        assert_eq!(*world.node(1).topology(), topology, "a replica moves to a4");
+        for node in [1, 7, 8] {
+            let awaited = world.node(node).overview().waiting_for;
+            assert!(awaited[0].starts_with("a4 to be examined"), "{awaited:?}");
+        }
+        assert!(world.serves());
+        world.kill(&[8]);
+    }
+}
+
+/// a3 is in contact with every node but the leader of all the groups.
+#[test]
+fn a_node_deletes_the_logs_that_have_moved_away_once_their_leaders_have_compared_them() {
+    let mut world = World::founded_as_in_production();
+    world.kill(&[3]);
+    world.add_a4();
+    world.run(3 * SECOND);
+    let logs = |world: &mut World| last_entries(&world.machine(3).disk).iter().flatten().count();
+    world.cut(&[3], &[1]);
+    world.start(&[3]);
+    world.run(SECOND);
+    assert_eq!(logs(&mut world), usize::from(GROUPS));
+    let awaited = world.node(2).overview().waiting_for;
+    assert!(awaited.iter().any(|it| it.starts_with("a3 to hear from the leaders")), "{awaited:?}");
+
+    world.heal();
+    world.run(3 * SECOND);
+    let held = (0..GROUPS).filter(|&group| world.node(3).holds_group(GroupId(group))).count();
+    assert!(logs(&mut world) == held && held < usize::from(GROUPS));
+    assert_eq!(world.node(1).overview().waiting_for, [""; 0]);
+}
+
+#[test]
+fn a_machine_that_is_removed_deletes_all_its_logs_first() {
+    let mut world = World::founded_as_in_production();
+    world.add_a4();
+    world.run(3 * SECOND);
+    world.node(8).change_machines(&Change::Remove { name: "a3".into(), since: 0 }).unwrap();
+    world.run(3 * SECOND);
+    assert_eq!(world.node(1).topology().find("a3"), None);
+    assert!(last_entries(&world.machine(3).disk).iter().all(Option::is_none));
+    assert!(world.machine(3).disk.checkpoints.is_empty());
+}
+
 /// Every group moves a replica of b3, so each has changed since the end of a3's log.
 #[test]
 fn a_node_remembers_its_lost_commits_although_every_group_has_moved_a_replica() {
@@ -626,18 +702,19 @@ fn a_recovery_lets_a_node_that_had_withdrawn_take_part_again() {
 mod known_issues {
     use super::*;
 
-    /// The leader hears of a4's topology as it connects, and has outbid it before a4 gets a heartbeat.
+    /// The ledger's topology has no such machine, so no node takes its heartbeats.
     #[test]
     #[should_panic(expected = "a4 is not named")]
-    fn the_status_names_a_node_that_got_all_its_replicas_in_a_lost_history() {
-        let mut world = resume_without_any_replica_of_a4();
+    fn the_status_names_a_machine_that_was_added_only_in_a_lost_history() {
+        let mut world = resume_without_the_moves_to_a4();
+        let before = last_entries(&world.machine(8).disk);
+        world.machine(8).disk.given_up = true;
         world.start(&[8]);
-        let lost = world.node(8).topology().clone();
-        ALL.iter().for_each(|&node| world.node(node).learn_topology(lost.clone()));
-        world.cut(&[8], ALL);
-        world.run(100 * MS);
-        world.heal();
         world.run(SECOND);
+        let present = world.node(1).topology().clone();
+        world.node(8).learn_topology(present);
+        world.run(SECOND);
+        assert!(last_entries(&world.machine(8).disk) == before, "a4 has deleted its logs");
         let awaited = world.node(1).overview().waiting_for;
         let is_named = awaited.iter().any(|it| it.starts_with("a4 to be examined"));
         assert!(is_named, "a4 is not named: {awaited:?}");

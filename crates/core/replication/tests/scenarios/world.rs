@@ -258,7 +258,7 @@ impl World {
         self.run(100 * MS);
         self.topology = Topology::clone(self.node(1).topology());
         self.machines.push(Machine { sync_time: MS / 2, ..Machine::default() });
-        self.start(&[8]);
+        self.start(&[self.machines.len() as u8]);
     }
 
     /// Starts the machine that has replaced `node`, with an empty disk and the topology of `asked`.

@@ -1,0 +1,70 @@
+//! The logs that this node still has of replicas that have moved away, and which nodes have withdrawn.
+//!
+//! The topology cannot show that a replica moved in the ledger's history, or that its log is of that
+//! history. So the node names each such log's last commit in its heartbeats, and the group's leader
+//! answers whether it has that commit.
+//!
+//! Invariant: until every former log has been confirmed, the node deletes none and starts no replica.
+//!
+//! See "Two histories" in docs/design/replication.md.
+
+use super::ClusterView;
+use crate::log::marks::Marks;
+use crate::log_id::LogId;
+use crate::packet::Verdict;
+use crate::topology::{GroupId, NodeId};
+
+impl ClusterView {
+    pub fn note_former_log(&mut self, group: GroupId, marks: Marks) {
+        self.former_logs.insert(group, marks);
+    }
+
+    /// Drops the former logs that need no more comparing. Those are the ones that a leader has confirmed,
+    /// that have no commit, or that a disaster recovery has since kept or given up.
+    pub fn confirm_former_logs(&mut self) {
+        let mut logs = std::mem::take(&mut self.former_logs);
+        logs.retain(|&group, &mut marks| {
+            marks.committed() > LogId::RESTORED
+                && !marks.predate(self.topology.recovered_in())
+                && self.verdict(group, marks) != Some(Verdict::Confirmed)
+        });
+        self.former_logs = logs;
+    }
+
+    /// Whether a group serves from another history than this node's former log of it.
+    pub fn is_former_log_contradicted(&self) -> bool {
+        let mut logs = self.former_logs.iter();
+        logs.any(|(&group, &marks)| self.verdict(group, marks) == Some(Verdict::Contradicted))
+    }
+
+    /// Only a leader that can commit is believed. Another replica may be of the lost history too.
+    fn verdict(&self, group: GroupId, marks: Marks) -> Option<Verdict> {
+        let (leader, _) = self.serving_leader(group)?;
+        let mut verdicts = self.peers.get(leader).heartbeat.as_ref()?.verdicts.iter();
+        verdicts.find(|&&(of, on, _)| (of, on) == (group, marks)).map(|&(.., verdict)| verdict)
+    }
+
+    /// Whether `node` last said that it has a former log which no leader has confirmed.
+    pub fn has_unconfirmed_logs(&self, node: NodeId) -> bool {
+        let reported = self.peers.get(node).heartbeat.as_ref();
+        if node == self.me {
+            !self.former_logs.is_empty()
+        } else {
+            reported.is_some_and(|it| !it.former_logs.is_empty())
+        }
+    }
+
+    pub fn note_withdrawal(&mut self) {
+        self.has_withdrawn = true;
+    }
+
+    /// Whether `node` last said that it holds lost commits. That outlasts its process.
+    pub fn has_withdrawn(&self, node: NodeId) -> bool {
+        let reported = self.peers.get(node).heartbeat.as_ref();
+        if node == self.me {
+            self.has_withdrawn
+        } else {
+            reported.is_some_and(|it| it.has_withdrawn)
+        }
+    }
+}
