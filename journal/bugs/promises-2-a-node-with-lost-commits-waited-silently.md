@@ -20,7 +20,11 @@ It stays up, because a node that had halted would show only as `down`. It also k
 A log with a gap before it is compared [by two stored fingerprints](storage-16-a-stranded-log-joins-another-history.md). A review then showed three limits:
 
 - **A checkpoint keeps 8,000 terms,** and an older log was let in unchecked. No bounded record can check every old log, so such a log now counts as another history.
-- **A leader that is reverted with its memory** writes both histories with one fingerprint. A status now has a hash of the last committed payload too. That fails once the entry has left the peers' memory, and is **still open.**
+- **A leader that is reverted with its memory** writes both histories with one fingerprint. A status now has a hash of the last committed payload too. That failed once the entry had left the peers' memory.
+  So a checkpoint now keeps *samples*: a 16-bit hash of each of the last 1,024 payloads, of the last 1,024 whose index is a multiple of 4, of 16, and so on. A status has the last committed one of each kind.
+  A node's payloads carry the time, so any sample after the fork differs, but for one in 65,536. One is kept until the ledger has gone on for 255 times as many entries as were lost.
+  We rejected a hash chain over all payloads. It needs the same common index, and one flipped bit would set a replica apart for good.
+  Beyond that distance the bug is **still open,** because no bounded record can check every entry of an endless term. By reading, the samples are not compared for a log that is stranded or has moved away, nor by `recover`.
   Only the archives differ then. By reading, a state transfer refuses an archive whose confirmed records end differently, though it overwrites later ones, and a replica that follows the log halts at a receipt that differs, but neither names the node.
   We did not make that refusal withdraw it, because a damaged source causes the same refusal.
 - **A commit that the node does not know of cannot be recognised.** If only a3 had stored the entry when the power failed, Raft must replace it. If all had, and then all but a3 went back, the seven disks are
@@ -33,13 +37,15 @@ In the scenarios of `lost_commits.rs`:
 - `a_node_with_lost_commits_keeps_the_logs_of_replicas_that_have_moved_away_meanwhile` failed with the fingerprints alone.
 - `a_node_with_lost_commits_keeps_them_although_the_others_have_forgotten_their_term` and `a_node_with_lost_commits_is_named_although_the_leader_was_reverted_with_its_memory` failed before the first two limits were addressed.
   So did `a_lost_history_is_recognised_after_any_number_of_leaders`, on the recovery's comparison.
-- `a_node_keeps_a_lost_commit_that_it_does_not_know_to_be_committed` and `a_node_with_lost_commits_is_named_although_the_reverted_nodes_have_compacted_their_logs` are expected to fail.
+- `a_node_with_lost_commits_is_named_although_the_reverted_nodes_have_compacted_their_logs` and `a_node_keeps_its_lost_commits_although_the_reverted_nodes_have_long_gone_on` failed without the samples. We ran neither on real processes.
+- `a_node_keeps_a_lost_commit_that_it_does_not_know_to_be_committed` and `a_node_with_few_lost_commits_is_named_although_the_reverted_nodes_have_long_gone_on` are expected to fail.
 
 The first reproduction no longer reaches this state, because the ledger now waits for a1. We put earlier data directories back on six real processes instead, after one and two elections in the lost history.
 Each time a3 alone was named, the ledger went on, and `verify` passed once a3 had been emptied.
 
 ## Cost
 A checkpoint's header grows by about 15 bytes for each leader, up to 8,000, and so does the plan of a recovery for each copy. A replica's status has three more hashes, and a term's first entry one number.
+The samples add up to 32 KiB to a checkpoint's header, 32 bytes to a status, and a hash of 64 bytes to each entry that is applied. A bit that flips in one replica's copy of a sampled entry can later look like another history.
 A log that has moved away is deleted a little later. A node that has merely missed 8,000 leaders must be emptied by an operator, and `recover` refuses it as a survivor. Speed was not measured.
 
 ## Review
@@ -50,5 +56,5 @@ By reading, the witness's word on histories is dropped before anything uses it. 
 A later review ran the case of an earlier disk again on real processes, with three and six machines a site, and a3 alone was named. In scenarios, a false hash of a payload made only that node withdraw, also as the leader
 of a site alone, and the ledger went on. A false witness forced about four elections a second, so in about half an hour it could make an absent node's log too old. We did not run that to its end.
 
-In the open case, the scenario's a3 also loses its log. The review found no small fix: once the peers have compacted the entry, only their archives record it. Refusing every log that ends before the peers' checkpoints
+That review came before the samples. In the open case, the scenario's a3 also loses its log. The review found no small fix that is complete: once the peers have compacted the entry, only their archives record it. Refusing every log that ends before the peers' checkpoints
 would stop each node that needs a state transfer. The argument about the same disks holds for recognising a commit. It does not rule out keeping a copy of every replaced entry, which we did not build.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::grant::Grant;
 use crate::log::history::History;
+use crate::log::samples::Samples;
 use crate::log_id::LogId;
 use crate::topology::group_config::GroupConfig;
 use crate::topology::voters::{NodeSet, Voters};
@@ -114,6 +115,7 @@ pub struct Applied {
     pub(crate) term: u64,
     pub(crate) log_config: LogConfig,
     pub(crate) history: History,
+    pub(crate) samples: Box<Samples>,
 }
 
 impl Applied {
@@ -125,6 +127,7 @@ impl Applied {
             term,
             log_config: LogConfig { voters, possible_voters: voters.all(), ..LogConfig::default() },
             history: History::starting_at(LogId::ORIGIN),
+            samples: Box::default(),
         }
     }
 
@@ -137,7 +140,7 @@ impl Applied {
     /// A value that has only an index, for tests of code that just stores it.
     pub fn placeholder(index: u64) -> Self {
         let history = History::starting_at(LogId { term: 0, index });
-        Self { index, term: 0, log_config: LogConfig::default(), history }
+        Self { index, term: 0, log_config: LogConfig::default(), history, samples: Box::default() }
     }
 
     pub fn log_id(&self) -> LogId {

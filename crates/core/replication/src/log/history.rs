@@ -11,11 +11,12 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::log::samples::Sample;
 use crate::log_id::LogId;
 
 /// How many terms a checkpoint keeps. Each takes about 15 bytes of its header, which is limited to
-/// 256 KiB. A replica that has missed more leaders than this counts as being of another history,
-/// because nothing shows that it is not.
+/// 256 KiB, and also holds `samples`. A replica that has missed more leaders than this counts as being
+/// of another history, because nothing shows that it is not.
 const KEPT: usize = 8_000;
 
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -39,6 +40,10 @@ impl Fingerprint {
         let (words, rest) = payload[..payload.len().min(64)].as_chunks();
         let words = words.iter().map(|&word| u64::from_le_bytes(word));
         words.chain(rest.iter().map(|&byte| byte.into())).fold(start, Self::mix)
+    }
+
+    pub(crate) fn sample(self) -> Sample {
+        Sample::of(self.0)
     }
 
     /// One step of SplitMix64. Checkpoints store the result, so it is part of their format.
@@ -135,7 +140,7 @@ mod tests {
         let entries: Vec<_> = (2..100_000).map(|term| (term << 20, term << 40, term)).collect();
         let (mut history, (term, index, _)) = (history(&entries), entries[90_000]);
         let kept = history.through(index);
-        assert!(crate::codec::encode(&kept).len() < 250 << 10);
+        assert!(crate::codec::encode(&kept).len() < 220 << 10);
         assert_eq!((kept.term_at(index), kept.term_at(1)), (Some(term), None));
         history.compact(index);
         assert_eq!(history.through(index), kept);

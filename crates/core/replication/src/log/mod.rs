@@ -16,6 +16,7 @@
 pub mod config;
 pub mod history;
 pub mod marks;
+pub mod samples;
 
 use std::collections::VecDeque;
 
@@ -25,6 +26,7 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use crate::log::config::{Applied, Control, LogConfig};
 use crate::log::history::{Fingerprint, History};
+use crate::log::samples::{LastSamples, Sample, Samples};
 use crate::log_id::LogId;
 use crate::topology::voters::NodeSet;
 
@@ -46,6 +48,8 @@ pub struct Log {
     applied_config: LogConfig,
     handed_out: u64,
     history: History,
+    /// Those of the entries through `applied`.
+    samples: Box<Samples>,
     window: VecDeque<Entry>,
     /// The control entries that have not been applied.
     controls: VecDeque<(LogId, Control)>,
@@ -68,6 +72,7 @@ impl Log {
             applied_config: applied.log_config,
             handed_out: base.index,
             history: applied.history,
+            samples: applied.samples,
             window: VecDeque::new(),
             controls: VecDeque::new(),
             applied_bytes: 0,
@@ -126,6 +131,24 @@ impl Log {
     pub fn payload_fingerprint(&self, index: u64) -> Option<Fingerprint> {
         let entry = self.window.get(index.checked_sub(self.window_start())? as usize)?;
         Some(Fingerprint::of_payload(&entry.data))
+    }
+
+    fn sample(&self, index: u64) -> Sample {
+        if index <= self.applied.index {
+            return self.samples.get(self.applied.index, index);
+        }
+        self.payload_fingerprint(index).map(Fingerprint::sample).unwrap_or_default()
+    }
+
+    pub fn last_samples(&self, through: u64) -> LastSamples {
+        LastSamples::through(through, |index| self.sample(index))
+    }
+
+    /// What a checkpoint at `index` keeps, which must not be below the applied index.
+    pub fn samples_at(&self, index: u64) -> Box<Samples> {
+        let mut samples = self.samples.clone();
+        (self.applied.index + 1..=index).for_each(|it| samples.push(it, self.sample(it)));
+        samples
     }
 
     pub fn controls_after(&self, index: u64) -> impl Iterator<Item = (LogId, Control)> {
@@ -192,6 +215,7 @@ impl Log {
         assert!(self.applied.index < self.handed_out, "there is no entry to apply");
         let entry = &self.window[(self.applied.index + 1 - self.window_start()) as usize];
         self.applied = LogId::of(entry);
+        self.samples.push(entry.index, Fingerprint::of_payload(&entry.data).sample());
         self.unapplied_bytes -= weight(entry);
         self.applied_bytes += weight(entry);
         if let Some((position, control)) =

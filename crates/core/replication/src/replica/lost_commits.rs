@@ -57,8 +57,11 @@ impl Replica {
             (theirs.index <= self.committed_here() || is_later) && !history.has(theirs);
         let (own, recovered_in) = (self.committed_position(), cluster.topology().recovered_in());
         let payloads = status.committed_payload.zip(self.log().payload_fingerprint(theirs.index));
+        let samples_differ =
+            || status.committed_samples.differ_from(&self.log().last_samples(theirs.index));
         lacks_a_commit
-            || theirs.index <= own.index && payloads.is_some_and(|(one, other)| one != other)
+            || theirs.index <= own.index
+                && payloads.map_or_else(samples_differ, |(one, other)| one != other)
             || status.stranded_marks.is_some_and(|it| it.contradict(history, own, recovered_in))
             || history.differs_in(theirs.term, status.committed_fingerprint)
             || history.differs_in(status.last.term, status.last_fingerprint)

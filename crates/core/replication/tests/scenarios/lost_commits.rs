@@ -468,6 +468,48 @@ fn a_node_with_lost_commits_is_named_although_the_leader_was_reverted_with_its_m
     }
 }
 
+/// A restart drops each log before its checkpoint, so no payload is left to compare a3's with.
+#[test]
+fn a_node_with_lost_commits_is_named_although_the_reverted_nodes_have_compacted_their_logs() {
+    let mut world = revert_the_others_with_their_memory();
+    grow_the_logs(&mut world, 1);
+    restart_the_others(&mut world);
+    assert_a3_is_named_when_it_starts(&mut world);
+}
+
+/// The histories part after an index that is a multiple of four, and a3 has this many commits beyond it.
+/// The others then commit 1,500 more, and restart.
+fn revert_the_others_and_go_far_beyond(commits: usize) -> World {
+    let [mut lost, mut reverted] = [commits, 0].map(|count| {
+        let mut world = World::founded_as_in_production();
+        world.proposing = false;
+        world.run(300 * MS);
+        while !world.node(1).applied_position(GroupId(0)).index.is_multiple_of(4) {
+            world.node(1).propose(GroupId(0), "in both".into());
+            world.run(20 * MS);
+        }
+        (0..count).for_each(|_| world.node(1).propose(GroupId(0), "lost".into()));
+        world.run(300 * MS);
+        world
+    });
+    reverted.kill(&[3]);
+    reverted.machine(3).disk = lost.machine(3).disk.clone();
+    reverted.machine(3).disk.given_up = true;
+    grow_the_logs(&mut reverted, 6);
+    restart_the_others(&mut reverted);
+    reverted
+}
+
+#[test]
+fn a_node_keeps_its_lost_commits_although_the_reverted_nodes_have_long_gone_on() {
+    assert_a3_keeps_its_disk_and_is_named(&mut revert_the_others_and_go_far_beyond(7));
+
+    let mut world = revert_the_others_and_go_far_beyond(0);
+    world.start(&[3]);
+    world.run(2 * SECOND);
+    assert_eq!(world.node(1).overview().waiting_for, [""; 0], "a3 has lost nothing");
+}
+
 /// The power fails 5 ms after an entry is proposed. Either it has committed and every disk but a3's goes
 /// back, or no other node had stored it yet.
 fn leave_an_entry_on_a3_alone(has_committed: bool) -> World {
@@ -745,13 +787,10 @@ mod known_issues {
         assert!(world.machine(3).disk.logs[&GroupId(0)].1.contains(&entry), "a3 has lost its log");
     }
 
-    /// A restart drops each log before its checkpoint, so no payload is left to compare a3's with.
+    /// The peers' checkpoints keep only every fourth entry from that long ago, and the lost one is not among them.
     #[test]
     #[should_panic(expected = "the status says []")]
-    fn a_node_with_lost_commits_is_named_although_the_reverted_nodes_have_compacted_their_logs() {
-        let mut world = revert_the_others_with_their_memory();
-        grow_the_logs(&mut world, 1);
-        restart_the_others(&mut world);
-        assert_a3_is_named_when_it_starts(&mut world);
+    fn a_node_with_few_lost_commits_is_named_although_the_reverted_nodes_have_long_gone_on() {
+        assert_a3_is_named_when_it_starts(&mut revert_the_others_and_go_far_beyond(1));
     }
 }

@@ -364,11 +364,13 @@ impl World {
             }
             *count += 1;
         }
-        let (applied, last) = (replicator.applied(group), machine.disk.checkpoints.get(&group));
+        let applied = replicator.applied_position(group);
+        let last = machine.disk.checkpoints.get(&group);
         let is_due = replicator.wants_checkpoint(group)
             || applied.index >= last.map_or(0, |(last, _)| last.index) + CHECKPOINT_EVERY;
         if is_due && self.checkpointing && replicator.committed_and_durable(group) >= applied.index
         {
+            let applied = replicator.applied(group);
             replicator.checkpointed(group, applied.index);
             machine
                 .disk
