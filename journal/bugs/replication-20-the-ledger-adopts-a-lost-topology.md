@@ -20,10 +20,15 @@ the histories are compared as usual, and the node withdraws.
 
 **What is left.** A node that knows of no such leader adopts the topology as before, because after an honest power loss it must. We considered letting it compare logs first, and did not write that.
 The witness has no log to compare, so it would adopt the topology alone. The others would then ignore it, and none of them could finish restart recovery.
+We also tried letting a node without a leader take only a topology that its own log has. The open test then passed, but `the_ledger_resumes_after_a_power_loss_although_some_nodes_have_an_earlier_topology` failed:
+a witness that had missed the moves could never learn of them, and an honest power loss became an outage with no way out. So we took it back.
+Nor can the receiver judge by `changed_at`. In the test the lost positions have later terms and indexes than its own log, just as those of moves that it has merely missed would.
+What is left to try is for the sender to withhold its topology until it has compared the receivers' logs. That changes the fence itself, and how nodes connect, and we could not show that it never keeps an honest node out.
 By reading, a machine that was replaced or removed only in the lost history still exits if the returning node connects to it before the leader has acted. The runbook therefore still says to keep such nodes stopped.
 
 ## Tests
 `the_ledger_does_not_adopt_the_moves_of_a_lost_history` failed without the fix with "a1 has deleted a log". It now also checks that a3 keeps its logs and is named, and runs once more with the topology shown as the nodes connect.
+`the_ledger_resumes_after_a_power_loss_although_some_nodes_have_an_earlier_topology` guards the honest case against a stricter rule.
 `the_ledger_does_not_adopt_the_moves_of_a_lost_history_while_it_has_no_leader` is expected to fail. We did not run either on real processes.
 
 ## Cost

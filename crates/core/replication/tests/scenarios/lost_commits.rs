@@ -741,6 +741,20 @@ fn a_recovery_lets_a_node_that_had_withdrawn_take_part_again() {
     assert!(!world.node(3).holds_lost_commits());
 }
 
+/// The witness and a learner have missed the moves, and have no leader to hear of them from.
+#[test]
+fn the_ledger_resumes_after_a_power_loss_although_some_nodes_have_an_earlier_topology() {
+    let mut world = World::founded_as_in_production();
+    world.kill(&[6, 7]);
+    world.add_a4();
+    world.run(3 * SECOND);
+    let all = [ALL, &[8]].concat();
+    world.kill(&all);
+    world.start(&all);
+    world.run(2 * SECOND);
+    assert!(world.serves(), "{:?}", world.node(1).overview().waiting_for);
+}
+
 mod known_issues {
     use super::*;
 
