@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fs, thread};
 
 use config::{Certificate, Cluster, Identity, PolicyFile};
@@ -324,7 +324,9 @@ fn two_nodes_with_empty_disks_do_not_vouch_for_a_revoked_nodes_key_to_each_other
         start(&dir, node);
     }
     until(|| nodes_up(&cluster, "b3") >= 6);
-    // Every node has restarted, so b3 shows its policy only once the true a1 runs too.
+    // This makes b3 exchange policies with whoever is at a1's address. Every node has restarted, so
+    // b3 shows the result only once the true a1 runs too.
+    persist(|| https_once(&cluster, Caller::Operator, "b3", "GET /v1/policy", ""));
     drop(thief);
     until(|| TcpStream::connect(&cluster.node("a1").unwrap().peer).is_err());
     dir.succeed("certs rotate --node a1 --cluster lab.json");
@@ -750,12 +752,21 @@ fn a_revocation_holds_although_the_disk_of_the_witness_that_saved_it_has_gone_ba
     fs::rename(disk, dir.path().join("lost")).and_then(|()| fs::rename(old, disk)).unwrap();
     dir.succeed("lab start b --dir .");
     dir.succeed("lab start witness --dir .");
-    let ask = || https(&thief, Caller::Operator, "b3", "GET /v1/policy", &Value::Null);
-    let mut status = None;
-    until(|| {
-        let answer = ask();
-        status = answer.as_ref().ok().map(|it| it.0);
-        answer.err().is_none_or(|error| error.kind() == ErrorKind::TimedOut)
-    });
-    assert_ne!(status, Some(200), "b3 has served the revoked operator");
+    let cluster = dir.cluster();
+    let ask = |cluster, node| https_once(cluster, Caller::Operator, node, "GET /v1/policy", "");
+    let is_refused_by = |node| {
+        let Ok((status, answer)) = ask(&thief, node) else { return false };
+        let is_refused = status == 503 && answer.contains("out_of_touch");
+        assert!(is_refused, "{node} has served the revoked operator: {answer}");
+        true
+    };
+    // Both are asked while they connect, and for longer than a failover takes once they have.
+    for node in ["b3", "witness"] {
+        until(|| is_refused_by(node) && nodes_up(&cluster, node) == 4);
+    }
+    let end = Instant::now() + config::REVOCATION_SPREADS_WITHIN;
+    until(|| is_refused_by("b3") && is_refused_by("witness") && Instant::now() > end);
+    dir.succeed("lab start a --dir .");
+    until(|| ask(&thief, "b3").is_ok_and(|it| it.0 == 401));
+    until(|| ask(&cluster, "b3").is_ok_and(|it| it.0 == 200));
 }
