@@ -159,6 +159,14 @@ fn await_spreading(cluster: &Cluster, missing: &BTreeSet<String>) -> Result<Opti
             or once the witness and the nodes that serve are among those that answer.",
         ));
     }
+    // A majority of the nodes may be mostly learners, and the ledger resumes without those. A read takes
+    // the revocation to a quorum of voters, so it outlasts the same losses of disks as a transfer.
+    if most_missing < 2 && missing.len() >= 2 && !is_serving(cluster, &saved)? {
+        return Ok(Some(
+            "Too few of the nodes that vote may have it, and the ledger does not serve. Run this \
+            again once it does, or when more nodes can be reached.",
+        ));
+    }
     if most_missing > 0 {
         sleep(REVOCATION_SPREADS_WITHIN);
     }

@@ -550,6 +550,32 @@ fn a_revocation_does_not_succeed_on_the_word_of_nodes_that_have_not_noticed_a_cu
     });
 }
 
+/// Of the four nodes that save it, only a1 and b2 vote. If those two lost their disks, the voters would
+/// resume without the revocation.
+#[test]
+fn a_revocation_that_most_voters_may_have_missed_succeeds_only_once_the_ledger_serves() {
+    let mut world = World::start();
+    // The witness does not run either.
+    for (port, node) in [(1, 1), (2, 3), (3, 6)] {
+        world.cluster.nodes[node].api = format!("127.0.0.1:{port}");
+    }
+    world.cluster.save().unwrap();
+    let revoke = || {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_meridian"));
+        command.args("certs revoke --member 7 --timeout 0 --json --cluster".split(' '));
+        let output = command.arg(&world.cluster.file).output().unwrap();
+        (output.status.success(), serde_json::from_slice::<Value>(&output.stdout).unwrap())
+    };
+    world.nodes.iter().for_each(|node| node.behave(Behaviour::BelieveInLeader));
+    until(|| {
+        let (has_succeeded, report) = revoke();
+        assert!(!has_succeeded, "{report}");
+        report["waiting_for"] == json!(["a2", "b1", "witness"])
+    });
+    world.nodes.iter().for_each(|node| node.behave(Behaviour::Serve));
+    until(|| revoke().0);
+}
+
 /// Returns a cluster file in which the witness's certificate expires at this time.
 fn with_witness_until(dir: &TestDir, expiry: Duration) -> Cluster {
     let (mut cluster, read) = (dir.cluster(), |path: &_| fs::read_to_string(path).unwrap());
