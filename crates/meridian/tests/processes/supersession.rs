@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use rustls::{ClientConnection, StreamOwned};
-use serde_json::json;
+use serde_json::{Value, json};
 use service::Caller;
 
 use crate::harness::{TIMEOUT, TestDir, https_once, until};
@@ -63,6 +63,64 @@ fn neither_the_witnesss_key_nor_a_revoked_one_can_stop_the_ledger_by_claiming_a_
     claims.into_iter().for_each(|claim| lie(&dir, "b3", claim));
     assert!(!believes(&dir, "a1"));
     dir.succeed("transfer --debit 1 --credit 2 --amount 1 --timeout 60 --cluster lab.json");
+}
+
+const REVOKE_B3: &str = "certs revoke --node b3 --force --cluster lab.json";
+const PAY: &str = "transfer --debit 1 --credit 2 --amount 1 --timeout 60 --cluster lab.json";
+const ALL_BUT_B3: [&str; 6] = ["a1", "a2", "a3", "b1", "b2", "witness"];
+
+fn start_all_but_b3(dir: &TestDir) {
+    ALL_BUT_B3.iter().for_each(|node| drop(dir.succeed(&format!("lab start {node} --dir ."))));
+}
+
+/// A node that has such news gets no leader, so after a restart it confirms the policy only if every
+/// node answers.
+fn restart_after_a_lie_with_b3_down() -> TestDir {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab kill b3 --dir .");
+    // No partition must need b3 after the restart.
+    until(|| {
+        let status = dir.spawn("status --cluster lab.json").finish().1;
+        let has_moved_on = |it: &Value| {
+            let voters = it["voters"].as_array().unwrap();
+            voters.len() == 5 && !voters.contains(&json!("b3"))
+        };
+        status["partitions"].as_array().is_some_and(|all| all.iter().all(has_moved_on))
+    });
+    // Its cut commits a later entry in every partition.
+    dir.succeed("backup take --to backups --cluster lab.json");
+    lie(&dir, "b3", Claim::HasHeardOfOne);
+    until(|| ALL_BUT_B3.iter().all(|node| believes(&dir, node)));
+    dir.succeed("lab kill all --dir .");
+    start_all_but_b3(&dir);
+    let listens = |node| https_once(&dir.cluster(), Caller::Operator, node, "GET /livez", "");
+    until(|| ALL_BUT_B3.iter().all(|node| listens(node).is_ok()));
+    let (exit, report) = dir.spawn(REVOKE_B3).finish();
+    assert!(exit == Some(2) && report.to_string().contains("start the nodes"), "{report}");
+    dir
+}
+
+#[test]
+fn false_news_that_has_outlasted_a_restart_is_revoked_once_every_node_runs() {
+    let dir = restart_after_a_lie_with_b3_down();
+    dir.succeed("lab wipe b3 --dir .");
+    dir.succeed("lab start b3 --dir .");
+    until(|| dir.spawn(REVOKE_B3).finish().0 == Some(0));
+    dir.succeed(PAY);
+}
+
+#[test]
+fn false_news_that_has_outlasted_a_restart_is_deleted_if_a_node_cannot_be_started() {
+    let dir = restart_after_a_lie_with_b3_down();
+    dir.succeed("lab kill all --dir .");
+    for node in ALL_BUT_B3 {
+        std::fs::remove_file(dir.cluster().node(node).unwrap().data.join("superseded")).unwrap();
+    }
+    start_all_but_b3(&dir);
+    dir.succeed(PAY);
+    dir.succeed(REVOKE_B3);
+    lie(&dir, "b3", Claim::HasHeardOfOne);
+    assert!(!believes(&dir, "a1"));
 }
 
 #[test]

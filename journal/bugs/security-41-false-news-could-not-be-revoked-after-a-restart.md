@@ -1,0 +1,25 @@
+# security-41: After a restart with a node down, the documented way out of false news of a replaced ledger was refused
+
+**Status:** Fixed. The documents have two more ways out, which are tested. The product did not change.
+
+## How it showed
+b3 was down, and its stolen key told the others that their ledger had been replaced. They were restarted. `meridian certs revoke --node b3 --force`, which was the only documented way out, was then refused by every node.
+Before the second fix of [security-29](security-29-an-empty-witness-confirms-a-stale-site.md) it succeeded.
+
+## Cause
+A node that has such news drops its links, so it gets no leader after a restart, and confirms the policy only if every node answers. The runbook said to end the wait first, but this wait ends only by the revocation.
+`meridian recover` refuses such nodes too.
+
+## Fix
+The operator starts the missing node, with any disk, and revokes the key. If it cannot be started, the operator shuts the thief out with the firewalls, deletes the news, and revokes the key once the ledger serves.
+We did not exempt such nodes from the rule. Their disks can be earlier copies like any others, and whoever has a node's key could then switch the rule off.
+
+## Tests
+`false_news_that_has_outlasted_a_restart_is_revoked_once_every_node_runs` and `false_news_that_has_outlasted_a_restart_is_deleted_if_a_node_cannot_be_started` show the refusal, and follow the two ways on processes.
+As only the documents changed, they pass without the fix too.
+
+## Cost
+In that state the way out has more steps.
+
+## Review
+Nobody else has reviewed the fix yet.
