@@ -21,4 +21,5 @@ attempts before it reads the next reply, which [clients-31](clients-31-a-callers
 If both attempts get `forbidden` in the same instant, the outcome is now unknown, as it already was if the second reply came a moment later.
 
 ## Review
-Nobody else has reviewed the fix yet.
+A second engineer read the three clients. The fix leaks nothing new: a decided outcome clears the ID's doubts before the second reply is dropped, and after `forbidden` the doubt stays until the ID is decided,
+as that of any unanswered attempt does. Rust and Java do not have the bug. In all three, one call can still get `Rejected` while another call with the same ID gets `Settled`, so a member must heed every call's outcome.

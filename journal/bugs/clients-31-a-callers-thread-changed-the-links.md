@@ -21,4 +21,4 @@ The caller gets a future of its own, which is completed after the router's callb
 One more future for each call. Speed was not measured.
 
 ## Review
-Nobody else has reviewed the fix yet.
+A second engineer read the fix and found nothing. Only the router's thread completes the inner future, and nobody else can wait for it.

@@ -23,4 +23,5 @@ None was built. We considered two.
 None.
 
 ## Review
-None yet.
+A second engineer read the simulator's new fault, and ran the script, which failed for its reason. A misled node is exempt from the comparison of digests, but not from the rule against halting.
+Only this script and that of [ledger-21](ledger-21-a-wrong-result-is-logged.md) can mislead a node, so every other run is checked as before. Whoever fixes the bug must remove the exemption.

@@ -27,4 +27,4 @@ among themselves before any of them logs a receipt, which is a new exchange on t
 None.
 
 ## Review
-None yet.
+A second engineer read the runbook's rows and the tests, and ran the script, which failed for its reason. The checker's rule for receipts is unchanged.

@@ -20,4 +20,4 @@ A block is read again if the archive has more of the wanted record's place than 
 A round may read the last block again after each append. Speed was not measured.
 
 ## Review
-Nobody else has reviewed the fix yet.
+A second engineer read the fix and found nothing. A block that cannot be read is now tried again for each record, which costs only reads.

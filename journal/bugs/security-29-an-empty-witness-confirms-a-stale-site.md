@@ -12,7 +12,7 @@ It counts as informed again as soon as it has heard two data nodes, although bot
 
 ## Fix
 A node that has had no leader **since it started** says so with its policy, and does not count towards that majority, unless every node is heard. That holds for data nodes too.
-A disk goes back only across a restart. A process that has had a leader got every earlier revocation from it, and has forgotten none that it saved since.
+A disk goes back only across a restart. A process that has had a leader got from it every revocation that had succeeded before it started, and has forgotten none that it saved since.
 
 The first fix counted a node once its *disk* had had a leader. An old copy of a disk has, so it still confirmed a stale policy. These two histories look the same to site B and the witness:
 
@@ -41,3 +41,13 @@ The policy's exchange between nodes has one more field.
 
 ## Review
 A second engineer read the first fix for a first start, a restore, a recovery with an empty witness and an added machine, and found no refusal beyond its cost.
+
+A second engineer ran the ways out on processes with the second fix, each after a power loss with nodes down: an emptied voter, a recovery without one machine, without a site that held the grant and with a new witness,
+the undoing of an eviction after a recovery, and a restore. All work. No backup can be taken in that state, which needed leaders before too. The way out of false news did not work, which is
+[security-41](security-41-false-news-could-not-be-revoked-after-a-restart.md). The review also found [security-42](security-42-the-voters-resumed-without-a-revocation.md), which is older.
+
+By reading, a stale leader can count as a node's first. The node must save the revocation, restart on an earlier disk while the command is still waiting its 4 s, and connect to a leader that has not yet noticed that it is cut off.
+That was not tried. The Go checkers give no order while a node is down after a power loss, and no promise is given up.
+
+The changed tests were justified. The one of two empty disks no longer made b3 exchange policies while the thief listened, and now does again. The one of the witness's old disk passed on a timeout after 60 s.
+It now demands the refusal from b3 and from the witness, for 4 s after they have connected, and then 401. It fails without the fix.

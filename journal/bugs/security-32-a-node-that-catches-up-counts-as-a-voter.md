@@ -23,3 +23,5 @@ A node that copies one partition, or has not rejoined one, is counted in none. T
 
 ## Review
 A second engineer read the first half of the fix and found nothing: it only refuses more, during a state transfer, and `force` still overrides it.
+
+A second engineer read the second half, ran the test of the status, and found nothing. The check only refuses more.
