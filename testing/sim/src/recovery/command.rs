@@ -11,7 +11,6 @@ use replication::{Machine, NodeId, Topology};
 use uuid::Uuid;
 
 use super::succession::SealedDisks;
-use crate::clock::WallClock;
 use crate::coverage::Seen;
 use crate::failure::check;
 use crate::nodes::{ALL, Nodes, W, name};
@@ -281,12 +280,8 @@ impl Machines for Command<'_, '_> {
                 false => Err(Failed::Unreachable(node)),
             };
             match result {
-                Ok(mut folder) => {
-                    let now = self.world.now;
-                    folder.clock = self.world.machine_mut(node).wall_clock.read(now);
-                    let operators_clock = WallClock::synchronized(0).read(now);
-                    folder.allow_for_clock(operators_clock, operators_clock);
-                    folders.insert(name(node).to_owned(), folder);
+                Ok(folder) => {
+                    folders.insert(name(node).to_owned(), self.world.as_reported(node, folder));
                 }
                 Err(Failed::Killed) => {
                     waiting.retain(|_| self.attempt.leaves_steps_behind);

@@ -9,6 +9,7 @@ use replication::{GroupId, NodeId, SitesKey};
 use uuid::Uuid;
 
 use super::command::{Failed, Stage};
+use crate::clock::WallClock;
 use crate::faults::BadDisk;
 use crate::machine::Machine;
 use crate::nodes::{self, W, name};
@@ -55,6 +56,15 @@ impl World<'_> {
         if let seconds @ 1.. = process.clock_watch.poll(wall_clock.read(self.now), reading) {
             disk.contents.set_notes_back(seconds);
         }
+    }
+
+    /// The folder as the command uses it, once it has compared the machine's clock with the operator's.
+    pub fn as_reported(&mut self, node: NodeId, mut folder: Folder) -> Folder {
+        let now = self.now;
+        folder.clock = self.machine_mut(node).wall_clock.read(now);
+        let operators_clock = WallClock::synchronized(0).read(now);
+        folder.allow_for_clock(operators_clock, operators_clock);
+        folder
     }
 
     /// Performs one step of a recovery on one machine. `goes_on` is called before each stage, and

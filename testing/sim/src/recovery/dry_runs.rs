@@ -27,8 +27,11 @@ impl World<'_> {
     pub fn check_dry_runs(&mut self) -> Option<Nodes> {
         let mut gives_up_a_copy = None;
         let machines = self.setup.nodes.those(|node| self.is_of_active(node));
-        let folders: Vec<_> =
-            machines.iter().map(|node| (node, self.inspect_directory(node))).collect();
+        let inspect = |node| {
+            let folder = self.inspect_directory(node);
+            (node, self.as_reported(node, folder))
+        };
+        let folders: Vec<_> = machines.iter().map(inspect).collect();
         let roster = roster(self.ledgers.current, &self.topology);
         for _ in 0..LISTS {
             let (some, site) = (Nodes(self.rng.nonce()), self.rng.pick(&[A, B]));
