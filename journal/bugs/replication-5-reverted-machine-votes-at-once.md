@@ -85,3 +85,25 @@ That script's earlier form, in which only a2 is cut off and a1 and b1 freeze at 
 the commit in 12 of 12 runs, so it is back as `reverted_voters_peers_freeze_before_they_tell_of_its_answers`, and is expected to fail.
 By reading, no relayed answer loses the witness's mark, and none from a replaced machine or an earlier process stops an honest node. That review found two gaps, the news that a restart loses and the news that
 arrives after an election. Running a reverted leader found replication-18.
+
+A second engineer read the stored news and the reminders, and found two bugs that the storing had brought: [replication-37](replication-37-an-idle-nodes-log-keeps-growing.md) and
+[replication-38](replication-38-a-lost-replacement-makes-a-node-look-reverted.md). By reading, a recovery drops the stored news, a replacement cannot start on its predecessor's disk, a reminder is always about the
+incarnation that its packet is addressed to, and the witness's reminders keep their mark. A write of the node's own state does not end an admitted loss, which takes a new entry. The stored state has no size limit that 24 machines approach.
+
+That engineer also broke the code in the following ways, before the fix for replication-38. That fix now also covers the first four, within its 64 incarnations.
+
+| What was removed | What failed |
+|---|---|
+| Dropping the stored answers to a machine when it is replaced | `stored_answer_to_a_replaced_machine_stops_nobody`, in 7 of 12 seeds |
+| Dropping those in memory | The same, in 12 of 12 |
+| The receiver's check of the sender's topology version | The same, in 12 of 12 |
+| Dropping them at a start with a later cluster file | Not that script. `a_stored_answer_to_a_machine_that_the_cluster_file_replaces_stops_nobody` was added, and failed |
+| Dropping the stored answers of an earlier incarnation | 10 of 24 random seeds, and the added `a_stored_answer_of_an_earlier_process_does_not_stop_the_next` |
+| The mark on the witness's reminders | `the_witness_cannot_stop_a_node_with_false_reminders` |
+| Raising `claims_learnt` at a dispute, or the other voters' answers in a pre-vote | `election_overtakes_the_witnesss_news_of_a_reverted_voter`, in 12 of 12 each |
+| `Rule::RelayAnswers`, or the answers in a heartbeat | `witnesss_news_of_a_reverted_voter_needs_no_election`, in 12 of 12 each |
+| Ignoring the witness's ledger messages | `witness_can_send_neither_an_epoch_nor_a_command`, in 8 of 8 |
+| Keeping the witness's word off the disk | Nothing in the scenarios of a false witness or in 24 random seeds. The mark would be stored with it |
+
+So the replaced script is as strict about the heartbeats as the earlier ones were, and those still run. The writes at intervals have made one other test weaker:
+`site_with_very_slow_disks_votes_again_only_once_they_are_repaired` now passes 12 of 12 seeds without the probe of a very slow disk, because those writes do the same for a data node that has a peer.

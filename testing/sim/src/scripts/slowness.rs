@@ -98,7 +98,8 @@ pub(super) fn expect_every_read_to_be_answered(world: &mut World, gateway: Nodes
     check!(unanswered == 0, "{unanswered} of 20 reads were not answered");
 }
 
-/// The slow site leads. The cluster is idle when its disks are repaired, so only a probe shows that.
+/// The slow site leads. The cluster is idle when its disks are repaired, so only a write of a node's
+/// own state shows that.
 fn site_with_very_slow_disks_votes_again_only_once_they_are_repaired(world: &mut World) {
     let sync = world.rng.millis(600..=950);
     slow_disks(world, A, sync);

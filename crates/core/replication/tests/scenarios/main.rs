@@ -4,6 +4,7 @@ mod awaited;
 mod false_witness;
 mod learnt_commits;
 mod lost_commits;
+mod stored_answers;
 mod world;
 
 use std::time::Duration;

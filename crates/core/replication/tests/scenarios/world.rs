@@ -135,7 +135,8 @@ pub struct World {
     pub fetch_time: Duration,
     pub proposing: bool,
     pub checkpointing: bool,
-    topology: Topology,
+    /// The topology that a node is given at its start.
+    pub topology: Topology,
     machines: Vec<Machine>,
     cuts: BTreeSet<(u8, u8)>,
     is_lost: Filter,
