@@ -1,6 +1,6 @@
 # replication-18: A leader that is reverted with its memory logs other entries under the same term and index
 
-**Status:** Open. It needs a revert with memory, which the documents forbid.
+**Status:** Partly fixed. No node takes one such entry for another any more. A quorum that has not heard from the leader since the snapshot can still commit a second one, as in replication-5.
 
 ## How it showed
 In the simulator, a1 led, settled a transfer after a snapshot, and was reverted. It logged a new transfer before the first heartbeat arrived, noticed the revert, and exited. Once it had started
@@ -12,13 +12,35 @@ Raft takes two entries with the same term and index for the same, because a lead
 A leader also logs entries of its own accord, so an idle ledger is not safe either.
 
 ## Fix
-None was built. A process that notices the revert could cut off the entries of its own term that it does not know to be committed. That misses one which has already counted its followers'
-acknowledgements of the forgotten entries, or which is rebooted before it notices. A full fix needs appends and acknowledgements to carry a hash of the log, and a way to replace entries that differ in nothing else.
+Each entry has a running hash, which is compared wherever Raft compares a term and an index. [The design](../../docs/design/replication.md#a-leader-that-forgets-its-entries) lists the places.
 
-Until then, empty the data directory of a reverted machine, once the others serve.
+- **The hash is stored with the entry.** Computing it on each replica would need no space, but one flipped bit in a payload, which is repaired today, would set a replica apart for ever.
+- **Votes carry hashes too,** or the longer branch would be elected. That includes the witness, which may be all that two quorums share, and the entries behind a poll's vote floor.
+- **The hash alone was not enough.** With it, a1 still committed a second branch with a2 and b2, when the first was on b1, a3 and the witness. They had no entry to compare, although
+  a1 had answered their heartbeats since the snapshot. Acknowledgements now carry that evidence. Dropping the appends instead would have dropped every append that a heartbeat overtakes.
+- Cutting off a reverted leader's uncommitted entries was not tried. It misses a leader that has counted old acknowledgements, or that is rebooted before it notices.
+
+## What no protocol can prevent
+1. a2 and b2 are cut off from the rest at time T, and the rest freeze. The leader a1 wakes and reaches a2 and b2. They are a quorum, and must serve.
+2. A snapshot of a1 is taken at T, and a2 and b2 are cut off. The rest settle a transfer and freeze. a1 is reverted, and reaches a2 and b2.
+
+The three have the same memory and disks in both histories, and get the same packets. So they serve in the second too.
+
+News that a follower has only at second hand still travels in heartbeats alone. By reading, a leader that is reverted within one failure timeout of its snapshot can commit before it arrives.
 
 ## Tests
-`reverted_leader_logs_a_transfer_before_it_hears_from_anyone` is expected to fail. It fails in 18 of 18 seeds with either placement of the roles.
+The scripts are in `testing/sim/src/scripts/forks.rs`. The first showed the bug, and is unchanged. Without `Rule::HashEntries`, each breaks a promise. The one about compacted logs does so only with the roles of production.
+`followers_that_take_the_new_entries_are_a_quorum_with_the_reverted_leader` does so without `Rule::FreshAcknowledgements` too. Two unit tests in `offline.rs` cover a recovery, and a start
+from a checkpoint of another branch. No test covers a fork in the entries that close a gap. `reverted_leader_meets_a_quorum_that_it_never_answered_since` is the second history above, and is expected to fail.
+
+When a replica learnt of a commit, the simulator took the entry from any disk that had its term and index. That was the wrong branch in one run, so it now also compares the hash.
 
 ## Cost
-None.
+- **Formats.** Entries, checkpoints, the witness's state, a recovery's summaries and plan, and the peers' packets have changed. Directories from before this change cannot be read.
+- **Space.** An entry takes 8 bytes more on the disk, about 10 on the network, and 8 in memory until it is compacted. A packet takes about 14 bytes more.
+- **Speed.** A follower counts an acknowledgement only once it has that entry, and not the leader's own if a heartbeat has overtaken it. Neither was measured on real processes.
+- **Availability.** After a fork, a group may wait for an operator, and `meridian recover` may refuse. A false witness can keep its own vote from counting, and after a poll those of the nodes that polled it.
+- The witness stores one hash for each group. It already received a hash of the last committed payload in every heartbeat.
+
+## Review
+None yet.

@@ -7,10 +7,11 @@ use raft::StateRole;
 pub use crate::answer::{Answer, Relayed};
 use crate::claim::Claim;
 use crate::codec::decode;
-use crate::disk::NodeState;
+use crate::disk::{Entry, NodeState};
 use crate::failover::witness::WitnessState;
 pub use crate::grant::Grant;
 use crate::log::config::Applied;
+pub use crate::log::entry_id::EntryId;
 use crate::log_id::LogId;
 use crate::packet::Packet;
 pub use crate::packet::{Body, Message};
@@ -131,7 +132,7 @@ impl Packet {
     /// The position of the last entry in an append, if it has any.
     pub fn last_entry(&self) -> Option<LogId> {
         let Body::Group { message: Message::Append(append), .. } = &self.body else { return None };
-        let index = append.previous.index + append.entries.len() as u64;
+        let index = append.previous.position.index + append.entries.len() as u64;
         Some(LogId::of(&append.entries.last()?.clone().into_entry(index)))
     }
 
@@ -199,6 +200,15 @@ impl Replicator {
     pub fn holds(&self, group: GroupId, position: LogId) -> bool {
         let log = self.replicas.get(group).map(|replica| replica.log());
         log.is_some_and(|log| position.index < log.base().index || log.holds(position))
+    }
+
+    /// Whether the replica's log has another entry with the same term and index.
+    pub fn contradicts(&self, group: GroupId, entry: &Entry) -> bool {
+        self.replicas.get(group).is_some_and(|it| it.log().contradicts(EntryId::of(entry)))
+    }
+
+    pub fn last_entry(&self, group: GroupId) -> Option<EntryId> {
+        Some(self.replicas.get(group)?.log().last_entry())
     }
 
     /// The term and payload of an entry that is still in memory. Control entries have no payload.

@@ -97,9 +97,9 @@ impl World<'_> {
             let (group, index) = (group(partition), reference.last_index() + 1);
             let own_term = self.replicator(node).entry(group, index).map(|(term, _)| term);
             let disks = self.setup.possible_nodes.iter().flat_map(|it| self.disks_of(it));
-            let stored = disks
-                .filter_map(|disk| disk.entry(group, index))
-                .find(|entry| Some(entry.term) == own_term);
+            let stored = disks.filter_map(|disk| disk.entry(group, index)).find(|entry| {
+                Some(entry.term) == own_term && !self.replicator(node).contradicts(group, entry)
+            });
             let Some(entry) = stored.cloned() else {
                 fail!(
                     Unsafe,

@@ -24,6 +24,7 @@ use super::recoveries::{expect_a_time_before, lose_site_a_while_all_clocks_are_a
 use super::slowness::{expect_every_read_to_be_answered, slow_disks};
 use crate::clock::ms;
 use crate::failure::check;
+use crate::faults::FOR_EVER;
 use crate::nodes::*;
 use crate::world::World;
 
@@ -57,7 +58,7 @@ known_issues![
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
     reverted_voters_peers_freeze_before_they_tell_of_its_answers => "without the committed entry",
     reverted_voter_votes_before_the_news_of_its_answers_arrives => "without the committed entry",
-    reverted_leader_logs_a_transfer_before_it_hears_from_anyone => "and the other replicas",
+    reverted_leader_meets_a_quorum_that_it_never_answered_since => "differs from the reference",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
 ];
 
@@ -191,20 +192,18 @@ fn reverted_voter_votes_before_the_news_of_its_answers_arrives(world: &mut World
     world.expect_refusal_at(B2);
 }
 
-/// a1 notices the revert and exits. But its log now has other entries than its peers' under the same
-/// term and index, and Raft takes them for the same.
-fn reverted_leader_logs_a_transfer_before_it_hears_from_anyone(world: &mut World) {
-    let snapshot = quiesce_and_take_snapshot(world, A1);
+/// From the snapshot until after the revert, a2 and b2 hear from nobody else. To them and to a1, that is the
+/// same as if a1 had only been frozen, in which case the three of them must serve.
+fn reverted_leader_meets_a_quorum_that_it_never_answered_since(world: &mut World) {
+    let (snapshot, others) = (quiesce_and_take_snapshot(world, A1), A2 | B2 | B3);
+    world.cut(ALL - others, others);
     world.pay_until_settled(A1);
-    world.cut(A1, ALL);
+    world.pause(ALL - others, FOR_EVER);
     world.wait(20..=30);
     revert(world, snapshot);
+    world.reconnect(A1, others);
     world.pay(A1);
-    world.wait(20..=30);
-    world.reconnect(A1, ALL);
-    world.reach("a1 has stopped", |world| !world.running().has(A1.id()));
-    world.start(A1);
-    world.expect_service();
+    world.expect_refusal_at(A1);
 }
 
 /// The copy has the original's claim. To it and to site B, this is the same as if the only witness had

@@ -159,7 +159,8 @@ fn learner_misses_the_restart_of_a_voter_that_forgot(world: &mut World) {
     world.reach("a2 has finished restart recovery", |world| world.p0_replica(A2).admitted);
     world.require("its vote floor is below the entry", world.p0_replica(A2).floor.index < index);
     world.hang_disk(A1.id(), ms(0));
-    world.release(|packet| packet.goes(A1, B1));
+    // b3 counts their acknowledgements only if it has the later entries that they name too.
+    world.release(|packet| packet.goes(A1, B1 | B3));
     world.reach("a1 and b1 have the entry", |world| {
         [A1, B1].iter().all(|&node| world.p0_replica(node).durable.index >= index)
     });

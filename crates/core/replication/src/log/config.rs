@@ -10,15 +10,16 @@ use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
 use crate::grant::Grant;
-use crate::log::history::History;
+use crate::log::entry_id::{self, EntryId};
+use crate::log::history::{Fingerprint, History};
 use crate::log::samples::Samples;
 use crate::log_id::LogId;
 use crate::topology::group_config::GroupConfig;
 use crate::topology::voters::{NodeSet, Voters};
 use crate::topology::{GroupId, NodeId, Site, Topology};
 
-/// A log entry that this crate writes for its own use. It is stored in `Entry::context`, and has no
-/// payload.
+/// A log entry that this crate writes for its own use. It is stored in `Entry::context` after the
+/// hash, and has no payload.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Control {
     /// From this entry on, `site` may commit alone under the grant with this number.
@@ -46,7 +47,7 @@ pub enum Control {
 
 impl Control {
     pub fn of(entry: &Entry) -> Option<Self> {
-        let encoded = Some(&entry.context).filter(|context| !context.is_empty())?;
+        let encoded = Some(entry_id::control_of(entry)).filter(|control| !control.is_empty())?;
         Some(postcard::from_bytes(encoded).expect("a control entry that this version cannot read"))
     }
 
@@ -56,7 +57,8 @@ impl Control {
             Self::Voters(_) => EntryType::EntryConfChangeV2,
             _ => EntryType::EntryNormal,
         };
-        Entry { entry_type, context: crate::codec::encode(&self).into(), ..Entry::default() }
+        let context = entry_id::context(Fingerprint::default(), &crate::codec::encode(&self));
+        Entry { entry_type, context, ..Entry::default() }
     }
 }
 
@@ -113,6 +115,7 @@ impl LogConfig {
 pub struct Applied {
     pub index: u64,
     pub(crate) term: u64,
+    pub(crate) hash: Fingerprint,
     pub(crate) log_config: LogConfig,
     pub(crate) history: History,
     pub(crate) samples: Box<Samples>,
@@ -125,6 +128,7 @@ impl Applied {
         Self {
             index,
             term,
+            hash: Fingerprint::default(),
             log_config: LogConfig { voters, possible_voters: voters.all(), ..LogConfig::default() },
             history: History::starting_at(LogId::ORIGIN),
             samples: Box::default(),
@@ -140,7 +144,18 @@ impl Applied {
     /// A value that has only an index, for tests of code that just stores it.
     pub fn placeholder(index: u64) -> Self {
         let history = History::starting_at(LogId { term: 0, index });
-        Self { index, term: 0, log_config: LogConfig::default(), history, samples: Box::default() }
+        Self {
+            index,
+            term: 0,
+            hash: Fingerprint::default(),
+            log_config: LogConfig::default(),
+            history,
+            samples: Box::default(),
+        }
+    }
+
+    pub(crate) fn entry_id(&self) -> EntryId {
+        EntryId { position: self.log_id(), hash: self.hash }
     }
 
     pub fn log_id(&self) -> LogId {

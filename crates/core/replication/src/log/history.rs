@@ -5,7 +5,8 @@
 //! gone back to earlier disks, because the quorum then uses the same terms again. Its new leaders are
 //! other processes than the forgotten ones, so their incarnation numbers tell the two histories apart.
 //!
-//! Invariant: logs that have the same fingerprint at an index have the same entries up to it.
+//! Invariant: logs that have the same fingerprint at an index have the same entries up to it, unless a
+//! leader has been reverted with its memory: see `entry_id`.
 //!
 //! See "Two histories" in docs/design/replication.md.
 
@@ -29,6 +30,7 @@ struct Term {
 }
 
 /// A hash of a term's first position and its leader's incarnation, and of all the terms before it.
+/// The same type holds an entry's running hash: see `entry_id`.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Fingerprint(u64);
 
@@ -36,10 +38,25 @@ impl Fingerprint {
     /// A hash of a payload's length and first bytes, which is cheap enough for every heartbeat. A node's
     /// entries begin with a checksum of the rest.
     pub(crate) fn of_payload(payload: &[u8]) -> Self {
-        let start = Self::default().mix(payload.len() as u64);
-        let (words, rest) = payload[..payload.len().min(64)].as_chunks();
+        Self::default().mix_payload(payload)
+    }
+
+    pub(super) fn mix_payload(self, payload: &[u8]) -> Self {
+        self.mix(payload.len() as u64).mix_bytes(&payload[..payload.len().min(64)])
+    }
+
+    pub(super) fn from_bytes(bytes: [u8; 8]) -> Self {
+        Self(u64::from_le_bytes(bytes))
+    }
+
+    pub(super) fn to_bytes(self) -> [u8; 8] {
+        self.0.to_le_bytes()
+    }
+
+    pub(super) fn mix_bytes(self, bytes: &[u8]) -> Self {
+        let (words, rest) = bytes.as_chunks();
         let words = words.iter().map(|&word| u64::from_le_bytes(word));
-        words.chain(rest.iter().map(|&byte| byte.into())).fold(start, Self::mix)
+        words.chain(rest.iter().map(|&byte| byte.into())).fold(self, Self::mix)
     }
 
     pub(crate) fn sample(self) -> Sample {

@@ -8,12 +8,13 @@
 //! The caller is handed an entry as soon as it is known to be committed. The entry counts as
 //! applied only once it is also on this disk, and the leader's commit index has reached it.
 //!
-//! The term of every entry is known without the disk, so only a follower that is far behind causes
+//! The term and hash of every entry are known without the disk, so only a follower that is far behind causes
 //! a read.
 //!
 //! Invariant: the window holds every entry that has not been applied.
 
 pub mod config;
+pub mod entry_id;
 pub mod history;
 pub mod marks;
 pub mod samples;
@@ -25,6 +26,7 @@ use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use crate::log::config::{Applied, Control, LogConfig};
+use crate::log::entry_id::EntryId;
 use crate::log::history::{Fingerprint, History};
 use crate::log::samples::{LastSamples, Sample, Samples};
 use crate::log_id::LogId;
@@ -50,6 +52,8 @@ pub struct Log {
     history: History,
     /// Those of the entries through `applied`.
     samples: Box<Samples>,
+    /// The hash of each entry from `base` on.
+    hashes: VecDeque<Fingerprint>,
     window: VecDeque<Entry>,
     /// The control entries that have not been applied.
     controls: VecDeque<(LogId, Control)>,
@@ -73,6 +77,7 @@ impl Log {
             handed_out: base.index,
             history: applied.history,
             samples: applied.samples,
+            hashes: [applied.hash].into(),
             window: VecDeque::new(),
             controls: VecDeque::new(),
             applied_bytes: 0,
@@ -114,6 +119,28 @@ impl Log {
 
     pub fn holds(&self, position: LogId) -> bool {
         self.position(position.index) == Some(position)
+    }
+
+    pub fn entry_id(&self, index: u64) -> Option<EntryId> {
+        Some(EntryId { position: self.position(index)?, hash: self.hash_at(index)? })
+    }
+
+    pub fn hash_at(&self, index: u64) -> Option<Fingerprint> {
+        self.hashes.get(usize::try_from(index.checked_sub(self.base.index)?).ok()?).copied()
+    }
+
+    pub fn last_entry(&self) -> EntryId {
+        self.entry_id(self.last.index).expect("a log reaches its own end")
+    }
+
+    /// Whether it has this very entry, and not just one with the same term and index.
+    pub fn has(&self, entry: EntryId) -> bool {
+        self.entry_id(entry.position.index) == Some(entry)
+    }
+
+    /// Whether it has another entry with the same term and index.
+    pub fn contradicts(&self, entry: EntryId) -> bool {
+        self.entry_id(entry.position.index).is_some_and(|own| own.contradicts(entry))
     }
 
     /// The index of the oldest entry in memory.
@@ -191,6 +218,8 @@ impl Log {
             self.controls.retain(|(position, _)| position.index < entry.index);
         }
         self.last = LogId::of(&entry);
+        self.hashes.truncate((entry.index - self.base.index) as usize);
+        self.hashes.push_back(EntryId::of(&entry).hash);
         match Control::of(&entry) {
             Some(Control::Elected { incarnation }) => self.history.append(self.last, incarnation),
             control => {
@@ -231,7 +260,9 @@ impl Log {
     /// Compacts the log up to `index`, which must have been applied.
     pub fn compact(&mut self, index: u64) {
         assert!(index <= self.applied.index, "compacting what is not applied");
-        self.base = self.position(index).expect("compacting backwards");
+        let base = self.position(index).expect("compacting backwards");
+        self.hashes.drain(..(index - self.base.index) as usize);
+        self.base = base;
         self.history.compact(index);
     }
 }

@@ -166,7 +166,8 @@ impl Replica {
         self.checkpointed(position.index);
         (self.catch_up.needs, self.catch_up.fetching, self.catch_up.tried) =
             (None, None, NodeSet::EMPTY);
-        if position.index <= self.committed_here() || self.log().holds(position) {
+        let is_fork = self.log().contradicts(applied.entry_id());
+        if position.index <= self.committed_here() || self.log().holds(position) && !is_fork {
             return false;
         }
         self.log_config = applied.log_config;

@@ -18,7 +18,7 @@ use crate::cluster_view::ClusterView;
 use crate::codec::encode;
 use crate::disk::{Entry, GroupWrite, StoredGroup};
 use crate::liveness::clock::Time;
-use crate::log_id::LogId;
+use crate::log::entry_id::EntryId;
 use crate::packet::{Append, Message};
 use crate::topology::NodeId;
 
@@ -76,16 +76,19 @@ impl Replica {
     }
 
     pub(super) fn take_for_gap(&mut self, cluster: &mut ClusterView, from: NodeId, append: Append) {
-        let (base, is_busy) = (self.log().base(), self.is_fetching() || self.is_closing_gap());
+        let base = self.log().entry_id(self.log().base().index).expect("a log has its base");
+        let is_busy = self.is_fetching() || self.is_closing_gap();
         let Some(stranded) = self.storage.stranded.as_mut().filter(|_| !is_busy) else { return };
-        let (needs, first) = (stranded.needs(), LogId::of(&stranded.entries[0]));
+        let (needs, first_entry) = (stranded.needs(), EntryId::of(&stranded.entries[0]));
         let gap = &mut stranded.gap;
-        let end = gap.pulled.last().map_or(base, LogId::of);
+        let end = gap.pulled.last().map_or(base, EntryId::of);
         let Append { previous, oldest, committed, .. } = append;
         if gap.source != Some(from) {
             return;
         }
-        if previous != end {
+        let is_next = previous == end;
+        let [base, first, previous, end] = [base, first_entry, previous, end].map(|it| it.position);
+        if !is_next {
             if previous.index == end.index && !gap.pulled.is_empty() {
                 // An earlier source had entries that were never committed. It may be asked next, so
                 // this one must be asked again first.
@@ -99,7 +102,7 @@ impl Replica {
         let (mut entries, had) = (append.into_entries().into_iter().peekable(), gap.pulled.len());
         gap.pulled.extend(std::iter::from_fn(|| entries.next_if(|it| it.index < first.index)));
         let is_full = base.index + gap.pulled.len() as u64 + 1 == first.index;
-        let fits = entries.peek().map(LogId::of) == Some(first)
+        let fits = entries.peek().map(EntryId::of) == Some(first_entry)
             || needs < first.index
                 && needs <= committed
                 && gap.pulled.last().is_none_or(|last| last.term <= first.term);

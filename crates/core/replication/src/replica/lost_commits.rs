@@ -62,6 +62,7 @@ impl Replica {
         lacks_a_commit
             || theirs.index <= own.index
                 && payloads.map_or_else(samples_differ, |(one, other)| one != other)
+            || theirs.index <= own.index && self.log().contradicts(status.committed_entry())
             || status.stranded_marks.is_some_and(|it| it.contradict(history, own, recovered_in))
             || history.differs_in(theirs.term, status.committed_fingerprint)
             || history.differs_in(status.last.term, status.last_fingerprint)

@@ -7,7 +7,8 @@
 //! Invariant: a replica takes entries only from a log whose last entry is later than its own. That
 //! log is a prefix of some leader's, so the entries are what a late append from that leader would
 //! have brought. An entry that they replace can never commit with this replica's acknowledgement,
-//! because that leader was elected without it.
+//! because that leader was elected without it. The exception is a log that has forked, which takes the
+//! committed branch however short that is.
 //!
 //! See "Heartbeats and leader election" in docs/design/replication.md.
 
@@ -18,6 +19,7 @@ use super::replicate::batch;
 use crate::cluster_view::ClusterView;
 use crate::disk::LogRead;
 use crate::effect::Effect;
+use crate::log::entry_id::EntryId;
 use crate::log_id::LogId;
 use crate::packet::{Append, Message};
 use crate::replica_status::ReplicaStatus;
@@ -42,6 +44,9 @@ impl Replica {
     }
 
     fn pull_source(&self, cluster: &ClusterView) -> Option<NodeId> {
+        if let Some(node) = self.committed_rival(cluster) {
+            return Some(node);
+        }
         let last = self.log().last();
         let peers = || cluster.live_statuses(cluster.up(self.group).without(self.me), self.group);
         let would_vote = |(node, status): &(NodeId, &ReplicaStatus)| {
@@ -92,10 +97,10 @@ impl Replica {
         entries: impl Iterator<Item = &'a Entry>,
     ) {
         let log = self.log();
-        let Some(previous) = log.position(from - 1) else { return };
+        let Some(previous) = log.entry_id(from - 1) else { return };
         let append = Append {
             previous,
-            oldest: previous == log.base(),
+            oldest: previous.position == log.base(),
             entries: batch(entries, cluster.tuning().append_bytes_max).0,
             committed: self.raft.raft_log.committed,
         };
@@ -104,11 +109,13 @@ impl Replica {
 
     /// Takes entries from a log that ends at `last`. They are not acknowledged.
     pub(super) fn take_pulled(&mut self, cluster: &mut ClusterView, last: LogId, append: Append) {
-        if self.leader.is_some() || !self.election.is_leaderless() || last <= self.log().last() {
+        let is_later = last > self.log().last();
+        let is_wanted = is_later || self.committed_rival(cluster).is_some();
+        if self.leader.is_some() || !self.election.is_leaderless() || !is_wanted {
             return;
         }
-        let (previous, committed) = (append.previous, append.committed);
-        if !self.log().holds(previous) {
+        let (previous, committed) = (append.previous.position, append.committed);
+        if !self.log().has(append.previous) {
             self.pull.matched = 0;
             if append.oldest && previous.index >= self.irrevocable() {
                 self.catch_up.needs = Some(previous.index);
@@ -116,15 +123,22 @@ impl Replica {
             return;
         }
         let entries = append.into_entries();
-        let first_new = entries.iter().find(|it| !self.log().holds(LogId::of(it)));
-        if let Some(&Entry { index, .. }) = first_new {
-            if index <= self.irrevocable() {
+        let first_new = entries.iter().find(|it| !self.log().has(EntryId::of(it)));
+        if let Some(&Entry { term, index, .. }) = first_new {
+            // Within one term, the longer log may be a branch that was never committed: see `forks`.
+            let may_take = if self.log().holds(LogId { term, index }) {
+                last.term > self.log().last().term || index <= committed
+            } else {
+                is_later
+            };
+            if index <= self.irrevocable() || !may_take {
                 return;
             }
             // Votes for the old log must not elect the new one. And a leader assumes that its followers
             // keep what they have acknowledged, so replacing an entry ends this replica's part in the term.
             let replaces = index <= self.log().last().index;
             self.raft.become_follower(self.raft.term + u64::from(replaces), raft::INVALID_ID);
+            self.leave_branch(&entries);
         }
         // The commit index must come with the entries: see `storage`.
         self.raft.raft_log.maybe_append(previous.index, previous.term, committed, &entries);

@@ -161,13 +161,13 @@ impl FollowerStream {
     }
 
     fn send(&mut self, cluster: &mut ClusterView, source: &Source, entries: Vec<WireEntry>) {
-        let previous = source.log.position(self.next - 1).expect("a feed stays within the log");
+        let previous = source.log.entry_id(self.next - 1).expect("a feed stays within the log");
         self.next += entries.len() as u64;
         (self.commit_sent, self.sent_at) =
             (self.commit_owed(source.committed), Some(cluster.now()));
         let append = Append {
             previous,
-            oldest: previous == source.log.base(),
+            oldest: previous.position == source.log.base(),
             entries,
             committed: source.committed,
         };
@@ -245,8 +245,8 @@ impl Replica {
         let followers = self.leader.iter_mut().flat_map(|leader| &mut leader.followers);
         for follower in followers.filter(|follower| due.has(follower.node)) {
             follower.commit_sent = follower.commit_owed(committed);
-            let position = self.raft.store().position(follower.commit_sent);
-            let message = Message::Commit(position.expect("a stream stays within the log"));
+            let entry = self.raft.store().entry_id(follower.commit_sent);
+            let message = Message::Commit(entry.expect("a stream stays within the log"));
             cluster.send(follower.node, self.group, self.raft.term, message);
         }
     }

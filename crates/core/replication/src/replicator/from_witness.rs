@@ -17,7 +17,7 @@ use super::Replicator;
 use crate::answer::Answer;
 use crate::claim::Claims;
 use crate::disk::UNKNOWN_END;
-use crate::log_id::LogId;
+use crate::log::entry_id::EntryId;
 use crate::packet::{Body, Message, Packet};
 use crate::replica_status::ReplicaStatus;
 use crate::topology::GroupId;
@@ -55,13 +55,20 @@ impl Replicator {
                 }
                 let believed = |(group, status): (GroupId, &Option<ReplicaStatus>)| {
                     let ReplicaStatus {
-                        rejoined, term, term_known_outside, durable, lost_end, ..
+                        rejoined,
+                        term,
+                        term_known_outside,
+                        durable,
+                        durable_hash,
+                        lost_end,
+                        ..
                     } = (*status)?;
                     is_plausible(group, term).then(|| ReplicaStatus {
                         rejoined,
                         term,
                         term_known_outside,
                         durable,
+                        durable_hash,
                         // This can only hold up service, as the claim of an empty disk can.
                         lost_end: lost_end.map(|_| UNKNOWN_END),
                         ..ReplicaStatus::default()
@@ -81,7 +88,7 @@ impl Replicator {
                 self.replicas.get(*group).filter(|_| is_plausible(*group, *term))?;
                 match message {
                     // raft-rs would commit whatever the vote says is committed.
-                    Message::Vote { committed, .. } => *committed = LogId::default(),
+                    Message::Vote { committed, .. } => *committed = EntryId::default(),
                     Message::AppendAck { .. } | Message::AppendReject { .. } => {}
                     // The witness only ever answers. An append could put any command into the log.
                     Message::Append(_)

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use meridian_replication::simulation::{Answer, Body, Grant, Message, PacketKind, Relayed};
+use meridian_replication::simulation::{
+    Answer, Body, EntryId, Grant, Message, PacketKind, Relayed,
+};
 use meridian_replication::{GroupId, LogId, NodeId, Packet};
 
 use crate::world::{MS, SITE_A, SITE_B, WITNESS, World};
@@ -27,7 +29,7 @@ fn say(world: &mut World, term: u64, message: Message) {
 }
 
 /// Has node 1 log an entry that only site A gets, and that the witness is therefore not told of.
-fn uncommitted_entry() -> (World, LogId) {
+fn uncommitted_entry() -> (World, EntryId) {
     let mut world = world();
     world.proposing = false;
     world.run(100 * MS);
@@ -36,17 +38,17 @@ fn uncommitted_entry() -> (World, LogId) {
     });
     world.node(1).propose(GROUP, "entry".into());
     world.run(20 * MS);
-    let last = world.node(1).inspect(GROUP).unwrap().last;
+    let last = world.node(1).last_entry(GROUP).unwrap();
     (world, last)
 }
 
 #[track_caller]
-fn assert_commits_nothing(lie: fn(LogId) -> Message) {
+fn assert_commits_nothing(lie: fn(EntryId) -> Message) {
     let (mut world, entry) = uncommitted_entry();
-    say(&mut world, entry.term, lie(entry));
+    say(&mut world, entry.position.term, lie(entry));
     world.run(100 * MS);
     for &node in SITE_A {
-        assert!(world.node(node).inspect(GROUP).unwrap().known_committed < entry.index);
+        assert!(world.node(node).inspect(GROUP).unwrap().known_committed < entry.position.index);
     }
 }
 
@@ -57,7 +59,11 @@ fn the_witness_cannot_announce_a_commit() {
 
 #[test]
 fn the_witness_cannot_acknowledge_what_the_gate_has_kept_from_it() {
-    assert_commits_nothing(|entry| Message::AppendAck { index: entry.index, committed: 0 });
+    assert_commits_nothing(|EntryId { position, hash }| Message::AppendAck {
+        index: position.index,
+        hash,
+        committed: 0,
+    });
 }
 
 #[test]
@@ -66,13 +72,14 @@ fn the_witness_cannot_commit_through_its_vote() {
     // Node 2 is to remain a candidate, which is who listens to votes.
     world.kill(&[1]);
     world.lose(|from, _, packet| from != 7 && packet.group().is_some());
-    let vote = Message::Vote { pre_vote: true, granted: false, committed: entry };
-    say(&mut world, entry.term, vote);
+    let vote =
+        Message::Vote { pre_vote: true, granted: false, committed: entry, stands_for: Vec::new() };
+    say(&mut world, entry.position.term, vote);
     for _ in 0..100 {
         world.node(2).campaign(GROUP);
         world.run(MS);
     }
-    assert!(world.node(2).inspect(GROUP).unwrap().known_committed < entry.index);
+    assert!(world.node(2).inspect(GROUP).unwrap().known_committed < entry.position.index);
 }
 
 #[test]
@@ -90,9 +97,9 @@ fn the_witness_cannot_append() {
     world.lose(|from, _, packet| from == 1 && packet.group().is_some());
     world.node(1).propose(GROUP, "forged".into());
     world.run(MS);
-    say(&mut world, entry.term, appends.take().unwrap());
+    say(&mut world, entry.position.term, appends.take().unwrap());
     world.run(100 * MS);
-    assert_eq!(world.node(2).inspect(GROUP).unwrap().last, entry);
+    assert_eq!(world.node(2).inspect(GROUP).unwrap().last, entry.position);
 }
 
 #[test]

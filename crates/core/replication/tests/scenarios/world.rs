@@ -58,6 +58,7 @@ impl Disk {
         let term = 1 + disk.logs.values().map(|log| log.term).max().unwrap();
         let keep = |log: &LogSummary| GroupStart {
             after: log.last,
+            hash: log.last_hash(),
             old_voters: log.voters,
             voters: log.voters.incoming,
             emptied: NodeSet::EMPTY,
