@@ -476,7 +476,7 @@ fn a_site_that_returns_while_the_survivors_are_sealed_can_still_be_kept() {
     assert_eq!(machines.pay(0)["replayed"], true);
 }
 
-/// The witness is converted in the first run, so the second takes its statements from a reading alone.
+/// The witness is converted in the first run, and b2 only in the second.
 #[test]
 fn a_revocation_that_only_the_witness_has_is_saved_by_each_survivor_before_it_starts() {
     let machines = Installation::serving();
@@ -505,4 +505,33 @@ fn a_revocation_that_only_the_witness_has_is_saved_by_each_survivor_before_it_st
     assert_eq!(machines.run(RECOVER).0, Some(2));
     assert!(has_saved("b2"), "the stolen certificate works again");
     machines.succeed(RECOVER);
+}
+
+/// Only b1 is converted while the witness can be reached, and b1 is then lost. The second recovery
+/// takes no statement of the first ledger, so b2 and b3 must have had the revocation from the plan.
+#[test]
+fn a_recovery_that_is_resumed_without_the_witness_keeps_the_revocation_that_only_it_had() {
+    let machines = Installation::serving();
+    machines.succeed("certs issue --member 7");
+    let certificate = machines.path("prod", "members/7.pem");
+    let serial = config::Certificate::load(&certificate).unwrap().serial;
+    machines.systemctl("stop", &SITE_B);
+    until(|| machines.run("status").1["grant"] == "a");
+    assert_eq!(machines.pay(0)["outcome"], "settled");
+    machines.succeed("certs revoke --member 7");
+    let statements = machines.path("witness", "var/lib/meridian/statements");
+    until(|| fs::read_to_string(&statements).unwrap().contains(&serial.to_string()));
+    machines.systemctl("stop", &SITE_A);
+
+    for machine in ["b2", "b3", "witness"] {
+        fs::write(machines.path(machine, "fail-before-Convert"), "").unwrap();
+    }
+    assert_eq!(machines.run(RECOVER).0, Some(2));
+    let (status, refusal) = machines.run(&RECOVER.replace("--lost a", "--lost a,witness"));
+    assert_eq!(status, Some(1), "{refusal}");
+    machines.succeed(&RECOVER.replace("--lost a", "--lost a,b1"));
+    for machine in ["b2", "b3"] {
+        let policy = config::PolicyFile::open(&machines.path(machine, "var/lib/meridian")).unwrap();
+        assert!(policy.current().is_revoked(serial), "the stolen certificate works again");
+    }
 }

@@ -33,8 +33,6 @@ pub struct Survivor<'a> {
     pub name: &'a str,
     pub data: &'a Path,
     pub service: &'a dyn Service,
-    /// The witness's [`Folder::statements`], as it last reported them.
-    pub statements: &'a str,
 }
 
 impl Survivor<'_> {
@@ -101,9 +99,9 @@ impl Survivor<'_> {
             Step::Convert(plan) => {
                 claim.store_plan(&serde_json::to_vec(plan)?)?;
                 if !self.is_witness()? {
-                    let Self { cluster, statements, data, .. } = *self;
+                    let Self { cluster, data, .. } = *self;
                     claim.as_owner(|| {
-                        Ok(statements::inherit(cluster, plan.old_ledger, statements, data))
+                        Ok(statements::inherit(cluster, plan.old_ledger, &plan.statements, data))
                     })??;
                 }
                 let me =

@@ -10,7 +10,7 @@ use std::process::{Command, Stdio};
 use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
-use config::{Cluster, Node, Site};
+use config::{Cluster, Node};
 use lab::{Lab, Target};
 use recovery::{Folder, Folders, Step};
 use serde::{Deserialize, Serialize};
@@ -21,8 +21,6 @@ use crate::report::{Report, remark};
 pub struct Access {
     transport: Transport,
     is_untouched: bool,
-    /// The witness's [`Folder::statements`], from its latest answer.
-    statements: String,
 }
 
 enum Transport {
@@ -39,7 +37,6 @@ struct Request {
     name: String,
     since: u64,
     authority: String,
-    statements: String,
     step: Step,
 }
 
@@ -52,7 +49,7 @@ impl Access {
                  --shell 'ssh {name} sudo'",
             )?),
         };
-        Ok(Self { transport, is_untouched: true, statements: String::new() })
+        Ok(Self { transport, is_untouched: true })
     }
 
     /// Returns true if the machines have only been inspected, so that nothing has changed.
@@ -68,29 +65,23 @@ impl Access {
             remark(format_args!("{} {}", describe(step), names.join(", ")));
         }
         let transport = &self.transport;
-        let statements = if let Step::Convert(_) = step { &self.statements[..] } else { "" };
         let perform = |name: &String| {
             let (node, asked) = (cluster.node(name)?, server::wall_clock());
             let directory = match transport {
-                Transport::Lab(lab) => in_lab(lab, cluster, node, step, statements),
-                Transport::Shell(shell) => through_shell(shell, cluster, node, step, statements),
+                Transport::Lab(lab) => in_lab(lab, cluster, node, step),
+                Transport::Shell(shell) => through_shell(shell, cluster, node, step),
             };
             let mut directory = directory.with_context(|| format!("on {name}"))?;
             directory.allow_for_clock(asked, server::wall_clock());
             Ok((name.clone(), directory))
         };
-        let folders: Folders = thread::scope(|scope| {
+        thread::scope(|scope| {
             let workers: Vec<_> = names.iter().map(|name| scope.spawn(|| perform(name))).collect();
             workers
                 .into_iter()
                 .map(|worker| worker.join().expect("a step does not panic"))
-                .collect::<Result<_>>()
-        })?;
-        let witness = cluster.nodes.iter().find(|node| node.site == Site::Witness);
-        if let Some(folder) = witness.and_then(|witness| folders.get(&witness.name)) {
-            self.statements = folder.statements.clone();
-        }
-        Ok(folders)
+                .collect()
+        })
     }
 }
 
@@ -104,16 +95,10 @@ fn describe(step: &Step) -> &'static str {
     }
 }
 
-fn in_lab(
-    lab: &Lab,
-    cluster: &Cluster,
-    node: &Node,
-    step: &Step,
-    statements: &str,
-) -> Result<Folder> {
+fn in_lab(lab: &Lab, cluster: &Cluster, node: &Node, step: &Step) -> Result<Folder> {
     let service = &LabProcess(lab, node.name.parse()?);
-    let (name, data) = (&node.name, &node.data);
-    Survivor { cluster, owns_cluster_file: false, name, data, service, statements }.perform(step)
+    Survivor { cluster, owns_cluster_file: false, name: &node.name, data: &node.data, service }
+        .perform(step)
 }
 
 struct LabProcess<'a>(&'a Lab, Target);
@@ -128,20 +113,13 @@ impl Service for LabProcess<'_> {
     }
 }
 
-fn through_shell(
-    shell: &str,
-    cluster: &Cluster,
-    node: &Node,
-    step: &Step,
-    statements: &str,
-) -> Result<Folder> {
+fn through_shell(shell: &str, cluster: &Cluster, node: &Node, step: &Step) -> Result<Folder> {
     let host = node.api.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
     let line = shell.replace("{name}", &node.name).replace("{host}", host)
         + " meridian recover-step --json";
     let (name, release) = (node.name.clone(), service::RELEASE.to_owned());
     let (since, authority) = (node.since, authority(cluster)?);
-    let (statements, step) = (statements.to_owned(), step.clone());
-    let request = Request { release, name, since, authority, statements, step };
+    let request = Request { release, name, since, authority, step: step.clone() };
     let mut command = Command::new("sh");
     command.args(["-c", &line]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().with_context(|| format!("cannot run `{line}`"))?;
@@ -203,9 +181,8 @@ pub fn run_step(args: StepArgs) -> Result<Report> {
         "this machine is not the {name} that your cluster file lists, because one has replaced the \
          other; check the --shell command, and that the file is the current one"
     );
-    let (data, statements) = (&args.data, &request.statements);
     let survivor =
-        Survivor { cluster, owns_cluster_file: true, name, data, service: &args, statements };
+        Survivor { cluster, owns_cluster_file: true, name, data: &args.data, service: &args };
     Ok(Report::new(&survivor.perform(&request.step)?, ""))
 }
 
