@@ -115,10 +115,14 @@ fn write_log(
     write_entries: impl FnOnce(&mut FrameWriter<File>) -> io::Result<()>,
 ) -> io::Result<()> {
     let draft = dir.join(LOG).with_extension("draft");
-    let mut frames = FrameWriter::new(File::create(&draft)?)?;
-    write_item(&mut frames, header)?;
-    write_entries(&mut frames)?;
-    frames.finish()?.sync_all()?;
+    let write = || {
+        let mut frames = FrameWriter::new(File::create(&draft)?)?;
+        write_item(&mut frames, header)?;
+        write_entries(&mut frames)?;
+        frames.finish()?.sync_all()
+    };
+    // The draft may be what has filled the disk.
+    write().inspect_err(|_| drop(fs_err::remove_file(&draft)))?;
     fs_err::rename(draft, dir.join(LOG))?;
     sync_dir(dir)
 }

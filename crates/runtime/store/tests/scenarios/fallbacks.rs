@@ -105,6 +105,22 @@ fn the_notes_of_an_earlier_process_follow_a_clock_that_is_set_back() {
     assert_eq!(fallback_of(&machine), None, "the damage has got a new checksum");
 }
 
+/// A draft is as large as the fallback's log, and the failure may have been a full disk.
+#[test]
+fn a_fallback_whose_note_cannot_be_moved_leaves_no_draft() {
+    let (machine, mut books) = falling_behind();
+    let note = UpToDate { at: 100, stored: Default::default(), grant: Default::default() };
+    machine.store().note_up_to_date(&note).unwrap();
+    machine.settle(&mut books, 1);
+    machine.checkpoint(&books, 30);
+    let (draft, before) = (machine.path("fallback/5/0/log.draft"), fallback_of(&machine));
+    std::os::unix::fs::symlink("/dev/full", &draft).unwrap();
+
+    machine.store().set_notes_back(20).unwrap_err();
+    assert!(before.is_some() && fallback_of(&machine) == before);
+    assert!(!draft.exists(), "the draft keeps the disk full");
+}
+
 #[test]
 fn a_damaged_fallback_is_passed_over() {
     let (mut machine, books) = falling_behind();
