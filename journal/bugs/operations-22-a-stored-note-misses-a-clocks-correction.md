@@ -27,3 +27,11 @@ No format changes. Each step rewrites the fallbacks' logs, and a checkpoint that
 
 A node that dies before it has stored the step is like one that was stopped during the correction, which remains of [operations-4](operations-4-one-fast-clock-falsifies-the-time-to-resend-from.md).
 So is a clock that is corrected gradually, because Linux then slows the monotonic clock too.
+
+## Review
+A second engineer traced the rewrite of a fallback's log. The draft is synced before the rename and the directory after it, so a crash leaves the old log or the new. That was not tried with a real crash.
+A thread that moved the notes without a rest, while 100 fallbacks were made and deleted, left each one whole, and the last had every step. A real node stored all of 100 quick steps. By reading, a note never overtakes a step,
+and the simulated disk moves the same notes as the real one, but all at once and without failing. A rewrite that failed left its draft: see [operations-41](operations-41-a-failed-rewrite-leaves-its-draft.md).
+
+Two limits remain. A pause of two seconds between the readings of the two clocks, made with a preloaded library, passed for a step of two seconds. That only makes the time earlier.
+And if a rewrite fails, as on a full disk, the node logs a warning and does not try again, so that fallback is like one whose node was stopped during the correction.

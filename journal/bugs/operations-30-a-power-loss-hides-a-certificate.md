@@ -20,3 +20,4 @@ Three fsyncs for each certificate.
 ## Review
 A second engineer read the change. Both ways of issuing sync the copy and `issued/` first. If the call had to create `issued/`, the directory above was synced only when the cluster file was saved. That covered every command that succeeded, but an interrupted one could leave
 the holder's files without a record. That directory is now synced first too. `test_the_first_record_of_a_certificate_is_durable_before_the_holders_files_are_written` found no copy without that.
+A third engineer read that change, and saw both tests pass.
