@@ -58,3 +58,7 @@ of a site alone, and the ledger went on. A false witness forced about four elect
 
 That review came before the samples. In the open case, the scenario's a3 also loses its log. The review found no small fix that is complete: once the peers have compacted the entry, only their archives record it. Refusing every log that ends before the peers' checkpoints
 would stop each node that needs a state transfer. The argument about the same disks holds for recognising a commit. It does not rule out keeping a copy of every replaced entry, which we did not build.
+
+A second engineer reviewed the samples, and saw no false alarm in the process tests of recovery, restore and old disks, or in a lab whose replicas moved under load. By reading, only committed entries are sampled, a sample that is
+no longer kept matches any other, and the largest header is about 252 KiB of the 256 allowed. The test's bound on the terms was tightened to match, and `World::apply` takes the same checkpoints as before.
+A sample that flips in memory is stored, and spreads with the checkpoint. It can then stop a restarted peer from rejoining until its holder is stopped, and the status speaks of two histories. That was not run.

@@ -37,3 +37,11 @@ A node that cannot reach the leader of a former log starts no new replica meanwh
 
 ## Review
 A second engineer read the first fix, and found no honest history in which `changed_at` falls. That engineer wrote the second fix.
+
+A second engineer, who wrote neither, found by running that the second fix made a voter with an old disk and the leaders wait for each other: see [replication-41](replication-41-a-voter-and-the-leaders-wait-for-each-other.md).
+Without old disks, 90 random scenarios of removals, power losses, cuts and pauses, half of them with six machines a site, left no node withdrawn, no removal unfinished and no log undeleted.
+On real processes under load, with kills, power losses and a cut, three additions, two removals and a replacement ended, left no archive behind and broke no promise. The process tests of machines and recovery passed.
+By reading, the witness's new fields are dropped or never read, and a recovery's term exceeds that of every survivor's former log. `World::add` now starts the machine that it has added, which weakens no test, and the new plant guards the same harm as the old one.
+
+Two things remain by reading. A restart starts the replicas of the stored topology although former logs are unconfirmed, but it deletes none and does not load their epochs.
+And a verdict lacks the guard of `has_rival_leader`, so a just-woken leader of a lost history could contradict an honest log. It would have to have the ledger's topology and the highest term, and to have heard none of its group's other replicas yet.

@@ -4,7 +4,7 @@
 //! history. So the node names each such log's last commit in its heartbeats, and the group's leader
 //! answers whether it has that commit.
 //!
-//! Invariant: until every former log has been confirmed, the node deletes none and starts no replica.
+//! Invariant: the node deletes no former log that has yet to be confirmed.
 //!
 //! See "Two histories" in docs/design/replication.md.
 
@@ -52,6 +52,22 @@ impl ClusterView {
         } else {
             reported.is_some_and(|it| !it.former_logs.is_empty())
         }
+    }
+
+    /// Whether this node may delete what it has of the group, or start a new replica of it. Both wait until
+    /// all former logs are confirmed, because an empty replica would pass for proof of this node's history.
+    ///
+    /// A voter of a group without a leader cannot wait. That group must poll it, and the others elect no
+    /// leader until then.
+    pub fn may_use_place_of(&self, group: GroupId) -> bool {
+        let is_polled = || {
+            let statuses = self.data_statuses(group).map(|(_, status)| status);
+            let newest = statuses.max_by_key(|status| (status.durable, status.committed));
+            self.group_config(group).data().has(self.me)
+                && self.newest_leader(group).is_none()
+                && newest.is_some_and(|status| status.possible_voters.has(self.me))
+        };
+        self.former_logs.is_empty() || !self.former_logs.contains_key(&group) && is_polled()
     }
 
     pub fn note_withdrawal(&mut self) {

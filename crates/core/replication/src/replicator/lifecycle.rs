@@ -150,35 +150,35 @@ impl Replicator {
         if cluster.is_retired() || !self.writer.has_stored(cluster.topology().version()) {
             return;
         }
-        // An empty replica would pass for proof that this node is of the ledger's history.
-        let may_hold = !cluster.has_unconfirmed_logs(cluster.me());
         for (group, place) in cluster.topology().groups().zip(&self.replicas.0) {
             if let Some(remains @ Remains::Files) = self.remains.get_mut(&group) {
                 *remains = Remains::FilesBeingDeleted;
                 cluster.emit(Effect::Release(group));
             }
             let is_in_group = cluster.group_config(group).data().has(cluster.me());
-            if may_hold && is_in_group && place.is_none() && !self.remains.contains_key(&group) {
+            let is_missing = is_in_group && place.is_none() && !self.remains.contains_key(&group);
+            if is_missing && cluster.may_use_place_of(group) {
                 cluster.emit(Effect::Hold(group));
                 self.remains.insert(group, Remains::FilesBeingMade);
             }
         }
     }
 
-    /// A log that has moved away may hold commits that the others have lost. So none goes until the
+    /// A log that has moved away may hold commits that the others have lost. So it waits until the
     /// leaders have confirmed them all: see `cluster_view::former_logs`. A log that is still in use may hold
     /// such commits too, so the node must also be caught up in one, unless the place is needed again.
     /// A node that has withdrawn keeps them all, even if it is being removed.
     pub(super) fn clear_logs(&mut self) -> Vec<GroupWrite> {
-        if self.holds_lost_commits() || self.cluster.has_unconfirmed_logs(self.cluster.me()) {
+        if self.holds_lost_commits() {
             return Vec::new();
         }
         let (cluster, replicas) = (&self.cluster, &self.replicas);
         let is_caught_up = |replica: &Replica| cluster.is_caught_up(cluster.me(), replica.group);
         let may_go = |group| {
-            replicas.iter().any(is_caught_up)
-                || replicas.iter().next().is_none()
-                || cluster.group_config(group).data().has(cluster.me())
+            cluster.may_use_place_of(group)
+                && (replicas.iter().any(is_caught_up)
+                    || replicas.iter().next().is_none()
+                    || cluster.group_config(group).data().has(cluster.me()))
         };
         let logs = self.remains.iter_mut().filter(|(at, it)| **it == Remains::Log && may_go(**at));
         let clear = |(&group, remains): (&GroupId, &mut Remains)| {

@@ -755,8 +755,80 @@ fn the_ledger_resumes_after_a_power_loss_although_some_nodes_have_an_earlier_top
     assert!(world.serves(), "{:?}", world.node(1).overview().waiting_for);
 }
 
+/// a2 has given partition 0 away and votes in partition 1, and its old disk knows of neither. Partition 1
+/// must poll a2, and partition 0 waits for partition 1, so no leader can confirm a2's log until then.
+#[test]
+fn the_ledger_resumes_after_a_power_loss_although_a_voters_disk_is_from_before_its_moves() {
+    let mut world = World::founded_as_in_production();
+    world.add_a4();
+    world.add("a5", Site::A);
+    world.kill(&[9]);
+    world.run(3 * SECOND);
+    let held = |world: &mut World| [0, 1].map(|group| world.node(2).holds_group(GroupId(group)));
+    let earlier = world.machine(2).disk.clone();
+    assert_eq!(held(&mut world), [true, false]);
+    world.start(&[9]);
+    world.run(3 * SECOND);
+    let removal = Change::Remove { name: "a1".into(), since: 0 };
+    (1..=9).for_each(|node| world.node(node).change_machines(&removal).unwrap());
+    world.run(4 * SECOND);
+    assert_eq!(held(&mut world), [false, true]);
+
+    world.kill(&[ALL, &[8, 9]].concat());
+    world.machine(2).disk = earlier;
+    world.start(&[2, 3, 4, 5, 6, 7, 8, 9]);
+    world.run(3 * SECOND);
+    assert_eq!(world.node(4).overview().waiting_for, [""; 0], "the ledger does not resume");
+    assert!(world.serves());
+    assert!(world.machine(2).disk.logs[&GroupId(0)].1.is_empty(), "a2 keeps its former log");
+}
+
+/// A replica moves from a2 and back. The power fails, and a2 starts on a disk from between the two moves,
+/// on which the log still waits to be confirmed.
+fn lose_power_with_a_voters_former_log_in_its_place() -> World {
+    let mut world = World::founded_as_in_production();
+    world.kill(&[2]);
+    world.add_a4();
+    world.run(3 * SECOND);
+    world.cut(&[2], &[1]);
+    world.start(&[2]);
+    world.run(SECOND);
+    let earlier = world.machine(2).disk.clone();
+    world.heal();
+    world.run(3 * SECOND);
+    let since = world.node(1).topology().machine(NodeId(8)).unwrap().since;
+    let removal = Change::Remove { name: "a4".into(), since };
+    (1..=8).for_each(|node| world.node(node).change_machines(&removal).unwrap());
+    world.run(5 * SECOND);
+    assert_eq!(world.node(1).topology().find("a4"), None);
+    world.kill(&[ALL, &[8]].concat());
+    world.machine(2).disk = earlier;
+    world.start(ALL);
+    world.run(3 * SECOND);
+    world
+}
+
+#[test]
+fn a_restart_lets_a_voter_use_the_former_log_of_a_replica_that_has_come_back() {
+    let mut world = lose_power_with_a_voters_former_log_in_its_place();
+    world.kill(&[2]);
+    world.start(&[2]);
+    world.run(3 * SECOND);
+    assert_eq!(world.node(1).overview().waiting_for, [""; 0]);
+    assert!(world.serves());
+}
+
 mod known_issues {
     use super::*;
+
+    /// Only a start reads a log from the disk, and an unconfirmed one must not be deleted.
+    #[test]
+    #[should_panic(expected = "a2 to hear from the leaders")]
+    fn the_ledger_resumes_after_a_power_loss_although_a_voters_disk_has_a_former_log_in_its_place()
+    {
+        let mut world = lose_power_with_a_voters_former_log_in_its_place();
+        assert!(world.serves(), "{:?}", world.node(1).overview().waiting_for);
+    }
 
     /// The ledger's topology has no such machine, so no node takes its heartbeats.
     #[test]
