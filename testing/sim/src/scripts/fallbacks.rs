@@ -25,6 +25,7 @@ scripts![
     holder_is_lost_after_its_grant_was_renewed,
     holder_is_lost_in_a_second_outage,
     holder_is_lost_after_a_recovery_in_the_middle_of_a_catch_up,
+    site_that_a_recovery_made_the_holder_loses_the_machines_that_it_copies_from,
     holder_is_lost_while_a_stopped_machine_is_being_removed,
     recovery_that_is_killed_as_it_puts_fallbacks_back_is_finished,
     recovery_is_refused_if_a_site_that_catches_up_has_lost_its_fallbacks,
@@ -103,6 +104,40 @@ fn holder_is_lost_after_a_recovery_in_the_middle_of_a_catch_up(world: &mut World
     recover(world, A3);
     world.expect_service_at(A1 | A2);
     await_new_checkpoints(world);
+    world.kill(A);
+    world.wait_about_a_second();
+    recover_from_fallbacks(world, &saved);
+}
+
+/// Site A loses all its replicas of the first partition, so the recovery makes site B the holder.
+/// Site B has yet to copy two other partitions from site A, and gets only one of them.
+fn site_that_a_recovery_made_the_holder_loses_the_machines_that_it_copies_from(world: &mut World) {
+    let (copied, lacking) = (P1, PartitionId(3));
+    let hold = |world: &mut World, held: Vec<PartitionId>| {
+        world.hold(move |it| it.goes(A, B) && it.partition().is_some_and(|it| held.contains(&it)));
+    };
+    let behind = world.replicas_of(copied) & B;
+    world.kill(B);
+    let last = behind.iter().map(|it| world.disk(it.into()).last_index(group(copied))).max();
+    world.reach("no log in site A reaches back to site B's", |world| {
+        let next = last.unwrap_or_default() + 20;
+        (world.replicas_of(copied) & A).iter().map(|it| world.disk(it.into())).all(|disk| {
+            disk.last_index(group(copied)) > next && disk.entry(group(copied), next).is_none()
+        })
+    });
+    hold(world, vec![copied, lacking]);
+    world.start(B);
+    world.wait(2000..=2100);
+    let saved = world.invariants.saved_in_site[Site::B as usize].clone();
+    let lost = world.replicas_of(P0) & A;
+    world.kill(lost);
+    let plan = recover(world, lost);
+    world.require("site B is to serve alone", plan.start.grant.holder() == Some(Site::B));
+    world.repair_links();
+    hold(world, vec![lacking]);
+    world.reach("site B has later checkpoints of one partition", |world| {
+        behind.iter().all(|it| Some(world.disk(it.into()).checkpoint_index(group(copied))) > last)
+    });
     world.kill(A);
     world.wait_about_a_second();
     recover_from_fallbacks(world, &saved);
