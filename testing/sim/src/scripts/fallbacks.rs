@@ -13,6 +13,7 @@ use super::recoveries::{attempt, recover};
 use super::scripts;
 use crate::disk::Task;
 use crate::failure::{check, fail};
+use crate::faults::BadDisk;
 use crate::invariants::group;
 use crate::nodes::*;
 use crate::recovery::{Attempt, FIRST_LEDGER, Failed, Stage};
@@ -25,6 +26,9 @@ scripts![
     holder_is_lost_after_its_grant_was_renewed,
     holder_is_lost_in_a_second_outage,
     holder_is_lost_after_a_recovery_in_the_middle_of_a_catch_up,
+    holders_last_machine_is_lost_after_a_recovery_without_the_others,
+    holders_last_machine_is_lost_after_two_recoveries,
+    recovery_passes_the_grant_to_a_site_that_has_only_one_copy_and_is_behind,
     site_that_a_recovery_made_the_holder_loses_the_machines_that_it_copies_from,
     holder_is_lost_while_a_stopped_machine_is_being_removed,
     recovery_that_is_killed_as_it_puts_fallbacks_back_is_finished,
@@ -107,6 +111,47 @@ fn holder_is_lost_after_a_recovery_in_the_middle_of_a_catch_up(world: &mut World
     world.kill(A);
     world.wait_about_a_second();
     recover_from_fallbacks(world, &saved);
+}
+
+/// The first recovery leaves site A too small to serve alone, while site B is still behind. Site B's
+/// fallbacks must outlast whatever the witness does when a1 dies too.
+fn holders_last_machine_is_lost_after_a_recovery_without_the_others(world: &mut World) {
+    let saved = recover_without_two_machines_of_the_holder(world);
+    world.kill(A1);
+    world.wait(2000..=2100);
+    recover_from_fallbacks(world, &saved);
+}
+
+/// They must also outlast a second recovery, which comes before site B has caught up.
+fn holders_last_machine_is_lost_after_two_recoveries(world: &mut World) {
+    let saved = recover_without_two_machines_of_the_holder(world);
+    world.kill(W);
+    recover(world, A2 | A3 | W);
+    world.wait_about_a_second();
+    world.kill(ALL);
+    recover_from_fallbacks(world, &saved);
+}
+
+/// Only a1 has the kept logs, and it gets no vote.
+fn recovery_passes_the_grant_to_a_site_that_has_only_one_copy_and_is_behind(world: &mut World) {
+    lose_site_b(world);
+    world.wait_about_a_second();
+    world.kill(A2 | A3);
+    [B2, B3].into_iter().for_each(|node| world.swap_disk(node.id(), BadDisk::Empty));
+    let plan = recover(world, A2 | A3);
+    world.require("site B is to serve alone", plan.start.grant.holder() == Some(Site::B));
+    world.expect_service();
+}
+
+/// Returns what both sites had saved.
+fn recover_without_two_machines_of_the_holder(world: &mut World) -> Vec<LogId> {
+    cut_off_site_b(world);
+    catch_up_in_part(world);
+    let saved = world.invariants.saved_in_site[Site::B as usize].clone();
+    world.kill(A2 | A3);
+    recover(world, A2 | A3);
+    world.wait(2000..=2100);
+    saved
 }
 
 /// Site A loses all its replicas of the first partition, so the recovery makes site B the holder.
