@@ -26,4 +26,9 @@ first showed the bug. We did not run it on real processes.
 A group's stored state has one more field, which usually takes one byte. The format's version was not raised, because it has not been released. Speed was not measured.
 
 ## Review
-Nobody else has tried to break the fix yet.
+A second engineer found no bug. Five new scripts begin where two voters have stored their lost ends. The last copy is then emptied, or the voters' logs lose their last writes,
+or they go back to those disks later, or the ledger is recovered, or replicas move after they have caught up. The ledger waited in the first three, and nothing was lost. A recovery without
+the last copy was refused, as it should be.
+
+A later term that overwrites the entries was only read: its first entry is past the stored end, so the end is dropped. So was a move of a replica that still has a stored end:
+the replica's state is cleared with its log. A recovery's term is above every survivor's, so its entries are past any stored end too.

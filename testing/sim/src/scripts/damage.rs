@@ -6,11 +6,14 @@
 use replication::disk::LogWrite;
 
 use super::helpers::{P0, P1, append, raft};
-use super::recoveries::{has_given_up_commits, recover};
+use super::machines::{A4, make_change};
+use super::moves::add_a4;
+use super::recoveries::{has_given_up_commits, recover, recover_every_commit};
 use super::scripts;
 use crate::failure::check;
 use crate::faults::BadDisk::{
-    DamagedCheckpoint, DamagedEnd, DamagedEntry, DamagedEntryAt, Earlier, MissingLogFile, Truncated,
+    DamagedCheckpoint, DamagedEnd, DamagedEntry, DamagedEntryAt, Earlier, Empty, MissingLogFile,
+    Old, Truncated,
 };
 use crate::invariants::group;
 use crate::nodes::*;
@@ -25,6 +28,11 @@ scripts![
     leader_with_a_damaged_entry_does_not_hold_up_the_others,
     two_voters_with_damaged_entries_catch_up_from_the_third,
     power_fails_again_after_two_voters_have_given_up_their_damaged_logs,
+    voters_that_have_given_up_their_logs_wait_for_the_last_copy,
+    voters_that_have_given_up_their_logs_also_lose_their_last_writes,
+    voters_go_back_to_disks_on_which_they_had_given_up_their_logs,
+    ledger_is_recovered_after_two_voters_have_given_up_their_logs,
+    replicas_move_after_two_voters_have_given_up_their_logs,
     last_copies_have_different_damaged_entries,
     gap_is_closed_with_a_peers_checkpoint_and_then_its_entries,
     gap_is_not_closed_with_an_entry_that_was_never_committed,
@@ -130,6 +138,67 @@ fn two_voters_with_damaged_entries_catch_up_from_the_third(world: &mut World) {
 
 /// a3 has every entry throughout. The other two have cleared their logs, and have been sent nothing yet.
 fn power_fails_again_after_two_voters_have_given_up_their_damaged_logs(world: &mut World) {
+    cut_the_power_once_a1_and_a2_have_given_up_their_logs(world);
+    world.start(A | W);
+    world.expect_service();
+}
+
+/// The ends that a1 and a2 have stored must not stand in for the entries.
+fn voters_that_have_given_up_their_logs_wait_for_the_last_copy(world: &mut World) {
+    cut_the_power_once_a1_and_a2_have_given_up_their_logs(world);
+    world.swap_disk(A3.id(), Empty);
+    world.start(A | W);
+    world.expect_refusal_at(A);
+    mount_volumes(world, A3);
+}
+
+/// An unknown end overrides the stored one.
+fn voters_that_have_given_up_their_logs_also_lose_their_last_writes(world: &mut World) {
+    cut_the_power_once_a1_and_a2_have_given_up_their_logs(world);
+    world.back_up();
+    world.start(A | W);
+    world.expect_service();
+    world.kill(ALL);
+    expect_a_wait_after_truncation(world, A1 | A2, A | W);
+}
+
+/// a3 has recorded that both have since committed more than their stored ends.
+fn voters_go_back_to_disks_on_which_they_had_given_up_their_logs(world: &mut World) {
+    cut_the_power_once_a1_and_a2_have_given_up_their_logs(world);
+    world.back_up();
+    world.start(A | W);
+    world.expect_service();
+    world.quiesce_among_the_running();
+    world.kill(ALL);
+    (A1 | A2).iter().for_each(|node| world.swap_disk(node, Old));
+    world.start(A | W);
+    world.expect_refusal_at(A);
+    mount_volumes(world, A1 | A2);
+}
+
+fn ledger_is_recovered_after_two_voters_have_given_up_their_logs(world: &mut World) {
+    cut_the_power_once_a1_and_a2_have_given_up_their_logs(world);
+    let lost = B | world.rng.pick(&[A1, W]);
+    world.start((A | W) - lost);
+    world.wait_about_a_second();
+    recover_every_commit(world, lost);
+    world.restart(ALL - lost);
+    world.expect_service();
+}
+
+fn replicas_move_after_two_voters_have_given_up_their_logs(world: &mut World) {
+    cut_the_power_once_a1_and_a2_have_given_up_their_logs(world);
+    world.start(ALL);
+    world.expect_service();
+    add_a4(world);
+    world.await_that("a4 has replicas", World::is_normal);
+    make_change(world, &world.removal_of(A4));
+    world.await_that("a4 is gone", |world| !world.setup.nodes.has(A4.id()));
+    world.restart(ALL);
+    world.expect_service();
+}
+
+fn cut_the_power_once_a1_and_a2_have_given_up_their_logs(world: &mut World) {
     log_without_checkpoints(world);
     super::degraded::lose_site_b(world);
     world.quiesce_among_the_running();
@@ -142,8 +211,6 @@ fn power_fails_again_after_two_voters_have_given_up_their_damaged_logs(world: &m
     });
     world.kill(ALL);
     world.repair_links();
-    world.start(A | W);
-    world.expect_service();
 }
 
 /// a3 has the entries that a1 and a2 have lost, and they have the later ones. There is no checkpoint.
