@@ -1,6 +1,6 @@
 # membership-24: A move during a catch-up left its site with only fallbacks that lacked a transfer
 
-**Status:** Partly fixed.
+**Status:** Fixed.
 
 ## How it showed
 By reading, and then in the simulator. Site B lost power when only b2 had its copy of partition 1's last entries. It returned without b2, which was removed.
@@ -13,22 +13,34 @@ But the neighbour has those entries only in its present copy. While another part
 The recovery ignores the departed replica's log, even if that is still on its disk.
 
 ## Fix
-In a site that lacks the grant, a move ends only while that site has a caught-up replica of every partition. That covers the site's first catch-up, which can take hours.
+No replica moves while a site may lack a commit, which is exactly while fallbacks are kept: under a grant, and after a recovery until every partition has committed again.
+Both now use one test. A move that is under way is called off. `meridian status` and `machines remove` say that the removal waits for the site, and name the machines
+to start or replace. The runbook has the steps.
 
-## What is still open
-A fallback is not renewed within one outage. If a partition falls behind again after the move, and before the grant is released, a recovery still needs the old fallbacks.
-There are two ways to close that, and neither has been tried:
-
-- Let no replica move while a site serves alone. Dead machines would then have to be replaced before their site could vote again. Two scripts demand the present behaviour.
-- Renew the site's fallbacks once it has caught up in every partition. All its nodes would have to agree on that moment, which needs a change to the protocol.
+The first attempt let a move end once the site had a caught-up replica of every partition. That was not enough, because a fallback is not renewed within one outage, and a
+partition can fall behind again before the grant is released. That guard is deleted.
 
 ## Tests
-Without the fix, the script `holder_is_lost_while_a_stopped_machine_is_being_removed` lost those epochs in 11 of 12 runs, and the twelfth met a mistake in the script's setup, since mended. With the fix it passed 24 of 24.
-`site_falls_behind_again_after_a_replica_has_moved_off_a_stopped_machine` shows the rest, and is expected to fail. We ran neither on real processes.
+`holder_is_lost_while_a_stopped_machine_is_being_removed` lost those epochs in 11 of 12 runs before the first attempt. With that attempt alone, each of these failed in 6 of 6 runs:
+
+- `site_falls_behind_again_while_a_stopped_machine_is_being_removed` loses the epochs. It was the known issue's script, which waited for the move. It now waits for the move or for the site's votes, whichever comes first.
+- `no_replica_moves_after_a_recovery_until_every_partition_has_committed` shows a move while both sites keep fallbacks. It does not go on to show a loss.
+- `dead_machine_is_removed_only_once_its_site_votes_again` and `move_in_the_site_that_serves_alone_holds_up_no_replacement` replace two scripts that demanded a move under a grant.
+  They demand the wait and its reason, then the removal after a replacement, and then service from that site alone.
+
+Three more scripts check the way out, with a move under way as the site fails, and with any number of dead machines among three or six. The runbook's steps were run on real
+processes, by hand and in `a_removal_waits_for_its_site_and_outlasts_the_replacement_of_its_machine`. The loss itself was shown only in the simulator.
 
 ## Cost
-Under a grant, a dead machine's removal waits for the whole site to catch up. If all three of any partition's replicas in that site are dead, it waits until one has been replaced.
-The site could not vote again any sooner, but the moves no longer overlap with its catch-up. No format changed.
+A site with two dead replicas of a partition can no longer be brought back by adding machines and removing the dead ones. They must be replaced. That gives up a part of
+promise O7. No format changed.
 
 ## Review
-Nobody else has tried to break the fix yet.
+A second engineer ran the first attempt's open case, wrote the present fix, and looked for other ways to give up a copy in a site that is behind.
+
+- A drain and an eviction delete nothing, fallbacks go only once both sites have every commit, and the holder's own replicas never moved under a grant. This was found by reading.
+- `replace` does give up a disk, as emptying it would, and the promise assumes that the surviving site's disks are intact. Refusing it would leave no way out. The runbook says to start a
+  machine whose disk is intact. In `holder_is_lost_after_a_stopped_machine_has_been_replaced`, the recovery admits a possible loss.
+- The way out had a bug of its own: [membership-27](membership-27-a-removal-locks-out-a-replacement.md).
+
+Nobody else has tried to break the present fix yet.

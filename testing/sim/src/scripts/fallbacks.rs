@@ -7,7 +7,7 @@ use replication::{LogId, Site};
 
 use super::degraded::{cut_off_site_b, lose_site_b};
 use super::helpers::{P0, P1, append};
-use super::machines::{A4, make_change};
+use super::machines::{A4, make_change, replace};
 use super::moves::add_a4;
 use super::recoveries::{attempt, recover};
 use super::scripts;
@@ -31,6 +31,9 @@ scripts![
     recovery_passes_the_grant_to_a_site_that_has_only_one_copy_and_is_behind,
     site_that_a_recovery_made_the_holder_loses_the_machines_that_it_copies_from,
     holder_is_lost_while_a_stopped_machine_is_being_removed,
+    site_falls_behind_again_while_a_stopped_machine_is_being_removed,
+    holder_is_lost_after_a_stopped_machine_has_been_replaced,
+    no_replica_moves_after_a_recovery_until_every_partition_has_committed,
     recovery_that_is_killed_as_it_puts_fallbacks_back_is_finished,
     recovery_is_refused_if_a_site_that_catches_up_has_lost_its_fallbacks,
     fallbacks_are_deleted_once_both_sites_serve,
@@ -198,12 +201,60 @@ fn holder_is_lost_while_a_stopped_machine_is_being_removed(world: &mut World) {
     recover_from_fallbacks(world, &saved);
 }
 
+/// Site B catches up in every partition. The first then falls behind again under the same grant, as soon
+/// as the replica has moved or the site is about to vote. A recovery must go back to the fallbacks.
+fn site_falls_behind_again_while_a_stopped_machine_is_being_removed(world: &mut World) {
+    let (stopped, saved) = remove_a_stopped_machine_that_has_the_only_copy(world);
+    world.repair_links();
+    world.reach("the replica has moved, or site B is getting its votes back", |world| {
+        let votes = world.voters(P1).is_some_and(|voters| !(voters & B).is_empty());
+        votes || (world.replicas_of(P1) & stopped).is_empty()
+    });
+    hold_first_partition(world);
+    world.wait(2000..=2100);
+    world.kill(A);
+    world.start(stopped & world.setup.nodes);
+    world.wait_about_a_second();
+    recover_from_fallbacks(world, &saved);
+}
+
+/// A replacement gives up the old machine's disk, and with it site B's only copy of some entries. The
+/// recovery must then admit that they may be lost.
+fn holder_is_lost_after_a_stopped_machine_has_been_replaced(world: &mut World) {
+    let (stopped, _) = remove_a_stopped_machine_that_has_the_only_copy(world);
+    replace(world, stopped);
+    world.wait(2000..=2100);
+    world.kill(A);
+    world.wait_about_a_second();
+    let plan = recover(world, A);
+    check!(plan.risk.is_some(), "the plan says that nothing can be lost");
+    world.repair_links();
+    world.expect_service();
+}
+
+/// Neither site gets the grant in this recovery, and both keep fallbacks.
+fn no_replica_moves_after_a_recovery_until_every_partition_has_committed(world: &mut World) {
+    world.kill(ALL);
+    world.start(ALL - B1);
+    world.expect_refusal_at(ALL - B1 - W);
+    world.hold(|packet| packet.partition() == Some(P1));
+    recover(world, B1);
+    world.hold(|packet| packet.partition() == Some(P1));
+    world.wait_about_a_second();
+    world.require("no site has the grant", world.holder().is_none());
+    add_a4(world);
+    world.wait(2000..=2100);
+    let has_moved = |world: &World| world.partitions().any(|it| world.replicas_of(it).has(A4.id()));
+    check!(!has_moved(world), "a replica has moved");
+    world.repair_links();
+    world.expect("a replica has moved", has_moved);
+    world.expect_service();
+}
+
 /// One voter has site B's only copy of the second partition's last entries, so the other replicas'
 /// fallbacks lack them. Site B returns without it, and catches up in every partition but the first.
 /// Returns that machine, and what both sites had saved.
-pub(super) fn remove_a_stopped_machine_that_has_the_only_copy(
-    world: &mut World,
-) -> (Nodes, Vec<LogId>) {
+fn remove_a_stopped_machine_that_has_the_only_copy(world: &mut World) -> (Nodes, Vec<LogId>) {
     add_a4(world);
     world.reach("the moves have ended", |world| {
         world.partitions().any(|it| world.replicas_of(it).has(A4.id())) && world.is_normal()
@@ -282,7 +333,7 @@ fn outages_at(world: &World, partition: PartitionId) -> [u64; 3] {
     [B1, B2, B3].map(|node| fallback(node).map_or(0, |it| it.outage))
 }
 
-pub(super) fn hold_first_partition(world: &mut World) {
+fn hold_first_partition(world: &mut World) {
     world.hold(|packet| packet.goes(A, B) && packet.partition() == Some(P0));
 }
 
@@ -320,7 +371,7 @@ fn lose_site_a(world: &mut World) {
 }
 
 /// `saved` has each partition's last entry that was committed while both sites served.
-pub(super) fn recover_from_fallbacks(world: &mut World, saved: &[LogId]) {
+fn recover_from_fallbacks(world: &mut World, saved: &[LogId]) {
     world.require("both sites have served", !saved.is_empty());
     let plan = recover(world, A);
     world.require("the recovery needs a fallback", !plan.fallbacks.is_empty());

@@ -12,9 +12,6 @@ use super::duplicates::{
     clone_with_memory, quiesce_and_take_snapshot, revert, revert_a2_after_only_b3_has_heard_of_it,
     settle_on_three_voters_and_freeze_two,
 };
-use super::fallbacks::{
-    hold_first_partition, recover_from_fallbacks, remove_a_stopped_machine_that_has_the_only_copy,
-};
 use super::helpers::{P0, P1, append};
 use super::log_cuts::{
     decline_at, decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid,
@@ -48,7 +45,6 @@ known_issues![
     recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
     recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down => "has paid a declined transfer",
     recovery_states_a_true_time_although_all_clocks_were_ahead_until_the_survivors_stopped => "told to resend only from",
-    site_falls_behind_again_after_a_replica_has_moved_off_a_stopped_machine => "which the logs had committed",
     site_has_very_slow_disks_while_the_other_is_not_fast => "reads were not answered",
     only_copy_of_an_entry_comes_before_a_damaged_one => "partitions settle transfers",
     node_that_has_posted_a_corrupt_amount_does_not_report_the_balance => "b3 has reported a wrong balance",
@@ -215,18 +211,4 @@ fn witness_is_cloned_with_its_memory_during_a_cut(world: &mut World) {
     world.pay_until_settled(A1);
     clone_with_memory(world, snapshot, B);
     world.expect_refusal_at(B);
-}
-
-/// Site B catches up in every partition, so the replica moves. The first partition then falls behind again
-/// under the same grant, and a recovery must go back to fallbacks that lack what only that replica had.
-fn site_falls_behind_again_after_a_replica_has_moved_off_a_stopped_machine(world: &mut World) {
-    let (stopped, saved) = remove_a_stopped_machine_that_has_the_only_copy(world);
-    world.repair_links();
-    world.reach("the replica has moved", |world| (world.replicas_of(P1) & stopped).is_empty());
-    hold_first_partition(world);
-    world.wait(2000..=2100);
-    world.kill(A);
-    world.start(stopped & world.setup.nodes);
-    world.wait_about_a_second();
-    recover_from_fallbacks(world, &saved);
 }
