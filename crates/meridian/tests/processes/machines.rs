@@ -255,3 +255,32 @@ fn partitions_spread_over_a_new_machine_and_leave_nothing_behind() {
     dir.succeed("lab kill b --dir .");
     assert_eq!(ask(&dir, "balance 3 --timeout 60"), balance);
 }
+
+/// This follows the runbook. b1 and b2 are dead, so site B cannot vote again, and no replica may move.
+#[test]
+fn a_removal_waits_for_its_site_and_outlasts_the_replacement_of_its_machine() {
+    let dir = TestDir::with_lab();
+    let balance = ask(&dir, "balance 3");
+    dir.succeed("lab kill b --dir .");
+    until(|| ask(&dir, "status")["mode"] == "degraded");
+    dir.succeed("lab start b3 --dir .");
+    dir.succeed("lab add b4 --dir .");
+    let removal = dir.spawn("machines remove b1 --cluster lab.json");
+    let advice = "start b1, b2, or replace those that are dead";
+    until(|| ask(&dir, "status")["waiting_for"].to_string().contains(advice));
+    assert!(held_by(&dir, "b4").is_empty());
+
+    dir.succeed("lab replace b1 --dir .");
+    dir.succeed("lab replace b2 --dir .");
+    let (exit, report) = removal.finish();
+    let machines = ask(&dir, "machines list")["machines"].to_string();
+    assert!(!machines.contains("\"b1\""), "the command has ended, and b1 is still there: {report}");
+    assert_eq!(exit, Some(0), "{report}");
+    let is_ready = |node: &Value| node["ready"] == true;
+    until(|| {
+        let status = ask(&dir, "status");
+        status["mode"] == "normal" && status["nodes"].as_array().unwrap().iter().all(is_ready)
+    });
+    dir.succeed("lab kill a --dir .");
+    assert_eq!(ask(&dir, "balance 3 --timeout 60"), balance);
+}
