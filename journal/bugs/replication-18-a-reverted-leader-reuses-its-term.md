@@ -39,7 +39,7 @@ When a replica learnt of a commit, the simulator took the entry from any disk th
 - **Formats.** Entries, checkpoints, the witness's state, a recovery's summaries and plan, and the peers' packets have changed. Directories from before this change cannot be read.
 - **Space.** An entry takes 8 bytes more on the disk, about 10 on the network, and 8 in memory until it is compacted. A packet takes about 14 bytes more.
 - **Speed.** A follower counts an acknowledgement only once it has that entry, and not the leader's own if a heartbeat has overtaken it. Neither was measured on real processes.
-- **Availability.** After a fork, a group may wait for an operator, and `meridian recover` may refuse. A false witness can keep its own vote from counting, and after a poll those of the nodes that polled it.
+- **Availability.** After a fork, a group may wait for an operator, and `meridian recover` may refuse. A false witness can keep its own vote from counting, and by lying in a poll those of the nodes that polled it.
 - The witness stores one hash for each group. It already received a hash of the last committed payload in every heartbeat.
 
 ## Review

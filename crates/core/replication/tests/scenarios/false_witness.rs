@@ -321,3 +321,41 @@ fn the_witness_cannot_stop_the_ledger_with_ever_new_claims() {
     assert!(commits.iter().all(|&count| count >= 25), "of 50 entries each: {commits:?}");
     assert_no_data_node_has_stopped(&mut world);
 }
+
+/// The other voters have restarted since node 1 was elected. When it dies, the witness names another entry in the
+/// place of their last one, and then falls silent. Three data voters need no witness.
+#[test]
+fn the_witness_cannot_prevent_an_election_with_a_false_hash() {
+    let mut world = world();
+    // Each must rejoin by a poll, and not by a recovery entry.
+    for node in [2, 4, 5] {
+        world.kill(&[node]);
+        world.forge(|_, _, packet| {
+            if let Body::Heartbeat(heartbeat) = packet.body_mut() {
+                heartbeat.recovery_entries = Default::default();
+            }
+        });
+        world.start(&[node]);
+        world.run(SECOND);
+    }
+    world.proposing = false;
+    world.run(100 * MS);
+    world.node(1).propose(GROUP, "entry".into());
+    world.lose(|_, to, packet| to == 1 && packet.group().is_some());
+    world.run(5 * MS);
+    let entry = world.node(2).last_entry(GROUP).unwrap();
+    world.forge(move |from, _, packet| {
+        if let (7, Body::Heartbeat(heartbeat)) = (from, packet.body_mut()) {
+            let mut statuses = heartbeat.statuses.to_vec();
+            let status = statuses[0].as_mut().unwrap();
+            (status.durable, status.durable_hash) = (entry.position, Some(EntryId::default().hash));
+            heartbeat.statuses = statuses.into();
+        }
+    });
+    world.kill(&[1]);
+    world.run(50 * MS);
+    world.kill(WITNESS);
+    world.proposing = true;
+    world.run(5 * SECOND);
+    assert!(world.serves(), "{:?}", world.node(2).overview().waiting_for);
+}
