@@ -43,4 +43,13 @@ When a replica learnt of a commit, the simulator took the entry from any disk th
 - The witness stores one hash for each group. It already received a hash of the last committed payload in every heartbeat.
 
 ## Review
-None yet.
+A second engineer read every place that makes or compares a hash, and found no way in which an honest cluster loses an entry, an election or an acknowledgement for good. The fix should stay.
+
+- **One new bug** was found and fixed: [replication-44](replication-44-a-false-hash-from-the-witness-blocks-an-election.md).
+- **Real processes.** The scenarios `leader-change`, `overlap-disk` and `long-pause`, and the audit's `disasters`, each ran once with three machines a site and broke no rule. No log mentioned a fork.
+  A restore was only read, and latency was not measured.
+- **A damaged hash.** In 40 runs of a throwaway test, one hash was changed in an entry, an append, an acknowledgement, the witness's position or a heartbeat. Service went on or returned every time. A follower's
+  damaged hash makes the healthy leader exit and start again, as if it had been reverted. By reading, a follower that commits such an entry as its last is taken for another history, as one with a damaged payload is.
+- **The tests.** The two tests in `offline.rs` fail without their checks. `learner_misses_the_restart_of_a_voter_that_forgot` still fails in 30 of 30 seeds without `Rule::CompareIncarnations`, for the same reason as before.
+  The change to the simulator only narrows which stored entry it accepts, and it still fails if there is none.
+- **By reading,** the hash is not cryptographic, so the witness can test a complete guess of an entry against it. The hash in the heartbeats already allowed that for some entries.
