@@ -15,6 +15,7 @@
 //! run. Until then the few folders that have the plan may be lost, and the others must still be
 //! recovered as the old ledger.
 
+use replication::offline::DiskSummary;
 use replication::{GroupId, Location, Machine};
 use uuid::Uuid;
 
@@ -123,7 +124,7 @@ fn check_plan_of_witness(roster: &Roster, folders: &Folders) -> Result<(), Refus
 
 /// Running nodes are read at different moments, so one may show the effects of entries that another
 /// got just after it was read. Logs only grow. So the effects, such as a checkpoint's epoch or a
-/// record of a peer's commit, are taken from a first reading, and the logs from a second.
+/// record of a peer's commit or start, are taken from a first reading, and the logs from a second.
 fn inspect<M: Machines>(machines: &mut M, survivors: &[String]) -> Result<Folders, M::Error> {
     let first = machines.perform(survivors, &Step::Inspect)?;
     if !first.values().any(|folder| folder.in_use) {
@@ -138,6 +139,13 @@ fn inspect<M: Machines>(machines: &mut M, survivors: &[String]) -> Result<Folder
         }
         if is_witness(name, later) {
             later.disk.logs = earlier.disk.logs.clone();
+        }
+        let DiskSummary { topology, claims, .. } = &mut later.disk;
+        if let Some(topology) = topology {
+            for peer in topology.nodes().filter(|&it| topology.name(it) != name) {
+                // A replacement may have a lower claim than the machine that the first reading knew.
+                claims.set(peer, claims.of(peer).min(earlier.disk.claims.of(peer)));
+            }
         }
         for (group, log) in &mut later.disk.logs {
             let earlier = earlier.disk.logs.get(group);

@@ -38,6 +38,12 @@ impl Claim {
         Self { number: self.number.saturating_add(1), incarnation }
     }
 
+    /// Whether this is the claim of another process, which may have started after the one whose disk has
+    /// `stored`. The tie-break says nothing about that, because two disks can come to store one number.
+    pub fn may_follow(self, stored: Self) -> bool {
+        self != stored && self.number >= stored.number
+    }
+
     /// The first claim of a data node's process. The clock puts it above the claims of earlier starts
     /// that this disk has lost. A peer that was away could otherwise bring one back, and make this
     /// process begin again. Safety does not depend on the clock.
