@@ -12,6 +12,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use node::{Input, Time};
+use recovery::Plan;
 use replication::NodeId;
 
 use crate::clock::ms;
@@ -20,7 +21,7 @@ use crate::disk::Contents;
 use crate::invariants::NodeView;
 use crate::machine::Machine;
 use crate::network::Envelope;
-use crate::nodes::{A, B, Nodes, name};
+use crate::nodes::{A, B, Nodes, W, name};
 use crate::recovery::Metadata;
 use crate::trace::say;
 use crate::volumes::BadDisk;
@@ -86,6 +87,22 @@ impl World<'_> {
     pub fn cloned(&self) -> Nodes {
         let machines = self.zombie.iter().map(|zombie| &zombie.machine);
         machines.filter(|it| it.since() == self.machine(it.id).since()).map(|it| it.id).collect()
+    }
+
+    /// Whether one of the plan's survivors has an earlier copy of a disk, because its twin has started
+    /// since, and no surviving data node has heard of that start. No recovery can detect that.
+    pub fn has_unknown_twin(&mut self, plan: &Plan) -> bool {
+        let Some(node) = self.cloned().iter().next() else { return false };
+        let Some(disk) = plan.survivors.get(name(node)) else { return false };
+        let own = disk.claims.of(node);
+        let mut twins = own;
+        self.as_zombie(|world| twins = world.inspect_directory(node).disk.claims.of(node));
+        let peers = plan
+            .survivors
+            .iter()
+            .filter(|(it, _)| ![name(node), name(W.id())].contains(&it.as_str()));
+        let mut known = peers.map(|(_, disk)| disk.claims.of(node));
+        twins.may_follow(own) && !known.any(|claim| claim > own || claim == twins)
     }
 
     /// Lets the zombie reach these nodes and no others. If its process is down, starts it from its

@@ -76,7 +76,7 @@ struct Command<'a, 'run> {
     last_seen: Folders,
 }
 
-pub(super) fn roster(ledger: Uuid, topology: &Topology) -> Roster {
+pub fn roster(ledger: Uuid, topology: &Topology) -> Roster {
     let listed = |node| Some(Machine { leaving: false, ..topology.machine(node)?.clone() });
     Roster {
         ledger,

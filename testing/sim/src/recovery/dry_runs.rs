@@ -155,6 +155,7 @@ impl World<'_> {
         let safe_before = match &plan.risk {
             Some(risk) => WallClock::when(risk.since.unwrap_or(0)),
             None if survivors.iter().any(|node| self.is_rolled_back(node)) => return,
+            None if self.has_unknown_twin(plan) => return,
             None => Time::MAX,
         };
         let promised = |partition| self.invariants.committed_before(partition, safe_before);

@@ -22,6 +22,6 @@ mod new_witness;
 mod operator;
 mod succession;
 
-pub use self::command::{Attempt, Failed, Stage};
+pub use self::command::{Attempt, Failed, Stage, roster};
 pub use self::directory::Metadata;
 pub use self::ledgers::{FIRST_LEDGER, Ledgers};

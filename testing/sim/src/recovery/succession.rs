@@ -79,7 +79,7 @@ impl World<'_> {
                 sealed.any_is_rolled_back || survivors.iter().any(|it| self.is_rolled_back(it));
             let void_from = match plan.risk {
                 Some(Risk { since, .. }) => WallClock::when(since.unwrap_or(0)),
-                None if is_rolled_back => Time::ZERO,
+                None if is_rolled_back || self.has_unknown_twin(plan) => Time::ZERO,
                 None => Time::MAX,
             };
             if !self.within(plan.old_ledger, |world| {
