@@ -71,10 +71,17 @@ impl WallClock {
     }
 
     pub fn read(&mut self, now: Time) -> Timestamp {
-        let drift = (now - self.set.0).as_millis() as i64 * (self.rate_percent - 100) / 100;
-        let lead_ms = self.set.1 + drift;
-        self.lead_max_ms = self.lead_max_ms.max(lead_ms);
-        Timestamp((START_UNIX_MS + now.as_millis() as i64 + lead_ms).max(0) as u64)
+        self.lead_max_ms = self.lead_max_ms.max(self.lead_at(now));
+        self.shows(now)
+    }
+
+    /// A reading that no node sees, and that therefore excuses no settlement time.
+    pub fn shows(&self, now: Time) -> Timestamp {
+        Timestamp((START_UNIX_MS + now.as_millis() as i64 + self.lead_at(now)).max(0) as u64)
+    }
+
+    fn lead_at(&self, now: Time) -> i64 {
+        self.set.1 + (now - self.set.0).as_millis() as i64 * (self.rate_percent - 100) / 100
     }
 
     /// The simulation's time at which a true clock shows this Unix time, in seconds.

@@ -59,10 +59,10 @@ impl World<'_> {
     }
 
     /// The folder as the command uses it, once it has compared the machine's clock with the operator's.
-    pub fn as_reported(&mut self, node: NodeId, mut folder: Folder) -> Folder {
+    pub fn as_reported(&self, node: NodeId, mut folder: Folder) -> Folder {
         let now = self.now;
-        folder.clock = self.machine_mut(node).wall_clock.read(now);
-        let operators_clock = WallClock::synchronized(0).read(now);
+        folder.clock = self.machine(node).wall_clock.shows(now);
+        let operators_clock = WallClock::synchronized(0).shows(now);
         folder.allow_for_clock(operators_clock, operators_clock);
         folder
     }
