@@ -51,3 +51,6 @@ That was not tried. The Go checkers give no order while a node is down after a p
 
 The changed tests were justified. The one of two empty disks no longer made b3 exchange policies while the thief listened, and now does again. The one of the witness's old disk passed on a timeout after 60 s.
 It now demands the refusal from b3 and from the witness, for 4 s after they have connected, and then 401. It fails without the fix.
+
+Another engineer read the later changes to two of these tests, and found both justified and stricter. The test of a witness whose disk has gone back now accepts only `out_of_touch`, from b3 and from the witness, and
+demands 401 afterwards. The test of two empty disks has gained a request, and lost no assertion.

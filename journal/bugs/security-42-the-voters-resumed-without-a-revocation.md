@@ -22,4 +22,4 @@ With the fix, the command exited with 1 in the case above.
 While the ledger waits and two or more nodes are away, the command exits with 1, and has to be run again later. The revocation is in force at the nodes that answered all the same.
 
 ## Review
-Nobody else has reviewed the fix yet.
+A second engineer found in the simulator that one read proves the quorum of only one partition: see [security-43](security-43-one-read-proved-only-one-partitions-quorum.md).

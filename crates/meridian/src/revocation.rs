@@ -159,8 +159,8 @@ fn await_spreading(cluster: &Cluster, missing: &BTreeSet<String>) -> Result<Opti
             or once the witness and the nodes that serve are among those that answer.",
         ));
     }
-    // A majority of the nodes may be mostly learners, and the ledger resumes without those. A read takes
-    // the revocation to a quorum of voters, so it outlasts the same losses of disks as a transfer.
+    // A majority of the nodes may be mostly learners, and the ledger resumes without those. The reads take
+    // the revocation to every partition's quorum, so it outlasts the same losses of disks as a transfer.
     if most_missing < 2 && missing.len() >= 2 && !is_serving(cluster, &saved)? {
         return Ok(Some(
             "Too few of the nodes that vote may have it, and the ledger does not serve. Run this \
@@ -173,9 +173,16 @@ fn await_spreading(cluster: &Cluster, missing: &BTreeSet<String>) -> Result<Opti
     Ok(None)
 }
 
-/// Whether one of these nodes reaches a leader that can commit, which then has that node's policy.
+/// Whether one of these nodes reaches leaders that can commit, which then have that node's policy.
 /// Only a read proves that. A status may rest on what the node heard before it was cut off.
+///
+/// One read needs only its own partition's quorum, and each partition has its own voters. The next is
+/// answered only once every partition has committed the epoch that the first began.
 fn is_serving(cluster: &Cluster, nodes: &[&Node]) -> Result<bool> {
+    Ok(answers_a_read(cluster, nodes)? && answers_a_read(cluster, nodes)?)
+}
+
+fn answers_a_read(cluster: &Cluster, nodes: &[&Node]) -> Result<bool> {
     let any_account = Call::Balance(1.try_into().expect("it is an account's number"));
     Ok(block_on(async {
         let mut reads = JoinSet::new();

@@ -576,6 +576,27 @@ fn a_revocation_that_most_voters_may_have_missed_succeeds_only_once_the_ledger_s
     until(|| revoke().0);
 }
 
+/// On an idle ledger, a partition answers one read although another has no quorum. The script
+/// `second_read_in_a_row_needs_every_partition` shows that on the real nodes' logic.
+#[test]
+fn a_revocation_does_not_succeed_on_the_quorum_of_one_partition() {
+    let mut world = World::start();
+    for (port, node) in [(1, 1), (2, 3), (3, 6)] {
+        world.cluster.nodes[node].api = format!("127.0.0.1:{port}");
+    }
+    world.cluster.save().unwrap();
+    world.nodes.iter().for_each(|node| node.behave(Behaviour::BelieveInLeader));
+    until(|| {
+        world.nodes[0].behave(Behaviour::AnswerOnce);
+        let mut command = Command::new(env!("CARGO_BIN_EXE_meridian"));
+        command.args("certs revoke --member 7 --timeout 0 --json --cluster".split(' '));
+        let output = command.arg(&world.cluster.file).output().unwrap();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert!(!output.status.success(), "{report}");
+        report["waiting_for"] == json!(["a2", "b1", "witness"])
+    });
+}
+
 /// Returns a cluster file in which the witness's certificate expires at this time.
 fn with_witness_until(dir: &TestDir, expiry: Duration) -> Cluster {
     let (mut cluster, read) = (dir.cluster(), |path: &_| fs::read_to_string(path).unwrap());

@@ -24,6 +24,7 @@ scripts![
     node_reports_no_epoch_until_it_has_rejoined,
     node_reports_no_epoch_to_a_peer_of_another_history,
     epochs_of_a_node_that_nobody_has_compared_are_not_believed,
+    second_read_in_a_row_needs_every_partition,
     credit_answered_by_a_lost_leader_is_read,
     credit_answered_by_a_lost_leader_is_spent,
     credit_is_answered_after_commits_have_stalled,
@@ -552,4 +553,17 @@ fn epochs_of_a_node_that_nobody_has_compared_are_not_believed(world: &mut World)
 
 fn is_progress(packet: &Envelope) -> bool {
     matches!(packet.message, Message::Progress(..))
+}
+
+/// `meridian certs revoke` relies on this to show that every partition has a quorum.
+fn second_read_in_a_row_needs_every_partition(world: &mut World) {
+    world.quiesce();
+    world.wait_about_a_second();
+    world.hold(|packet| append(packet, ALL, ALL) && packet.partition() == Some(P1));
+    let first = world.read(A1);
+    world.reach("the first read is answered", |world| world.is_answered(first));
+    let gateway = world.rng.pick(&[A1, A3, B2]);
+    let second = world.read(gateway);
+    world.wait_about_a_second();
+    check!(!world.is_answered(second), "two reads were answered while partition 1 was stalled");
 }

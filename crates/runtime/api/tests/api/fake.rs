@@ -115,6 +115,8 @@ pub enum Behaviour {
     Refuse(RetryReason),
     /// Has just been cut off: it can answer no call, and its status does not show that yet.
     BelieveInLeader,
+    /// Answers one call, as a partition can when another has lost its quorum. Then `BelieveInLeader`.
+    AnswerOnce,
     /// Does the work, and drops the responder.
     LoseReplies,
     /// Keeps calls until it is told to do something else.
@@ -258,6 +260,10 @@ impl State {
                 (Behaviour::Refuse(reason), _) => responder.send(Reply::Retry(reason)),
                 (Behaviour::BelieveInLeader, _) => {
                     responder.send(Reply::Retry(RetryReason::NoQuorum))
+                }
+                (Behaviour::AnswerOnce, call) => {
+                    desk.behaviour = Behaviour::BelieveInLeader;
+                    responder.send(self.book.lock().unwrap().answer(caller, call))
                 }
                 (_, Call::Feed(_)) => responder.send(self.empty_page()),
                 (_, Call::Statement(query)) => responder.send(full_page(&query)),
