@@ -24,4 +24,4 @@ We kept them apart from the present machine's. In one list, the claims of a fals
 At most 2 KB of memory for each ID whose machine has been replaced. No format changed. An answer to a process before those 64 can still stop a node in this way.
 
 ## Review
-The engineer who found it wrote the fix, and nobody else has checked it.
+A second engineer read the fix, and found nothing. The kept stamps are in memory and were really heard, so a revert takes them back too. They are matched by incarnation, so they excuse no answer to the present machine.

@@ -107,3 +107,6 @@ That engineer also broke the code in the following ways, before the fix for repl
 
 So the replaced script is as strict about the heartbeats as the earlier ones were, and those still run. The writes at intervals have made one other test weaker:
 `site_with_very_slow_disks_votes_again_only_once_they_are_repaired` now passes 12 of 12 seeds without the probe of a very slow disk, because those writes do the same for a data node that has a peer.
+
+A third engineer has deleted that probe. Nothing uses the speed of the witness's disk, and a data node without a peer writes again as soon as it has one.
+The script is unchanged, and now fails in 9 of 12 seeds with `--without store_answers`, where it passed all 8 that were tried while the probe was there.
