@@ -21,4 +21,4 @@ The log counts the bytes of the writes that have only the node's own state. If t
 An idle node copies its live entries once. Its log still fills its 1 GiB of files in time, as a busy node's does, and a start reads them. No format changed.
 
 ## Review
-The engineer who found it wrote the fix, and nobody else has checked it.
+A second engineer ran the test with restarts in it, and the log kept growing: see [replication-47](replication-47-restarts-kept-an-idle-log-growing.md), which has changed how a purge recognises an idle node.
