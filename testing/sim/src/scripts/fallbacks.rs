@@ -2,6 +2,7 @@
 //! sites had saved must survive, so the other site needs its fallbacks.
 
 use ledger::PartitionId;
+use node::Time;
 use recovery::Refusal;
 use replication::{LogId, Site};
 
@@ -30,6 +31,8 @@ scripts![
     holders_last_machine_is_lost_after_two_recoveries,
     recovery_passes_the_grant_to_a_site_that_has_only_one_copy_and_is_behind,
     site_that_a_recovery_made_the_holder_loses_the_machines_that_it_copies_from,
+    holder_is_lost_after_a_recovery_of_a_grant_that_was_closed_but_not_released,
+    holder_is_lost_after_the_witness_has_renewed_a_closed_grant,
     holder_is_lost_while_a_stopped_machine_is_being_removed,
     site_falls_behind_again_while_a_stopped_machine_is_being_removed,
     holder_is_lost_after_a_stopped_machine_has_been_replaced,
@@ -189,6 +192,65 @@ fn site_that_a_recovery_made_the_holder_loses_the_machines_that_it_copies_from(w
     world.kill(A);
     world.wait_about_a_second();
     recover_from_fallbacks(world, &saved);
+}
+
+/// The witness dies before it can release the grant, and both sites go on to commit. A recovery then
+/// continues the outage, in which site B falls behind again.
+fn holder_is_lost_after_a_recovery_of_a_grant_that_was_closed_but_not_released(world: &mut World) {
+    close_the_grant(world);
+    world.kill(W);
+    let saved = serve_in_both_sites(world);
+    world.kill(ALL);
+    hold_first_partition(world);
+    recover(world, A3 | W);
+    world.wait(2000..=2100);
+    await_later_checkpoints(world);
+    world.kill(A);
+    world.wait_about_a_second();
+    recover_from_fallbacks(world, &saved);
+}
+
+/// The witness first reaches only two machines, which do not hold every partition. It cannot tell that
+/// the outage has ended, so the grant that it gives them continues it.
+fn holder_is_lost_after_the_witness_has_renewed_a_closed_grant(world: &mut World) {
+    close_the_grant(world);
+    world.cut(W, DATA);
+    let (saved, closed) = (serve_in_both_sites(world), world.disk(W).grant());
+    world.kill(B);
+    world.wait_about_a_second();
+    world.reconnect(W, world.replicas_of(P0) & A);
+    world.reach("the grant is renewed", |world| world.disk(W).grant().number > closed.number);
+    world.require("the outage continues", world.disk(W).grant().first == closed.first);
+    world.repair_links();
+    world.wait(2000..=2100);
+    world.expect_service();
+    hold_first_partition(world);
+    world.start(B);
+    await_later_checkpoints(world);
+    world.kill(A);
+    world.wait_about_a_second();
+    recover_from_fallbacks(world, &saved);
+}
+
+/// Site B catches up with fallbacks. Returns as soon as the last partition has committed its `Close`.
+fn close_the_grant(world: &mut World) {
+    world.cut(A, B);
+    world.expect_service_at(A);
+    catch_up_in_part(world);
+    world.repair_links();
+    let number = world.disk(W).grant().number;
+    world.reach("every partition has closed the grant", |world| {
+        let has_closed = |node, of| world.replica(node, of).is_some_and(|it| it.closed == number);
+        world.partitions().all(|of| world.running().iter().any(|node| has_closed(node, of)))
+    });
+}
+
+/// Returns what both sites have saved.
+fn serve_in_both_sites(world: &mut World) -> Vec<LogId> {
+    world.expect_service();
+    world.require("the grant is not released", world.holder() == Some(Site::A));
+    let last = |it| world.invariants.committed_before(it, Time::MAX).expect("it has served");
+    world.partitions().map(last).collect()
 }
 
 /// The stopped machine's replica of the second partition must not move while the first is behind.
@@ -352,7 +414,7 @@ fn await_later_checkpoints(world: &mut World) {
     world.reach("every checkpoint of the second partition at site B is later", |world| {
         let checkpoint = |node| world.machine(node).disk.contents.checkpoint_index(group(P1));
         let closing = world.invariants.reference(P1).index_closing(last.next());
-        site_b(world).iter().all(|it| closing.is_some_and(|at| checkpoint(it) >= at))
+        (world.replicas_of(P1) & B).iter().all(|it| closing.is_some_and(|at| checkpoint(it) >= at))
     });
 }
 
