@@ -33,6 +33,7 @@ scripts![
     site_that_a_recovery_made_the_holder_loses_the_machines_that_it_copies_from,
     holder_is_lost_after_a_recovery_of_a_grant_that_was_closed_but_not_released,
     holder_is_lost_after_the_witness_has_renewed_a_closed_grant,
+    second_recovery_passes_over_a_fallback_whose_commits_the_first_gave_up,
     holder_is_lost_while_a_stopped_machine_is_being_removed,
     site_falls_behind_again_while_a_stopped_machine_is_being_removed,
     holder_is_lost_after_a_stopped_machine_has_been_replaced,
@@ -251,6 +252,45 @@ fn serve_in_both_sites(world: &mut World) -> Vec<LogId> {
     world.require("the grant is not released", world.holder() == Some(Site::A));
     let last = |it| world.invariants.committed_before(it, Time::MAX).expect("it has served");
     world.partitions().map(last).collect()
+}
+
+/// One machine's fallback has site B's only copy of the second partition's last commits. That machine
+/// loses its logs, so the first recovery gives those commits up, and the fallback stays. The second
+/// recovery cannot use the machine's new copy, and must not take the fallback for a second history.
+fn second_recovery_passes_over_a_fallback_whose_commits_the_first_gave_up(world: &mut World) {
+    world.reach("it has a leader", |world| world.voters(P1).is_some());
+    let voters = world.voters(P1).unwrap_or_default() & B;
+    let damaged = Nodes::from(voters.iter().next().expect("site B votes"));
+    let others = site_b(world) - damaged;
+    world.hold(move |packet| append(packet, ALL, others) && packet.partition() == Some(P1));
+    (0..4).for_each(|_| world.pay_until_settled(A2));
+    world.kill(B);
+    world.wait(2000..=2100);
+    world.repair_links();
+    hold_first_partition(world);
+    world.start(B);
+    await_later_checkpoints(world);
+    world.kill(A);
+    world.swap_disk(damaged.id(), BadDisk::Damaged);
+    let plan = recover(world, A);
+    world.repair_links();
+    world.expect_service();
+    let folder = world.inspect_directory(damaged.id());
+    let last = folder.fallbacks.get(&group(P1)).map(|it| it.log.committed);
+    world.require("the fallback has lost commits", last > Some(plan.start.groups[1].after));
+
+    let behind = Nodes::from(others.iter().next().expect("site B has three machines"));
+    world.kill(behind);
+    world.wait(2000..=2100);
+    let last = world.invariants.reference(P1).last_index();
+    world.reach("it has a later checkpoint", |it| {
+        it.disk(damaged).checkpoint_index(group(P1)) > last
+    });
+    world.kill(B);
+    world.swap_disk(damaged.id(), BadDisk::DamagedCheckpoint(P0));
+    world.machine_mut(damaged.id()).disk.contents.logs.remove(&group(P0));
+    recover(world, A | (others - behind));
+    world.expect_service();
 }
 
 /// The stopped machine's replica of the second partition must not move while the first is behind.
