@@ -30,4 +30,7 @@ After such a recovery one site serves alone until the other has two replicas of 
 is certain to be on two disks of one site, and not on three in two sites, and the ledger needs the witness after a restart. The command says which site will serve alone. No format changed.
 
 ## Review
-Nobody else has tried to break the fix yet.
+A second engineer read the fix and found no fault in it. The new script `recovery_that_has_passed_the_grant_on_ends_with_both_sites_serving` shows that the new holder serves, and that the grant is
+released and the fallbacks are deleted once the lost machines are back. By reading, the verdict is worked out from the old grant and is unchanged, and no disaster in the Go checkers expects a certain holder after a recovery.
+
+Two older faults nearby were real: see [operations-49](operations-49-fallbacks-outlast-a-closed-grant.md) and [operations-50](operations-50-a-leftover-fallback-looks-like-a-second-history.md).

@@ -23,4 +23,5 @@ A holder that replaces a checkpoint before it has heard that every group has com
 after a later restart. It takes the space of one more checkpoint and log for that partition. No format changed.
 
 ## Review
-Nobody else has tried to break the fix yet.
+A second engineer read the fix, ran its script, and found no fault. A fallback that a holder makes needlessly after a restart is used only in the place of a copy that would otherwise be emptied,
+and it is deleted when the outage ends.

@@ -34,6 +34,7 @@ scripts![
     holder_is_lost_after_a_recovery_of_a_grant_that_was_closed_but_not_released,
     holder_is_lost_after_the_witness_has_renewed_a_closed_grant,
     second_recovery_passes_over_a_fallback_whose_commits_the_first_gave_up,
+    recovery_that_has_passed_the_grant_on_ends_with_both_sites_serving,
     holder_is_lost_while_a_stopped_machine_is_being_removed,
     site_falls_behind_again_while_a_stopped_machine_is_being_removed,
     holder_is_lost_after_a_stopped_machine_has_been_replaced,
@@ -148,6 +149,21 @@ fn recovery_passes_the_grant_to_a_site_that_has_only_one_copy_and_is_behind(worl
     let plan = recover(world, A2 | A3);
     world.require("site B is to serve alone", plan.start.grant.holder() == Some(Site::B));
     world.expect_service();
+}
+
+/// Site B gets the grant although all its voters lack the kept logs. Once site A has its machines
+/// back, the grant must be released and the fallbacks deleted.
+fn recovery_that_has_passed_the_grant_on_ends_with_both_sites_serving(world: &mut World) {
+    recover_without_two_machines_of_the_holder(world);
+    world.repair_links();
+    world.expect_service();
+    world.rejoin(A2 | A3);
+    world.start(A2 | A3);
+    world.expect("the grant is released", |world| world.holder().is_none());
+    world.expect("the fallbacks are deleted", |world| {
+        let mut disks = world.running().iter().map(|node| world.disk(node.into()));
+        disks.all(|disk| disk.partitions.values().all(|it| it.fallback.is_none()))
+    });
 }
 
 /// Returns what both sites had saved.
