@@ -22,4 +22,5 @@ no longer carries statements from one step to the next. A false witness also can
 The plan in the file `recovery` has one more field, and is larger by the witness's statements. A plan without that field is still read, and its code is unchanged.
 
 ## Review
-The engineer who found it wrote the fix. Nobody else has read it yet.
+The engineer who found it wrote the fix. A second engineer read it. A malformed file counts as empty, a forged statement is passed over, and the plan's code covers the new field.
+But nothing limited the field's size: see [operations-51](operations-51-a-false-witness-inflates-the-plan.md).

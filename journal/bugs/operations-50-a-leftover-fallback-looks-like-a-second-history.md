@@ -15,7 +15,7 @@ went back to the leftover fallback, whose commits the new ledger had replaced.
 A recovery does not go back to a fallback from before an earlier recovery, if a log that has committed since that recovery contradicts it. It empties that replica instead, which also deletes the fallback.
 Logs that have diverged in any other way are still refused.
 
-We did not make the first recovery use or delete the fallback. A directory that has lost its log has also lost the topology by which a fallback is read, so the plan never hears of it.
+We did not make the first recovery use or delete the fallback. A directory that has lost its log may also have lost the topology by which a fallback is read, and the plan then never hears of it.
 The first recovery therefore still gives up commits that only such a fallback has. That takes the loss of the serving site during a catch-up and a damaged disk in the other, and the verdict counts that machine as lost.
 
 ## Tests

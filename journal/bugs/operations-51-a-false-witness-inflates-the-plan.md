@@ -1,0 +1,25 @@
+# operations-51: A false witness's statements could make a recovery's plan as large as it liked
+
+**Status:** Fixed.
+
+## How it showed
+By reading, in a review of [operations-40](operations-40-a-resumed-recovery-forgets-a-revocation.md). The plan carries the witness's statements unchecked, and every survivor stores it. Gigabytes of them
+could fill a survivor's disk. Once one data node had stored that plan, every later run would have to complete it, even with an empty witness.
+
+## Cause
+The statements used to be sent and forgotten. They had no limit, and got none when they became part of the plan.
+
+## Fix
+The command refuses a witness whose statements exceed 128 MiB, before it seals anything and again when it makes the plan. It tells the operator to provide an empty witness.
+
+Two older gaps remain. By reading, the plan also has the summary of the witness's log, as it always has, and nothing limits its lists. The command also reads a witness's whole answer into memory. If that stops it, nothing has
+been stored, and an empty witness is the way out. Neither has a test.
+
+## Tests
+`a_false_witness_cannot_fill_the_survivors_disks_with_its_statements` failed without the fix, because the plan was made. We ran nothing on real processes.
+
+## Cost
+A true witness with that many revocations would be refused too, but a running node accepts only half as much from it in one frame. No format changed.
+
+## Review
+The engineer who found it wrote the fix. Nobody else has read it yet.
