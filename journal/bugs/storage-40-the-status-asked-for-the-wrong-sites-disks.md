@@ -1,0 +1,22 @@
+# storage-40: The status asked for the disks of the wrong site
+
+**Status:** Fixed.
+
+## How it showed
+In the script for [storage-39](storage-39-a-lost-disk-counted-again-once-its-log-grew.md). a1 and a2 started on empty disks, and the ledger rightly waited for a lost log.
+The status said "Give b1, b2, b3 their newest disks back", which would not have helped, and offered `meridian recover` as the only other way.
+
+## Cause
+If a site holds the grant, the status named only that site's nodes. But site B had been given the grant only after a1 and a2 had stopped.
+
+## Fix
+The status also names every data replica whose disk is seen to be lost.
+
+## Tests
+`truncated_voter_has_half_caught_up_when_the_other_two_lose_their_disks` demands that the status names a1 and a2. Without the fix, seed 1 gave the words above.
+
+## Cost
+None.
+
+## Review
+Nobody else has tried to break the fix yet.
