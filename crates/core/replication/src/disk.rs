@@ -16,8 +16,9 @@ use crate::topology::{GroupId, Topology};
 
 /// The [lost end](StoredLog::lost_ends) of a log that is known to have lost its last writes, but not
 /// what they held. No replica reaches it, so the disk counts as lost, just as an empty one does. Like
-/// an empty one, it stops doing so when its log next grows, which takes restart recovery. The
-/// witness has no entries, so it says when: see [`GroupWrite::forgets_loss`].
+/// an empty one, it stops doing so when its log next grows. The replica has then finished restart
+/// recovery, and has stored its vote floor as its lost end. The witness has no entries, so it says
+/// when: see [`GroupWrite::forgets_loss`].
 pub const UNKNOWN_END: LogId = LogId { term: u64::MAX, index: u64::MAX };
 
 /// A write that must be atomic, and fsynced before it is reported as done. Only one is in flight at

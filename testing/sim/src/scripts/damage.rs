@@ -12,8 +12,8 @@ use super::recoveries::{has_given_up_commits, recover, recover_every_commit};
 use super::scripts;
 use crate::failure::check;
 use crate::faults::BadDisk::{
-    DamagedCheckpoint, DamagedEnd, DamagedEntry, DamagedEntryAt, Earlier, Empty, MissingLogFile,
-    Old, Truncated,
+    self, DamagedCheckpoint, DamagedEnd, DamagedEntry, DamagedEntryAt, Earlier, Empty,
+    MissingLogFile, Old, Truncated,
 };
 use crate::invariants::group;
 use crate::nodes::*;
@@ -46,6 +46,10 @@ scripts![
     two_voters_and_the_witness_lose_all_that_their_site_logged_alone,
     last_two_machines_and_the_witness_lose_the_ends_of_their_logs,
     witness_admits_its_loss_until_its_disk_has_reached_its_floor,
+    witness_forgets_its_loss_in_an_idle_ledger_and_beside_a_site_that_serves_alone,
+    emptied_witness_has_rejoined_without_a_position_when_two_voters_lose_their_disks,
+    truncated_voter_has_half_caught_up_when_the_other_two_lose_their_disks,
+    emptied_voter_has_half_caught_up_when_the_power_fails_and_the_other_two_lose_their_disks,
     last_copy_is_beside_a_damaged_end,
     two_voters_with_damaged_ends_catch_up_from_the_third,
     recovery_warns_although_the_witness_lost_a_grant_that_it_had_not_noted,
@@ -440,6 +444,93 @@ fn witness_admits_its_loss_until_its_disk_has_reached_its_floor(world: &mut Worl
     (A1 | B1).iter().for_each(|node| world.swap_disk(node, Truncated));
     world.start(ALL);
     world.expect_service();
+}
+
+fn witness_forgets_its_loss_in_an_idle_ledger_and_beside_a_site_that_serves_alone(
+    world: &mut World,
+) {
+    let lose_and_forget = |world: &mut World| {
+        for bad in [Truncated, Empty] {
+            world.quiesce_among_the_running();
+            world.swap_disk(W.id(), bad);
+            world.start(W);
+            world.expect("the witness has forgotten its loss", |world| {
+                let replicas = world.partitions().map(|it| world.replica(W.id(), it));
+                let mut replicas = replicas.map(|it| it.cloned().unwrap_or_default());
+                replicas.all(|it| it.admitted && it.lost_end.is_none())
+            });
+        }
+    };
+    lose_and_forget(world);
+    world.start_load();
+    super::degraded::lose_site_b(world);
+    lose_and_forget(world);
+}
+
+/// The witness has completed the quorum of a1 and b1. The learner that has the third copy stays down.
+fn emptied_witness_has_rejoined_without_a_position_when_two_voters_lose_their_disks(
+    world: &mut World,
+) {
+    log_without_checkpoints(world);
+    world.hold(|packet| append(packet, ALL, A2 | B2 | B3));
+    lose_power_as_a_transfer_settles(world);
+    world.swap_disk(W.id(), Empty);
+    world.hold(|packet| raft(packet, ALL, ALL));
+    world.start(ALL);
+    world.reach("the witness has rejoined", |world| world.p0_replica(W).admitted);
+    world.wait(100..=110);
+    world.kill(ALL);
+    world.repair_links();
+    (A1 | B1).iter().for_each(|node| world.swap_disk(node, Empty));
+    world.start(ALL - A3);
+    world.expect_refusal_at(DATA);
+    world.expect_reason(A2, "Mount their volumes");
+    mount_volumes(world, A1 | B1);
+}
+
+fn truncated_voter_has_half_caught_up_when_the_other_two_lose_their_disks(world: &mut World) {
+    lose_two_disks_while_the_third_catches_up(world, Truncated, A1 | A2);
+}
+
+fn emptied_voter_has_half_caught_up_when_the_power_fails_and_the_other_two_lose_their_disks(
+    world: &mut World,
+) {
+    lose_two_disks_while_the_third_catches_up(world, Empty, ALL);
+}
+
+/// Only a1, a2 and b1 have two transfers. b1 loses both, and gets the first back.
+fn lose_two_disks_while_the_third_catches_up(world: &mut World, bad: BadDisk, stopped: Nodes) {
+    world.setup.tuning.replication.append_bytes_max = 1;
+    log_without_checkpoints(world);
+    let others = A3 | B2 | B3 | W;
+    world.hold(move |packet| raft(packet, ALL, others) && packet.partition() == Some(P0));
+    world.pay_until_settled(A1);
+    let index = lose_power_as_a_transfer_settles(world);
+    world.swap_disk(B1.id(), bad);
+    world.hold(move |packet| {
+        let goes_too_far = packet.last_entry().is_some_and(|last| last.index >= index);
+        packet.partition() == Some(P0) && (append(packet, ALL, others) || goes_too_far)
+    });
+    world.start(ALL);
+    world.reach("b1 lacks only the last transfer", |world| {
+        world.p0_replica(B1).durable.index == index - 1
+    });
+    world.kill(stopped);
+    (A1 | A2).iter().for_each(|node| world.swap_disk(node, Empty));
+    world.hold(|_| false);
+    world.start(ALL);
+    world.expect_refusal_at(DATA);
+    world.expect_reason(B2, "a1, a2");
+    mount_volumes(world, A1 | A2);
+}
+
+/// No disk then records that the transfer's entry is committed. Returns its index.
+fn lose_power_as_a_transfer_settles(world: &mut World) -> u64 {
+    let call = world.pay(A1);
+    world.reach("it settles", |world| world.is_answered(call));
+    let index = world.p0_replica(A1).committed;
+    world.kill(ALL);
+    index
 }
 
 /// The power fails just as an entry commits, so no record of that commit shows that the logs are short.
