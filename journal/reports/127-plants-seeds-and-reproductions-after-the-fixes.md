@@ -17,7 +17,9 @@ Two new scripts take those defences away, and each catches its plant in 20 of 20
 ## The first reproductions
 On `639edaa8`, 72 of the review's 76 cases were gone. Three no longer reached their situation, because of a new refusal or packet format, and adapted copies of them no longer show their bugs.
 The case of [liveness-4](../bugs/liveness-4-a-site-with-very-slow-disks.md) failed, with 5 s in which no read was answered. The machine was overloaded, and in seven further traces the witness gave the grant within about
-four seconds. The one that we read had later gaps too, while its leaders stalled for up to 390 ms. In an eighth the leader waited for a core for two thirds of the time. It has not been run on a quiet machine.
+four seconds. The one that we read had later gaps too, while its leaders stalled for up to 390 ms. In an eighth the leader waited for a core for two thirds of the time.
+
+On `28ff6c0a`, 72 were gone again, and that case was among them. The same three did not reach their situation. Nor did the case of a failed fsync, whose script raced with the deletion of a file; a copy without that race passed.
 
 ## Seeds in CI
 Each script is now tested with six seeds on every machine. It was 18 on 32 cores, and CI took 40 minutes. A fault that shows in a tenth of a script's runs is now caught in 72% of CI's runs, instead of 98%.
