@@ -17,7 +17,7 @@ use crate::failure::{check, fail};
 use crate::faults::BadDisk;
 use crate::invariants::group;
 use crate::nodes::*;
-use crate::recovery::{Attempt, FIRST_LEDGER, Failed, Stage};
+use crate::recovery::{Attempt, Failed, Stage};
 use crate::world::World;
 
 scripts![
@@ -494,8 +494,7 @@ fn recover_from_fallbacks(world: &mut World, saved: &[LogId]) {
     let plan = recover(world, A);
     world.require("the recovery needs a fallback", !plan.fallbacks.is_empty());
     let risk = plan.risk.unwrap_or_else(|| fail!(Unsafe, "the plan says that nothing can be lost"));
-    // No log in site B reaches an earlier recovery's entries, so their notes do not count after one.
-    check!(risk.since.is_some() || plan.old_ledger != FIRST_LEDGER, "the plan states no time");
+    check!(risk.since.is_some(), "the plan states no time");
     for (partition, last) in world.partitions().zip(saved) {
         let kept = world.invariants.reference(partition).entry(last.index).map(|it| it.term);
         check!(
