@@ -12,14 +12,16 @@ The statements used to be sent and forgotten. They had no limit, and got none wh
 ## Fix
 The command refuses a witness whose statements exceed 128 MiB, before it seals anything and again when it makes the plan. It tells the operator to provide an empty witness.
 
-Two older gaps remain. By reading, the plan also has the summary of the witness's log, as it always has, and nothing limits its lists. The command also reads a witness's whole answer into memory. If that stops it, nothing has
-been stored, and an empty witness is the way out. Neither has a test.
+The plan also has the summary of the witness's disk, as it always has. That is refused in the same way if it exceeds 16 MiB in the compact encoding. In the stored plan, a false one can be some twenty times as large.
+
+The command still reads a witness's whole answer into memory. If that stops it, nothing has been stored, and an empty witness is the way out. That has no test.
 
 ## Tests
-`a_false_witness_cannot_fill_the_survivors_disks_with_its_statements` failed without the fix, because the plan was made. We ran nothing on real processes.
+`a_false_witness_cannot_fill_the_survivors_disks_with_its_statements` and `a_false_witness_cannot_fill_the_survivors_disks_with_the_summary_of_its_log` each failed without its limit, because the plan was made. We ran nothing on real processes.
 
 ## Cost
-A true witness with that many revocations would be refused too, but a running node accepts only half as much from it in one frame. No format changed.
+A true witness with that many revocations would be refused too, but a running node accepts only half as much from it in one frame. A true summary reaches its limit only if about a hundred partitions have each
+changed their leader 8,000 times while a replica was away. No format changed.
 
 ## Review
 The engineer who found it wrote the fix. Nobody else has read it yet.
