@@ -1,6 +1,6 @@
 # operations-49: Fallbacks outlasted a grant that was closed but not released, and a recovery went back to them
 
-**Status:** Fixed.
+**Status:** Partly fixed. A site that dies within a heartbeat of the last `Close` can be left with fallbacks of two ages, from which no recovery is possible.
 
 ## How it showed
 The author of [operations-43](operations-43-a-recovery-ends-an-outage-too-early.md) suspected it, and two scripts showed it. Site B caught up after an outage, and every partition committed
@@ -20,12 +20,22 @@ A `Close` can also commit in one site, under a renewed grant. That does not misl
 
 We considered mending the recovery's plan instead, but that would have left the witness's renewal.
 
-A node that dies between the last `Close` and the next heartbeat can still keep its old fallbacks. That matters only for a transfer which committed in that moment, and which no other
-replica in its site had. The witness had not released the grant then, so the status still showed one site serving. We found that by reading, and have no test of it.
+## What is still open
+A node that dies between the last `Close` and the next heartbeat keeps its old fallbacks. We first thought that this mattered only for a transfer which committed in that moment. That was wrong.
+
+With six machines a site, those that hold the last partition see its `Close` and delete their fallbacks, while the others wait for a heartbeat. Suppose that the site dies then, and that the next grant continues the outage.
+In the next catch-up, some partitions have fallbacks from before the first outage, and others only from before the second. If the serving site is lost during that catch-up, the recovery is refused because money would not add up,
+although every disk of the surviving site is intact. Even what both sites saved before the first outage must then come from a backup.
+
+By reading, the fix made this case worse, because every node used to keep its old fallbacks, and the recovery went back to those. But that needed no coincidence within one heartbeat. No further fix has been tried.
+The recovery cannot mend it, because the states that would fit together are gone. A node would have to learn, before it catches up, that its fallbacks are from before a grant which every partition has closed.
 
 ## Tests
 Without the fix, the scripts `holder_is_lost_after_a_recovery_of_a_grant_that_was_closed_but_not_released` and `holder_is_lost_after_the_witness_has_renewed_a_closed_grant` each lost entries
 that both sites had saved in 6 of 6 runs. With it they passed 12 of 12. We ran nothing on real processes.
+
+`site_dies_before_it_hears_that_the_last_partition_has_closed_the_grant` shows what is open, and is expected to fail. It failed in 5 of 6 runs. With the heartbeats delivered and 30 ms more before the site died, it passed 6 of 6.
+A first version held back the heartbeats only from the second partition's machines, and not those already in flight. It showed nothing in 9 runs. We did not try three machines a site.
 
 A third script killed the witness, and started it again once site B had died. It showed nothing, because a witness that has restarted gave no grant while site B was down.
 

@@ -1,6 +1,6 @@
 # replication-18: A leader that is reverted with its memory logs other entries under the same term and index
 
-**Status:** Partly fixed. No node takes one such entry for another any more. A quorum that has not heard from the leader since the snapshot can still commit a second one, as in replication-5.
+**Status:** Partly fixed. No node takes one such entry for another any more. A quorum that has not heard from the leader since the snapshot can still commit a second one, as in replication-5. So can one that has heard from it only at second hand, if its heartbeats arrive late.
 
 ## How it showed
 In the simulator, a1 led, settled a transfer after a snapshot, and was reverted. It logged a new transfer before the first heartbeat arrived, noticed the revert, and exited. Once it had started
@@ -26,7 +26,9 @@ Each entry has a running hash, which is compared wherever Raft compares a term a
 
 The three have the same memory and disks in both histories, and get the same packets. So they serve in the second too.
 
-News that a follower has only at second hand still travels in heartbeats alone. By reading, a leader that is reverted within one failure timeout of its snapshot can commit before it arrives.
+News that a follower has only at second hand still travels in heartbeats alone. A leader that is reverted within one failure timeout of its snapshot can commit before it arrives.
+That could be prevented, if an acknowledgement carried that news as a vote does. It has not been tried. `reverted_leader_commits_before_the_second_hand_news_of_its_answers_arrives` shows it in 4 of 6 runs,
+and is expected to fail. With the heartbeats on time it passed 6 of 6, and then failed 4 of 4 without `Rule::PassOnAnswers`.
 
 ## Tests
 The scripts are in `testing/sim/src/scripts/forks.rs`. The first showed the bug, and is unchanged. Without `Rule::HashEntries`, each breaks a promise. The one about compacted logs does so only with the roles of production.

@@ -232,7 +232,13 @@ fn holder_is_lost_after_a_recovery_of_a_grant_that_was_closed_but_not_released(w
 fn holder_is_lost_after_the_witness_has_renewed_a_closed_grant(world: &mut World) {
     close_the_grant(world);
     world.cut(W, DATA);
-    let (saved, closed) = (serve_in_both_sites(world), world.disk(W).grant());
+    let saved = serve_in_both_sites(world);
+    lose_each_site_in_turn_under_a_renewed_grant(world, &saved);
+}
+
+/// Site B dies, and site A is lost while it catches up. The witness must be cut off.
+pub fn lose_each_site_in_turn_under_a_renewed_grant(world: &mut World, saved: &[LogId]) {
+    let closed = world.disk(W).grant();
     world.kill(B);
     world.wait_about_a_second();
     world.reconnect(W, world.replicas_of(P0) & A);
@@ -246,11 +252,11 @@ fn holder_is_lost_after_the_witness_has_renewed_a_closed_grant(world: &mut World
     await_later_checkpoints(world);
     world.kill(A);
     world.wait_about_a_second();
-    recover_from_fallbacks(world, &saved);
+    recover_from_fallbacks(world, saved);
 }
 
 /// Site B catches up with fallbacks. Returns as soon as the last partition has committed its `Close`.
-fn close_the_grant(world: &mut World) {
+pub fn close_the_grant(world: &mut World) {
     world.cut(A, B);
     world.expect_service_at(A);
     catch_up_in_part(world);

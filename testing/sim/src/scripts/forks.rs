@@ -233,6 +233,6 @@ fn expect_a1_to_stop_and_start_it(world: &mut World) {
     world.expect_service_at(A1);
 }
 
-fn is_heartbeat(packet: &Envelope) -> bool {
+pub fn is_heartbeat(packet: &Envelope) -> bool {
     packet.kind() == Some(PacketKind::Heartbeat)
 }

@@ -4,7 +4,7 @@
 //! The test fails once the script passes, so whoever fixes the bug must move the script to the
 //! module of its subject. `--script NAME` runs these scripts, and `--script all` leaves them out.
 
-use node::Message;
+use node::{Message, Time};
 use service::{Call, Caller};
 
 use super::corruptions::expect_no_wrong_balance;
@@ -12,6 +12,8 @@ use super::duplicates::{
     clone_with_memory, quiesce_and_take_snapshot, revert, revert_a2_after_only_b3_has_heard_of_it,
     settle_on_three_voters_and_freeze_two,
 };
+use super::fallbacks::{close_the_grant, lose_each_site_in_turn_under_a_renewed_grant};
+use super::forks::is_heartbeat;
 use super::helpers::{P0, P1, append};
 use super::log_cuts::{
     decline_at, decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid,
@@ -22,6 +24,7 @@ use super::slowness::{expect_every_read_to_be_answered, slow_disks};
 use crate::clock::ms;
 use crate::failure::check;
 use crate::faults::FOR_EVER;
+use crate::network::Envelope;
 use crate::nodes::*;
 use crate::world::World;
 
@@ -55,6 +58,8 @@ known_issues![
     reverted_voters_peers_freeze_before_they_tell_of_its_answers => "without the committed entry",
     reverted_voter_votes_before_the_news_of_its_answers_arrives => "without the committed entry",
     reverted_leader_meets_a_quorum_that_it_never_answered_since => "differs from the reference",
+    reverted_leader_commits_before_the_second_hand_news_of_its_answers_arrives => "differs from the reference",
+    site_dies_before_it_hears_that_the_last_partition_has_closed_the_grant => "would lose it: Err(WouldNotAddUp",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
 ];
 
@@ -200,6 +205,40 @@ fn reverted_leader_meets_a_quorum_that_it_never_answered_since(world: &mut World
     world.reconnect(A1, others);
     world.pay(A1);
     world.expect_refusal_at(A1);
+}
+
+/// a2 and b2 have heard from the others that a1 has answered since the snapshot. Only their heartbeats
+/// would tell a1, and their acknowledgements overtake those.
+fn reverted_leader_commits_before_the_second_hand_news_of_its_answers_arrives(world: &mut World) {
+    let (snapshot, others) = (quiesce_and_take_snapshot(world, A1), A2 | B2 | B3);
+    world.cut(A1, others);
+    world.hold(move |it| it.goes(ALL - others, others) && !is_heartbeat(it));
+    world.pay_until_settled(A1);
+    world.wait(30..=40);
+    world.pause(ALL - others, FOR_EVER);
+    world.wait(5..=8);
+    revert(world, snapshot);
+    world.hold(move |it| it.goes(others, A1) && is_heartbeat(it));
+    world.reconnect(A1, others);
+    world.pay(A1);
+    world.wait(15..=20);
+    world.hold(|_| false);
+    world.expect_refusal_at(B2);
+}
+
+/// The machines that hold the first partition see it close, and delete their fallbacks. Only a heartbeat
+/// would tell the others, which keep theirs. In the next catch-up, the site's fallbacks are of two ages.
+fn site_dies_before_it_hears_that_the_last_partition_has_closed_the_grant(world: &mut World) {
+    close_the_grant(world);
+    let late = B - world.replicas_of(P0);
+    world.cut(W, DATA);
+    let is_news = move |it: &Envelope| it.goes(ALL, late) && is_heartbeat(it);
+    world.hold(is_news);
+    world.network.hold_in_flight(is_news);
+    world.pay_until_settled(A1);
+    let last = |it| world.invariants.committed_before(it, Time::MAX).expect("it has served");
+    let saved: Vec<_> = world.partitions().map(last).collect();
+    lose_each_site_in_turn_under_a_renewed_grant(world, &saved);
 }
 
 /// The copy has the original's claim. To it and to site B, this is the same as if the only witness had
