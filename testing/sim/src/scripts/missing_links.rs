@@ -12,6 +12,7 @@ scripts![
     only_replica_with_a_quorum_is_far_behind,
     only_replica_with_a_quorum_has_entries_of_a_deposed_leader,
     only_replica_with_a_quorum_is_below_its_vote_floor,
+    only_replica_with_a_quorum_has_missed_a_change_of_voters,
 ];
 
 /// a2 reaches a quorum, but needs the vote of a1, whose log is longer. a1 no longer leads, so a2
@@ -78,4 +79,20 @@ fn only_replica_with_a_quorum_is_below_its_vote_floor(world: &mut World) {
     world.kill(A1);
     world.hold(|_| false);
     world.expect_service_at(A2);
+}
+
+/// b3's log still says that site A votes alone, so b3 must learn from its peers that it reaches a quorum.
+fn only_replica_with_a_quorum_has_missed_a_change_of_voters(world: &mut World) {
+    lose_site_b(world);
+    world.start(B3);
+    world.reach("b3 knows that site A votes alone", |world| {
+        world.replica(B3.id(), P0).is_some_and(|it| it.admitted && it.possible_voters.len() == 3)
+    });
+    world.hold(|packet| append(packet, ALL, B3) && packet.partition() == Some(P0));
+    world.start(B1 | B2);
+    world.await_that("both sites serve", |world| world.holder().is_none());
+    world.cut(B1, B2);
+    world.kill(A);
+    world.hold(|_| false);
+    world.expect_service_at(B3);
 }

@@ -48,6 +48,7 @@ impl Election {
 impl Replica {
     pub(super) fn consider_campaign(&mut self, cluster: &mut ClusterView) {
         let own = self.status(cluster).without_stragglers();
+        let own = self.with_missed_voters(cluster, &own).unwrap_or(own);
         let term = cluster
             .data_statuses(self.group)
             .map(|(_, status)| status.term)
@@ -87,6 +88,25 @@ impl Replica {
                 self.campaign(cluster);
             }
         }
+    }
+
+    /// This replica's status under the voters of the longest log in reach, if only those would let it
+    /// commit and that log's own replica cannot. It has then missed a change of voters, and may be the only
+    /// one that reaches a quorum. So it takes a turn, which it uses only to pull.
+    fn with_missed_voters(
+        &self,
+        cluster: &ClusterView,
+        own: &ReplicaStatus,
+    ) -> Option<ReplicaStatus> {
+        let could_commit = |node, status| cluster.could_commit(self.group, node, status);
+        let (node, longest) = cluster.data_statuses(self.group).max_by_key(|(_, it)| it.last)?;
+        let &ReplicaStatus { voters, closing, .. } = longest;
+        let informed = ReplicaStatus { voters, closing, reaches_floor: false, ..*own };
+        let is_needed = longest.last > own.last
+            && !could_commit(self.me, own)
+            && !could_commit(node, longest)
+            && could_commit(self.me, &informed);
+        is_needed.then_some(informed)
     }
 
     pub fn campaign(&mut self, cluster: &mut ClusterView) {
