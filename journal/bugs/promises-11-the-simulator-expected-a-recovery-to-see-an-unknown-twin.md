@@ -21,4 +21,5 @@ With this change added to `5afa9882`, random seeds 2005469 and 2009959 still fin
 The simulator has one more exception.
 
 ## Review
-Nobody else has reviewed the change yet.
+A second engineer found that the exception was wider than this. An original that hears of its clone from the witness stores the clone's number without starting again, and that excused a verdict on the clone's disk,
+which was the latest. An equal number now excuses a verdict only if the twin was the last of the two to start. `twin_that_was_only_outbid_excuses_no_verdict` failed 8 of 8 runs before that change, and passes 12 of 12.

@@ -117,6 +117,7 @@ impl World<'_> {
             stored,
             reading,
         );
+        self.zombie.iter_mut().for_each(|zombie| zombie.note_start(id));
         let first_iteration = now + self.rng.up_to(TICK);
         let clock_watch = recovery::ClockWatch::new(ledger::Timestamp(unix_ms), reading);
         let machine = self.machine_mut(id);

@@ -35,13 +35,22 @@ pub struct Zombie {
     reachable: Nodes,
     /// True while the zombie is in its successor's place in the world.
     is_swapped_in: bool,
+    /// Whether it has started since its successor last did.
+    has_started_last: bool,
     /// The packets to and from the zombie, each with the time at which it arrives.
     packets: VecDeque<(Time, Envelope)>,
 }
 
 impl Zombie {
     pub fn new(machine: Machine, view: NodeView, reachable: Nodes) -> Self {
-        Self { machine, view, reachable, is_swapped_in: false, packets: VecDeque::new() }
+        let packets = VecDeque::new();
+        Self { machine, view, reachable, is_swapped_in: false, has_started_last: false, packets }
+    }
+
+    pub fn note_start(&mut self, node: NodeId) {
+        if node == self.machine.id {
+            self.has_started_last = self.is_swapped_in;
+        }
     }
 
     pub fn due(&self) -> Time {
@@ -102,7 +111,10 @@ impl World<'_> {
             .iter()
             .filter(|(it, _)| ![name(node), name(W.id())].contains(&it.as_str()));
         let mut known = peers.map(|(_, disk)| disk.claims.of(node));
-        twins.may_follow(own) && !known.any(|claim| claim > own || claim == twins)
+        // A twin that was outbid stores the survivor's number too, without having started again.
+        let has_started_last = self.zombie.as_ref().is_some_and(|it| it.has_started_last);
+        let is_later = twins.may_follow(own) && (has_started_last || !own.may_follow(twins));
+        is_later && !known.any(|claim| claim > own || claim == twins)
     }
 
     /// Lets the zombie reach these nodes and no others. If its process is down, starts it from its
