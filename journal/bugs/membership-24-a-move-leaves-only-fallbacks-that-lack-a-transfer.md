@@ -43,4 +43,6 @@ A second engineer ran the first attempt's open case, wrote the present fix, and 
   machine whose disk is intact. In `holder_is_lost_after_a_stopped_machine_has_been_replaced`, the recovery admits a possible loss.
 - The way out had a bug of its own: [membership-27](membership-27-a-removal-locks-out-a-replacement.md).
 
-Nobody else has tried to break the present fix yet.
+A third engineer read the present fix, and found nothing. A neighbour's report of `Vacated` carries any grant under which that entry committed.
+The two scripts that were replaced demanded the very move that is now forbidden. Their successors still demand the removal and the site's return, and add service from that site alone.
+The script of the known issue keeps its checks, and still requires that the recovery needs a fallback.

@@ -20,4 +20,4 @@ A replacement inherits the removal, so the command also waits while a machine of
 None.
 
 ## Review
-Nobody else has tried to break the fix yet.
+A second engineer read the fix, and found nothing. A replacement inherits the mark of a machine that is leaving, and a machine that is added under the same name does not.

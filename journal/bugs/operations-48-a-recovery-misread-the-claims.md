@@ -26,4 +26,4 @@ These failed without the fix: `a_disk_counts_as_lost_if_its_peers_know_only_anot
 None in service. No format changed.
 
 ## Review
-Nobody else has reviewed the fix yet.
+A second engineer read the fix, and found nothing in the product. The simulator had taken over its comparison where it did not fit: see [promises-11](promises-11-the-simulator-expected-a-recovery-to-see-an-unknown-twin.md).

@@ -43,4 +43,6 @@ A third script killed the witness, and started it again once site B had died. It
 Each poll of a node looks at one more field of the statuses. No format changed.
 
 ## Review
-The engineer who proved it wrote the fix. Nobody else has read it yet.
+A second engineer read the fix. A data node announces its grant before every heartbeat, so a `Close` that committed in one site never arrives with the older grant. A recovery's grant is above every number in the kept logs.
+One narrow case remains, which was not run. A node with a hung log could fetch every partition's checkpoint under a renewed grant, and die before it has stored that grant. At its next start it would see
+every `Close` of the older grant in its own checkpoints, and delete its fallbacks.

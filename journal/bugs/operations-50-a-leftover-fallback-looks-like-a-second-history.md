@@ -25,4 +25,4 @@ Without the fix, the script `second_recovery_passes_over_a_fallback_whose_commit
 None. No format changed.
 
 ## Review
-The engineer who proved it wrote the fix. Nobody else has read it yet.
+A second engineer read the fix, and found no way for it to hide two histories. It passes over only a fallback that ends before an earlier recovery, and at that recovery an operator chose the history. Present logs are compared as before.

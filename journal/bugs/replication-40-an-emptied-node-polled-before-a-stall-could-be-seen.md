@@ -23,4 +23,4 @@ which failed 3 of 3 runs with six machines before the fix, and passes 6 of 6.
 A node or witness that starts on a lost disk while a data node is down rejoins up to 150 ms later. An ordinary restart is not delayed.
 
 ## Review
-Nobody else has tried to break the fix yet.
+A second engineer read the fix, and found nothing. The delay ends with the clock alone, so it cannot last.

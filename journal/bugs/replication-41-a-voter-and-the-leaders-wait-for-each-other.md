@@ -26,4 +26,4 @@ A node is usually in that state for about two heartbeats. The runbook now says t
 No format or protocol changes. A node with lost commits could start an empty replica before it has been compared, if the only replicas that it reaches have no leader and are so far behind that they count it as a voter. It still keeps every unconfirmed log.
 
 ## Review
-Nobody else has reviewed it yet.
+A second engineer read the fix, and found nothing beyond the cost above. No unconfirmed log is deleted, and a node that has withdrawn still deletes none.

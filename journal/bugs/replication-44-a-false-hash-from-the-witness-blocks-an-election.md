@@ -29,4 +29,4 @@ before this change or after it. That takes a reverted leader, a lost disk and an
 None.
 
 ## Review
-None yet.
+A second engineer read the fix, and found a vote as safe as before. What the witness had stored before the poll is in the polled entry, and its own vote names its latest one. An emptied witness dropped its entry before this change too.

@@ -19,4 +19,4 @@ The first purge waits until the log begins its next file. The node counts as idl
 After a start, old files are freed up to one file later. A node that begins a new file before it has logged much may copy its old entries once. No format changed.
 
 ## Review
-Nobody else has reviewed the fix yet.
+A second engineer read the fix, and found nothing. It changes only when files are purged and entries copied, and not what is kept.

@@ -20,4 +20,4 @@ The command needs two reads in a row. Epochs rise strictly within a log, so the 
 One more read, if two or more nodes are away.
 
 ## Review
-Nobody else has reviewed the fix yet.
+A second engineer read the change to the command, and found nothing. It can only refuse more often.

@@ -22,4 +22,4 @@ The witness's stored state for a group has one more byte. The format's version w
 An emptied witness counts as lost until a leader has reached it, and no longer only until it has rejoined.
 
 ## Review
-Nobody else has tried to break the fix yet.
+A second engineer read the fix, and ran it together with that of [storage-39](storage-39-a-lost-disk-counted-again-once-its-log-grew.md). The witness always forgot its loss.

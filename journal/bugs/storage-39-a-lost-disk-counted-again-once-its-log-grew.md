@@ -25,4 +25,6 @@ Without the fix, `truncated_voter_has_half_caught_up_when_the_other_two_lose_the
 None is known. A disk that is catching up no longer counts as lost while another log reaches its floor, so the ledger waits less often in that case.
 
 ## Review
-Nobody else has tried to break the fix yet.
+A second engineer looked for a loss that is never forgotten, and found none. A temporary check that no replica ends a run with a lost end passed in 240 random seeds and in 405 runs of the scripts.
+A temporary script emptied or shortened one disk at a time, and cut the power as it caught up, with and without load or a second site. It passed 112 of 112 runs. A restore was only read.
+By reading, a stranded log can close its gap before it rejoins. If that disk is also old or shortened, the sign of that can go before the replica has a floor. That was not run.
