@@ -18,3 +18,13 @@ Without the fix, the script `only_replica_with_a_quorum_has_missed_a_change_of_v
 
 ## Cost
 None that we know of. No format changed.
+
+## Review
+A second engineer read the fix, and ran its script with 12 more seeds and 200 random seeds, which passed. By reading:
+
+- The borrowed status never reaches the vote floor, so it starts no campaign. It is not sent to any peer, so no other candidate backs off for it.
+- A leader in reach that could commit ends the turn. A pull that replaces entries raises the term once, which can depose a leader that is out of reach, as any pull can.
+- A replica that was already asking for pre-votes now stays a pre-candidate. It ignores a leader that cannot commit only until its election drags on.
+- The pulls end when the logs are equally long. A replica with an equally long log has not missed the end of a change, because the leader sends that commit together with `ConfChangeDone`. A script that tried to separate the two could not.
+
+The review found one more case in which the replica does not pull, which is open: [liveness-26](liveness-26-the-witness-does-not-hear-of-a-change-of-voters.md).

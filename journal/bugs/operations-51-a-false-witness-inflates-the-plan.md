@@ -24,4 +24,4 @@ A true witness with that many revocations would be refused too, but a running no
 changed their leader 8,000 times while a replica was away. No format changed.
 
 ## Review
-The engineer who found it wrote the fix. Nobody else has read it yet.
+The engineer who found it wrote the fix. A second engineer read the limit on the summary and its test, and found no fault, but ran nothing. It applies only to the witness, and an empty witness always passes it.

@@ -60,6 +60,7 @@ known_issues![
     reverted_leader_meets_a_quorum_that_it_never_answered_since => "differs from the reference",
     reverted_leader_commits_before_the_second_hand_news_of_its_answers_arrives => "differs from the reference",
     site_dies_before_it_hears_that_the_last_partition_has_closed_the_grant => "would lose it: Err(WouldNotAddUp",
+    witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters => "partitions settle transfers",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
 ];
 
@@ -239,6 +240,32 @@ fn site_dies_before_it_hears_that_the_last_partition_has_closed_the_grant(world:
     let last = |it| world.invariants.committed_before(it, Time::MAX).expect("it has served");
     let saved: Vec<_> = world.partitions().map(last).collect();
     lose_each_site_in_turn_under_a_renewed_grant(world, &saved);
+}
+
+/// Only b1 knows that b3 has taken over the vote of b2, which is dead. The witness hears only b3, so it gives
+/// no grant. Without one, b3 could not commit under b1's voters either, so it does not pull.
+fn witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters(world: &mut World) {
+    world.quiesce();
+    world.kill(B2);
+    world.reach("b3 has the entry that ends the change", |world| {
+        let b3 = world.p0_replica(B3);
+        b3.joint && b3.last.index > b3.known_committed
+    });
+    let is_news = |packet: &Envelope| append(packet, ALL, B3) && packet.partition() == Some(P0);
+    world.hold(is_news);
+    world.network.hold_in_flight(is_news);
+    world.reach("b1 knows that it is committed", |world| {
+        let (b1, b3) = (world.p0_replica(B1), world.p0_replica(B3));
+        !b1.joint && b1.committed >= b3.last.index
+    });
+    world.cut(B1, W);
+    world.cut(A, B3);
+    world.kill(A);
+    world.wait(20..=30);
+    let (b1, b3) = (world.p0_replica(B1), world.p0_replica(B3));
+    world.require("b3 has missed the end of the change", b3.joint && b1.last > b3.last);
+    world.hold(|_| false);
+    world.expect_service_at(B3);
 }
 
 /// The copy has the original's claim. To it and to site B, this is the same as if the only witness had
