@@ -27,8 +27,33 @@ With six machines a site, those that hold the last partition see its `Close` and
 In the next catch-up, some partitions have fallbacks from before the first outage, and others only from before the second. If the serving site is lost during that catch-up, the recovery is refused because money would not add up,
 although every disk of the surviving site is intact. Even what both sites saved before the first outage must then come from a backup.
 
-By reading, the fix made this case worse, because every node used to keep its old fallbacks, and the recovery went back to those. But that needed no coincidence within one heartbeat. No further fix has been tried.
+By reading, the fix made this case worse, because every node used to keep its old fallbacks, and the recovery went back to those. But that needed no coincidence within one heartbeat.
 The recovery cannot mend it, because the states that would fit together are gone. A node would have to learn, before it catches up, that its fallbacks are from before a grant which every partition has closed.
+
+## Attempts to fix the rest
+We tried three rules in `Replicator::fallbacks`, and kept none. In each, a node that sees in the statuses that every partition has committed the `Close` of grant N deletes the fallbacks from before it,
+even if it already knows of a later grant. None relies on the witness's word. Each made the script of this bug pass in 8 of 8 runs, so **that script alone does not show that a fix is right**.
+
+| Rule | Result |
+|---|---|
+| 1. Any data node's status counts, at any time | No script broke it, but it is unsafe by reading. A `Close` can commit in one site under the renewed grant, so it does not prove that the other site has caught up. And a node that hears the last status after it has replaced a checkpoint deletes the only fallback that fits |
+| 2. The same, but only until one of the node's own logs has the `Open` of a later grant | No script broke it, but it is unsafe by reading. The first objection stands, and each node decides by whether a heartbeat or an append reaches it first. A site whose fallbacks were all of one age can end up with two |
+| 3. As 2, and only statuses from the node's own site count, which does prove that the site has every `Close` | **It caused a new failure, and left the old one.** See below |
+
+The new failure needs no lost heartbeat. Site B dies as soon as site A has logged the last partition's `Close`, and the grant is renewed. When site B returns, only the machines of that partition get entries, and then site A is lost.
+Under rule 3 the recovery was refused in 1 of the 5 runs that finished, and the same seed passes without the rule. We take it that those machines got the `Open` first and kept their fallbacks, while the others deleted theirs, but did not trace it.
+The old failure remained in 6 of 6 runs if the machines that had missed the news started three seconds before the others.
+
+Rules 1 and 2 passed the runs of those two scripts that finished within our time limit, two or three of each. They also passed 6 of 6 runs of two scripts that cut some of site B's machines off from one part of the cluster as they returned.
+We did not check that these two reach the order of events that we fear. Three more scripts never got through their setup. We ran no random seeds with any of the rules.
+
+We also considered two changes, and built neither.
+
+- The witness could refuse to renew a grant until it hears from every partition. That narrows the window and costs availability, but the witness can still renew on a status from just before the last `Close`, which a node of site B has seen commit.
+- A node that has seen every `Close` could raise `Grant::first` and pass that on. The news can then arrive in the middle of the next catch-up, with the same effect as in rule 1.
+
+The common fault is that each node deletes on evidence that its neighbours may get later or never. A fix that needs no agreement would keep the old fallback, make another under each renewed grant, and delete both only at a release.
+The recovery would then choose the newest set that adds up. That changes the store, the recovery's plan and the bound on disk space, and has not been tried.
 
 ## Tests
 Without the fix, the scripts `holder_is_lost_after_a_recovery_of_a_grant_that_was_closed_but_not_released` and `holder_is_lost_after_the_witness_has_renewed_a_closed_grant` each lost entries
