@@ -223,6 +223,8 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [clients-23](bugs/clients-23-a-cancelled-follower-never-fails-over.md) | The Rust client's follower stayed with a frozen node for ever, if its waits were cancelled | Fixed |
 | [clients-24](bugs/clients-24-a-logged-transfer-is-reported-as-refused.md) | A node reported a transfer that it had logged as refused, so a later `forbidden` passed for final | Fixed |
 | [clients-25](bugs/clients-25-invalid-beside-another-attempt.md) | Python and Java returned `Rejected` for a malformed transfer while an earlier attempt could settle | Fixed |
+| [clients-30](bugs/clients-30-a-late-settlement-cleared-the-doubt.md) | Python returned `Rejected` for a transfer that an earlier attempt of the same call had settled | Fixed |
+| [clients-31](bugs/clients-31-a-callers-thread-changed-the-links.md) | In Java, a caller's thread could change the maps that only the router's thread may touch | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -234,6 +236,9 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [ledger-8](bugs/ledger-8-corrupt-epoch-number-is-believed.md) | A corrupt epoch number is believed, and stops the ledger for good | Fixed |
 | [ledger-9](bugs/ledger-9-a-leader-without-a-time-looks-healthy.md) | A leader without a second clock logged no transfer, while every node said `normal` and ready | Fixed |
 | [ledger-10](bugs/ledger-10-a-flipped-bit-makes-a-used-id-seem-new.md) | One flipped bit in the dedup window made a used ID seem new | Fixed |
+| [ledger-20](bugs/ledger-20-a-corrupt-machine-halts-a-healthy-one.md) | A machine with corrupt memory halts a healthy one | Open |
+| [ledger-21](bugs/ledger-21-a-wrong-result-is-logged.md) | One corrupt machine gets a wrong result logged, and the runbook did not cover the wait that follows | Partly fixed |
+| [ledger-23](bugs/ledger-23-a-scan-took-new-records-for-damage.md) | A feed's scan could take a newly appended record for damage | Fixed |
 | [liveness-1](bugs/liveness-1-old-retries-stop-all-old-lookups.md) | One member's old retries on a cold disk stopped all old lookups at that node | Fixed |
 | [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Fixed |
 | [liveness-3](bugs/liveness-3-a-returning-site-never-voted-again.md) | A site that returned never voted again, if only the usual leader lacked one link | Fixed |
@@ -247,11 +252,14 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [liveness-14](bugs/liveness-14-recover-gave-up-a-slow-site.md) | `recover` could give up a site that was only slow, and out of the operator's reach | Fixed |
 | [liveness-17](bugs/liveness-17-a-dead-witness-could-not-be-replaced.md) | A leader that waited for a dead witness did not let it be replaced | Fixed |
 | [liveness-18](bugs/liveness-18-a-replica-below-its-floor-never-pulled.md) | A partition had no leader if only a replica below its vote floor reached a quorum | Fixed |
-| [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Partly fixed |
+| [liveness-22](bugs/liveness-22-given-up-logs-look-like-old-disks.md) | Replicas that had given up their stranded logs looked like old disks after a second power loss | Fixed |
+| [liveness-25](bugs/liveness-25-a-replica-that-missed-a-change-of-voters-never-pulled.md) | A partition had no leader if the only replica that reached a quorum had missed a change of voters | Fixed |
+| [liveness-26](bugs/liveness-26-the-witness-does-not-hear-of-a-change-of-voters.md) | A site does not take over if the witness is cut off from the only replica that knows of a change of voters | Open |
+| [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
 | [membership-4](bugs/membership-4-commands-unsafe-to-repeat.md) | `machines add`, `replace` and `remove` were not safe to run again | Fixed |
-| [membership-5](bugs/membership-5-cloned-data-node-is-in-two-quorums.md) | A cloned data node and its original could be in different quorums | Partly fixed |
+| [membership-5](bugs/membership-5-cloned-data-node-is-in-two-quorums.md) | A cloned data node and its original could be in different quorums | Fixed |
 | [membership-6](bugs/membership-6-reverted-node-stops-its-peers.md) | A reverted node made every peer that had restarted since its snapshot exit, and stay down | Fixed |
 | [membership-7](bugs/membership-7-topology-from-a-revoked-key.md) | A node with an empty disk took its topology from a revoked key, and passed it on | Fixed |
 | [membership-8](bugs/membership-8-witness-cloned-with-its-memory.md) | A witness that is cloned with its memory can give the other site the grant | Partly fixed |
@@ -264,6 +272,8 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [membership-15](bugs/membership-15-running-nodes-are-shown-as-down.md) | The status waited for nodes to come back that were running | Fixed |
 | [membership-16](bugs/membership-16-a-node-that-begins-again-reuses-its-call-numbers.md) | A reverted node that began again in place took old answers for new calls | Fixed |
 | [membership-19](bugs/membership-19-a-removed-node-deleted-its-lost-commits.md) | Removing a node that had withdrawn with lost commits deleted their only record | Fixed |
+| [membership-24](bugs/membership-24-a-move-leaves-only-fallbacks-that-lack-a-transfer.md) | A move during a catch-up left its site with only fallbacks that lacked a transfer | Fixed |
+| [membership-27](bugs/membership-27-a-removal-locks-out-a-replacement.md) | A waiting removal reported success, and locked out its machine's replacement | Fixed |
 | [operations-1](bugs/operations-1-catching-up-destroys-the-only-consistent-copy.md) | A site that was catching up overwrote its only consistent copy, so losing the other site lost what both had saved | Fixed |
 | [operations-2](bugs/operations-2-a-given-up-site-goes-on-settling.md) | A site that was given up went on settling, although it had met the new ledger | Fixed |
 | [operations-3](bugs/operations-3-recover-gives-up-a-site-that-has-returned.md) | `recover` gave up a site that came back while the command waited at its prompt | Fixed |
@@ -281,19 +291,32 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [operations-19](bugs/operations-19-a-backup-kept-asking-nodes-that-were-cut-off.md) | A backup kept asking for its cut at nodes that had been cut off | Fixed |
 | [operations-20](bugs/operations-20-the-lab-killed-paused-machines.md) | In a lab, the end of one machine could kill the paused ones and the relay | Fixed |
 | [operations-21](bugs/operations-21-the-first-two-clocks-dated-a-note.md) | The first two clocks that a node heard dated its note, although it had heard right ones since | Fixed |
-| [operations-22](bugs/operations-22-a-stored-note-misses-a-clocks-correction.md) | A note from before a restart does not follow a correction of the clock | Open |
+| [operations-22](bugs/operations-22-a-stored-note-misses-a-clocks-correction.md) | A note from before a restart does not follow a correction of the clock | Fixed |
 | [operations-23](bugs/operations-23-a-false-witness-uses-up-the-terms.md) | A false witness could make a recovery use up the ledger's terms | Fixed |
 | [operations-25](bugs/operations-25-a-recovery-forgets-a-revocation.md) | A recovery made a revoked certificate work again, although the surviving witness had the revocation | Fixed |
 | [operations-26](bugs/operations-26-a-backup-writes-through-links.md) | Whoever could write to the backup directory could have any of the operator's files overwritten | Fixed |
-| [operations-27](bugs/operations-27-a-recovery-follows-the-nodes-links.md) | Whoever had taken over a node could become root on its machine during a recovery | Partly fixed |
+| [operations-27](bugs/operations-27-a-recovery-follows-the-nodes-links.md) | Whoever had taken over a node could become root on its machine during a recovery | Fixed |
 | [operations-28](bugs/operations-28-a-backup-trusts-a-failed-fsync.md) | A backup that was run again after a failed fsync reported success, and could not be restored | Fixed |
 | [operations-29](bugs/operations-29-a-recovery-trusts-a-failed-fsync.md) | A recovery that was run again after a failed fsync gave the new ID to a log that was not on the disk | Fixed |
 | [operations-30](bugs/operations-30-a-power-loss-hides-a-certificate.md) | A power loss at the admin host could lose the record of a certificate that had been handed over | Fixed |
-| [operations-31](bugs/operations-31-an-obsolete-site-revokes-through-the-witness.md) | A false witness can bring the recovered ledger a revocation that the obsolete site made afterwards | Open |
+| [operations-31](bugs/operations-31-an-obsolete-site-revokes-through-the-witness.md) | A false witness can bring the recovered ledger a revocation that the obsolete site made afterwards | Fixed |
+| [operations-40](bugs/operations-40-a-resumed-recovery-forgets-a-revocation.md) | A recovery that was resumed without the witness could lose a revocation that the witness had | Fixed |
+| [operations-41](bugs/operations-41-a-failed-rewrite-leaves-its-draft.md) | A fallback's log that could not be rewritten left its draft on the disk | Fixed |
+| [operations-43](bugs/operations-43-a-recovery-ends-an-outage-too-early.md) | A recovery released the grant during a catch-up, so the site that was behind deleted its fallbacks | Fixed |
+| [operations-44](bugs/operations-44-a-new-holder-keeps-no-fallbacks.md) | A site to which a recovery gave the grant caught up without fallbacks | Fixed |
+| [operations-47](bugs/operations-47-a-recovery-trusted-the-outbid-copy-of-a-disk.md) | A recovery saw no risk, although a survivor's machine had run on with another copy of its disk | Fixed |
+| [operations-48](bugs/operations-48-a-recovery-misread-the-claims.md) | A recovery's comparison of claims missed an old disk by a tie-break, and named sound ones | Fixed |
+| [operations-49](bugs/operations-49-fallbacks-outlast-a-closed-grant.md) | Fallbacks outlasted a grant that was closed but not released, and a recovery went back to them | Partly fixed |
+| [operations-50](bugs/operations-50-a-leftover-fallback-looks-like-a-second-history.md) | A fallback that one recovery had left behind made the next refuse, as if there were two histories | Fixed |
+| [operations-51](bugs/operations-51-a-false-witness-inflates-the-plan.md) | A false witness's statements could make a recovery's plan as large as it liked | Fixed |
+| [operations-52](bugs/operations-52-a-second-recovery-states-no-time.md) | A second recovery said that transfers of any age may be lost, although the survivors had been caught up | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Partly fixed |
 | [promises-5](bugs/promises-5-commits-that-a-recovery-gave-up-came-back.md) | Commits that a recovery had given up came back from a log that followed a gap | Fixed |
+| [promises-9](bugs/promises-9-the-simulator-ordered-two-copies-by-their-starts.md) | The simulator took the copy of a machine that started last for the later one | Fixed |
+| [promises-10](bugs/promises-10-simulated-dry-runs-skipped-the-comparison-of-clocks.md) | The simulator's dry runs skipped the command's comparison of clocks | Fixed |
+| [promises-11](bugs/promises-11-the-simulator-expected-a-recovery-to-see-an-unknown-twin.md) | The simulator expected a recovery to recognise an old disk of which no survivor had any news | Fixed |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |
 | [replication-3](bugs/replication-3-running-learners-had-the-transfer.md) | A leader was elected without a transfer that running learners held | Fixed |
@@ -307,13 +330,19 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [replication-11](bugs/replication-11-the-runbook-emptied-both-histories.md) | When both histories served, the runbook had the operator empty every node | Fixed |
 | [replication-12](bugs/replication-12-each-entry-copied-the-list-of-terms.md) | Each committed entry made a copy of the log's whole list of terms | Fixed |
 | [replication-14](bugs/replication-14-a-late-clock-reading-after-a-restart.md) | A restarted leader took a late clock reading for a recent one | Fixed |
-| [replication-15](bugs/replication-15-emptied-nodes-rejoin-a-partition-that-kept-its-leader.md) | While one partition waits for its volumes, the emptied nodes rejoin another that kept its leader | Partly fixed |
-| [replication-18](bugs/replication-18-a-reverted-leader-reuses-its-term.md) | A leader that is reverted with its memory logs other entries under the same term and index | Open |
+| [replication-15](bugs/replication-15-emptied-nodes-rejoin-a-partition-that-kept-its-leader.md) | While one partition waits for its volumes, the emptied nodes rejoin another that kept its leader | Fixed |
+| [replication-18](bugs/replication-18-a-reverted-leader-reuses-its-term.md) | A leader that is reverted with its memory logs other entries under the same term and index | Partly fixed |
 | [replication-19](bugs/replication-19-two-partitions-wait-for-each-other.md) | Two restarted nodes each waited for the other's partition | Fixed |
 | [replication-20](bugs/replication-20-the-ledger-adopts-a-lost-topology.md) | A node that returns from a lost history makes the ledger adopt that history's moves | Partly fixed |
 | [replication-21](bugs/replication-21-moves-made-a-node-forget-its-withdrawal.md) | Ordinary moves made a node forget that it had withdrawn with lost commits | Fixed |
 | [replication-22](bugs/replication-22-a-node-deleted-the-only-lost-commits.md) | A node that had got all its replicas in a lost history deleted the only copy of that history | Partly fixed |
 | [replication-23](bugs/replication-23-an-innocent-node-stops-as-reverted.md) | A node that had never been reverted stopped as if it had been | Fixed |
+| [replication-37](bugs/replication-37-an-idle-nodes-log-keeps-growing.md) | The log of an idle node kept growing, although almost nothing in it was needed | Fixed |
+| [replication-38](bugs/replication-38-a-lost-replacement-makes-a-node-look-reverted.md) | A replacement that was lost with its history made an honest node stop as reverted | Fixed |
+| [replication-40](bugs/replication-40-an-emptied-node-polled-before-a-stall-could-be-seen.md) | An emptied node rejoined a partition by a poll, before the stall of another could be seen | Fixed |
+| [replication-41](bugs/replication-41-a-voter-and-the-leaders-wait-for-each-other.md) | After a power loss, a voter with an old disk and the leaders waited for each other | Partly fixed |
+| [replication-44](bugs/replication-44-a-false-hash-from-the-witness-blocks-an-election.md) | A false hash from the witness blocks an election, even after that witness has been stopped | Fixed |
+| [replication-47](bugs/replication-47-restarts-kept-an-idle-log-growing.md) | The log of an idle node kept growing if the node often restarted | Fixed |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
@@ -340,10 +369,13 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [security-26](bugs/security-26-a-false-witness-fills-the-console.md) | A false witness could give the console a false status, and false balances and outcomes | Fixed |
 | [security-27](bugs/security-27-http2-without-a-preface-stays-open.md) | A connection that never began HTTP/2 was never closed | Fixed |
 | [security-28](bugs/security-28-superseded-shuts-out-a-node-that-is-out-of-touch.md) | `certs revoke --superseded` revoked the certificate that a node still presented | Fixed |
-| [security-29](bugs/security-29-an-empty-witness-confirms-a-stale-site.md) | A site that had missed a revocation served the revoked operator, once the witness had lost its disk | Partly fixed |
+| [security-29](bugs/security-29-an-empty-witness-confirms-a-stale-site.md) | A site that had missed a revocation served the revoked operator, once the witness had lost its disk | Fixed |
 | [security-30](bugs/security-30-a-slow-witness-exhausts-threads.md) | A false witness could tie up any number of a data node's threads | Fixed |
 | [security-31](bugs/security-31-a-node-that-rejects-the-operator-counts-as-stopped.md) | `--stopped` was accepted for a running node that rejected the operator's certificate | Fixed |
-| [security-32](bugs/security-32-a-node-that-catches-up-counts-as-a-voter.md) | The check before a revocation counted on a node that was still catching up | Partly fixed |
+| [security-32](bugs/security-32-a-node-that-catches-up-counts-as-a-voter.md) | The check before a revocation counted on a node that was still catching up | Fixed |
+| [security-41](bugs/security-41-false-news-could-not-be-revoked-after-a-restart.md) | After a restart with a node down, the documented way out of false news of a replaced ledger was refused | Fixed |
+| [security-42](bugs/security-42-the-voters-resumed-without-a-revocation.md) | After the loss of two disks, the voters resumed without a revocation that had succeeded | Fixed |
+| [security-43](bugs/security-43-one-read-proved-only-one-partitions-quorum.md) | A revocation succeeded on one read, which proves the quorum of only one partition | Fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
@@ -357,7 +389,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [storage-15](bugs/storage-15-one-sector-costs-two-writes.md) | One bad sector across the last two writes passed for a torn write | Fixed |
 | [storage-16](bugs/storage-16-a-stranded-log-joins-another-history.md) | A node with lost commits and a damaged checkpoint gave them up, or joined them to the other history | Fixed |
 | [storage-17](bugs/storage-17-damaged-ends-stop-the-ledger.md) | Two damaged ends stopped the ledger, although a third replica had every entry | Fixed |
-| [storage-18](bugs/storage-18-a-damaged-last-write-passes-for-a-torn-one.md) | Damage to the very last write of a log passes for a torn write | Partly fixed |
+| [storage-18](bugs/storage-18-a-damaged-last-write-passes-for-a-torn-one.md) | Damage to the very last write of a log passes for a torn write | Fixed |
 | [storage-19](bugs/storage-19-a-deleted-log-file-passes-for-an-old-disk.md) | A log whose newest file had been deleted passed for an old disk, so a quorum could lose transfers without a word | Fixed |
 | [storage-20](bugs/storage-20-a-damaged-plan-shuts-out-a-survivor.md) | A damaged `recovery` file kept an intact survivor out of the next recovery | Fixed |
 | [storage-21](bugs/storage-21-two-sources-undo-each-other.md) | A gap was never closed if one of its two sources had a replaced entry | Fixed |
@@ -365,6 +397,9 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [storage-23](bugs/storage-23-a-missing-log-passes-for-a-new-one.md) | With `log/` missing on every machine, the cluster resumed from its checkpoints | Fixed |
 | [storage-24](bugs/storage-24-a-corrupt-record-stops-every-fetch.md) | One corrupt record at the end of a replica's archive made every fetch fail | Fixed |
 | [storage-25](bugs/storage-25-a-recovery-trusts-a-missing-log.md) | A recovery could take a directory whose log was missing for a whole one | Fixed |
+| [storage-38](bugs/storage-38-an-emptied-witness-counted-again-too-early.md) | An emptied witness stopped counting as lost before it had a position, so a transfer could be lost | Fixed |
+| [storage-39](bugs/storage-39-a-lost-disk-counted-again-once-its-log-grew.md) | A lost disk counted again as soon as its log grew, so a transfer could be lost | Fixed |
+| [storage-40](bugs/storage-40-the-status-asked-for-the-wrong-sites-disks.md) | The status asked for the disks of the wrong site | Fixed |
 
 ## How to read an entry
 

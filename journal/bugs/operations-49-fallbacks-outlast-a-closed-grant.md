@@ -44,7 +44,7 @@ The new failure needs no lost heartbeat. Site B dies as soon as site A has logge
 Under rule 3 the recovery was refused in 1 of the 5 runs that finished, and the same seed passes without the rule. We take it that those machines got the `Open` first and kept their fallbacks, while the others deleted theirs, but did not trace it.
 The old failure remained in 6 of 6 runs if the machines that had missed the news started three seconds before the others.
 
-Rules 1 and 2 passed the runs of those two scripts that finished within our time limit, two or three of each. They also passed 6 of 6 runs of two scripts that cut some of site B's machines off from one part of the cluster as they returned.
+Rules 1 and 2 passed the runs of those two scripts that we let finish, two or three of each. They also passed 6 of 6 runs of two scripts that cut some of site B's machines off from one part of the cluster as they returned.
 We did not check that these two reach the order of events that we fear. Three more scripts never got through their setup. We ran no random seeds with any of the rules.
 
 We also considered two changes, and built neither.
