@@ -400,6 +400,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [storage-38](bugs/storage-38-an-emptied-witness-counted-again-too-early.md) | An emptied witness stopped counting as lost before it had a position, so a transfer could be lost | Fixed |
 | [storage-39](bugs/storage-39-a-lost-disk-counted-again-once-its-log-grew.md) | A lost disk counted again as soon as its log grew, so a transfer could be lost | Fixed |
 | [storage-40](bugs/storage-40-the-status-asked-for-the-wrong-sites-disks.md) | The status asked for the disks of the wrong site | Fixed |
+| [storage-41](bugs/storage-41-a-test-of-the-scrub-depended-on-timing.md) | A test of the scrub failed now and then | Fixed |
 
 ## How to read an entry
 

@@ -325,15 +325,17 @@ fn a_read_error_in_the_scrub_does_not_stop_the_node() {
     machine.expect_to_recall(&decisions);
 }
 
-/// The scrub has passed over the whole archive once it has repaired the same place twice.
+/// The scrub reads the checkpoint between two passes. It has begun a new one if it repairs a record
+/// that comes before the last one that it repaired.
 #[test]
 fn the_scrub_finds_a_damaged_checkpoint() {
     let ((machine, mut books, _), (peer, ..)) =
         (Machine::with_history(10), Machine::with_history(10));
     machine.connect_to(&peer);
     flip(&machine.path("checkpoints/0"), 1_000);
-    for _ in 0..2 {
-        flip(&machine.path(FIRST_SEGMENT), 100);
+    let segment = machine.path(FIRST_SEGMENT);
+    for place in [len_of(&segment) - 1, 100] {
+        flip(&segment, place);
         wait_until("it is repaired", || machine.archive_bytes() == peer.archive_bytes());
     }
     machine.settle(&mut books, 1);
