@@ -41,6 +41,15 @@ Example:
 Options:
 `
 
+// Two switches are off by default, and neither has a gain to measure.
+//
+// -cut makes the check demand that a recovery kept all that was answered before the link was cut.
+// That is promised only if both sites served until then, so give it only after such a run. See
+// journal/reports/95-fifth-audit.md.
+//
+// -wrong-clocks avoids false alarms about settlement times, which are accurate only while most
+// clocks are right. It weakens the check, so give it only if several clocks were wrong. See
+// journal/decisions/110-one-settlement-time-for-each-epoch.md.
 var (
 	dir         = flag.String("dir", "", "the directory for the record, which is never deleted (default: a new temporary one)")
 	program     = flag.String("meridian", "../../target/release/meridian", "the program under test")

@@ -30,6 +30,8 @@ use crate::report::Report;
 #[derive(Parser)]
 #[command(name = "meridian", version, help_template = help::template(), after_help = AFTER_HELP)]
 struct CommandLine {
+    // JSON gives a script stable fields, so use it in any script. It is off because text is easier
+    // to read. There is no gain to measure. It has no journal entry.
     /// Print exactly one JSON value on stdout, even for an error
     #[arg(long, global = true, display_order = 100)]
     json: bool,

@@ -52,6 +52,8 @@ struct Args {
     /// Follow a script instead of injecting random faults; `all` runs every script with each seed
     #[arg(long, value_name = "NAME")]
     script: Option<String>,
+    // This shows the names that --script takes, and has no gain to measure. It is off because
+    // nothing is run then. Use it to choose one. It has no journal entry.
     /// List the scripts
     #[arg(long, conflicts_with_all = ["seeds", "seed", "script"])]
     list: bool,
@@ -63,12 +65,18 @@ struct Args {
     #[arg(long, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(3..=MACHINES_A_SITE_MAX.into()))]
     machines: Option<u32>,
+    // This tests the placement that clusters really start with. It is off because some scripts need
+    // partitions with different leaders. Use it to replay a failure that had this placement. How
+    // many more bugs it finds was not measured. See
+    // journal/reports/117-review-of-the-replaced-tests.md.
     /// Put all leaders on one machine, as in production; `--script all` tries both placements
     #[arg(long)]
     production_roles: bool,
     /// How many runs to do at once [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    // JSON gives a script stable fields, so use it in any script. It is off because text is easier
+    // to read. There is no gain to measure. It has no journal entry.
     /// Print exactly one JSON value on stdout, even for an error
     #[arg(long)]
     json: bool,

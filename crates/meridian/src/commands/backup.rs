@@ -66,6 +66,10 @@ struct Take {
     /// The directory that holds this ledger's backups
     #[arg(long, value_name = "DIR")]
     to: PathBuf,
+    // A full backup frees the next ones from a damaged or long chain. It is off because it copies
+    // the whole history: 782 MB in 39.3 s in one drill, where the incremental one took 296 MB and
+    // 15.3 s. Use it after damage, or before deleting old backups. See
+    // journal/decisions/72-backup-is-the-archive-and-a-consistent-cut.md.
     /// Take a full backup, which does not depend on any earlier one
     #[arg(long)]
     full: bool,
@@ -88,6 +92,10 @@ pub struct BackupChoice {
     /// The certificate of the operator who took the backup [default: your own]
     #[arg(long, value_name = "FILE")]
     signer: Option<PathBuf>,
+    // This makes a backup usable without its signer's certificate. It is off because a forged
+    // backup could then create money. Use it only if that certificate is lost, and nobody else
+    // could write to the backup. There is no gain to measure. See
+    // journal/bugs/security-7-a-forged-backup-is-restored.md.
     /// Do not check the signature, because that certificate is lost. A forged backup then passes
     #[arg(long, conflicts_with = "signer")]
     any_signer: bool,

@@ -46,6 +46,9 @@ const SEVERAL: &str = "Load from several machines";
 pub struct Args {
     #[command(flatten)]
     run: Run,
+    // This shows the names that --shape takes, and has no gain to measure. It is off because
+    // nothing is run then. Use it to choose one. See
+    // journal/decisions/121-fourteen-days-of-traffic.md.
     /// List the values of --shape without running any
     #[arg(long)]
     list_shapes: bool,
@@ -87,6 +90,11 @@ pub struct Run {
     /// a new one]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    // This checks the feeds too, and measures their lag. It is off because the contract workload
+    // has no feeds. With feeds and cut-offs, one run on a slow disk had a p99 of 23.6 ms. Turn it
+    // on after a change to the feeds or the archive. See
+    // journal/decisions/49-feed-index-inside-the-archive.md and
+    // journal/reports/104-performance-run-by-run.md.
     /// Also follow every member's feed and look up transfers, check those answers, and measure how
     /// long a credit takes to appear in its feed
     #[arg(long)]
@@ -94,6 +102,9 @@ pub struct Run {
     /// Take a cut-off at this interval, and report how long the cut-offs took
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u64).range(1..=86_400))]
     cutoff_every: Option<u64>,
+    // This checks operators' changes under load. It is off because the contract workload has none,
+    // and its effect on latency has no recorded figure. Turn it on after a change to fundings,
+    // blocks or limits. See journal/reports/53-checking-account-changes-and-cut-offs.md.
     /// Also fund and block the busiest accounts, and change their overdraft limits, throughout the
     /// run
     #[arg(long)]
@@ -145,10 +156,18 @@ struct Traffic {
     /// Send transfers in bursts of this size, at the same average rate
     #[arg(long, value_name = "N", conflicts_with = "batch")]
     burst: Option<NonZeroU32>,
+    // This tests the greatest contention for funds, where p99 was 8.5 to 8.9 ms with 140 accounts.
+    // It is off because that is not the contract workload. Turn it on after a change to how an
+    // epoch decides its transfers. See
+    // journal/reports/118-drills-and-benchmarks-of-the-epoch-commit.md.
     /// Keep every account equally busy and close to its overdraft limit. With --accounts 140, each
     /// member has one account
     #[arg(long, conflicts_with_all = ["hot_debits", "hot_credits"])]
     near_limits: bool,
+    // This shows whether regular IDs and account numbers spread as well as random ones, and p99 was
+    // 10.9 ms in the last recorded run. It is off because that is not the contract workload. Turn
+    // it on after a change to the placement or the ID index. See
+    // journal/reports/104-performance-run-by-run.md.
     /// Build transfer IDs from prefixes and counters, and use round account numbers
     #[arg(long)]
     structured: bool,

@@ -67,6 +67,9 @@ pub struct EvictArgs {
 
 #[derive(clap::Args)]
 struct Common {
+    // This selects the opposite action, so it is off, and has no gain to measure. Use it when the
+    // maintenance is over, or the evicted site is well again. See
+    // journal/decisions/66-maintenance-reuses-failover.md.
     /// Put the node or site back in service
     #[arg(long)]
     undo: bool,

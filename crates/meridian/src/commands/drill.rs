@@ -23,6 +23,8 @@ Example:
 pub struct Args {
     #[arg(required_unless_present = "list")]
     name: Option<Drill>,
+    // This shows the names that the command takes, and has no gain to measure. It is off because
+    // nothing is run then. Use it to choose one. It has no journal entry.
     /// List the drills without running any
     #[arg(long, conflicts_with = "name")]
     list: bool,

@@ -72,6 +72,8 @@ enum Action {
     Cut {
         #[arg(value_name = "TARGET:TARGET")]
         link: Link,
+        // This tests a link that fails in one direction. It is off because most cuts stop both. Use
+        // it to test the failure detector. There is no gain to measure. It has no journal entry.
         /// Drop only the traffic from the first target to the second
         #[arg(long)]
         one_way: bool,
@@ -107,6 +109,9 @@ enum Action {
     /// Wait until standard input closes, and then stop the lab
     #[command(hide = true, after_help = AFTER_HELP)]
     Watchdog {
+        // This frees the lab's disk space, which was not measured. It is off because the ledger and
+        // its logs are then gone for good. Use it when you have finished with the lab. It has no
+        // journal entry.
         /// Remove the directory too
         #[arg(long)]
         remove: bool,

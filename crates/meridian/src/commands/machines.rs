@@ -51,9 +51,17 @@ enum Action {
     Replace {
         #[command(flatten)]
         new_machine: NewMachine,
+        // This gives a recovery its witness while no log can commit. It is off because it changes
+        // only the operator's file, and a running cluster would not hear of it. Use it only when a
+        // disaster has taken the witness too. There is no gain to measure. See
+        // journal/decisions/101-recovery-requires-a-witness.md.
         /// Replace a lost witness in the cluster file alone, so that `meridian recover` can use it
         #[arg(long)]
         for_recovery: bool,
+        // This allows a second replacement at one address. It is off so that repeating the command
+        // cannot shut out the machine that it has just added. Use it when that machine has itself
+        // been lost. There is no gain to measure. See
+        // journal/bugs/membership-4-commands-unsafe-to-repeat.md.
         /// Replace a machine that was itself a replacement at the same address. Without this, the
         /// command is taken for a repetition of that replacement
         #[arg(long, conflicts_with = "for_recovery")]

@@ -57,6 +57,9 @@ struct Common {
     /// added or removed later
     #[arg(long, value_name = "PEER=ADDRESS", value_parser = peer_and_address)]
     via_if_present: Vec<(String, String)>,
+    // JSON lets a collector index each line's fields, and its cost was not measured. It is off
+    // because text is easier to read. Turn it on where a collector reads the log. See
+    // journal/decisions/58-metrics-at-the-api-and-events-in-the-log.md.
     /// Log one JSON object per line, for a log collector
     #[arg(long, env = "MERIDIAN_LOG_JSON", value_parser = clap::builder::FalseyValueParser::new())]
     log_json: bool,

@@ -36,10 +36,19 @@ pub struct Args {
     /// that certificate authority, so members keep their certificates
     #[arg(long, value_name = "FILE", required_unless_present = "new_authority")]
     succeeds: Option<PathBuf>,
+    // With a new authority, no old key gets through a handshake. It is off because all 140 banks
+    // then need new certificates, in the middle of a disaster. Use it if the authority's key is
+    // lost or stolen. There is no gain to measure. See
+    // journal/decisions/73-restore-keeps-the-ca-and-changes-the-id.md.
     /// Create a new certificate authority, because the old one is lost or stolen. Every member and
     /// operator then needs a new certificate
     #[arg(long, conflicts_with = "succeeds")]
     new_authority: bool,
+    // A rehearsal tests a backup while the real cluster serves. It is off because a real restore
+    // must refuse then, or two ledgers would pay from the same money. Use it only for a cluster
+    // that no member will call. There is no gain to measure. See
+    // journal/bugs/operations-2-a-given-up-site-goes-on-settling.md and
+    // journal/bugs/operations-12-a-rehearsal-has-the-real-clusters-keys.md.
     /// The new cluster is only for practice, so the old one may go on serving. It gets a
     /// certificate authority of its own, even with --succeeds
     #[arg(long)]

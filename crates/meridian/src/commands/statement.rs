@@ -38,6 +38,8 @@ pub struct Args {
     /// Stop after this many postings
     #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u64).range(1..))]
     limit: u64,
+    // CSV suits a spreadsheet or a script, so use it for those. It is off because a table is easier
+    // to read. There is no gain to measure. It has no journal entry.
     /// Print CSV in place of the table
     #[arg(long)]
     csv: bool,

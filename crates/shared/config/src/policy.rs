@@ -39,6 +39,10 @@ pub struct Policy {
 #[serde(default, deny_unknown_fields)]
 pub struct Amendment {
     pub revoke: Vec<Serial>,
+    // Forcing lets an operator shut out stolen keys at any price. It is off because a mistaken
+    // revocation can stop the ledger until the offline key issues new certificates. Use it when a
+    // stolen key is worse than an outage. There is no gain to measure. See
+    // journal/bugs/security-5-revoking-nodes-stops-the-ledger.md.
     /// Whether to revoke nodes' certificates even if the remaining nodes could not serve.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub force: bool,
@@ -71,6 +75,10 @@ pub struct Stamp {
     pub by: OperatorName,
 }
 
+// No limit is set by default, because no one rate suits members whose sizes differ by a factor of
+// 140, and fair queueing already shares a node. A limit caps what one member can ask of a node, and
+// its gain over fair queueing was not measured. Set one for a member that floods the nodes. See
+// journal/decisions/54-fair-queueing-without-quotas.md.
 /// Rate limits, in calls a second at each node. If a member has no rate of its own, the default
 /// rate applies, if one is set.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]

@@ -135,6 +135,12 @@ pub(super) fn batch(json: &[u8]) -> Result<Batch, Problem> {
     struct Fields<'a> {
         #[serde(borrow)]
         transfers: Vec<&'a RawValue>,
+        // Order lets a transfer rely on the earlier ones in its batch. It is off because each
+        // change of the debit account costs a round, about 4 ms in a lab. A payroll of 1,000 from
+        // one account took about twice one transfer's wait, in order or not. Turn it on when it
+        // matters which transfers get the funds. See
+        // journal/decisions/111-batches-are-independent-and-chains-keep-order.md and
+        // journal/bugs/clients-10-ordered-batch-overtakes.md.
         #[serde(default)]
         ordered: bool,
     }
