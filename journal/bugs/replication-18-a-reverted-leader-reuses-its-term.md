@@ -1,6 +1,6 @@
 # replication-18: A leader that is reverted with its memory logs other entries under the same term and index
 
-**Status:** Partly fixed. No node takes one such entry for another any more. A quorum that has not heard from the leader since the snapshot can still commit a second one, as in replication-5. So can one that has heard from it only at second hand, if its heartbeats arrive late.
+**Status:** Partly fixed. No node takes one such entry for another any more. A quorum that has had no news of the leader since the snapshot, even at second hand, can still commit a second one. No protocol can prevent that, as in replication-5.
 
 ## How it showed
 In the simulator, a1 led, settled a transfer after a snapshot, and was reverted. It logged a new transfer before the first heartbeat arrived, noticed the revert, and exited. Once it had started
@@ -26,9 +26,21 @@ Each entry has a running hash, which is compared wherever Raft compares a term a
 
 The three have the same memory and disks in both histories, and get the same packets. So they serve in the second too.
 
-News that a follower has only at second hand still travels in heartbeats alone. A leader that is reverted within one failure timeout of its snapshot can commit before it arrives.
-That could be prevented, if an acknowledgement carried that news as a vote does. It has not been tried. `reverted_leader_commits_before_the_second_hand_news_of_its_answers_arrives` shows it in 4 of 6 runs,
-and is expected to fail. With the heartbeats on time it passed 6 of 6, and then failed 4 of 4 without `Rule::PassOnAnswers`.
+News that only the witness has brought is the same case for a quorum of data voters, because a false witness could have sent the same packets in the first history.
+
+## News at second hand
+At first, an acknowledgement carried only its sender's own news, and the rest travelled in heartbeats alone. A leader that was reverted within one failure timeout of its snapshot could commit before they arrived.
+`reverted_leader_commits_before_the_second_hand_news_of_its_answers_arrives` showed that in 4 of 6 runs. Two rules have replaced the first check on acknowledgements.
+
+- **An acknowledgement to the leader carries reminders,** as a vote does (`Rule::FreshAcknowledgements`). The leader judges itself, so an honest one drops nothing. The witness's reminders keep their mark, and it could already send them in any packet.
+- **That alone was not enough.** The leader stopped, but its followers still learnt of the commit from each other. So an append now names the last heartbeat that the leader had from each node, and a follower that knows of an answer to a
+  later one does not let its copy count towards a learnt commit (`Rule::FreshAppends`). It still acknowledges to the leader. It ignores the witness's word, or a false witness could slow every commit.
+- **The follower with the news makes that test,** and not the replica that counts, as before. A replica without the news would otherwise count the acknowledgement of one that has it.
+- We rejected never counting the leader's own copy towards a learnt commit. It needs no new field, but every commit would wait for the slowest of three disks or for the leader's word.
+
+That script is unchanged, and passes 24 of 24 runs. It fails without either rule. In `only_one_follower_has_second_hand_news_of_a_reverted_leader` and `only_an_acknowledgement_brings_second_hand_news_to_a_reverted_leader`, only b2 has the news.
+The first fails in 24 of 24 runs without `Rule::FreshAppends`, and the second in 24 of 24 without either rule.
+`the_witness_cannot_keep_followers_from_learning_of_commits` covers a false witness, and fails if its word is believed.
 
 ## Tests
 The scripts are in `testing/sim/src/scripts/forks.rs`. The first showed the bug, and is unchanged. Without `Rule::HashEntries`, each breaks a promise. The one about compacted logs does so only with the roles of production.
@@ -40,7 +52,9 @@ When a replica learnt of a commit, the simulator took the entry from any disk th
 ## Cost
 - **Formats.** Entries, checkpoints, the witness's state, a recovery's summaries and plan, and the peers' packets have changed. Directories from before this change cannot be read.
 - **Space.** An entry takes 8 bytes more on the disk, about 10 on the network, and 8 in memory until it is compacted. A packet takes about 14 bytes more.
-- **Speed.** A follower counts an acknowledgement only once it has that entry, and not the leader's own if a heartbeat has overtaken it. Neither was measured on real processes.
+- **Speed.** A follower counts an acknowledgement only once it has that entry. If the news of an answer overtakes an append, that follower's copy counts only at the leader until the next append. The same holds for as long as a follower knows
+  only of an answer to a node's earlier process, while the leader has heard a later one. A replica that is short of copies then waits for the leader's commit index, for up to a tick. None of this was measured on real processes.
+- **The news at second hand** raised the peers' protocol to 14. By calculation, an append has about 16 more bytes for each node, and an acknowledgement to the leader about 30. Every other packet is about 11 bytes shorter.
 - **Availability.** After a fork, a group may wait for an operator, and `meridian recover` may refuse. A false witness can keep its own vote from counting, and by lying in a poll those of the nodes that polled it.
 - The witness stores one hash for each group. It already received a hash of the last committed payload in every heartbeat.
 

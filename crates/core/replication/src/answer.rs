@@ -30,3 +30,19 @@ pub struct Relayed {
     pub incarnation: u64,
     pub answers: Vec<Answer>,
 }
+
+/// The newest heartbeat that a process has had from this incarnation of a node.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct Heard {
+    pub from: NodeId,
+    pub incarnation: u64,
+    pub stamp: Stamp,
+}
+
+impl Heard {
+    /// Whether the process had by then heard the heartbeat that it has answered.
+    pub fn covers(&self, answer: &Answer) -> bool {
+        (self.from, self.incarnation) == (answer.to, answer.claim.incarnation)
+            && answer.stamp <= self.stamp
+    }
+}

@@ -23,6 +23,9 @@ scripts![
     reverted_leader_returns_after_the_others_have_compacted_their_logs,
     followers_that_missed_the_forgotten_entries_take_the_new_ones,
     followers_that_take_the_new_entries_are_a_quorum_with_the_reverted_leader,
+    reverted_leader_commits_before_the_second_hand_news_of_its_answers_arrives,
+    only_one_follower_has_second_hand_news_of_a_reverted_leader,
+    only_an_acknowledgement_brings_second_hand_news_to_a_reverted_leader,
     only_the_witness_can_tell_a_candidate_that_it_is_on_the_wrong_branch,
     learner_on_the_wrong_branch_asks_the_rebooted_leader_for_its_vote,
     power_fails_before_anyone_has_noticed_a_fork,
@@ -119,6 +122,57 @@ fn followers_that_take_the_new_entries_are_a_quorum_with_the_reverted_leader(wor
     world.hold(|_| false);
     world.expect("a1 has stopped", |world| !world.running().has(A1.id()));
     world.expect_service_at(B2);
+}
+
+/// a2 and b2 have heard from the others that a1 has answered since the snapshot. Only their heartbeats
+/// would tell a1, and their acknowledgements overtake those.
+fn reverted_leader_commits_before_the_second_hand_news_of_its_answers_arrives(world: &mut World) {
+    let (snapshot, others) = (quiesce_and_take_snapshot(world, A1), A2 | B2 | B3);
+    world.cut(A1, others);
+    world.hold(move |it| it.goes(ALL - others, others) && !is_heartbeat(it));
+    world.pay_until_settled(A1);
+    world.wait(30..=40);
+    world.pause(ALL - others, FOR_EVER);
+    world.wait(5..=8);
+    revert(world, snapshot);
+    world.hold(move |it| it.goes(others, A1) && is_heartbeat(it));
+    world.reconnect(A1, others);
+    world.pay(A1);
+    world.wait(15..=20);
+    world.hold(|_| false);
+    world.expect_refusal_at(B2);
+}
+
+/// Only b2 has that news. a2 and b3 have none, and would learn of the commit from its acknowledgement.
+fn only_one_follower_has_second_hand_news_of_a_reverted_leader(world: &mut World) {
+    revert_a1_after_only_b2_has_heard_of_it(world, |it| it.goes(B2, A1));
+    world.hold(|_| false);
+    world.expect_refusal_at(B2);
+}
+
+/// The same, but a1 gets b2's acknowledgement.
+fn only_an_acknowledgement_brings_second_hand_news_to_a_reverted_leader(world: &mut World) {
+    revert_a1_after_only_b2_has_heard_of_it(world, |_| false);
+    world.hold(|_| false);
+    world.expect_refusal_at(B2);
+}
+
+/// A transfer settles on a1, a3 and b1, through the witness. Of the rest, only b2 hears their heartbeats.
+/// a1 is reverted, and sends another transfer to the rest while the `late` packets are held back.
+fn revert_a1_after_only_b2_has_heard_of_it(world: &mut World, late: fn(&Envelope) -> bool) {
+    let (snapshot, others) = (quiesce_and_take_snapshot(world, A1), A2 | B2 | B3);
+    let is_news = |it: &Envelope| is_heartbeat(it) && it.goes(ALL - A1, A1 | A2 | B3);
+    world.cut(A1, others);
+    world.hold(move |it| is_news(it) && !it.goes(ALL, A1));
+    world.pay_until_settled(A1);
+    world.wait(30..=40);
+    world.pause(ALL - others, FOR_EVER);
+    world.wait(5..=8);
+    world.hold(move |it| is_news(it) || late(it));
+    revert(world, snapshot);
+    world.reconnect(A1, others);
+    world.pay(A1);
+    world.wait(15..=20);
 }
 
 /// The transfer is on b1 and the learner a3, and the witness has completed its quorum. a2 and b2 have a

@@ -58,7 +58,6 @@ known_issues![
     reverted_voters_peers_freeze_before_they_tell_of_its_answers => "without the committed entry",
     reverted_voter_votes_before_the_news_of_its_answers_arrives => "without the committed entry",
     reverted_leader_meets_a_quorum_that_it_never_answered_since => "differs from the reference",
-    reverted_leader_commits_before_the_second_hand_news_of_its_answers_arrives => "differs from the reference",
     site_dies_before_it_hears_that_the_last_partition_has_closed_the_grant => "would lose it: Err(WouldNotAddUp",
     witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters => "partitions settle transfers",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
@@ -206,25 +205,6 @@ fn reverted_leader_meets_a_quorum_that_it_never_answered_since(world: &mut World
     world.reconnect(A1, others);
     world.pay(A1);
     world.expect_refusal_at(A1);
-}
-
-/// a2 and b2 have heard from the others that a1 has answered since the snapshot. Only their heartbeats
-/// would tell a1, and their acknowledgements overtake those.
-fn reverted_leader_commits_before_the_second_hand_news_of_its_answers_arrives(world: &mut World) {
-    let (snapshot, others) = (quiesce_and_take_snapshot(world, A1), A2 | B2 | B3);
-    world.cut(A1, others);
-    world.hold(move |it| it.goes(ALL - others, others) && !is_heartbeat(it));
-    world.pay_until_settled(A1);
-    world.wait(30..=40);
-    world.pause(ALL - others, FOR_EVER);
-    world.wait(5..=8);
-    revert(world, snapshot);
-    world.hold(move |it| it.goes(others, A1) && is_heartbeat(it));
-    world.reconnect(A1, others);
-    world.pay(A1);
-    world.wait(15..=20);
-    world.hold(|_| false);
-    world.expect_refusal_at(B2);
 }
 
 /// The machines that hold the first partition see it close, and delete their fallbacks. Only a heartbeat

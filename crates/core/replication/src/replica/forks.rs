@@ -16,7 +16,7 @@
 //! - A leader stops when it sees an entry of its own term that it does not remember.
 //!
 //! A quorum that has only the leader in common with the forgotten one sees no fork. The most that can be
-//! done for it is in `Replicator::spans_a_revert`.
+//! done for it is in `ClusterView::reminders` and `Replica::vouch_for`.
 //!
 //! Invariant: none of this has any effect on logs that have not forked.
 //!

@@ -359,3 +359,22 @@ fn the_witness_cannot_prevent_an_election_with_a_false_hash() {
     world.run(5 * SECOND);
     assert!(world.serves(), "{:?}", world.node(2).overview().waiting_for);
 }
+
+/// A follower that believed those answers would take every append for that of a reverted leader.
+#[test]
+fn the_witness_cannot_keep_followers_from_learning_of_commits() {
+    let mut world = world();
+    world.proposing = false;
+    world.forge(|from, _, packet| {
+        if let (7, Body::Heartbeat(heartbeat)) = (from, packet.body_mut()) {
+            heartbeat.answered = [Duration::MAX; 7].into();
+        }
+    });
+    world.run(200 * MS);
+    world.lose(|_, to, packet| to == 1 && packet.group().is_some());
+    world.node(1).propose(GROUP, "entry".into());
+    world.run(10 * MS);
+    let last = world.node(1).last_entry(GROUP).unwrap().position.index;
+    assert!(world.node(1).inspect(GROUP).unwrap().learnt < last);
+    assert_eq!(world.node(6).inspect(GROUP).unwrap().learnt, last);
+}
