@@ -27,4 +27,4 @@ None is known. A disk that is catching up no longer counts as lost while another
 ## Review
 A second engineer looked for a loss that is never forgotten, and found none. A temporary check that no replica ends a run with a lost end passed in 240 random seeds and in 405 runs of the scripts.
 A temporary script emptied or shortened one disk at a time, and cut the power as it caught up, with and without load or a second site. It passed 112 of 112 runs. A restore was only read.
-By reading, a stranded log can close its gap before it rejoins. If that disk is also old or shortened, the sign of that can go before the replica has a floor. That was not run.
+By reading, a stranded log can close its gap before it rejoins. If that disk is also old or shortened, the sign of that can go before the replica has a floor. That has since been shown and fixed for an old disk: see [storage-42](storage-42-a-checkpoint-hid-an-old-disk.md).

@@ -5,6 +5,7 @@
 
 use replication::disk::LogWrite;
 
+use super::forks::is_heartbeat;
 use super::helpers::{P0, P1, append, raft};
 use super::machines::{A4, make_change};
 use super::moves::add_a4;
@@ -16,6 +17,7 @@ use crate::faults::BadDisk::{
     MissingLogFile, Old, Truncated,
 };
 use crate::invariants::group;
+use crate::network::Envelope;
 use crate::nodes::*;
 use crate::world::World;
 
@@ -50,6 +52,8 @@ scripts![
     emptied_witness_has_rejoined_without_a_position_when_two_voters_lose_their_disks,
     truncated_voter_has_half_caught_up_when_the_other_two_lose_their_disks,
     emptied_voter_has_half_caught_up_when_the_power_fails_and_the_other_two_lose_their_disks,
+    old_and_damaged_disk_fetches_a_checkpoint_while_the_other_two_are_empty,
+    old_and_damaged_disk_loses_its_power_after_it_has_fetched_a_checkpoint,
     last_copy_is_beside_a_damaged_end,
     two_voters_with_damaged_ends_catch_up_from_the_third,
     recovery_warns_although_the_witness_lost_a_grant_that_it_had_not_noted,
@@ -521,6 +525,60 @@ fn lose_two_disks_while_the_third_catches_up(world: &mut World, bad: BadDisk, st
     world.start(ALL);
     world.expect_refusal_at(DATA);
     world.expect_reason(B2, "a1, a2");
+    mount_volumes(world, A1 | A2);
+}
+
+/// The checkpoint takes b1's log past the commit that shows it to be old, before b1 has a vote floor.
+fn old_and_damaged_disk_fetches_a_checkpoint_while_the_other_two_are_empty(world: &mut World) {
+    lose_three_copies_of_which_one_is_old_and_damaged(world);
+    expect_a_wait_for_the_three_copies(world);
+}
+
+/// b1 restarts twice: before it has written anything beside that checkpoint, and after it has cleared its log.
+fn old_and_damaged_disk_loses_its_power_after_it_has_fetched_a_checkpoint(world: &mut World) {
+    lose_three_copies_of_which_one_is_old_and_damaged(world);
+    world.start(ALL - A1 - A2);
+    world.reach("b1 has a checkpoint", |world| world.disk(B1).checkpoint(P0).is_some());
+    world.restart(B1);
+    world.wait_about_a_second();
+    world.kill(ALL);
+    expect_a_wait_for_the_three_copies(world);
+}
+
+/// Only a1, a2 and b1 have the last transfer, and the first two lose their disks. b1's disk goes back, and its
+/// checkpoint is damaged. The others' checkpoints are beyond the last commit that they have recorded for b1.
+fn lose_three_copies_of_which_one_is_old_and_damaged(world: &mut World) {
+    world.setup.tuning.checkpoint_after_bytes = 1;
+    world.restart(ALL);
+    world.reach("a1 leads", |world| world.leader(P0) == Some(A1.id()));
+    world.quiesce();
+    reach_compacted_logs(world);
+    world.back_up();
+    world.pay_until_settled(A1);
+    world.quiesce_among_the_running();
+    let (recorded, others) = (world.p0_replica(B1).committed, A3 | B2 | B3);
+    let is_from_b1 = |packet: &Envelope| packet.goes(B1, ALL) && is_heartbeat(packet);
+    world.hold(is_from_b1);
+    pay_until(world, |world| {
+        others.iter().all(|it| world.disk(it.into()).checkpoint_index(group(P0)) >= recorded)
+    });
+    world.hold(move |packet| {
+        is_from_b1(packet) || raft(packet, ALL, others | W) && packet.partition() == Some(P0)
+    });
+    let index = lose_power_as_a_transfer_settles(world);
+    world.require("b1 has the transfer", world.disk(B1).last_index(group(P0)) >= index);
+    world.hold(|_| false);
+    world.swap_disk(B1.id(), Old);
+    world.swap_disk(B1.id(), DamagedCheckpoint(P0));
+    world.require("b1's log follows a gap", world.disk(B1).has_gap());
+    world.require("it is seen to be old", world.disk(B1).last_index(group(P0)) < recorded);
+    (A1 | A2).iter().for_each(|node| world.swap_disk(node, Empty));
+}
+
+fn expect_a_wait_for_the_three_copies(world: &mut World) {
+    world.start(ALL);
+    world.expect_refusal_at(DATA);
+    world.expect_reason(B2, "a1, a2, b1");
     mount_volumes(world, A1 | A2);
 }
 

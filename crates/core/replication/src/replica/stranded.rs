@@ -26,10 +26,11 @@ use super::Replica;
 use super::gap::Gap;
 use crate::cluster_view::ClusterView;
 use crate::codec::encode;
-use crate::disk::{Entry, StoredGroup};
+use crate::disk::{Entry, StoredGroup, UNKNOWN_END};
 use crate::log::config::Applied;
 use crate::log_id::LogId;
 use crate::replica_status::ReplicaStatus;
+use crate::rules::Rule;
 
 pub struct Stranded {
     /// There is at least one.
@@ -75,10 +76,26 @@ impl Replica {
         })
     }
 
+    /// How far the log may once have reached, if that is beyond its present end.
+    ///
+    /// An old disk is noticed because its log ends before a commit that the peers have recorded for it. A
+    /// checkpoint that takes a stranded log past its end also takes that sign away, and may not bring back all
+    /// that the replica has acknowledged. So the disk counts as lost until it has a vote floor. Otherwise a quorum
+    /// of lost disks could pass for a minority.
+    pub(super) fn reported_lost_end(&self, cluster: &ClusterView) -> Option<LogId> {
+        let durable = self.storage.durable;
+        let may_hide_its_age = self.storage.stranded_end.is_some_and(|end| end < durable);
+        if may_hide_its_age && cluster.tuning().keeps(Rule::StrandedEnd) {
+            return Some(UNKNOWN_END);
+        }
+        self.lost_end.filter(|&end| end > durable)
+    }
+
     /// Call it when the replica has rejoined. The next write clears the log, and records where it ended.
     /// Without that record, a quorum of such replicas would look like old disks after another power loss.
     /// The ledger would then wait for ever, although a peer has every entry.
     pub(super) fn give_up_stranded_log(&mut self) {
+        self.storage.commit_matters |= self.storage.stranded_end.take().is_some();
         if let Some(stranded) = self.storage.stranded.take() {
             self.lost_end = self.lost_end.max(Some(stranded.last()));
             self.storage.kept_marks = None;
