@@ -30,6 +30,13 @@ A log with a gap before it is compared [by two stored fingerprints](storage-16-a
 - **A commit that the node does not know of cannot be recognised.** If only a3 had stored the entry when the power failed, Raft must replace it. If all had, and then all but a3 went back, the seven disks are
   [the same](../../docs/failures.md#lost-transfers-that-go-unnoticed), as `a_lost_commit_can_leave_the_same_disks_as_an_entry_that_never_committed` shows.
 
+**The running hashes of [replication-18](replication-18-a-reverted-leader-reuses-its-term.md) do not close the case beyond 255 times.** We looked at that again, and built nothing.
+
+- A hash shows a fork only at an index that both logs have, after the fork. With one lost entry there is one such index, and the peers did not know which it would be when they compacted their logs.
+  To answer for any index, a checkpoint would need some bits for every entry. More samples only raise the factor, and the header has about 4 KiB to spare.
+- Refusing every log that cannot be checked would be safe. But a log's last entry may lack a sample once the peers are 1,024 entries ahead, so an operator would have to empty most nodes that need a state transfer.
+- What is left is to ask the peers' archives, which are not bounded, for the outcomes of the node's last transfers before it takes a checkpoint. That is a new exchange between the stores, whose false alarms would withdraw healthy nodes. It is possible, but not small.
+
 ## Tests
 In the scenarios of `lost_commits.rs`:
 - `a_node_with_lost_commits_is_named_whether_its_log_is_longer_or_shorter_than_the_others` and `a_node_remembers_its_lost_commits_until_its_disk_is_emptied` failed without any comparison.

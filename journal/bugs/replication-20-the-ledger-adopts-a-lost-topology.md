@@ -26,6 +26,17 @@ Nor can the receiver judge by `changed_at`. In the test the lost positions have 
 What is left to try is for the sender to withhold its topology until it has compared the receivers' logs. That changes the fence itself, and how nodes connect, and we could not show that it never keeps an honest node out.
 By reading, a machine that was replaced or removed only in the lost history still exits if the returning node connects to it before the leader has acted. The runbook therefore still says to keep such nodes stopped.
 
+**A later attempt** did write the comparison. A data node without a leader refused a topology if the statuses in the same heartbeat contradicted one of its logs. We ran it with and without refusing the witness's word too.
+The honest test passed, but the open one failed as before, with "a1 has adopted the lost moves", so the attempt was not kept. By reading, only the node with the longer log can see the contradiction, and here that is the sender.
+
+So only the sender could withhold its topology, and we did not build that, for three reasons.
+
+- Real nodes show their topologies as they connect, before any heartbeat. They must, because a node that lacks the new addresses may have no link to compare logs on. A rule on heartbeats would pass the test, and change nothing on real processes.
+- The witness has no log, and passes on what it adopts. A sender that meets only the witness, or only other nodes of its own history, sees the same as after an honest power loss.
+- The node with the earlier topology may be the one with the lost history. It is named only once it has adopted the ledger's, so withholding would hide its transfers.
+
+A complete fix needs connections and heartbeats that work across versions, which is a new design of the fence.
+
 ## Tests
 `the_ledger_does_not_adopt_the_moves_of_a_lost_history` failed without the fix with "a1 has deleted a log". It now also checks that a3 keeps its logs and is named, and runs once more with the topology shown as the nodes connect.
 `the_ledger_resumes_after_a_power_loss_although_some_nodes_have_an_earlier_topology` guards the honest case against a stricter rule.

@@ -25,6 +25,15 @@ A log without commits needs no answer, and nor does one from before a disaster r
 - By reading, a former log that is longer than the ledger's and ends in a later term is contradicted only when the ledger has grown as long, because a deposed leader sees the same in an honest log. It is kept, and the status says that its node waits for the leaders.
 - By reading, the marks do not tell apart the two histories of a leader that was [reverted with its memory](promises-2-a-node-with-lost-commits-waited-silently.md).
 
+**We looked again for a small way to name that machine, and found none.** Nothing was built.
+
+- The machine cannot tell by itself. One that was removed while it was down also has its logs, and is also shown a later topology without it.
+- The ledger's nodes cannot tell from their topology, which keeps no former machines. If the ledger has made as many changes as were lost, the returning machine's version is not even later than theirs.
+- Otherwise partition 0's leader does see a topology that its log lacks, and could name the added machines from its memory. That would pass the test, which asks that leader. But no other node's status would say it, and a restart
+  would end it for good, because the machine has exited by then.
+
+A real fix would log such machines in the topology, and needs a new command with which an operator dismisses them. It would also need a list of all former machines, for the case in which the version is not later.
+
 ## Tests
 `a_node_keeps_its_lost_commits_although_it_got_all_its_replicas_in_the_lost_history` failed without any fix, and `a_node_keeps_its_lost_commits_although_the_ledger_has_since_made_later_moves_in_every_group` with the first,
 both with "a4 has deleted its logs". `the_status_names_a_node_that_got_all_its_replicas_in_a_lost_history` failed with the first fix too.
