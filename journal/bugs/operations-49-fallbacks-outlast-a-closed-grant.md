@@ -1,6 +1,8 @@
 # operations-49: Fallbacks outlasted a grant that was closed but not released, and a recovery went back to them
 
-**Status:** Partly fixed. A site that dies within a heartbeat of the last `Close` can be left with fallbacks of two ages, from which no recovery is possible.
+**Status:** Fixed.
+
+**Found by:** the author of operations-43, by reading. The reviewer of the first fix suspected the case of the hung log.
 
 ## How it showed
 The author of [operations-43](operations-43-a-recovery-ends-an-outage-too-early.md) suspected it, and two scripts showed it. Site B caught up after an outage, and every partition committed
@@ -12,7 +14,7 @@ A node deleted its fallbacks only when it heard of a release, or of a grant that
 of any grant that is not released. And a witness that comes back renews the grant if it reaches only machines that do not hold every partition, because it cannot see every `Close`.
 A fallback is never replaced within one outage, so the old ones stayed.
 
-## Fix
+## The first fix, which has been removed
 A data node takes the outage to be over once its own and its peers' statuses show that every partition has committed the `Close` of its grant. That is the evidence on which the witness
 releases a grant. The node deletes its fallbacks, and makes new ones under the next grant, whatever outage that names.
 
@@ -20,7 +22,7 @@ A `Close` can also commit in one site, under a renewed grant. That does not misl
 
 We considered mending the recovery's plan instead, but that would have left the witness's renewal.
 
-## What is still open
+## What the first fix left open
 A node that dies between the last `Close` and the next heartbeat keeps its old fallbacks. We first thought that this mattered only for a transfer which committed in that moment. That was wrong.
 
 With six machines a site, those that hold the last partition see its `Close` and delete their fallbacks, while the others wait for a heartbeat. Suppose that the site dies then, and that the next grant continues the outage.
@@ -30,7 +32,11 @@ although every disk of the surviving site is intact. Even what both sites saved 
 By reading, the fix made this case worse, because every node used to keep its old fallbacks, and the recovery went back to those. But that needed no coincidence within one heartbeat.
 The recovery cannot mend it, because the states that would fit together are gone. A node would have to learn, before it catches up, that its fallbacks are from before a grant which every partition has closed.
 
-## Attempts to fix the rest
+The first fix also caused a loss of its own, which its reviewer suspected and a script has since shown. The last `Close` commits in site A alone, under a renewed grant. Site B's logs hang, and its nodes copy
+every partition's checkpoint before they die, so they never store the renewal. At their next start they find every `Close` of their stored grant in their own checkpoints, and delete their fallbacks.
+If site A is lost, the recovery is refused.
+
+## Three attempts that failed
 We tried three rules in `Replicator::fallbacks`, and kept none. In each, a node that sees in the statuses that every partition has committed the `Close` of grant N deletes the fallbacks from before it,
 even if it already knows of a later grant. None relies on the witness's word. Each made the script of this bug pass in 8 of 8 runs, so **that script alone does not show that a fix is right**.
 
@@ -52,22 +58,50 @@ We also considered two changes, and built neither.
 - The witness could refuse to renew a grant until it hears from every partition. That narrows the window and costs availability, but the witness can still renew on a status from just before the last `Close`, which a node of site B has seen commit.
 - A node that has seen every `Close` could raise `Grant::first` and pass that on. The news can then arrive in the middle of the next catch-up, with the same effect as in rule 1.
 
-The common fault is that each node deletes on evidence that its neighbours may get later or never. A fix that needs no agreement would keep the old fallback, make another under each renewed grant, and delete both only at a release.
-The recovery would then choose the newest set that adds up. That changes the store, the recovery's plan and the bound on disk space, and has not been tried.
+The common fault is that each node deletes on evidence that its neighbours may get later or never.
+
+## Fix
+The machines no longer need to agree. The rule of the first fix is gone, and only a release makes a node delete its fallbacks. A fallback is named after the grant under which it was made, and a
+replica makes one under each new grant, before it first replaces its checkpoint. The recovery takes a copy that it cannot use back one fallback at a time.
+
+Consider the last moment at which the site had every commit. Its disks then added up. Anything that the other site commits alone afterwards needs a later grant, and a replica hears of that grant before it has a
+checkpoint that depends on such a commit, as the fallbacks have always assumed. So each replica still has its checkpoint of that moment, with at least its log of that moment, as its present copy or as a fallback.
+The plan gives up a copy only if it does not fit the longest logs that are left. While every replica is at that set or later, the set's own copies fit, so the plan never goes beyond it.
+
+Three details follow from having several fallbacks.
+
+- A conversion deletes the fallback that it puts back and the later ones. The older ones stay, because a second recovery may have fewer survivors.
+- A recovery's grant is later than every fallback's. A node with a hung log can have a fallback of a grant that no survivor has stored.
+- A replica that lost its log can have an empty fallback after a useful one. The plan tries the empty one last.
+
+We did not make returning machines wait for each other. They would have to wait for dead machines too, and one that has deleted its fallbacks cannot get them back.
 
 ## Tests
-Without the fix, the scripts `holder_is_lost_after_a_recovery_of_a_grant_that_was_closed_but_not_released` and `holder_is_lost_after_the_witness_has_renewed_a_closed_grant` each lost entries
-that both sites had saved in 6 of 6 runs. With it they passed 12 of 12. We ran nothing on real processes.
+Without any fix, the scripts `holder_is_lost_after_a_recovery_of_a_grant_that_was_closed_but_not_released` and `holder_is_lost_after_the_witness_has_renewed_a_closed_grant` each lost entries
+that both sites had saved in 6 of 6 runs. The scripts below were run with the first fix, and then with this one. All but the last have six machines a site.
 
-`site_dies_before_it_hears_that_the_last_partition_has_closed_the_grant` shows what is open, and is expected to fail. It failed in 5 of 6 runs. With the heartbeats delivered and 30 ms more before the site died, it passed 6 of 6.
-A first version held back the heartbeats only from the second partition's machines, and not those already in flight. It showed nothing in 9 runs. We did not try three machines a site.
+| Script | Refused with the first fix | Failed with this fix |
+|---|---|---|
+| `site_dies_before_it_hears_that_the_last_partition_has_closed_the_grant` | 3 of 4 | 0 of 12 |
+| `machines_that_missed_the_last_close_return_before_the_others` | 4 of 4 | 0 of 12 |
+| `only_the_machines_that_missed_the_last_close_get_entries` | 4 of 4 | 0 of 12 |
+| `holder_is_lost_after_a_closed_grant_has_been_renewed_twice`, which needs the second of three fallbacks | 4 of 4 | 0 of 12 |
+| `only_some_machines_get_entries_after_a_close_that_committed_in_one_site`, the case that broke rule 3 | 0 of 4 | 0 of 12 |
+| `site_copies_checkpoints_while_its_logs_hang_and_then_restarts` | 3 of 4 | 0 of 12 |
 
-A third script killed the witness, and started it again once site B had died. It showed nothing, because a witness that has restarted gave no grant while site B was down.
+A script in which only the machines that had heard the last `Close` got entries passed with both fixes, and was not kept. An earlier one killed the witness, and started it again once site B had died.
+It showed nothing, because a witness that has restarted gave no grant while site B was down.
+
+`each_renewal_adds_a_fallback_and_a_recovery_keeps_those_before_the_one_that_it_uses` tests the real files, and `a_copy_goes_back_to_the_newest_of_its_fallbacks_that_adds_up` and the two tests after it test the plan.
+Three plants each break one of the rules, and their scripts caught them in 2 of 2 runs. The other scripts about fallbacks and recoveries passed, as did 200 random seeds, and 100 more with six machines a site.
+Only two of those seeds put a fallback back. The 23 tests of recoveries on real processes passed, but none of them renews a grant on purpose.
 
 ## Cost
-Each poll of a node looks at one more field of the statuses. No format changed.
+A site that is catching up stores up to one more checkpoint and log for each partition at each renewal or recovery, until the release. **Nothing limits their number,** because any of them may be the one that is needed.
+A renewal usually needs a partition that has waited out the hold-down and logged its `Close`, and a fallback holds only what the node had written anyway. Evicting the site stops the renewals. A false witness can cause them at will.
+The log's writes wait for the copy once under each grant, and a recovery reads every fallback. Fallbacks also stay while the witness is away after a catch-up. None of this was measured.
+
+The stored plan names each fallback's grant, so the data directory's format is now 16. The peers' protocol is unchanged.
 
 ## Review
-A second engineer read the fix. A data node announces its grant before every heartbeat, so a `Close` that committed in one site never arrives with the older grant. A recovery's grant is above every number in the kept logs.
-One narrow case remains, which was not run. A node with a hung log could fetch every partition's checkpoint under a renewed grant, and die before it has stored that grant. At its next start it would see
-every `Close` of the older grant in its own checkpoints, and delete its fallbacks.
+A second engineer read the first fix, and suspected the case of the hung log.

@@ -11,6 +11,8 @@ use crate::{Epochs, Folder};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Fallback {
+    /// The number of the grant under which it was made.
+    pub grant: u64,
     pub log: LogSummary,
     pub epochs: Epochs,
     /// The node's note as it was when the fallback was made. A later one speaks for entries that
@@ -30,6 +32,7 @@ impl Folder {
     /// Adds a fallback, unless the folder has no topology by which to read it.
     pub fn add_fallback(
         &mut self,
+        grant: u64,
         stored: StoredGroup,
         checkpoint: Option<(Applied, Epoch)>,
         up_to_date: Option<UpToDate>,
@@ -39,6 +42,6 @@ impl Folder {
         let log = LogSummary::of(topology, group, applied, Some(stored.clone()));
         let epochs =
             Epochs::of(epoch.unwrap_or_default(), &log, &stored.entries, topology.log_cuts());
-        self.fallbacks.insert(group, Fallback { log, epochs, up_to_date });
+        self.fallbacks.entry(group).or_default().push(Fallback { grant, log, epochs, up_to_date });
     }
 }

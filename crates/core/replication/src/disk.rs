@@ -65,14 +65,20 @@ pub struct LogRead {
 /// checkpoint, the disk keeps the old one and the log after it as a *fallback*. Only a disaster
 /// recovery reads that.
 ///
-/// Invariant: a partition's fallback is never replaced by a later one of the same outage. The later
-/// one could depend on entries that the site does not have yet.
+/// The witness may renew a grant after the site has caught up, or before it has, and a node cannot
+/// always tell which. The older fallbacks would lack what both sites have saved in the first case, and
+/// newer ones would not add up in the second. So a partition gets one more under each grant.
+///
+/// Invariant: a running node deletes a fallback only once the witness has released its grant.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub struct Fallbacks {
-    /// Numbers the present outage, or the next. The fallbacks of earlier ones may be deleted, because
-    /// the site has caught up since.
+    /// The number of the first grant of the present outage, or of the next. The fallbacks of earlier
+    /// grants may be deleted, because the site has caught up since.
     pub outage: u64,
-    /// Whether a partition must have a fallback before its checkpoint is replaced.
+    /// The number of the present grant, after which a new fallback is named.
+    pub grant: u64,
+    /// Whether a partition must have a fallback of that grant, or of a later one, before its checkpoint
+    /// is replaced.
     pub are_needed: bool,
 }
 

@@ -175,6 +175,8 @@ pub struct ReplicaProbe {
     pub possible_voters: NodeSet,
     /// Whether raft-rs counts other voters than those.
     pub miscounts: bool,
+    /// The grant number in the newest `Close` of its log.
+    pub closing: u64,
     /// The grant number in the newest committed `Close`.
     pub closed: u64,
     /// The peers whose logs it takes to be of another history.
@@ -274,6 +276,7 @@ impl Replicator {
                     .nodes()
                     .any(|node| counts(node) != status.voters.all().has(node))
             }),
+            closing: status.closing,
             closed: status.closed,
             diverged: status.diverged,
         })

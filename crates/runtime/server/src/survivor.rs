@@ -44,7 +44,8 @@ impl Survivor<'_> {
         if let Step::Inspect | Step::Seal { .. } = step {
             store::offline::verify_checkpoints(self.data)?;
             for fallback in store::offline::read_fallbacks(self.data)? {
-                folder.add_fallback(fallback.log, fallback.checkpoint, fallback.up_to_date);
+                let store::offline::Fallback { grant, log, checkpoint, up_to_date } = fallback;
+                folder.add_fallback(grant, log, checkpoint, up_to_date);
             }
         }
         if self.is_witness()? {
@@ -107,16 +108,18 @@ impl Survivor<'_> {
                 let me =
                     plan.start.topology.find(self.name).context("the plan has no such machine")?;
                 if !folder.has_written(plan) {
-                    for group in plan.start.reverted_at(me) {
-                        claim.revert(PartitionId(group.0))?;
+                    for (group, grant) in plan.reversions(self.name) {
+                        claim.revert(PartitionId(group.0), grant)?;
                     }
                     let disk = self.describe(claim.read()?)?.disk;
                     claim.write_log(disk.conversion(me, &plan.start), self.is_witness()?)?;
                 }
-                for group in plan.start.reverted_at(me).chain(plan.start.emptied_at(me)) {
-                    claim.remove_fallback(PartitionId(group.0))?;
+                // The older ones stay, for a later recovery that has fewer survivors.
+                for (group, grant) in plan.reversions(self.name) {
+                    claim.remove_fallbacks(PartitionId(group.0), grant)?;
                 }
                 for group in plan.start.emptied_at(me) {
+                    claim.remove_fallbacks(PartitionId(group.0), 0)?;
                     claim.remove_checkpoint(PartitionId(group.0))?;
                 }
                 Ok(claim.unseal_as(&self.identity(plan.ledger)?)?)

@@ -1,9 +1,9 @@
-//! The older copy of a partition that a replica keeps while its site catches up.
+//! The older copies of a partition that a replica keeps while its site catches up.
 //! [`replication::disk::Fallbacks`] says why.
 //!
 //! ```text
-//! fallback/OUTAGE/PARTITION/PARTITION[.N]   hard links to the files of the old checkpoint, if any
-//! fallback/OUTAGE/PARTITION/log             the group's state, its entries, and the node's note
+//! fallback/GRANT/PARTITION/PARTITION[.N]   hard links to the files of the old checkpoint, if any
+//! fallback/GRANT/PARTITION/log             the group's state, its entries, and the node's note
 //! ```
 //!
 //! A checkpoint's file never changes, and the reaper spares one that still has a name. The log's
@@ -38,6 +38,8 @@ const LOG: &str = "log";
 /// A fallback, without its accounts.
 #[derive(Debug)]
 pub struct Fallback {
+    /// The number of the grant under which it was made.
+    pub grant: u64,
     pub log: StoredGroup,
     pub checkpoint: Option<(Applied, Epoch)>,
     pub up_to_date: Option<UpToDate>,
@@ -71,14 +73,16 @@ pub fn keep(
     old: Option<&Stack>,
     new_index: u64,
 ) -> io::Result<()> {
-    let Fallbacks { outage, are_needed } = *storage.fallbacks.wanted.lock();
+    let Fallbacks { grant, are_needed, .. } = *storage.fallbacks.wanted.lock();
     if !are_needed {
         return Ok(());
     }
     let (data_dir, _changing) = (&storage.data_dir, storage.fallbacks.changing.lock());
-    if let Some((_, dir)) = newest(data_dir, partition)?.filter(|(of, _)| *of >= outage) {
-        // A killed process may have renamed its log into place, and not yet made that durable.
-        return sync_dir(&dir);
+    for later in grants(data_dir)?.into_iter().filter(|&it| it >= grant) {
+        if let Some(dir) = finished(data_dir, partition, later)? {
+            // A killed process may have renamed its log into place, and not yet made that durable.
+            return sync_dir(&dir);
+        }
     }
     // The note is read before the log, so that it never speaks for entries that the copy lacks.
     let up_to_date = {
@@ -92,7 +96,7 @@ pub fn keep(
     let copy = storage.log.copy(GroupId(partition.0), checkpoint_index, new_index)?;
     let Some(StoredGroup { state, entries, .. }) = copy else { return Ok(()) };
 
-    let dir = data_dir.fallbacks().join(outage.to_string()).join(partition.0.to_string());
+    let dir = dir_of(data_dir, partition, grant);
     remove_dir(&dir)?;
     create_dir(&dir)?;
     link(&data_dir.checkpoints(), &dir, partition, old)?;
@@ -130,8 +134,8 @@ fn write_log(
 /// Moves the time in each fallback's note back. One that fails does not keep the others from moving.
 pub fn set_notes_back(storage: &Storage, seconds: u64) -> io::Result<()> {
     let (_changing, mut result) = (storage.fallbacks.changing.lock(), Ok(()));
-    for (_, outage) in outages(&storage.data_dir)? {
-        for entry in fs_err::read_dir(outage)? {
+    for grant in grants(&storage.data_dir)? {
+        for entry in fs_err::read_dir(dir_of_grant(&storage.data_dir, grant))? {
             match set_note_back(&entry?.path(), seconds) {
                 // A recovery passes over a fallback that is unfinished or damaged.
                 Err(error) if is_damage(&error) => {}
@@ -160,8 +164,9 @@ fn set_note_back(dir: &Path, seconds: u64) -> io::Result<()> {
 pub fn remove_outdated(storage: &Storage) -> io::Result<()> {
     let _changing = storage.fallbacks.changing.lock();
     let present = storage.fallbacks.wanted.lock().outage;
-    for (_, dir) in outages(&storage.data_dir)?.iter().filter(|(outage, _)| *outage < present) {
-        fs_err::read_dir(dir)?.try_for_each(|entry| remove_dir(&entry?.path()))?;
+    for grant in grants(&storage.data_dir)?.into_iter().filter(|&grant| grant < present) {
+        let dir = dir_of_grant(&storage.data_dir, grant);
+        fs_err::read_dir(&dir)?.try_for_each(|entry| remove_dir(&entry?.path()))?;
         fs_err::remove_dir(dir)?;
     }
     Ok(())
@@ -170,18 +175,22 @@ pub fn remove_outdated(storage: &Storage) -> io::Result<()> {
 /// Deletes the fallbacks of a partition that is leaving a running node.
 pub fn release(storage: &Storage, partition: PartitionId) -> io::Result<()> {
     let _changing = storage.fallbacks.changing.lock();
-    remove(&storage.data_dir, partition)
+    remove(&storage.data_dir, partition, 0)
 }
 
-pub fn remove(data_dir: &DataDir, partition: PartitionId) -> io::Result<()> {
-    outages(data_dir)?
-        .iter()
-        .try_for_each(|(_, dir)| remove_dir(&dir.join(partition.0.to_string())))
+/// Deletes a partition's fallbacks of the grant `first` and of all later ones.
+pub fn remove(data_dir: &DataDir, partition: PartitionId, first: u64) -> io::Result<()> {
+    let mut later = grants(data_dir)?.into_iter().filter(|&grant| grant >= first);
+    later.try_for_each(|grant| remove_dir(&dir_of(data_dir, partition, grant)))
 }
 
-/// Reads a partition's fallback, and checks all that a start would need of it.
-pub fn read(data_dir: &DataDir, partition: PartitionId) -> io::Result<Option<Fallback>> {
-    let Some((_, dir)) = newest(data_dir, partition)? else { return Ok(None) };
+/// Reads a partition's fallback of this grant, and checks all that a start would need of it.
+pub fn read(
+    data_dir: &DataDir,
+    partition: PartitionId,
+    grant: u64,
+) -> io::Result<Option<Fallback>> {
+    let Some(dir) = finished(data_dir, partition, grant)? else { return Ok(None) };
     let mut frames = FrameReader::new(BufReader::new(File::open(dir.join(LOG))?))?;
     let Header { checkpoint_index, up_to_date, state, entries } = read_item(&mut frames)?;
     let read_entry = |_| {
@@ -204,6 +213,7 @@ pub fn read(data_dir: &DataDir, partition: PartitionId) -> io::Result<Option<Fal
         stack.files().iter().try_for_each(|file| file.verify_checksums())?;
     }
     Ok(Some(Fallback {
+        grant,
         log: StoredGroup { group: GroupId(partition.0), state, entries },
         checkpoint: header.map(|header| (header.applied.clone(), header.epoch)),
         up_to_date,
@@ -211,8 +221,8 @@ pub fn read(data_dir: &DataDir, partition: PartitionId) -> io::Result<Option<Fal
 }
 
 /// Makes the fallback's checkpoint the partition's own again. The partition must have none.
-pub fn link_back(data_dir: &DataDir, partition: PartitionId) -> io::Result<()> {
-    let Some((_, dir)) = newest(data_dir, partition)? else { return Ok(()) };
+pub fn link_back(data_dir: &DataDir, partition: PartitionId, grant: u64) -> io::Result<()> {
+    let Some(dir) = finished(data_dir, partition, grant)? else { return Ok(()) };
     link(&dir, &data_dir.checkpoints(), partition, Stack::open(&dir, partition, None)?.as_ref())
 }
 
@@ -224,28 +234,30 @@ fn link(from: &Path, to: &Path, partition: PartitionId, stack: Option<&Stack>) -
     sync_dir(to)
 }
 
-fn newest(data_dir: &DataDir, partition: PartitionId) -> io::Result<Option<(u64, PathBuf)>> {
-    for (outage, dir) in outages(data_dir)?.into_iter().rev() {
-        let dir = dir.join(partition.0.to_string());
-        if dir.join(LOG).try_exists()? {
-            return Ok(Some((outage, dir)));
-        }
-    }
-    Ok(None)
+/// The directory of a partition's fallback of this grant, if there is a whole one.
+fn finished(data_dir: &DataDir, partition: PartitionId, grant: u64) -> io::Result<Option<PathBuf>> {
+    let dir = dir_of(data_dir, partition, grant);
+    Ok(dir.join(LOG).try_exists()?.then_some(dir))
 }
 
-/// Oldest first.
-fn outages(data_dir: &DataDir) -> io::Result<Vec<(u64, PathBuf)>> {
-    let mut outages = Vec::new();
+fn dir_of(data_dir: &DataDir, partition: PartitionId, grant: u64) -> PathBuf {
+    dir_of_grant(data_dir, grant).join(partition.0.to_string())
+}
+
+fn dir_of_grant(data_dir: &DataDir, grant: u64) -> PathBuf {
+    data_dir.fallbacks().join(grant.to_string())
+}
+
+/// The numbers of the grants under which fallbacks were made, oldest first.
+pub fn grants(data_dir: &DataDir) -> io::Result<Vec<u64>> {
+    let mut grants = Vec::new();
     if data_dir.fallbacks().try_exists()? {
         for entry in fs_err::read_dir(data_dir.fallbacks())? {
-            let entry = entry?;
-            let outage = entry.file_name().to_string_lossy().parse().ok();
-            outages.extend(outage.map(|outage| (outage, entry.path())));
+            grants.extend(entry?.file_name().to_string_lossy().parse::<u64>().ok());
         }
     }
-    outages.sort();
-    Ok(outages)
+    grants.sort();
+    Ok(grants)
 }
 
 fn remove_dir(dir: &Path) -> io::Result<()> {

@@ -56,13 +56,13 @@ pub struct PartitionFiles {
     pub checkpoint: Option<Rc<CheckpointFile>>,
     /// Only the part below the checkpoint's `archive_end` is certain to survive a crash.
     pub archive: Archive,
-    pub fallback: Option<Rc<Fallback>>,
+    /// By the number of the grant under which each was made.
+    pub fallbacks: BTreeMap<u64, Rc<Fallback>>,
 }
 
 /// An older checkpoint and the log after it. See [`Fallbacks`].
 #[derive(Clone)]
 pub struct Fallback {
-    pub outage: u64,
     pub checkpoint: Option<Rc<CheckpointFile>>,
     pub log: StoredGroup,
     pub up_to_date: Option<UpToDate>,
@@ -111,15 +111,14 @@ impl Contents {
         if self.checkpoint_index(group) > file.applied.index {
             return false;
         }
-        if wanted.are_needed && self.files(partition).fallback.is_none() && !self.has_gap_in(group)
-        {
+        let has_one = self.files(partition).fallbacks.keys().any(|&grant| grant >= wanted.grant);
+        if wanted.are_needed && !has_one && !self.has_gap_in(group) {
             let fallback = Fallback {
-                outage: wanted.outage,
                 checkpoint: self.checkpoint(partition).cloned(),
                 log: self.load_group(group),
                 up_to_date: self.metadata.up_to_date.clone(),
             };
-            self.files(partition).fallback = Some(fallback.into());
+            self.files(partition).fallbacks.insert(wanted.grant, fallback.into());
         }
         self.files(partition).checkpoint = Some(file);
         true
@@ -127,15 +126,17 @@ impl Contents {
 
     /// Moves the time in the note back, and in those of the fallbacks.
     pub fn set_notes_back(&mut self, seconds: u64) {
-        let fallbacks = self.partitions.values_mut().filter_map(|it| it.fallback.as_mut());
+        let fallbacks = self.partitions.values_mut().flat_map(|it| it.fallbacks.values_mut());
         let notes = fallbacks.map(|it| &mut Rc::make_mut(it).up_to_date);
         notes.chain([&mut self.metadata.up_to_date]).flatten().for_each(|it| it.set_back(seconds));
     }
 
-    /// Replaces a partition's checkpoint and log with its fallback, or with nothing if it has none.
-    pub fn revert(&mut self, group: GroupId) {
+    /// Replaces a partition's checkpoint and log with its fallback of this grant, or with nothing if it
+    /// has none. The later fallbacks are deleted.
+    pub fn revert(&mut self, group: GroupId, grant: u64) {
         let files = self.files(PartitionId(group.0));
-        let fallback = files.fallback.clone();
+        files.fallbacks.retain(|&it, _| it <= grant);
+        let fallback = files.fallbacks.get(&grant).cloned();
         files.checkpoint = fallback.as_ref().and_then(|it| it.checkpoint.clone());
         let write = fallback.map_or_else(|| clearing(group), |it| it.log.clone().into_write());
         self.write(LogWrite { node_state: None, groups: vec![write] });

@@ -126,18 +126,19 @@ impl World<'_> {
                 self.note_conversion(node, plan);
                 self.metadata(node).plan = Some(Rc::new(Plan::clone(plan)));
                 if !folder.has_written(plan) {
-                    for group in plan.start.reverted_at(node) {
+                    for (group, grant) in plan.reversions(name(node)) {
                         begin(self, Stage::WriteLog)?;
-                        self.machine_mut(node).disk.contents.revert(group);
+                        self.machine_mut(node).disk.contents.revert(group, grant);
                     }
                     begin(self, Stage::WriteLog)?;
                     let conversion =
                         self.inspect_directory(node).disk.conversion(node, &plan.start);
                     self.machine_mut(node).disk.contents.write(conversion);
                 }
-                for group in plan.start.reverted_at(node).chain(plan.start.emptied_at(node)) {
-                    self.machine_mut(node).disk.contents.files(PartitionId(group.0)).fallback =
-                        None;
+                let emptied = plan.start.emptied_at(node).map(|group| (group, 0));
+                for (group, first) in plan.reversions(name(node)).chain(emptied) {
+                    let files = self.machine_mut(node).disk.contents.files(PartitionId(group.0));
+                    files.fallbacks.retain(|&grant, _| grant < first);
                 }
                 for group in plan.start.emptied_at(node) {
                     begin(self, Stage::WriteLog)?;
@@ -173,10 +174,15 @@ impl World<'_> {
             key: (!W.has(node)).then(|| SitesKey(self.setup.placement.sites_key())),
             ..Folder::of_logs(stored.log, &checkpoints, W.has(node), initial_topology)
         };
-        for fallback in disk.contents.partitions.values().filter_map(|it| it.fallback.as_ref()) {
+        for (&grant, fallback) in disk.contents.partitions.values().flat_map(|it| &it.fallbacks) {
             let checkpoint = fallback.checkpoint.as_ref().map(|file| file.load());
             let checkpoint = checkpoint.map(|it| (it.applied, it.ledger.epoch()));
-            folder.add_fallback(fallback.log.clone(), checkpoint, fallback.up_to_date.clone());
+            folder.add_fallback(
+                grant,
+                fallback.log.clone(),
+                checkpoint,
+                fallback.up_to_date.clone(),
+            );
         }
         folder
     }

@@ -345,7 +345,7 @@ impl World<'_> {
         partition: PartitionId,
     ) -> (Reference, LogSummary) {
         let (group, old) = (group(partition), self.invariants.reference(partition));
-        let GroupStart { after, emptied, reverted, .. } = plan.start.groups[partition.index()];
+        let GroupStart { after, emptied, .. } = plan.start.groups[partition.index()];
         let topology = &plan.start.topology;
         let summary = |node: NodeId| plan.reverted_disk(name(node));
         let keeps = |&node: &NodeId| {
@@ -359,8 +359,8 @@ impl World<'_> {
             .expect("the plan keeps a survivor's log");
         let (mut disk, summary) =
             (sealed.disks[&source].clone(), summary(source).expect("it is a survivor"));
-        if reverted.has(source) {
-            disk.revert(group);
+        if let Some((_, grant)) = plan.reversions(name(source)).find(|&(of, _)| of == group) {
+            disk.revert(group, grant);
         }
         disk.write(summary.conversion(source, &plan.start));
 

@@ -4,18 +4,21 @@
 use ledger::PartitionId;
 use node::Time;
 use recovery::Refusal;
+use replication::simulation::ReplicaProbe;
 use replication::{LogId, Site};
 
 use super::degraded::{cut_off_site_b, lose_site_b};
-use super::helpers::{P0, P1, append};
+use super::forks::is_heartbeat;
+use super::helpers::{P0, P1, append, raft};
 use super::machines::{A4, make_change, replace};
 use super::moves::add_a4;
 use super::recoveries::{attempt, recover};
 use super::scripts;
-use crate::disk::Task;
+use crate::disk::{Contents, Task};
 use crate::failure::{check, fail};
 use crate::faults::BadDisk;
 use crate::invariants::group;
+use crate::network::Envelope;
 use crate::nodes::*;
 use crate::recovery::{Attempt, Failed, Stage};
 use crate::world::World;
@@ -33,6 +36,12 @@ scripts![
     site_that_a_recovery_made_the_holder_loses_the_machines_that_it_copies_from,
     holder_is_lost_after_a_recovery_of_a_grant_that_was_closed_but_not_released,
     holder_is_lost_after_the_witness_has_renewed_a_closed_grant,
+    site_dies_before_it_hears_that_the_last_partition_has_closed_the_grant,
+    machines_that_missed_the_last_close_return_before_the_others,
+    only_the_machines_that_missed_the_last_close_get_entries,
+    only_some_machines_get_entries_after_a_close_that_committed_in_one_site,
+    holder_is_lost_after_a_closed_grant_has_been_renewed_twice,
+    site_copies_checkpoints_while_its_logs_hang_and_then_restarts,
     second_recovery_passes_over_a_fallback_whose_commits_the_first_gave_up,
     recovery_that_has_passed_the_grant_on_ends_with_both_sites_serving,
     holder_is_lost_while_a_stopped_machine_is_being_removed,
@@ -103,7 +112,7 @@ fn holder_is_lost_in_a_second_outage(world: &mut World) {
     cut_off_site_b(world);
     catch_up_in_part(world);
     let grant = world.disk(W).grant();
-    check!(outages_at(world, P1) == [grant.number; 3], "a fallback is from before {grant:?}");
+    check!(oldest_fallbacks(world, P1) == [grant.number; 3], "a fallback is from before {grant:?}");
     lose_site_a(world);
 }
 
@@ -162,7 +171,7 @@ fn recovery_that_has_passed_the_grant_on_ends_with_both_sites_serving(world: &mu
     world.expect("the grant is released", |world| world.holder().is_none());
     world.expect("the fallbacks are deleted", |world| {
         let mut disks = world.running().iter().map(|node| world.disk(node.into()));
-        disks.all(|disk| disk.partitions.values().all(|it| it.fallback.is_none()))
+        disks.all(|disk| disk.partitions.values().all(|it| it.fallbacks.is_empty()))
     });
 }
 
@@ -236,8 +245,176 @@ fn holder_is_lost_after_the_witness_has_renewed_a_closed_grant(world: &mut World
     lose_each_site_in_turn_under_a_renewed_grant(world, &saved);
 }
 
+/// The machines that hold the first partition see it close. Only a heartbeat would tell the others. The
+/// next catch-up needs fallbacks of one age on all of them.
+fn site_dies_before_it_hears_that_the_last_partition_has_closed_the_grant(world: &mut World) {
+    close_the_grant(world);
+    let late = B - world.replicas_of(P0);
+    world.cut(W, DATA);
+    let is_news = move |it: &Envelope| it.goes(ALL, late) && is_heartbeat(it);
+    world.hold(is_news);
+    world.network.hold_in_flight(is_news);
+    world.pay_until_settled(A1);
+    let last = |it| world.invariants.committed_before(it, Time::MAX).expect("it has served");
+    let saved: Vec<_> = world.partitions().map(last).collect();
+    lose_each_site_in_turn_under_a_renewed_grant(world, &saved);
+}
+
+/// No peer is there to tell them that the grant was closed before they hear of its renewal.
+fn machines_that_missed_the_last_close_return_before_the_others(world: &mut World) {
+    let (late, saved) = close_the_grant_unheard(world);
+    lose_site_b_under_a_renewed_grant(world);
+    hold_first_partition(world);
+    world.start(late);
+    world.wait(3000..=3100);
+    world.start(B - late);
+    lose_site_a_once_site_b_is_uneven(world, &saved);
+}
+
+fn only_the_machines_that_missed_the_last_close_get_entries(world: &mut World) {
+    let (late, saved) = close_the_grant_unheard(world);
+    lose_site_b_under_a_renewed_grant(world);
+    return_with_entries_only_for(world, late, &saved);
+}
+
+/// The last `Close` commits in site A alone, under the renewed grant. So it is no sign that site B has
+/// caught up, and the fallbacks from before it may be the only ones that add up.
+fn only_some_machines_get_entries_after_a_close_that_committed_in_one_site(world: &mut World) {
+    let saved = log_the_last_close(world);
+    world.kill(B);
+    await_renewal(world);
+    world.wait(2000..=2100);
+    return_with_entries_only_for(world, world.replicas_of(P0) & B, &saved);
+}
+
+/// The oldest fallbacks lack what both sites saved, and the newest do not add up.
+fn holder_is_lost_after_a_closed_grant_has_been_renewed_twice(world: &mut World) {
+    let (_, saved) = close_the_grant_unheard(world);
+    lose_site_b_under_a_renewed_grant(world);
+    hold_first_partition(world);
+    world.start(B);
+    await_later_checkpoints(world);
+    let (number, replicas) = (world.disk(W).grant().number, world.replicas_of(P1) & B);
+    world.reach("the second partition has closed the renewed grant", |world| {
+        replicas.iter().all(|node| world.replica(node, P1).is_some_and(|it| it.closed == number))
+    });
+    world.cut(A, B);
+    await_renewal(world);
+    world.reconnect(A, B);
+    let last = world.invariants.reference(P1).last_index();
+    world.reach("site B has replaced its checkpoints again", |world| {
+        replicas.iter().all(|it| world.disk(it.into()).checkpoint_index(group(P1)) > last)
+    });
+    lose_site_a_once_site_b_is_uneven(world, &saved);
+}
+
+/// Site B's machines copy checkpoints that have every `Close` of one grant, and never store its renewal.
+/// When they start again, their disks look as if the site had caught up.
+fn site_copies_checkpoints_while_its_logs_hang_and_then_restarts(world: &mut World) {
+    let saved = log_the_last_close(world);
+    let (closed, behind) = (world.disk(W).grant(), site_b(world));
+    world.cut(B, A | W);
+    await_renewal(world);
+    let lasts: Vec<_> =
+        world.partitions().map(|it| (it, world.invariants.reference(it).last_index())).collect();
+    world.reach("no log in site A reaches back to site B's", |world| {
+        let has_dropped = |disk: &Contents, &(of, last): &(PartitionId, u64)| {
+            disk.last_index(group(of)) > last + 20 && disk.entry(group(of), last + 20).is_none()
+        };
+        [A1, A2, A3]
+            .into_iter()
+            .all(|node| lasts.iter().all(|it| has_dropped(world.disk(node), it)))
+    });
+    let mut writing = behind;
+    while !writing.is_empty() {
+        let is_writing = |world: &World, node| {
+            world.machine(node).disk.any(|task| matches!(task, Task::WriteLog(..)))
+        };
+        world.reach("a log is being written", |it| writing.iter().any(|node| is_writing(it, node)));
+        for node in writing.those(|node| is_writing(world, node)).iter() {
+            world.machine_mut(node).disk.end_log_write_at(Time::MAX);
+            writing = writing - Nodes::from(node);
+        }
+    }
+    world.repair_links();
+    world.reach("site B has copied every partition", |world| {
+        let has_copied = |disk: &Contents| {
+            lasts.iter().all(|&(of, last)| disk.checkpoint_index(group(of)) > last)
+        };
+        behind.iter().all(|node| has_copied(world.disk(node.into())))
+    });
+    world.kill(DATA);
+    let has_old_grant = behind.iter().all(|node| world.disk(node.into()).grant() == closed);
+    world.require("site B has not stored the renewal", has_old_grant);
+    world.start(B);
+    world.wait_about_a_second();
+    recover_from_fallbacks(world, &saved);
+}
+
+/// Both sites commit, and neither the witness nor some of site B's machines hear that every partition has
+/// closed the grant. Returns those machines, and what both sites have saved.
+fn close_the_grant_unheard(world: &mut World) -> (Nodes, Vec<LogId>) {
+    close_the_grant(world);
+    let late = B - world.replicas_of(P0);
+    world.cut(W, DATA);
+    let is_news = move |it: &Envelope| it.goes(ALL, late) && is_heartbeat(it);
+    world.hold(is_news);
+    world.network.hold_in_flight(is_news);
+    world.pay_until_settled(A1);
+    let last = |it| world.invariants.committed_before(it, Time::MAX).expect("it has served");
+    (late, world.partitions().map(last).collect())
+}
+
+/// Site B catches up with fallbacks. Returns what both sites had saved before, as soon as the first
+/// partition's leader has logged the only `Close` that is not committed.
+fn log_the_last_close(world: &mut World) -> Vec<LogId> {
+    world.cut(A, B);
+    world.expect_service_at(A);
+    catch_up_in_part(world);
+    let number = world.disk(W).grant().number;
+    let any_replica = |world: &World, of, test: &dyn Fn(&ReplicaProbe) -> bool| {
+        world.running().iter().any(|node| world.replica(node, of).is_some_and(test))
+    };
+    world.reach("the other partitions have closed the grant", |world| {
+        world.partitions().all(|of| of == P0 || any_replica(world, of, &|it| it.closed == number))
+    });
+    world.repair_links();
+    world.reach("the last `Close` is logged", |it| any_replica(it, P0, &|it| it.closing == number));
+    world.invariants.saved_in_site[Site::B as usize].clone()
+}
+
+fn await_renewal(world: &mut World) {
+    let before = world.disk(W).grant();
+    world.reach("the grant is renewed", |world| world.disk(W).grant().number > before.number);
+    world.require("the outage continues", world.disk(W).grant().first == before.first);
+}
+
+/// Site B returns, and site A is lost once some of its machines have replaced their checkpoints.
+fn return_with_entries_only_for(world: &mut World, served: Nodes, saved: &[LogId]) {
+    let lasts: Vec<_> =
+        world.partitions().map(|it| (it, world.invariants.reference(it).last_index())).collect();
+    world.hold(move |packet| raft(packet, ALL, B - served));
+    world.start(B);
+    world.reach("those machines have later checkpoints", |world| {
+        lasts.iter().all(|&(of, last)| {
+            let mut disks = (world.replicas_of(of) & served).iter().map(|it| world.disk(it.into()));
+            disks.all(|disk| disk.checkpoint_index(group(of)) > last)
+        })
+    });
+    world.kill(A);
+    world.wait_about_a_second();
+    recover_from_fallbacks(world, saved);
+}
+
 /// Site B dies, and site A is lost while it catches up. The witness must be cut off.
-pub fn lose_each_site_in_turn_under_a_renewed_grant(world: &mut World, saved: &[LogId]) {
+fn lose_each_site_in_turn_under_a_renewed_grant(world: &mut World, saved: &[LogId]) {
+    lose_site_b_under_a_renewed_grant(world);
+    hold_first_partition(world);
+    world.start(B);
+    lose_site_a_once_site_b_is_uneven(world, saved);
+}
+
+fn lose_site_b_under_a_renewed_grant(world: &mut World) {
     let closed = world.disk(W).grant();
     world.kill(B);
     world.wait_about_a_second();
@@ -247,8 +424,9 @@ pub fn lose_each_site_in_turn_under_a_renewed_grant(world: &mut World, saved: &[
     world.repair_links();
     world.wait(2000..=2100);
     world.expect_service();
-    hold_first_partition(world);
-    world.start(B);
+}
+
+fn lose_site_a_once_site_b_is_uneven(world: &mut World, saved: &[LogId]) {
     await_later_checkpoints(world);
     world.kill(A);
     world.wait_about_a_second();
@@ -256,7 +434,7 @@ pub fn lose_each_site_in_turn_under_a_renewed_grant(world: &mut World, saved: &[
 }
 
 /// Site B catches up with fallbacks. Returns as soon as the last partition has committed its `Close`.
-pub fn close_the_grant(world: &mut World) {
+fn close_the_grant(world: &mut World) {
     world.cut(A, B);
     world.expect_service_at(A);
     catch_up_in_part(world);
@@ -298,7 +476,7 @@ fn second_recovery_passes_over_a_fallback_whose_commits_the_first_gave_up(world:
     world.repair_links();
     world.expect_service();
     let folder = world.inspect_directory(damaged.id());
-    let last = folder.fallbacks.get(&group(P1)).map(|it| it.log.committed);
+    let last = folder.fallbacks.get(&group(P1)).and_then(|it| it.last()).map(|it| it.log.committed);
     world.require("the fallback has lost commits", last > Some(plan.start.groups[1].after));
 
     let behind = Nodes::from(others.iter().next().expect("site B has three machines"));
@@ -423,7 +601,7 @@ fn recovery_is_refused_if_a_site_that_catches_up_has_lost_its_fallbacks(world: &
     world.wait_about_a_second();
     for node in site_b(world).iter() {
         let partitions = world.machine_mut(node).disk.contents.partitions.values_mut();
-        partitions.for_each(|files| files.fallback = None);
+        partitions.for_each(|files| files.fallbacks.clear());
     }
     // Its disks are no longer intact, so nothing is promised of site B.
     world.invariants.saved_in_site[Site::B as usize].clear();
@@ -438,7 +616,7 @@ fn recovery_is_refused_if_a_site_that_catches_up_has_lost_its_fallbacks(world: &
 fn fallbacks_are_deleted_once_both_sites_serve(world: &mut World) {
     let have_fallbacks = |world: &World| {
         let has =
-            |node: Nodes| world.disk(node).partitions.values().any(|it| it.fallback.is_some());
+            |node: Nodes| world.disk(node).partitions.values().any(|it| !it.fallbacks.is_empty());
         world.setup.nodes.those(|node| has(node.into()))
     };
     cut_off_site_b(world);
@@ -452,9 +630,10 @@ fn site_b(world: &World) -> Nodes {
     B & world.setup.nodes
 }
 
-fn outages_at(world: &World, partition: PartitionId) -> [u64; 3] {
-    let fallback = |node| world.disk(node).partitions[&partition].fallback.as_ref();
-    [B1, B2, B3].map(|node| fallback(node).map_or(0, |it| it.outage))
+/// The grant of each machine's oldest fallback.
+fn oldest_fallbacks(world: &World, partition: PartitionId) -> [u64; 3] {
+    let oldest = |node| world.disk(node).partitions[&partition].fallbacks.keys().next().copied();
+    [B1, B2, B3].map(|node| oldest(node).unwrap_or(0))
 }
 
 fn hold_first_partition(world: &mut World) {

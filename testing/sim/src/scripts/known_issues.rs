@@ -4,7 +4,7 @@
 //! The test fails once the script passes, so whoever fixes the bug must move the script to the
 //! module of its subject. `--script NAME` runs these scripts, and `--script all` leaves them out.
 
-use node::{Message, Time};
+use node::Message;
 use service::{Call, Caller};
 
 use super::corruptions::expect_no_wrong_balance;
@@ -12,8 +12,6 @@ use super::duplicates::{
     clone_with_memory, quiesce_and_take_snapshot, revert, revert_a2_after_only_b3_has_heard_of_it,
     settle_on_three_voters_and_freeze_two,
 };
-use super::fallbacks::{close_the_grant, lose_each_site_in_turn_under_a_renewed_grant};
-use super::forks::is_heartbeat;
 use super::helpers::{P0, P1, append};
 use super::log_cuts::{
     decline_at, decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid,
@@ -58,7 +56,6 @@ known_issues![
     reverted_voters_peers_freeze_before_they_tell_of_its_answers => "without the committed entry",
     reverted_voter_votes_before_the_news_of_its_answers_arrives => "without the committed entry",
     reverted_leader_meets_a_quorum_that_it_never_answered_since => "differs from the reference",
-    site_dies_before_it_hears_that_the_last_partition_has_closed_the_grant => "would lose it: Err(WouldNotAddUp",
     witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters => "partitions settle transfers",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
 ];
@@ -205,21 +202,6 @@ fn reverted_leader_meets_a_quorum_that_it_never_answered_since(world: &mut World
     world.reconnect(A1, others);
     world.pay(A1);
     world.expect_refusal_at(A1);
-}
-
-/// The machines that hold the first partition see it close, and delete their fallbacks. Only a heartbeat
-/// would tell the others, which keep theirs. In the next catch-up, the site's fallbacks are of two ages.
-fn site_dies_before_it_hears_that_the_last_partition_has_closed_the_grant(world: &mut World) {
-    close_the_grant(world);
-    let late = B - world.replicas_of(P0);
-    world.cut(W, DATA);
-    let is_news = move |it: &Envelope| it.goes(ALL, late) && is_heartbeat(it);
-    world.hold(is_news);
-    world.network.hold_in_flight(is_news);
-    world.pay_until_settled(A1);
-    let last = |it| world.invariants.committed_before(it, Time::MAX).expect("it has served");
-    let saved: Vec<_> = world.partitions().map(last).collect();
-    lose_each_site_in_turn_under_a_renewed_grant(world, &saved);
 }
 
 /// Only b1 knows that b3 has taken over the vote of b2, which is dead. The witness hears only b3, so it gives

@@ -36,7 +36,7 @@ impl Replicator {
             term.saturating_sub(known.unwrap_or(0)) <= LEAD_MAX
         };
         if packet.grant.number.saturating_sub(self.cluster.grant().number) > LEAD_MAX
-            // A fallback that was named after a far later outage would never make way for another.
+            // An outage that began after its own grant would have each new fallback deleted at once.
             || packet.grant.first > packet.grant.number
         {
             return None;

@@ -151,7 +151,7 @@ fn the_witness_cannot_use_up_the_terms_or_the_grant_numbers() {
     assert!(world.serves());
 }
 
-/// A fallback is named after its outage, and is kept until a later outage begins.
+/// A fallback is deleted once an outage has begun after its grant.
 #[test]
 fn the_witness_cannot_use_up_the_numbers_of_the_outages() {
     let mut world = world();

@@ -10,7 +10,7 @@ use crate::books::Books;
 use crate::machine::{Machine, PARTITION, entries, files_in, flip, len_of, wait_until};
 
 fn keep(machine: &Machine, outage: u64, are_needed: bool) {
-    machine.submit(Job::KeepFallbacks(Fallbacks { outage, are_needed }));
+    machine.submit(Job::KeepFallbacks(Fallbacks { outage, grant: outage, are_needed }));
 }
 
 /// The index of the fallback's checkpoint, and of its last entry.
@@ -44,9 +44,9 @@ fn a_recovery_puts_back_the_checkpoint_and_the_log_that_a_state_transfer_replace
 
     let claim = Claim::new(&machine.path("")).unwrap();
     for _ in ["the first run", "a run after a kill"] {
-        claim.revert(PARTITION).unwrap();
+        claim.revert(PARTITION, 5).unwrap();
     }
-    claim.remove_fallback(PARTITION).unwrap();
+    claim.remove_fallbacks(PARTITION, 5).unwrap();
     drop(claim);
 
     let stored = machine.start();
@@ -78,6 +78,32 @@ fn a_fallback_outlasts_checkpoints_and_restarts_until_its_outage_has_ended() {
 
     keep(&machine, 8, false);
     wait_until("the later one is deleted", || !machine.path("fallback/7").exists());
+}
+
+#[test]
+fn each_renewal_adds_a_fallback_and_a_recovery_keeps_those_before_the_one_that_it_uses() {
+    let (mut machine, books) = falling_behind();
+    let kept = |machine: &Machine| {
+        let fallbacks = offline::read_fallbacks(&machine.path("")).unwrap().into_iter();
+        fallbacks.map(|it| (it.grant, it.checkpoint.unwrap().0.index)).collect::<Vec<_>>()
+    };
+    // The last is the grant that a restarted node has stored, if it never stored the renewals.
+    for (grant, index) in [(5, 100), (7, 200), (7, 300), (8, 400), (6, 500)] {
+        machine.submit(Job::KeepFallbacks(Fallbacks { outage: 5, grant, are_needed: true }));
+        machine.checkpoint(&books, index);
+    }
+    machine.crash();
+    assert_eq!(kept(&machine), [(5, 20), (7, 100), (8, 300)]);
+
+    let claim = Claim::new(&machine.path("")).unwrap();
+    for _ in ["the first run", "a run after a kill"] {
+        claim.revert(PARTITION, 7).unwrap();
+        assert_eq!(kept(&machine), [(5, 20), (7, 100)]);
+    }
+    claim.remove_fallbacks(PARTITION, 7).unwrap();
+    drop(claim);
+    assert_eq!(machine.start().checkpoints[0].applied.index, 100);
+    assert_eq!(kept(&machine), [(5, 20)]);
 }
 
 #[test]
