@@ -15,7 +15,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use client::Endpoint;
-use config::{Amendment, Cluster, Identity, Node, REVOCATION_SPREADS_WITHIN, Serial, Site};
+use config::{
+    Amendment, Certificate, Cluster, Identity, Node, REVOCATION_SPREADS_WITHIN, Serial, Site,
+};
 use serde_json::{Value, json};
 use service::{Call, Caller, Reply};
 use tokio::task::JoinSet;
@@ -52,7 +54,10 @@ pub fn revoke(
 ) -> Result<Outcome> {
     // A certificate that was issued elsewhere may be anybody's.
     let issued = cluster.issued().unwrap_or_default();
-    let holder = |serial: &Serial| Some(&issued.iter().find(|it| it.serial == *serial)?.identity);
+    let names = |serial: Serial, it: &Certificate| {
+        it.serial == serial || serial.is_range() && serial.is_of(&it.identity)
+    };
+    let holder = |serial: &Serial| Some(&issued.iter().find(|it| names(*serial, it))?.identity);
     let holders: Vec<_> = serials.iter().map(holder).collect();
     let may_be_a_node = |it: &&Option<&Identity>| it.is_none_or(|it| it.caller().is_none());
     let nodes: Vec<_> = holders.iter().filter(may_be_a_node).copied().collect();

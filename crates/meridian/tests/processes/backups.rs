@@ -479,6 +479,44 @@ fn a_restore_needs_only_a_backup_and_the_offline_files_and_does_not_copy_the_aut
 }
 
 #[test]
+fn a_restore_revokes_a_nodes_certificate_that_neither_the_backup_nor_the_admin_host_knows() {
+    let dir = three_banks();
+    dir.succeed(TAKE);
+    dir.succeed("lab down --dir .");
+    let old = crate::certificates::rotate_elsewhere(&dir, &config::Identity::Node("a1".into()));
+    dir.succeed(&format!("restore --from backups --succeeds lab.json {ELSEWHERE}"));
+
+    for node in config::Cluster::load(&dir.path().join("new/cluster.json")).unwrap().nodes {
+        let policy = config::PolicyFile::open(&node.data).unwrap().current();
+        assert!(policy.is_revoked(old), "the old a1's key still works at {}", node.name);
+        assert!(!policy.is_revoked(config::Certificate::load(&node.cert).unwrap().serial));
+    }
+}
+
+#[test]
+fn a_restore_makes_no_cluster_whose_nodes_are_revoked_from_the_start() {
+    let dir = three_banks();
+    let soon = std::time::SystemTime::now() + std::time::Duration::from_secs(9 * 60);
+    let range = config::Serial::all_of(&config::Identity::Node("witness".into()), soon);
+    let (revocation, route) = (json!({ "revoke": [range], "force": true }), "POST /v1/policy");
+    let answer = crate::harness::https(&dir.cluster(), Caller::Operator, "a1", route, &revocation);
+    assert_eq!(answer.unwrap().0, 200);
+    dir.succeed(TAKE);
+    dir.succeed("lab down --dir .");
+    dir.refuse(
+        &format!("restore --from backups --succeeds lab.json {ELSEWHERE}"),
+        "has just been given",
+    );
+
+    _ = fs::remove_dir_all(dir.path().join("new"));
+    dir.succeed(&format!("restore --from backups --new-authority --any-signer {ELSEWHERE}"));
+    let new = config::Cluster::load(&dir.path().join("new/cluster.json")).unwrap();
+    let witness = new.node("witness").unwrap();
+    let policy = config::PolicyFile::open(&witness.data).unwrap().current();
+    assert!(!policy.is_revoked(config::Certificate::load(&witness.cert).unwrap().serial));
+}
+
+#[test]
 fn what_the_deployment_guide_puts_in_the_vault_is_enough_for_a_restore() {
     let dir = three_banks();
     dir.succeed(TAKE);

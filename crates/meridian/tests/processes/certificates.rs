@@ -4,7 +4,7 @@
 use std::{fs, thread};
 
 use client::Endpoint;
-use config::{Certificate, Cluster, Identity};
+use config::{Certificate, Cluster, Identity, Serial};
 use serde_json::{Value, json};
 use service::{Caller, CatchUp, NodeStatus, Status};
 
@@ -60,6 +60,47 @@ fn a_rotation_overlaps_and_a_revocation_told_to_one_node_ends_connections_to_ano
         until(|| reason_at(&thief, node) == "certificate_revoked");
         assert_eq!(reason_at(&dir.cluster(), node), Value::Null);
     }
+}
+
+/// The policy must revoke nothing else but the range that covers that certificate.
+pub fn assert_revokes_one_certificate_of(node: &str, policy: &Value) {
+    let serials = policy["revoked"].as_object().unwrap().keys().map(|it| it.parse().unwrap());
+    let serials: Vec<Serial> = serials.collect();
+    let [one, range] = serials[..] else { panic!("{policy}") };
+    assert!(!one.is_range() && range.covers(one) && one.is_of_node(node), "{policy}");
+    assert_ne!(range, range.predecessors_of_every_node());
+}
+
+/// Rotates a certificate as another admin host would, so that this one's `issued/` lacks the new one.
+pub fn rotate_elsewhere(dir: &TestDir, holder: &Identity) -> Serial {
+    let mut cluster = dir.cluster();
+    cluster.issue(&[holder.clone()].into(), 1).unwrap();
+    let serial = Certificate::load(&cluster.files_of(holder).unwrap().cert).unwrap().serial;
+    fs::remove_file(cluster.issued_file(serial)).unwrap();
+    serial
+}
+
+#[test]
+fn a_revocation_by_name_includes_the_certificates_that_another_admin_host_issued() {
+    let dir = TestDir::with_lab();
+    let holder = Identity::Member(1.try_into().unwrap());
+    rotate_elsewhere(&dir, &holder);
+    let superseded = steal(&dir);
+    dir.succeed("certs rotate --member 1 --cluster lab.json");
+    dir.succeed("certs revoke --member 1 --superseded --cluster lab.json");
+    assert_eq!(reason_at(&superseded, "a1"), "certificate_revoked");
+    assert_eq!(reason_at(&dir.cluster(), "a1"), Value::Null);
+
+    rotate_elsewhere(&dir, &holder);
+    dir.succeed("certs revoke --member 1 --cluster lab.json");
+    for node in NODES {
+        assert_eq!(reason_at(&dir.cluster(), node), "certificate_revoked", "at {node}");
+    }
+    dir.succeed("certs rotate --member 1 --cluster lab.json");
+    assert_eq!(reason_at(&dir.cluster(), "a1"), Value::Null);
+
+    rotate_elsewhere(&dir, &Identity::Operator(Default::default()));
+    dir.refuse("certs revoke --operator operator --cluster lab.json", "that you are using");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use config::{Certificate, Cluster, Serial, Site};
 use serde_json::{Value, json};
 use service::Caller;
 
+use crate::certificates::{assert_revokes_one_certificate_of, rotate_elsewhere};
 use crate::harness::{TestDir, https, https_once, member, until};
 
 fn ask(dir: &TestDir, words: &str) -> Value {
@@ -61,7 +62,7 @@ fn a_replacement_knows_the_outcomes_the_cursors_and_the_policy() {
     until(|| at_a1(member(owner), &page, Value::Null)["postings"][0]["transfer"] == id);
     let policy = at_a1(Caller::Operator, "GET /v1/policy", Value::Null);
     assert_eq!(policy["limits"]["7"]["limit"]["transfers_per_s"], 123);
-    assert_eq!(policy["revoked"].as_object().unwrap().len(), 1, "the old a1's certificate");
+    assert_revokes_one_certificate_of("a1", &policy);
     ask(&dir, "verify");
 }
 
@@ -197,6 +198,26 @@ fn a_change_that_is_run_again_finishes_its_work_and_undoes_nothing() {
     ask(&dir, "machines remove a3 --stopped b3");
     assert!(is_revoked(a3));
     dir.refuse("machines remove a9 --cluster lab.json", "no node named");
+}
+
+#[test]
+fn a_machine_that_leaves_loses_the_certificates_that_another_admin_host_issued() {
+    let dir = TestDir::with_lab();
+    let rotate = |name: &str| rotate_elsewhere(&dir, &config::Identity::Node(name.into()));
+    let is_revoked = |serial: Serial| {
+        let answer = https(&dir.cluster(), Caller::Operator, "a1", "GET /v1/policy", &Value::Null);
+        let (status, policy) = answer.unwrap();
+        assert_eq!(status, 200, "{policy}");
+        serde_json::from_value::<config::Policy>(policy).unwrap().is_revoked(serial)
+    };
+    let b3 = rotate("b3");
+    dir.succeed("lab replace b3 --dir .");
+    dir.succeed("lab add a4 --dir .");
+    dir.succeed("lab up --dir .");
+    assert!(is_revoked(b3), "the key of the replaced machine still works");
+    let a4 = rotate("a4");
+    ask(&dir, "machines remove a4");
+    assert!(is_revoked(a4), "the key of the removed machine still works");
 }
 
 /// The node's own file lists a wrong address for every peer, as it does once they have all been replaced.

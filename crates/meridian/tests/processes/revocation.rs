@@ -144,7 +144,7 @@ fn a_node_that_starts_alone_does_not_trust_a_revoked_nodes_key() {
 
     dir.succeed("lab heal --dir .");
     let policy = https(&cluster, Caller::Operator, "b3", "GET /v1/policy", &Value::Null).unwrap().1;
-    assert_eq!(policy["revoked"].as_object().unwrap().len(), 1, "{policy}");
+    crate::certificates::assert_revokes_one_certificate_of("a3", &policy);
 }
 
 /// The thief has kept the machine that was a1, which is the first that b3 asks.

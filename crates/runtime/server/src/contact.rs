@@ -178,7 +178,8 @@ impl Asker<'_> {
                 && (informed.contains(self.witness) || !self.others.contains(&self.witness))
         } else {
             let concerned = || opinions.iter().map(|it| it.serial).chain([serial]);
-            let doubts = |it: &Opinion| concerned().any(|serial| it.unproved.contains(&serial));
+            let is_concerned = |revoked: &Serial| concerned().any(|it| revoked.covers(it));
+            let doubts = |it: &Opinion| it.unproved.iter().any(is_concerned);
             opinions.iter().any(|it| it.name != peer && !it.is_blank && !doubts(it))
         };
         informed.len() >= self.majority()

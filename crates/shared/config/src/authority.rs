@@ -82,7 +82,7 @@ impl Authority {
         key: &impl PublicKeyData,
     ) -> Result<(Serial, String), Error> {
         let mut params = base_params(identity.to_string(), hosts, Duration::days(days.into()))?;
-        let serial = Serial::random(identity);
+        let serial = Serial::new(identity);
         params.serial_number = Some(serial.0.to_be_bytes().to_vec().into());
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;

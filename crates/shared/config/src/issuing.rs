@@ -2,8 +2,8 @@
 //! `issued/`.
 //!
 //! A holder's files contain its newest certificate. Its earlier certificates stay valid until they
-//! are revoked, so that it can switch when it is ready. The copies in `issued/` are how those
-//! earlier certificates are found for revocation.
+//! are revoked, so that it can switch when it is ready. The copies in `issued/` list those that
+//! were issued here. Another admin host may have issued more, which only a range of serial numbers revokes.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -85,10 +85,13 @@ impl Cluster {
     ) -> Result<Arrival, Error> {
         let holder = Identity::Node(name.to_owned());
         let earlier = self.issued()?.into_iter().filter(|it| it.identity == holder);
-        let arrival = Arrival { replaced, predecessors: earlier.map(|it| it.serial).collect() };
+        let mut arrival = Arrival { replaced, predecessors: earlier.map(|it| it.serial).collect() };
         self.issue(&BTreeSet::from([holder]), CERTIFICATE_DAYS)?;
-        // Once the record exists, the certificate is not issued again.
         let node = self.node(name)?;
+        if replaced.is_some() || !arrival.predecessors.is_empty() {
+            arrival.predecessors.push(Certificate::load(&node.cert)?.serial.predecessors());
+        }
+        // Once the record exists, the certificate is not issued again.
         for path in [&node.key, &node.cert].into_iter().flat_map(|it| it.ancestors().take(2)) {
             File::open(path).and_then(|it| it.sync_all()).of_file("sync", path)?;
         }

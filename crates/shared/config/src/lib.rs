@@ -33,12 +33,13 @@ mod policy_file;
 #[cfg(feature = "authority")]
 mod restore;
 mod revocation_check;
+mod serial;
 mod signature;
 mod tls;
 
 #[cfg(feature = "authority")]
 pub use authority::CERTIFICATE_DAYS;
-pub use certificate::{Certificate, Serial};
+pub use certificate::Certificate;
 pub use credentials::Credentials;
 pub use error::Error;
 pub use exit::exit;
@@ -58,5 +59,6 @@ pub use policy::{
 };
 pub use policy_file::PolicyFile;
 pub use revocation_check::could_serve_without;
+pub use serial::Serial;
 pub use signature::{DocumentSigner, DocumentVerifier};
 pub use tls::anonymous_api_tls;

@@ -26,6 +26,7 @@ pub const REVOCATION_SPREADS_WITHIN: Duration = Duration::from_secs(4);
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 #[serde(default)]
 pub struct Policy {
+    /// Some of these are ranges, so ask [`Self::is_revoked`] about a certificate.
     pub revoked: BTreeMap<Serial, Stamp>,
     pub limits: BTreeMap<Limited, LimitSet>,
     /// Whether each node is drained, by the node's name.
@@ -106,7 +107,13 @@ pub enum Limited {
 
 impl Policy {
     pub fn is_revoked(&self, serial: Serial) -> bool {
-        self.revoked.contains_key(&serial)
+        self.revocation_of(serial).is_some()
+    }
+
+    /// The revocation of this very number, or else that of a range which covers it.
+    pub fn revocation_of(&self, serial: Serial) -> Option<&Stamp> {
+        let mut candidates = serial.covering().flat_map(|it| self.revoked.range(it));
+        self.revoked.get(&serial).or_else(|| Some(candidates.find(|(it, _)| it.is_range())?.1))
     }
 
     pub fn limit_of(&self, member: MemberId) -> Limit {

@@ -1,5 +1,7 @@
 //! A member that floods a node does not slow down or lock out the other members.
 
+use std::time::{Duration, SystemTime};
+
 use axum::body::Body;
 use futures_util::stream;
 use serde_json::json;
@@ -9,6 +11,19 @@ use wire::proto::{self, reply, retry};
 use crate::fake::{Behaviour, CALLS_MAX, World, member, until};
 use crate::grpc::{exchange, reads};
 use crate::{Connection, allow_many_files, order, request};
+
+#[tokio::test]
+async fn nobody_can_revoke_the_certificates_that_a_member_has_yet_to_get() {
+    let world = World::start();
+    let holder = config::Identity::Member(7.try_into().unwrap());
+    let tomorrow = SystemTime::now() + Duration::from_secs(24 * 3600);
+    let range = config::Serial::all_of(&holder, tomorrow);
+    let operator = Connection::open(&world, Caller::Operator).await;
+    let revoke =
+        async |it| operator.post("/v1/policy", json!({ "revoke": [it], "force": true })).await;
+    assert_eq!(revoke(range).await.1["reason"], "order_refused");
+    assert_eq!(revoke(range.until_now()).await.0, 200);
+}
 
 #[tokio::test]
 async fn a_flood_is_told_to_wait_on_all_its_connections_and_others_are_served() {
