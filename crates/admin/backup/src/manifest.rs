@@ -10,7 +10,7 @@ use uuid::Uuid;
 use crate::hash::{Sha256, from_hex, to_hex};
 use crate::old_nodes::Address;
 
-const FORMAT: u64 = 3;
+const FORMAT: u64 = 4;
 const SIGNED_AS: &str = "backup manifest";
 
 /// Whose signature a manifest must have.
