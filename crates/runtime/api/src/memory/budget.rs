@@ -6,7 +6,8 @@
 //!
 //! Invariant: no member's connections may grow once all members together hold `TOTAL_BYTES_MAX`,
 //! however many members there are. Only the replies to the calls that are already in the node can
-//! come on top, and admission control bounds those.
+//! come on top, and admission control bounds those. What one member holds beyond its ceiling and its
+//! grace is not counted, since each connection that takes more is then closed.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -46,13 +47,13 @@ impl Budget {
     }
 
     pub(super) fn take(&self, bytes: usize) {
-        self.held.fetch_add(bytes, Relaxed);
-        self.pool.fetch_add(bytes, Relaxed);
+        let before = self.held.fetch_add(bytes, Relaxed);
+        self.pool.fetch_add(pooled(before + bytes) - pooled(before), Relaxed);
     }
 
     pub(super) fn give_back(&self, bytes: usize) {
-        self.held.fetch_sub(bytes, Relaxed);
-        self.pool.fetch_sub(bytes, Relaxed);
+        let before = self.held.fetch_sub(bytes, Relaxed);
+        self.pool.fetch_sub(pooled(before) - pooled(before - bytes), Relaxed);
     }
 
     pub(super) fn standing(&self) -> Standing {
@@ -66,6 +67,12 @@ impl Budget {
             Standing::Within
         }
     }
+}
+
+/// How much of what a member holds counts against the others. An estimate can jump by 250 MiB on each
+/// of its connections at once, before any of them is closed. That must not fill the pool.
+fn pooled(held: usize) -> usize {
+    held.min(CEILING_BYTES + GRACE_BYTES_MAX)
 }
 
 #[cfg(test)]
@@ -88,6 +95,17 @@ mod tests {
         let pool = Pool::default();
         grow_until(&pool, Standing::FarOver);
         assert!(grow_until(&pool, Standing::Over) >= 220 << 20);
+    }
+
+    #[test]
+    fn a_member_whose_connections_all_overdraw_at_once_gets_no_other_refused() {
+        let pool = Pool::default();
+        let (greedy, modest) = (Budget::new(pool.clone()), Budget::new(pool.clone()));
+        modest.take(100 << 20);
+        (0..10).for_each(|_| greedy.take(250 << 20));
+        assert_eq!([greedy.standing(), modest.standing()], [Standing::FarOver, Standing::Within]);
+        (0..25).for_each(|_| greedy.give_back(100 << 20));
+        assert_eq!(pool.load(Relaxed), 100 << 20);
     }
 
     #[test]

@@ -162,14 +162,16 @@ mod tests {
         let pool = Pool::default();
         let memory = Memory::new(Some(Budget::new(pool.clone())));
         let _idle_streams = memory.charge(100 << 20);
+        let others =
+            || [300 << 20; 2].map(|it| Memory::new(Some(Budget::new(pool.clone()))).charge(it));
         let mut abused = Box::pin(memory.abused());
         let mut is_closed_within = async |time| timeout(time, &mut abused).await.is_ok();
         for _ in 0..3 {
             assert!(!is_closed_within(2 * SEND_TIMEOUT).await, "the member is within its budget");
-            let _others = Memory::new(Some(Budget::new(pool.clone()))).charge(600 << 20);
+            let _others = others();
             assert!(!memory.has_room() && !is_closed_within(SEND_TIMEOUT / 2).await);
         }
-        let _others = Memory::new(Some(Budget::new(pool))).charge(600 << 20);
+        let _others = others();
         assert!(is_closed_within(2 * SEND_TIMEOUT).await, "the member is refused for ever");
     }
 
