@@ -111,13 +111,11 @@ pub(crate) fn revoked() -> Problem {
 impl ConnectionSlot {
     /// Runs `connection`, and ends it early if the certificate is revoked or expires.
     pub async fn run_while_valid(self, connection: impl Future<Output = ()>) {
-        let Certificate { identity, serial, expires } = &self.certificate;
-        let lifetime =
-            SystemTime::from(*expires).duration_since(SystemTime::now()).unwrap_or_default();
+        let Certificate { identity, serial, .. } = &self.certificate;
         let invalid = async {
             tokio::select! {
                 () = self.callers.policy.revocation_of(*serial) => "was revoked",
-                () = tokio::time::sleep(lifetime) => "has expired",
+                () = self.certificate.expiry(SystemTime::now) => "has expired",
             }
         };
         // The set polls `invalid` only when it has been woken itself. Otherwise every read and write

@@ -1,6 +1,7 @@
 //! Parses the identity, serial number and expiry of a certificate.
 
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use rustls::CommonState;
 use rustls::pki_types::CertificateDer;
@@ -9,6 +10,8 @@ use time::OffsetDateTime;
 
 use crate::error::OfFile;
 use crate::{Error, Identity, Serial};
+
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct Certificate {
@@ -30,6 +33,14 @@ impl Certificate {
             .of_file("read the certificate", path)
     }
 
+    /// Returns once the certificate has expired by the wall clock, which `now` reads. That clock may be
+    /// corrected meanwhile, so one long sleep would not do.
+    pub async fn expiry(&self, now: impl Fn() -> SystemTime) {
+        while let Ok(left) = SystemTime::from(self.expires).duration_since(now()) {
+            tokio::time::sleep(left.min(EXPIRY_CHECK_INTERVAL)).await;
+        }
+    }
+
     pub(crate) fn parse(bytes: &CertificateDer) -> Option<Self> {
         let (_, certificate) = x509_parser::parse_x509_certificate(bytes).ok()?;
         Some(Self {
@@ -44,4 +55,26 @@ impl Certificate {
 
 pub(crate) fn read(path: &Path) -> Result<CertificateDer<'static>, Error> {
     CertificateDer::from_pem_file(path).of_file("read the certificate", path)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_certificate_expires_on_time_after_a_slow_clock_has_been_corrected() {
+        let (hour, start) = (Duration::from_secs(3600), SystemTime::UNIX_EPOCH);
+        let identity = Identity::Node("a1".into());
+        let certificate =
+            Certificate { identity, serial: Serial(1), expires: (start + hour).into() };
+        let clock = Cell::new(start);
+        let mut expiry = Box::pin(certificate.expiry(|| clock.get()));
+        assert!(timeout(hour / 60, &mut expiry).await.is_err());
+        clock.set(start + 2 * hour);
+        assert!(timeout(2 * EXPIRY_CHECK_INTERVAL, &mut expiry).await.is_ok());
+    }
 }
