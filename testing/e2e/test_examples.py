@@ -181,3 +181,19 @@ def test_a_bank_that_stored_the_old_ledger_id_is_told_of_a_restore(lab, start, t
 
     monkeypatch.setenv("MERIDIAN_LEDGER", new)
     assert finish(start(PAYER, "pay", file)) == [f"{payment.id} {payment.outcome}" for payment in payments]
+
+
+def test_a_malformed_file_pays_nothing(lab, start, tmp_path, capfd):
+    open_for_business(lab, tmp_path, 0)
+    good, other = f"{uuid4()},1,2,1500", f"{uuid4()},1,2,1"
+    for lines in [
+        ["id,debit,credit,amount", good, f"{other},500"],
+        ["id,debit,credit,amount", good, f"{other},"],
+        ["id,credit,debit,amount", good],
+        [good, other],
+        [good],
+    ]:
+        payer = start(PAYER, "pay", write_csv(tmp_path / "bad.csv", lines[0], [[it] for it in lines[1:]]))
+        assert (payer.stdout.read(), payer.wait()) == ("", 1), lines
+        assert "id,debit,credit,amount" in capfd.readouterr().err
+    assert lab.ask("a", "GET", "/v1/accounts/1")["balance"] == str(FUNDS)

@@ -17,6 +17,7 @@ import meridian.client.Posting;
 import meridian.client.Transfer;
 
 public class Bank {
+  static final String HEADER = "id,debit,credit,amount";
   static final String USAGE =
       """
       An example of a member bank's program, with four commands.
@@ -33,16 +34,14 @@ public class Bank {
 
   static boolean pay(Client client, Path file) throws IOException {
     var allFinal = new AtomicBoolean(true);
-    try (var lines = Files.lines(file)) {
-      client.transferAll(
-          lines.skip(1).map(Bank::parse)::iterator,
-          (transfer, outcome) -> {
-            print(transfer.id(), describe(outcome));
-            if (outcome instanceof Outcome.Unknown) {
-              allFinal.set(false);
-            }
-          });
-    }
+    client.transferAll(
+        readTransfers(file),
+        (transfer, outcome) -> {
+          print(transfer.id(), describe(outcome));
+          if (outcome instanceof Outcome.Unknown) {
+            allFinal.set(false);
+          }
+        });
     return allFinal.get();
   }
 
@@ -105,8 +104,20 @@ public class Bank {
     System.out.println(String.join(" ", Arrays.stream(words).map(Object::toString).toList()));
   }
 
+  /** Reads the whole file first, so that a malformed one pays nothing. */
+  static List<Transfer> readTransfers(Path file) throws IOException {
+    var lines = Files.readAllLines(file).stream().filter(line -> !line.isEmpty()).toList();
+    if (lines.indexOf(HEADER) != 0) {
+      throw new IllegalArgumentException(file + " must have the header " + HEADER);
+    }
+    return lines.stream().skip(1).map(Bank::parse).toList();
+  }
+
   static Transfer parse(String line) {
-    String[] row = line.split(",");
+    String[] row = line.split(",", -1);
+    if (row.length != 4) {
+      throw new IllegalArgumentException("a row must have the fields " + HEADER + ": " + line);
+    }
     return new Transfer(
         UUID.fromString(row[0]),
         Long.parseUnsignedLong(row[1]),

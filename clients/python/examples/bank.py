@@ -18,6 +18,8 @@ from uuid import UUID
 
 from meridian import Client, Conflict, Declined, Outcome, Rejected, Settled, Transfer, Unknown
 
+HEADER = "id,debit,credit,amount"
+
 
 def describe(outcome: Outcome) -> str:
     match outcome:
@@ -33,18 +35,23 @@ def describe(outcome: Outcome) -> str:
             return f"unknown, so run this again: {message}"
 
 
-def parse(row: dict[str, str]) -> Transfer:
-    return Transfer(
-        id=UUID(row["id"]), debit=int(row["debit"]), credit=int(row["credit"]), amount=int(row["amount"])
-    )
+def read_transfers(path: str) -> list[Transfer]:
+    """Reads the whole file first, so that a malformed one pays nothing."""
+    with open(path, newline="") as file:
+        rows = [row for row in csv.reader(file, strict=True) if row]
+    if rows[:1] != [HEADER.split(",")] or any(len(row) != 4 for row in rows):
+        sys.exit(f"{path} must have the header {HEADER}, and four fields in each row")
+    return [
+        Transfer(id=UUID(id), debit=int(debit), credit=int(credit), amount=int(amount))
+        for id, debit, credit, amount in rows[1:]
+    ]
 
 
 async def pay(client: Client, path: str) -> bool:
     all_final = True
-    with open(path, newline="") as file:
-        async for transfer, outcome in client.transfer_all(map(parse, csv.DictReader(file, strict=True))):
-            print(transfer.id, describe(outcome))
-            all_final &= not isinstance(outcome, Unknown)
+    async for transfer, outcome in client.transfer_all(read_transfers(path)):
+        print(transfer.id, describe(outcome))
+        all_final &= not isinstance(outcome, Unknown)
     return all_final
 
 
