@@ -72,7 +72,9 @@ impl Verdict {
         let (mut verdict, mut sets) = (Self { round, ..Self::default() }, ReplicaSets::new());
         verdict.note_unasked_replicas(partitions, &answers);
         for (node, answer) in answers {
+            let should_hold_some = partitions.iter().any(|it| it.replicas.contains(&node));
             match answer {
+                Ok(it) if it.replicas.is_empty() && !should_hold_some => {}
                 Ok(answer) => verdict.take_answer(&node, answer, &mut sets),
                 Err(why) => verdict.gap(Some(&node), None, why),
             }

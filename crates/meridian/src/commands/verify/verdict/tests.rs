@@ -62,6 +62,18 @@ fn advice(verdict: &Verdict) -> Vec<&str> {
 }
 
 #[test]
+fn a_machine_without_replicas_is_a_gap_only_if_it_should_have_some() {
+    let gaps = |holder: &str| {
+        let replicas = vec![holder.to_owned()];
+        let partition = PartitionStatus { id: 0, leader: None, term: 0, voters: vec![], replicas };
+        let verdict =
+            Verdict::of_cluster(&[partition], vec![("a4".into(), Ok(Verification::default()))]);
+        verdict.not_checked.iter().any(|gap| gap.node.as_deref() == Some("a4"))
+    };
+    assert_eq!([gaps("a4"), gaps("a1")], [true, false]);
+}
+
+#[test]
 fn only_a_sound_majority_condemns_a_replica() {
     let outvoted = judge(1, vec![replica(1), replica(0), replica(0)]);
     assert_eq!(
