@@ -33,7 +33,7 @@ impl Amendment {
             status.evicted.as_deref() != Some(site.name())
                 && status.grant.as_deref().is_none_or(|holder| holder == site.name())
         };
-        let is_enough = |site| self.left_in(site, status) >= NODES_FOR_A_SITE;
+        let is_enough = |site| self.left_in(site, status).count() >= NODES_FOR_A_SITE;
         let stops_service = self.drain.values().any(|&drains| drains)
             && ![Site::A, Site::B].into_iter().filter(may_serve).any(is_enough);
         stops_service.then(|| {
@@ -54,10 +54,10 @@ impl Amendment {
                 "site {site} holds the grant, so it may have transfers that site {other} lacks; \
                  wait until site {other} has caught up"
             )
-        } else if self.left_in(other, status) < NODES_FOR_A_SITE {
+        } else if self.fewest_replicas_left_in(other, status) < NODES_FOR_A_SITE {
             format!(
-                "site {other} could not serve alone: fewer than two of its nodes are up and not \
-                 drained"
+                "site {other} could not serve alone: it has fewer than two nodes that are up and not \
+                 drained, for at least one partition"
             )
         } else if status.grant.is_none() && !witness_is_up {
             format!("only the witness can let site {other} serve alone, and it cannot be reached")
@@ -66,13 +66,61 @@ impl Amendment {
         })
     }
 
-    /// Returns how many of the site's nodes would be in service after this amendment.
-    fn left_in(&self, site: Site, status: &Status) -> usize {
-        let stays = |node: &NodeStatus| match (node.drain_state, self.drain.get(&node.name)) {
+    fn fewest_replicas_left_in(&self, site: Site, status: &Status) -> usize {
+        let left: Vec<_> = self.left_in(site, status).collect();
+        let among = |replicas: &[String]| left.iter().filter(|it| replicas.contains(it)).count();
+        status.partitions.iter().map(|it| among(&it.replicas)).fold(left.len(), usize::min)
+    }
+
+    /// Returns the names of the site's nodes that would be in service after this amendment.
+    fn left_in<'a>(&self, site: Site, status: &'a Status) -> impl Iterator<Item = &'a String> {
+        let stays = move |node: &NodeStatus| match (node.drain_state, self.drain.get(&node.name)) {
             (DrainState::Serving, None)
             | (DrainState::Serving | DrainState::Drained, Some(false)) => node.up,
             _ => false,
         };
-        status.nodes.iter().filter(|node| node.site == site.name() && stays(node)).count()
+        status.nodes.iter().filter(move |it| it.site == site.name() && stays(it)).map(|it| &it.name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use service::{Mode, PartitionStatus};
+
+    use super::*;
+
+    #[test]
+    fn an_eviction_is_refused_if_one_partition_has_too_few_replicas_left_in_the_other_site() {
+        let node = |name: &str| NodeStatus {
+            name: name.into(),
+            site: if name == "witness" { name } else { &name[..1] }.into(),
+            up: !["a1", "a2"].contains(&name),
+            ..NodeStatus::default()
+        };
+        let refusal = |in_a: [&str; 3]| {
+            let replicas =
+                [in_a, ["b1", "b2", "b3"]].concat().into_iter().map(Into::into).collect();
+            let partition =
+                PartitionStatus { id: 0, leader: None, term: 0, voters: vec![], replicas };
+            let nodes = ["a1", "a2", "a3", "a4", "b1", "b2", "b3", "witness"].map(node).into();
+            let status = Status {
+                seen_by: "b1".into(),
+                mode: Mode::Normal,
+                grant: None,
+                grant_number: 0,
+                evicted: None,
+                draining: false,
+                topology_version: 0,
+                moving: false,
+                waiting_for: vec![],
+                nodes,
+                partitions: vec![partition],
+            };
+            Amendment { evict: Some(Eviction::B), ..Amendment::default() }.reason_to_refuse(&status)
+        };
+        assert_eq!(refusal(["a2", "a3", "a4"]), None);
+        assert!(
+            refusal(["a1", "a2", "a3"]).is_some_and(|why| why.contains("could not serve alone"))
+        );
     }
 }
