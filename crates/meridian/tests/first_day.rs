@@ -234,6 +234,19 @@ fn a_bundle_fits_only_its_own_machine_and_never_replaces_data() {
     assert_eq!(admin.run("install far/bundles/a1.tar --root new --listen 0.0.0.0").0, 0);
 }
 
+#[test]
+fn a_bundle_for_an_earlier_machine_of_the_same_name_is_refused() {
+    let admin = AdminHost::init();
+    admin.install_all();
+    let mut installed = config::Cluster::load(&admin.path("b2/etc/meridian/cluster.json")).unwrap();
+    installed.topology_version = 1;
+    installed.nodes.iter_mut().find(|node| node.name == "b2").unwrap().since = 1;
+    installed.save().unwrap();
+
+    assert_eq!((admin.run("certs rotate --node b2").0, admin.run("pack").0), (0, 0));
+    admin.refuses("install prod/bundles/b2.tar --root b2", "machines refresh");
+}
+
 /// Copies a1's bundle to `edited.tar`. `edit` may change each entry's header and contents.
 fn edit_bundle(admin: &AdminHost, edit: impl Fn(&str, &mut tar::Header, &mut Vec<u8>)) {
     let mut old = tar::Archive::new(fs::File::open(admin.path("prod/bundles/a1.tar")).unwrap());

@@ -160,6 +160,12 @@ fn check_unused_or_same_node(
             files.display(),
             data.display()
         );
+        ensure!(
+            present.node(&node.name)?.since <= node.since,
+            "this machine has replaced the {} that the bundle is for; run `meridian machines \
+             refresh` on the admin host, and pack again",
+            node.name
+        );
     }
     if opened.has_data { check_is_empty(data) } else { Ok(()) }
 }
