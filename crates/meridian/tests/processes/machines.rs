@@ -79,6 +79,20 @@ fn p7_the_old_disk_is_refused_even_with_the_new_files() {
 }
 
 #[test]
+fn a_second_replacement_from_an_old_cluster_file_is_refused() {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab replace b2 --dir .");
+    dir.succeed("lab up --dir .");
+    let mut old =
+        Cluster { file: dir.path().join("old.json"), topology_version: 0, ..dir.cluster() };
+    old.nodes.iter_mut().for_each(|node| node.since = 0);
+    old.save().unwrap();
+    let at = old.node("b2").map(|it| format!("{}/{}", it.api, it.peer)).unwrap();
+    let replace = format!("machines replace b2 --at {at} --again --cluster old.json");
+    is_refused(&dir, &replace, "has been replaced since");
+}
+
+#[test]
 fn old_cluster_files_and_running_clients_learn_the_new_address() {
     let dir = TestDir::with_lab();
     copy_of_the_file(&dir, "old.json");
