@@ -11,6 +11,9 @@
 //! Invariant: every survivor is sealed, and has the new ID in its cluster file, before any folder
 //! is converted. So no survivor serves the old ledger while the new one can serve.
 //!
+//! Invariant: the witness is converted first. It is the only survivor that two operators' runs must
+//! have in common, so they could otherwise each convert some, to different ledgers.
+//!
 //! Invariant: the operator's cluster file gets the new ID only once that ledger can serve, or has
 //! run. Until then the few folders that have the plan may be lost, and the others must still be
 //! recovered as the old ledger.
@@ -242,7 +245,14 @@ fn convert<M: Machines>(
     is_stored: bool,
 ) -> Result<Folders, M::Error> {
     machines.perform(names, &Step::Adopt { plan: plan.clone().into(), is_stored })?;
-    machines.perform(names, &Step::Convert(plan.clone().into()))
+    let (topology, step) = (&plan.start.topology, Step::Convert(plan.clone().into()));
+    let witness = topology.name(topology.group_config(GroupId(0)).witness);
+    let (first, rest): (Vec<_>, Vec<_>) = names.iter().cloned().partition(|name| name == witness);
+    let mut folders = Folders::new();
+    for names in [first, rest].iter().filter(|names| !names.is_empty()) {
+        folders.extend(machines.perform(names, &step)?);
+    }
+    Ok(folders)
 }
 
 fn start<M: Machines>(
