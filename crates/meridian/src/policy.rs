@@ -104,9 +104,18 @@ impl Answers {
     }
 }
 
+/// Makes the amendment later than every change that the nodes know of, whatever this host's clock says.
+pub fn stamp(cluster: &Cluster, amendment: Amendment) -> Result<Amendment> {
+    let known = Answers::gather(cluster, None)?.merged(cluster)?;
+    let now_ms = telemetry::unix_time().as_millis() as u64;
+    let at_ms = Some(now_ms.max(known.last_set_at_ms().saturating_add(1)));
+    Ok(Amendment { at_ms, ..amendment })
+}
+
 /// Sends an amendment to every node. The exit status is 0 if more than half of the nodes saved it.
 /// `done` describes the amendment for the report.
 pub fn amend(cluster: &Cluster, amendment: &Amendment, done: &str) -> Result<Report> {
+    let amendment = &stamp(cluster, amendment.clone())?;
     let answers = Answers::gather(cluster, Some(amendment))?;
     let doubt = (answers.heard.len() <= answers.unheard.len()).then_some(NO_MAJORITY);
     let (json, text) = answers.describe(amendment, doubt);

@@ -11,7 +11,7 @@ use service::{Caller, DrainState, Mode, Status};
 
 use super::require_status;
 use crate::arguments::ClusterArgs;
-use crate::policy::Answers;
+use crate::policy::{self, Answers};
 use crate::progress::Progress;
 use crate::report::Report;
 use crate::runtime::block_on;
@@ -81,8 +81,17 @@ struct Common {
     cluster: ClusterArgs,
 }
 
+impl Common {
+    /// The cluster file may lack a machine, which a whole site's drain or eviction must include.
+    fn current_cluster(&self) -> Result<Cluster> {
+        let mut cluster = self.cluster.load()?;
+        cluster.follow(&require_status(&cluster)?)?;
+        Ok(cluster)
+    }
+}
+
 pub fn drain(DrainArgs { target, common }: DrainArgs) -> Result<Report> {
-    let (cluster, drains) = (common.cluster.load()?, !common.undo);
+    let (cluster, drains) = (common.current_cluster()?, !common.undo);
     let (what, nodes): (_, Vec<_>) = match target.parse() {
         Ok(site @ (Site::A | Site::B)) => {
             let nodes = cluster.data_nodes().filter(|node| node.site == site);
@@ -118,7 +127,7 @@ pub fn drain(DrainArgs { target, common }: DrainArgs) -> Result<Report> {
 }
 
 pub fn evict(EvictArgs { site, common }: EvictArgs) -> Result<Report> {
-    let cluster = common.cluster.load()?;
+    let cluster = common.current_cluster()?;
     let eviction = Eviction::of(site).context("only site a or site b can be evicted")?;
     if common.undo {
         if let Some(other) =
@@ -187,6 +196,7 @@ fn amend_and_wait(
         let json = json!({ "reason": "order_refused", "message": why });
         return Ok(Report::new(&json, format!("Refused: {why}.")).answer(false));
     }
+    let amendment = policy::stamp(cluster, amendment)?;
     let answers = Answers::gather(cluster, Some(&amendment))?;
     let saved_at: Vec<_> = answers.heard.iter().map(|(name, _)| name).collect();
     let (progress, end) =

@@ -190,3 +190,41 @@ fn a_disk_of_a_later_release_is_refused_and_left_as_it_was() {
     dir.refuse("node --name a1 --cluster lab.json", "run the release that wrote it");
     assert_eq!(fs::read_to_string(&path).unwrap(), later);
 }
+
+#[test]
+fn a_delayed_request_of_an_earlier_command_undoes_no_later_one() {
+    let dir = TestDir::with_lab();
+    let ask = |words| dir.succeed(&format!("{words} --cluster lab.json"));
+    let at_b3 = |request, body: String| {
+        let answer = https_once(&dir.cluster(), Caller::Operator, "b3", request, &body).unwrap();
+        (answer.0, serde_json::from_str::<Value>(&answer.1).unwrap())
+    };
+    for (earlier, later) in
+        [("limits clear 7", "limits set 7 --reads 2"), ("drain a2 --undo", "drain a2")]
+    {
+        let delayed = ask(earlier)["amendment"].to_string();
+        ask(later);
+        let (status, answer) = at_b3("POST /v1/policy", delayed);
+        assert_eq!((status, &answer["reason"]), (409, &json!("order_refused")), "{answer}");
+    }
+    let (_, policy) = at_b3("GET /v1/policy", String::new());
+    assert_eq!(policy["limits"]["7"]["limit"]["reads_per_s"], 2);
+    assert_eq!(policy["drained"]["a2"]["value"], true);
+
+    // A command from an admin host whose clock is behind that of the last one still takes effect.
+    let ahead = json!({ "limits": { "7": { "reads_per_s": 3 } }, "at_ms": 1_u64 << 50 });
+    assert_eq!(at_b3("POST /v1/policy", ahead.to_string()).0, 200);
+    ask("limits set 7 --reads 4");
+    assert_eq!(at_b3("GET /v1/policy", String::new()).1["limits"]["7"]["limit"]["reads_per_s"], 4);
+}
+
+#[test]
+fn a_drain_of_a_site_includes_a_machine_that_the_cluster_file_lacks() {
+    let dir = TestDir::with_lab();
+    fs::copy(dir.path().join("lab.json"), dir.path().join("old.json")).unwrap();
+    dir.succeed("lab add a4 --dir .");
+    dir.succeed("lab up --dir .");
+    let drained = dir.succeed("drain a --cluster old.json");
+    assert_eq!(drained["amendment"]["drain"]["a4"], true, "{drained}");
+    assert!(!is_ready(&dir, "a4"));
+}

@@ -23,6 +23,9 @@ use crate::{Serial, Site};
 /// that it is out of touch and acts for nobody.
 pub const REVOCATION_SPREADS_WITHIN: Duration = Duration::from_secs(4);
 
+/// Leaves room above any time that an operator gives, so that a change without one can always follow it.
+const AT_MS_MAX: u64 = 1 << 52;
+
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 #[serde(default)]
 pub struct Policy {
@@ -52,6 +55,10 @@ pub struct Amendment {
     pub drain: BTreeMap<String, bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub evict: Option<Eviction>,
+    /// The time with which every node stamps the limits, the drains and the eviction. Without it, a node
+    /// uses the time of arrival, so a request that was delayed undoes the changes that overtook it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub at_ms: Option<u64>,
 }
 
 /// A value with the stamp of the change that set it. A later change compares as greater.
@@ -134,15 +141,29 @@ impl Policy {
 
     /// Whether everything is already as the amendment asks.
     pub fn satisfies(&self, amendment: &Amendment) -> bool {
-        let Amendment { revoke, force: _, limits, drain, evict } = amendment;
+        let Amendment { revoke, force: _, limits, drain, evict, at_ms: _ } = amendment;
         revoke.iter().all(|&serial| self.is_revoked(serial))
             && limits.iter().all(|(of, it)| self.limits.get(of).is_some_and(|set| set.limit == *it))
             && drain.iter().all(|(of, it)| self.drained.get(of).is_some_and(|set| set.value == *it))
             && evict.is_none_or(|it| self.evicted.is_some_and(|set| set.value == it))
     }
 
-    pub fn amend(&mut self, amendment: Amendment, stamp: Stamp) {
-        let Amendment { revoke, force: _, limits, drain, evict } = amendment;
+    /// The time of the last change of a limit, a drain or the eviction.
+    pub fn last_set_at_ms(&self) -> u64 {
+        let limits = self.limits.values().map(|it| it.set);
+        let drains = self.drained.values().map(|it| it.set);
+        let all = limits.chain(drains).chain(self.evicted.map(|it| it.set));
+        all.map(|it| it.at_ms).max().unwrap_or(0)
+    }
+
+    /// An amendment that has a time of its own leaves any later change in force.
+    pub fn amend(&mut self, mut amendment: Amendment, stamp: Stamp) {
+        if let Some(at_ms) = amendment.at_ms.take() {
+            let mut change = Self::default();
+            change.amend(amendment, Stamp { at_ms: at_ms.min(AT_MS_MAX), ..stamp });
+            return self.merge(change);
+        }
+        let Amendment { revoke, force: _, limits, drain, evict, at_ms: _ } = amendment;
         for serial in revoke {
             self.revoked.entry(serial).or_insert(stamp);
         }
