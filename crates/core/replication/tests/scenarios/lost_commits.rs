@@ -131,6 +131,27 @@ fn a_node_with_lost_commits_keeps_them_although_the_others_have_forgotten_their_
     assert_eq!(world.node(1).overview().waiting_for, [""; 0]);
 }
 
+/// The others' checkpoints keep only the term in which they were taken.
+fn make_the_others_forget_their_earlier_terms(world: &mut World) {
+    grow_the_logs(world, 1);
+    restart_the_others(world);
+    grow_the_logs(world, 1);
+    for &node in OTHERS {
+        let checkpoints = world.machine(node).disk.checkpoints.values_mut();
+        checkpoints.for_each(|(applied, _)| applied.forget_earlier_terms());
+    }
+    restart_the_others(world);
+}
+
+/// a3's checkpoints are damaged, so it has no samples, and only its terms can be compared.
+#[test]
+fn lost_commits_that_follow_a_gap_are_kept_although_the_others_have_forgotten_their_term() {
+    let mut world = resume_without_the_last_commits();
+    make_the_others_forget_their_earlier_terms(&mut world);
+    world.machine(3).disk.checkpoints.clear();
+    assert_a3_keeps_its_disk_and_is_named(&mut world);
+}
+
 #[test]
 fn a_node_with_lost_commits_keeps_the_logs_of_replicas_that_have_moved_away_meanwhile() {
     let mut world = resume_without_the_last_commits();
@@ -475,6 +496,20 @@ fn a_node_with_lost_commits_is_named_although_the_reverted_nodes_have_compacted_
     grow_the_logs(&mut world, 1);
     restart_the_others(&mut world);
     assert_a3_is_named_when_it_starts(&mut world);
+}
+
+/// The leaders compare only the terms of a log that has moved away, so no verdict of theirs makes a3
+/// withdraw a second time. It has to remember the first.
+#[test]
+fn a_node_keeps_the_lost_commits_of_a_reverted_leader_although_it_is_removed() {
+    let mut world = revert_the_others_with_their_memory();
+    assert_a3_is_named_when_it_starts(&mut world);
+    let before = last_entries(&world.machine(3).disk);
+    remove_a3(&mut world);
+    world.run(10 * SECOND);
+    assert!((0..GROUPS).all(|group| !world.node(3).holds_group(GroupId(group))));
+    assert!(last_entries(&world.machine(3).disk) == before, "a3 has lost its log");
+    assert!(world.node(3).holds_lost_commits(), "a3 has forgotten that it withdrew");
 }
 
 /// The histories part after an index that is a multiple of four, and a3 has this many commits beyond it.
