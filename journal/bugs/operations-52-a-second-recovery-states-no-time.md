@@ -1,6 +1,6 @@
 # operations-52: A second recovery said that transfers of any age may be lost, although the survivors had been caught up
 
-**Status:** Fixed. A misleading line in the status remains.
+**Status:** Fixed.
 
 ## How it showed
 On real processes, in both runs in which site B was still behind. Site A served alone, and a recovery without a2 and a3 passed the grant to site B before it had caught up. A second recovery then gave up
@@ -19,7 +19,7 @@ If no replica that reaches `changed_at` has a note, the verdict takes the note o
 - Whatever a later ledger acknowledged came after the note. Whatever an earlier recovery gave up was in that recovery's verdict, which is passed on until its ledger has served.
 
 Between the two recoveries, site B's status said that it waited for "a node with this cluster's data: empty disks never start a ledger", although no disk was empty. The cause is the same comparison,
-in `has_cluster_data`. Waiting is right, and the status also names the absent machines, so only the wording misleads. It has not been changed, and has no test.
+in `has_cluster_data`. Waiting is right, and the status also names the absent machines, so only the wording misleads. That is [operations-58](operations-58-the-status-called-disks-empty-that-were-behind.md).
 
 ## Tests
 `a_second_recovery_states_a_time_although_no_survivor_has_the_entries_of_the_first` failed without the fix. The scripts in `fallbacks.rs` now demand a time after an earlier recovery too.

@@ -32,6 +32,7 @@ scripts![
     holder_is_lost_after_a_recovery_in_the_middle_of_a_catch_up,
     holders_last_machine_is_lost_after_a_recovery_without_the_others,
     holders_last_machine_is_lost_after_two_recoveries,
+    site_that_is_behind_a_recovery_does_not_call_its_disks_empty,
     recovery_passes_the_grant_to_a_site_that_has_only_one_copy_and_is_behind,
     site_that_a_recovery_made_the_holder_loses_the_machines_that_it_copies_from,
     holder_is_lost_after_a_recovery_of_a_grant_that_was_closed_but_not_released,
@@ -137,6 +138,20 @@ fn holders_last_machine_is_lost_after_a_recovery_without_the_others(world: &mut 
     world.kill(A1);
     world.wait(2000..=2100);
     recover_from_fallbacks(world, &saved);
+}
+
+/// Site B has the grant, and none of its logs of the first partition reaches the recovery's entry.
+fn site_that_is_behind_a_recovery_does_not_call_its_disks_empty(world: &mut World) {
+    recover_without_two_machines_of_the_holder(world);
+    world.kill(A1);
+    world.wait(2000..=2100);
+    let behind = (world.replicas_of(P0) & B).iter().next().expect("site B has replicas");
+    let awaited = world.node(behind).expect("it runs").status().waiting_for;
+    let says = |words| awaited.iter().any(|it| it.contains(words));
+    check!(says("a replica that is up to date") && !says("empty"), "the status says {awaited:?}");
+    world.repair_links();
+    world.start(A1);
+    world.expect_service();
 }
 
 /// They must also outlast a second recovery, which comes before site B has caught up.
