@@ -319,3 +319,25 @@ fn a_removal_waits_for_its_site_and_outlasts_the_replacement_of_its_machine() {
     dir.succeed("lab kill a --dir .");
     assert_eq!(ask(&dir, "balance 3 --timeout 60"), balance);
 }
+
+/// a1's replicas can only move to a4, so the removal waits until a4 runs.
+#[test]
+fn a_removal_keeps_what_was_written_to_the_cluster_file_while_it_waited() {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab add a4 --dir .");
+    dir.succeed("lab pause a4 --dir .");
+    let removal = dir.spawn("machines remove a1 --cluster lab.json");
+    until(|| ask(&dir, "machines list")["machines"].to_string().contains("leaving"));
+    ask(&dir, "certs issue --member 7001");
+    dir.succeed("lab kill b3 --dir .");
+    dir.succeed("lab start b3 --dir .");
+    let b3 = dir.cluster().node("b3").unwrap().pid;
+    dir.succeed("lab resume a4 --dir .");
+
+    let (exit, report) = removal.finish();
+    assert_eq!(exit, Some(0), "{report}");
+    let after = dir.cluster();
+    assert!(after.node("a1").is_err());
+    let kept = (after.node("b3").unwrap().pid, after.credentials(member(7001)).is_ok());
+    assert_eq!(kept, (b3, true), "the file has gone back to the start of the removal");
+}
