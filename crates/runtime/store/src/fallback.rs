@@ -4,6 +4,7 @@
 //! ```text
 //! fallback/GRANT/PARTITION/PARTITION[.N]   hard links to the files of the old checkpoint, if any
 //! fallback/GRANT/PARTITION/log             the group's state, its entries, and the node's note
+//! fallback/GRANT/PARTITION/back-SECONDS-N  an empty file for each step of the clock that `log` has missed
 //! ```
 //!
 //! A checkpoint's file never changes, and the reaper spares one that still has a name. The log's
@@ -34,6 +35,7 @@ use crate::offline::read_note;
 use crate::partitions::Storage;
 
 const LOG: &str = "log";
+const MISSED_STEP: &str = "back-";
 
 /// A fallback, without its accounts.
 #[derive(Debug)]
@@ -136,10 +138,14 @@ pub fn set_notes_back(storage: &Storage, seconds: u64) -> io::Result<()> {
     let (_changing, mut result) = (storage.fallbacks.changing.lock(), Ok(()));
     for grant in grants(&storage.data_dir)? {
         for entry in fs_err::read_dir(dir_of_grant(&storage.data_dir, grant))? {
-            match set_note_back(&entry?.path(), seconds) {
+            let dir = entry?.path();
+            match set_note_back(&dir, seconds) {
                 // A recovery passes over a fallback that is unfinished or damaged.
                 Err(error) if is_damage(&error) => {}
-                moved => result = result.and(moved),
+                Err(error) => {
+                    result = result.and(record_missed_step(&dir, seconds)).and(Err(error));
+                }
+                Ok(()) => {}
             }
         }
     }
@@ -158,6 +164,24 @@ fn set_note_back(dir: &Path, seconds: u64) -> io::Result<()> {
         }
         old.finish()
     })
+}
+
+/// A disk that has no room for a copy of the log may still take an empty file. Without it, a recovery
+/// would name too late a time. If the rewrite did take effect, the time is only earlier than it need be.
+fn record_missed_step(dir: &Path, seconds: u64) -> io::Result<()> {
+    let number = missed_steps(dir)?.len();
+    File::create(dir.join(format!("{MISSED_STEP}{seconds}-{number}")))?.sync_all()?;
+    sync_dir(dir)
+}
+
+fn missed_steps(dir: &Path) -> io::Result<Vec<u64>> {
+    let seconds =
+        |name: &str| name.strip_prefix(MISSED_STEP)?.split_once('-')?.0.parse::<u64>().ok();
+    let mut steps = Vec::new();
+    for entry in fs_err::read_dir(dir)? {
+        steps.extend(seconds(&entry?.file_name().to_string_lossy()));
+    }
+    Ok(steps)
 }
 
 /// Deletes the fallbacks of the outages that have ended.
@@ -192,7 +216,10 @@ pub fn read(
 ) -> io::Result<Option<Fallback>> {
     let Some(dir) = finished(data_dir, partition, grant)? else { return Ok(None) };
     let mut frames = FrameReader::new(BufReader::new(File::open(dir.join(LOG))?))?;
-    let Header { checkpoint_index, up_to_date, state, entries } = read_item(&mut frames)?;
+    let Header { checkpoint_index, mut up_to_date, state, entries } = read_item(&mut frames)?;
+    if let Some(note) = &mut up_to_date {
+        missed_steps(&dir)?.into_iter().for_each(|seconds| note.set_back(seconds));
+    }
     let read_entry = |_| {
         let (index, term, is_conf_change, context, data): EntryItem = read_item(&mut frames)?;
         let entry_type =

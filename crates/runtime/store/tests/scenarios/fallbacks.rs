@@ -148,6 +148,24 @@ fn a_fallback_whose_note_cannot_be_moved_leaves_no_draft() {
 }
 
 #[test]
+fn a_fallback_that_cannot_be_rewritten_follows_a_clock_that_is_set_back() {
+    let (mut machine, mut books) = falling_behind();
+    let note = |at| UpToDate { at, stored: Default::default(), grant: Default::default() };
+    machine.store().note_up_to_date(&note(100)).unwrap();
+    machine.settle(&mut books, 1);
+    machine.checkpoint(&books, 30);
+    for _ in 0..2 {
+        std::os::unix::fs::symlink("/dev/full", machine.path("fallback/5/0/log.draft")).unwrap();
+        machine.store().set_notes_back(20).unwrap_err();
+    }
+    machine.store().set_notes_back(5).unwrap();
+    machine.crash();
+
+    let fallback = offline::read_fallbacks(&machine.path("")).unwrap().pop().unwrap();
+    assert_eq!(fallback.up_to_date, Some(note(55)), "the fallback has missed a step");
+}
+
+#[test]
 fn a_damaged_fallback_is_passed_over() {
     let (mut machine, books) = falling_behind();
     machine.checkpoint(&books, 2000);
