@@ -1,6 +1,6 @@
 # operations-50: A fallback that one recovery had left behind made the next refuse, as if there were two histories
 
-**Status:** Fixed.
+**Status:** Partly fixed. The first recovery still gives up what only that fallback has, and a test of that is expected to fail.
 
 ## How it showed
 The author of [operations-43](operations-43-a-recovery-ends-an-outage-too-early.md) suspected it, and a script showed it. One machine's fallback had site B's only copy of partition 1's last commits.
@@ -26,3 +26,6 @@ None. No format changed.
 
 ## Review
 A second engineer read the fix, and found no way for it to hide two histories. It passes over only a fallback that ends before an earlier recovery, and at that recovery an operator chose the history. Present logs are compared as before.
+
+A third engineer added `recovery_keeps_the_commits_in_the_fallback_of_a_machine_that_has_lost_its_logs` for the limit under "Fix". It fails in 12 of 12 runs, as expected. No fix was tried: it would change how a recovery chooses among the copies,
+and trust part of a disk that is known to be damaged.

@@ -473,20 +473,8 @@ fn serve_in_both_sites(world: &mut World) -> Vec<LogId> {
 /// loses its logs, so the first recovery gives those commits up, and the fallback stays. The second
 /// recovery cannot use the machine's new copy, and must not take the fallback for a second history.
 fn second_recovery_passes_over_a_fallback_whose_commits_the_first_gave_up(world: &mut World) {
-    world.reach("it has a leader", |world| world.voters(P1).is_some());
-    let voters = world.voters(P1).unwrap_or_default() & B;
-    let damaged = Nodes::from(voters.iter().next().expect("site B votes"));
+    let damaged = lose_site_a_and_the_logs_beside_the_only_fallback(world);
     let others = site_b(world) - damaged;
-    world.hold(move |packet| append(packet, ALL, others) && packet.partition() == Some(P1));
-    (0..4).for_each(|_| world.pay_until_settled(A2));
-    world.kill(B);
-    world.wait(2000..=2100);
-    world.repair_links();
-    hold_first_partition(world);
-    world.start(B);
-    await_later_checkpoints(world);
-    world.kill(A);
-    world.swap_disk(damaged.id(), BadDisk::Damaged);
     let plan = recover(world, A);
     world.repair_links();
     world.expect_service();
@@ -506,6 +494,26 @@ fn second_recovery_passes_over_a_fallback_whose_commits_the_first_gave_up(world:
     world.machine_mut(damaged.id()).disk.contents.logs.remove(&group(P0));
     recover(world, A | (others - behind));
     world.expect_service();
+}
+
+/// Returns the machine of site B whose fallback has that site's only copy of the second partition's last
+/// commits.
+pub fn lose_site_a_and_the_logs_beside_the_only_fallback(world: &mut World) -> Nodes {
+    world.reach("it has a leader", |world| world.voters(P1).is_some());
+    let voters = world.voters(P1).unwrap_or_default() & B;
+    let damaged = Nodes::from(voters.iter().next().expect("site B votes"));
+    let others = site_b(world) - damaged;
+    world.hold(move |packet| append(packet, ALL, others) && packet.partition() == Some(P1));
+    (0..4).for_each(|_| world.pay_until_settled(A2));
+    world.kill(B);
+    world.wait(2000..=2100);
+    world.repair_links();
+    hold_first_partition(world);
+    world.start(B);
+    await_later_checkpoints(world);
+    world.kill(A);
+    world.swap_disk(damaged.id(), BadDisk::Damaged);
+    damaged
 }
 
 /// The stopped machine's replica of the second partition must not move while the first is behind.
