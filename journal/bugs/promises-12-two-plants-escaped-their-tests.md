@@ -10,8 +10,8 @@
 ## Cause
 By reading, a later defence covers each test's case, but not all the cases of its rule.
 
-- A node that forgets its withdrawal withdraws again, because the leaders now [compare the logs that have moved away](replication-22-a-node-deleted-the-only-lost-commits.md). They compare only terms, so that does not help if a leader was reverted with its memory.
-- A log whose term the others have forgotten is now told apart by [its samples](promises-2-a-node-with-lost-commits-waited-silently.md). A log that follows a gap has none.
+- A node that forgets its withdrawal still keeps its logs, because it deletes none [that the leaders have not confirmed](replication-22-a-node-deleted-the-only-lost-commits.md). The old test looks only at the disk.
+- A log whose term the others have forgotten is now told apart by [its samples](promises-2-a-node-with-lost-commits-waited-silently.md). A log that followed a gap had none.
 
 ## Fix
 Each plant names a new test, whose case the later defence does not cover. The old tests are unchanged.
@@ -21,6 +21,9 @@ We made each plant's change by hand. The old tests passed with it, and the new o
 
 - `a_node_keeps_the_lost_commits_of_a_reverted_leader_although_it_is_removed` failed with "a3 has forgotten that it withdrew". a3 still had its logs in that run, so the test catches the broken rule, and not the deletion that the plant describes.
 - `lost_commits_that_follow_a_gap_are_kept_although_the_others_have_forgotten_their_term` failed with "a3 has lost its log".
+
+The marks of a log [then got samples too](promises-2-a-node-with-lost-commits-waited-silently.md#review), and a run of the plants showed that this hid both again. So the first test now lets the ledger go on until its sample of the
+lost entry is gone, and the second plant names `a_lost_commit_is_kept_although_the_others_have_forgotten_its_term_and_its_sample`. `meridian-plants` catches both, with the same two messages.
 
 ## Cost
 None.

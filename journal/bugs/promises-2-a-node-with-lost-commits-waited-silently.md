@@ -1,6 +1,6 @@
 # promises-2: A node that held commits which the others had lost waited silently
 
-**Status:** Partly fixed. Two limits remain, each with a test that is expected to fail. In one of them, no node can recognise the commit.
+**Status:** Partly fixed. Five limits remain, each with a test that is expected to fail. In one of them, no node can recognise the commit.
 
 ## How it showed
 After [replication-1](replication-1-power-loss-without-one-machine.md) had lost a transfer, the machine that still had it returned. The status said `a1 to catch up` for ever.
@@ -24,7 +24,7 @@ A log with a gap before it is compared [by two stored fingerprints](storage-16-a
   So a checkpoint now keeps *samples*: a 16-bit hash of each of the last 1,024 payloads, of the last 1,024 whose index is a multiple of 4, of 16, and so on. A status has the last committed one of each kind.
   A node's payloads carry the time, so any sample after the fork differs, but for one in 65,536. One is kept until the ledger has gone on for 255 times as many entries as were lost.
   We rejected a hash chain over all payloads. It needs the same common index, and one flipped bit would set a replica apart for good.
-  Beyond that distance the bug is **still open,** because no bounded record can check every entry of an endless term. By reading, the samples are not compared for a log that is stranded or has moved away, nor by `recover`.
+  Beyond that distance the bug is **still open,** because no bounded record can check every entry of an endless term. A log stores its last samples with its state, so they are compared if it is stranded or has moved away too. `recover` does not compare them.
   Only the archives differ then. By reading, a state transfer refuses an archive whose confirmed records end differently, though it overwrites later ones, and a replica that follows the log halts at a receipt that differs, but neither names the node.
   We did not make that refusal withdraw it, because a damaged source causes the same refusal.
 - **A commit that the node does not know of cannot be recognised.** If only a3 had stored the entry when the power failed, Raft must replace it. If all had, and then all but a3 went back, the seven disks are
@@ -68,4 +68,16 @@ would stop each node that needs a state transfer. The argument about the same di
 
 A second engineer reviewed the samples, and saw no false alarm in the process tests of recovery, restore and old disks, or in a lab whose replicas moved under load. By reading, only committed entries are sampled, a sample that is
 no longer kept matches any other, and the largest header is about 252 KiB of the 256 allowed. The test's bound on the terms was tightened to match, and `World::apply` takes the same checkpoints as before.
-A sample that flips in memory is stored, and spreads with the checkpoint. It can then stop a restarted peer from rejoining until its holder is stopped, and the status speaks of two histories. That was not run.
+A sample that flips in memory is stored, and spreads with the checkpoint. It can then stop a restarted peer from rejoining until its holder is stopped, and the status speaks of two histories.
+
+A third engineer ran the limits that had only been read. The samples were not compared for a log that had moved away or followed a gap, and in both cases a3 deleted the only copy of the lost commits. That is fixed:
+the marks of such a log now have its last committed samples, and a peer that has committed as far compares them as it does a status's. Marks from before a recovery are excused as before.
+`a_node_keeps_the_lost_commits_of_a_reverted_leader_although_their_replica_has_moved_away` and `the_lost_commits_of_a_reverted_leader_are_kept_although_they_follow_a_gap` failed with "a3 has lost its log" without it.
+It adds 32 bytes to a group's state in each log write, and the formats are now 16 and 14. Speed was not measured, nothing was run on real processes for it, and nobody else has read it.
+By reading, a node that has already fetched a checkpoint of the other history compares its stranded log with that checkpoint by terms and by one running hash, and not by samples.
+
+Three more limits now have tests that are expected to fail. No fix was tried for them:
+
+- `a_recovery_notices_the_lost_commits_of_a_reverted_leader` checks the recovery's comparison alone. A fix would put up to 32 KiB of samples for each copy into every plan.
+- `a_node_that_has_lost_nothing_rejoins_although_the_others_have_forgotten_its_term` shows where a false witness's elections end. It drops the terms from the checkpoints, and does not run 8,000 elections.
+- `a_healthy_node_rejoins_although_the_leaders_samples_are_corrupt` flips one bit of a sample. The status then asks an operator to choose between a1 and a3.

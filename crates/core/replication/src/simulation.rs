@@ -309,6 +309,11 @@ impl Applied {
     pub fn forget_earlier_terms(&mut self) {
         self.history.forget_earlier_terms();
     }
+
+    /// Flips a bit in the checkpoint's sample of this entry.
+    pub fn corrupt_sample(&mut self, index: u64) {
+        self.samples.corrupt(self.index, index);
+    }
 }
 
 impl Topology {

@@ -4,11 +4,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::Log;
 use crate::log::history::{Fingerprint, History};
+use crate::log::samples::LastSamples;
 use crate::log_id::LogId;
 
-/// A log's last commit and last entry, each with the fingerprint of its term.
+/// A log's last commit and last entry, each with the fingerprint of its term, and the samples up to
+/// that commit.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Marks(pub [(LogId, Fingerprint); 2]);
+pub struct Marks(pub [(LogId, Fingerprint); 2], pub LastSamples);
 
 impl Marks {
     pub(crate) fn of(log: &Log, committed: u64) -> Self {
@@ -16,6 +18,7 @@ impl Marks {
         Self(
             [log.position(committed), Some(log.last())]
                 .map(|it| it.and_then(mark).unwrap_or_default()),
+            log.last_samples(committed),
         )
     }
 
@@ -27,6 +30,15 @@ impl Marks {
     /// entries up.
     pub fn predate(self, recovered_in: u64) -> bool {
         self.0[1].0.term < recovered_in
+    }
+
+    /// As [`Self::contradict`], but it also compares payloads that both logs have committed. The two
+    /// histories of a leader that was reverted with its memory differ in nothing else.
+    pub(crate) fn contradict_log(&self, log: &Log, theirs: LogId, recovered_in: u64) -> bool {
+        let index = self.committed().index;
+        let are_comparable = index <= theirs.index && !self.predate(recovered_in);
+        self.contradict(log.history(), theirs, recovered_in)
+            || are_comparable && self.1.differ_from(&log.last_samples(index))
     }
 
     /// Whether a log that is committed through `theirs` has replaced the marked commit, or got one of the

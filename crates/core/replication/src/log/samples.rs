@@ -51,6 +51,13 @@ impl Samples {
         let age = (end >> (2 * level)) - (index >> (2 * level));
         self.0[level].iter().nth_back(age as usize).copied().unwrap_or_default()
     }
+
+    #[cfg(feature = "simulation")]
+    pub(crate) fn corrupt(&mut self, end: u64, index: u64) {
+        let level = top_level(index);
+        let age = (end >> (2 * level)) - (index >> (2 * level));
+        self.0[level].iter_mut().nth_back(age as usize).expect("it is still kept").0[1] ^= 1;
+    }
 }
 
 /// The highest level that takes this index, which is the one that keeps it longest.

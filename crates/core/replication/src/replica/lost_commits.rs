@@ -63,7 +63,9 @@ impl Replica {
             || theirs.index <= own.index
                 && payloads.map_or_else(samples_differ, |(one, other)| one != other)
             || theirs.index <= own.index && self.log().contradicts(status.committed_entry())
-            || status.stranded_marks.is_some_and(|it| it.contradict(history, own, recovered_in))
+            || status
+                .stranded_marks
+                .is_some_and(|it| it.contradict_log(self.log(), own, recovered_in))
             || history.differs_in(theirs.term, status.committed_fingerprint)
             || history.differs_in(status.last.term, status.last_fingerprint)
     }
@@ -73,7 +75,7 @@ impl Replica {
     pub fn judge(&self, marks: Marks, recovered_in: u64) -> Option<Verdict> {
         self.leading()?;
         let own = self.committed_position();
-        if marks.contradict(self.log().history(), own, recovered_in) {
+        if marks.contradict_log(self.log(), own, recovered_in) {
             return Some(Verdict::Contradicted);
         }
         (marks.committed().index <= own.index).then_some(Verdict::Confirmed)

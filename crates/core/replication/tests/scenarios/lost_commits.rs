@@ -143,7 +143,7 @@ fn make_the_others_forget_their_earlier_terms(world: &mut World) {
     restart_the_others(world);
 }
 
-/// a3's checkpoints are damaged, so it has no samples, and only its terms can be compared.
+/// a3's checkpoints are damaged, so only the marks of its log can be compared.
 #[test]
 fn lost_commits_that_follow_a_gap_are_kept_although_the_others_have_forgotten_their_term() {
     let mut world = resume_without_the_last_commits();
@@ -498,18 +498,57 @@ fn a_node_with_lost_commits_is_named_although_the_reverted_nodes_have_compacted_
     assert_a3_is_named_when_it_starts(&mut world);
 }
 
-/// The leaders compare only the terms of a log that has moved away, so no verdict of theirs makes a3
-/// withdraw a second time. It has to remember the first.
+/// By the time of the removal the leaders have no sample of the lost entry, so no verdict of theirs makes
+/// a3 withdraw a second time. It has to remember the first.
 #[test]
 fn a_node_keeps_the_lost_commits_of_a_reverted_leader_although_it_is_removed() {
     let mut world = revert_the_others_with_their_memory();
     assert_a3_is_named_when_it_starts(&mut world);
     let before = last_entries(&world.machine(3).disk);
+    grow_the_logs(&mut world, 6);
     remove_a3(&mut world);
     world.run(10 * SECOND);
     assert!((0..GROUPS).all(|group| !world.node(3).holds_group(GroupId(group))));
     assert!(last_entries(&world.machine(3).disk) == before, "a3 has lost its log");
     assert!(world.node(3).holds_lost_commits(), "a3 has forgotten that it withdrew");
+}
+
+#[test]
+fn a_node_keeps_the_lost_commits_of_a_reverted_leader_although_their_replica_has_moved_away() {
+    let mut world = revert_the_others_with_their_memory();
+    world.add_a4();
+    world.run(3 * SECOND);
+    assert!(!world.node(1).topology().group_config(GroupId(0)).data().has(NodeId(3)));
+    let entry = last_entries(&world.machine(3).disk).swap_remove(0).unwrap();
+    assert_eq!(entry.data, "lost");
+    world.start(&[3]);
+    world.run(3 * SECOND);
+    assert!(world.machine(3).disk.logs[&GroupId(0)].1.contains(&entry), "a3 has lost its log");
+    let awaited = world.node(1).overview().waiting_for;
+    assert!(awaited[0].starts_with("a3 to be examined"), "{awaited:?}");
+}
+
+/// a3's checkpoint is damaged. The others' checkpoints are beyond its log, which has the same terms.
+#[test]
+fn the_lost_commits_of_a_reverted_leader_are_kept_although_they_follow_a_gap() {
+    let [mut lost, mut world] = ["lost", "settled since"].map(|payload| {
+        let mut world = World::founded_as_in_production();
+        world.proposing = false;
+        for _ in 0..75 {
+            world.node(1).propose(GroupId(0), payload.into());
+            world.run(5 * MS);
+        }
+        world.run(300 * MS);
+        world
+    });
+    world.kill(&[3]);
+    grow_the_logs(&mut world, 1);
+    let mut disk = lost.machine(3).disk.clone();
+    assert!(disk.logs[&GroupId(0)].1[0].index > 2, "there is no gap");
+    disk.checkpoints.remove(&GroupId(0));
+    disk.given_up = true;
+    world.machine(3).disk = disk;
+    assert_a3_keeps_its_disk_and_is_named(&mut world);
 }
 
 /// The histories part after an index that is a multiple of four, and a3 has this many commits beyond it.
@@ -543,6 +582,14 @@ fn a_node_keeps_its_lost_commits_although_the_reverted_nodes_have_long_gone_on()
     world.start(&[3]);
     world.run(2 * SECOND);
     assert_eq!(world.node(1).overview().waiting_for, [""; 0], "a3 has lost nothing");
+}
+
+/// The others have no sample of the lost entry either, so nothing shows whether a3's log is of their history.
+#[test]
+fn a_lost_commit_is_kept_although_the_others_have_forgotten_its_term_and_its_sample() {
+    let mut world = revert_the_others_and_go_far_beyond(1);
+    make_the_others_forget_their_earlier_terms(&mut world);
+    assert_a3_keeps_its_disk_and_is_named(&mut world);
 }
 
 /// The power fails 5 ms after an entry is proposed. Either it has committed and every disk but a3's goes
@@ -913,5 +960,45 @@ mod known_issues {
     #[should_panic(expected = "the status says []")]
     fn a_node_with_few_lost_commits_is_named_although_the_reverted_nodes_have_long_gone_on() {
         assert_a3_is_named_when_it_starts(&mut revert_the_others_and_go_far_beyond(1));
+    }
+
+    /// A recovery has a log's hashes only from its last commit on, and no samples.
+    #[test]
+    #[should_panic(expected = "the two histories are taken for one")]
+    fn a_recovery_notices_the_lost_commits_of_a_reverted_leader() {
+        let mut world = revert_the_others_with_their_memory();
+        grow_the_logs(&mut world, 1);
+        let [kept, lost] = [1, 3].map(|node| world.machine(node).disk.summary());
+        assert!(!kept.covers(&lost), "the two histories are taken for one");
+    }
+
+    /// Nothing shows that a3's log is of the others' history.
+    #[test]
+    #[should_panic(expected = "a3 to be examined")]
+    fn a_node_that_has_lost_nothing_rejoins_although_the_others_have_forgotten_its_term() {
+        let mut world = World::founded_as_in_production();
+        world.run(300 * MS);
+        world.kill(&[3]);
+        make_the_others_forget_their_earlier_terms(&mut world);
+        world.start(&[3]);
+        world.run(2 * SECOND);
+        assert_eq!(world.node(1).overview().waiting_for, [""; 0]);
+    }
+
+    /// The samples have no check value in memory, so a checkpoint stores what they have become.
+    #[test]
+    #[should_panic(expected = "choose between two histories")]
+    fn a_healthy_node_rejoins_although_the_leaders_samples_are_corrupt() {
+        let mut world = World::founded_as_in_production();
+        world.run(300 * MS);
+        world.kill(&[3]);
+        grow_the_logs(&mut world, 1);
+        let last = world.machine(3).disk.summary().committed;
+        let (applied, _) = world.machine(1).disk.checkpoints.get_mut(&GroupId(0)).unwrap();
+        applied.corrupt_sample(last.index);
+        restart_the_others(&mut world);
+        world.start(&[3]);
+        world.run(2 * SECOND);
+        assert_eq!(world.node(2).overview().waiting_for, [""; 0]);
     }
 }
