@@ -42,3 +42,6 @@ A second engineer read every path that writes a row, which are an opening, a pos
 leaves a stale check value. The dedup window now has check values too: see ledger-10.
 
 A later review read the four places that change a balance, which are a debit, a credit, a funding and a restore. Each announces its exact change, even at the limits of the range, so none halts a sound node.
+
+A later reviewer compared the moved tests with their originals. `node_that_has_computed_a_wrong_balance_does_not_report_it` kept its name but got a milder fault, a bit that flips while the balance is computed.
+Its original fault is not fixed. It is `node_that_has_posted_a_corrupt_amount_does_not_report_the_balance`, with the same steps, and is still expected to fail. `receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart` moved unchanged.

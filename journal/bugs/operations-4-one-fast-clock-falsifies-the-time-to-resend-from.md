@@ -48,3 +48,6 @@ start 20 seconds later. If the recovery comes at least that long after the loss,
 ## Second review
 A later review found by reading that the witness has no say in these times, and that each new rule only makes them earlier. It showed in the simulator that a note from before a restart is not moved back:
 see [operations-22](operations-22-a-stored-note-misses-a-clocks-correction.md). The argument above does not cover that case, which has since been fixed.
+
+A later reviewer notes that the expected failure `nodes_note_a_true_time_although_all_clocks_are_ahead` was deleted, and not moved. It demanded true notes, which no node can make then. Its replacements demand a true verdict,
+which is what is promised, and the case that remains is still expected to fail. `node_notes_a_true_time_although_it_hears_only_one_other_clock` moved unchanged.

@@ -23,3 +23,6 @@ The simulator has one more exception.
 ## Review
 A second engineer found that the exception was wider than this. An original that hears of its clone from the witness stores the clone's number without starting again, and that excused a verdict on the clone's disk,
 which was the latest. An equal number now excuses a verdict only if the twin was the last of the two to start. `twin_that_was_only_outbid_excuses_no_verdict` failed 8 of 8 runs before that change, and passes 12 of 12.
+
+A third engineer read `has_unknown_twin` as it now is. It is an exception that the simulator did not have before, so the simulator is less strict by that much. It applies only to a verdict that nothing can be lost, with a cloned survivor
+whose twin has started since, unknown to every other surviving data node. What only the witness knows does not end the excuse. No wider case was found, and nothing was run.

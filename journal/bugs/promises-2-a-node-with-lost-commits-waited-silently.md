@@ -81,3 +81,5 @@ Three more limits now have tests that are expected to fail. No fix was tried for
 - `a_recovery_notices_the_lost_commits_of_a_reverted_leader` checks the recovery's comparison alone. A fix would put up to 32 KiB of samples for each copy into every plan.
 - `a_node_that_has_lost_nothing_rejoins_although_the_others_have_forgotten_its_term` shows where a false witness's elections end. It drops the terms from the checkpoints, and does not run 8,000 elections.
 - `a_healthy_node_rejoins_although_the_leaders_samples_are_corrupt` flips one bit of a sample. The status then asks an operator to choose between a1 and a3.
+
+`a_node_with_lost_commits_is_named_although_the_leader_was_reverted_with_its_memory` left the known issues with its original case and one more. `a_node_keeps_a_lost_commit_that_it_does_not_know_to_be_committed` has the same steps as before, in a helper.

@@ -110,3 +110,8 @@ So the replaced script is as strict about the heartbeats as the earlier ones wer
 
 A third engineer has deleted that probe. Nothing uses the speed of the witness's disk, and a data node without a peer writes again as soon as it has one.
 The script is unchanged, and now fails in 9 of 12 seeds with `--without store_answers`, where it passed all 8 that were tried while the probe was there.
+
+A later reviewer found that `reverted_voter_was_heard_of_only_by_a_node_that_cannot_reach_it` left the known issues with one more check and no other change. The plant `answers_are_not_passed_on` names another script, and a milder harm:
+its script now catches late news in 20 of 20 runs, where the old one was to catch a lost transfer. The old script remains. The three other plants that were rewritten or retargeted have the same bugs as before, and their scripts
+catch them with a lost entry: `census_leaves_one_voter_out` and `claims_of_data_nodes_are_not_passed_on` in 20 of 20 runs, and `packets_for_an_earlier_boot_count` in 15. No plant was removed.
+The earlier tests in the scenarios' `false_witness.rs` changed only for the entries' hashes. The false witness is given the true hash, so they are as strict as before.

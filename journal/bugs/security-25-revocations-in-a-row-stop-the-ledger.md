@@ -23,3 +23,5 @@ Just after `--superseded`, a node counts as gone until it has reconnected.
 
 ## Review
 A second engineer read the fix for rotations and replacements that it might refuse, and found none. They added the test of two nodes, and found [security-32](security-32-a-node-that-catches-up-counts-as-a-voter.md).
+
+A later reviewer read the one earlier test in `certificates.rs` that changed. `a_revocation_that_would_stop_the_ledger_needs_force` now also clears `catch_up` in the status that it makes up, and has lost no assertion.

@@ -22,4 +22,6 @@ As only the documents changed, they pass without the fix too.
 In that state the way out has more steps.
 
 ## Review
-Nobody else has reviewed the fix yet.
+A second engineer tried two more cases on real processes, once each, and both ended with a payment. In the first, b3 was started on its own disk, and not on an empty one. In the second, a3 was down too while the news was deleted
+and the key revoked, and it then returned with the false news still on its disk. It became ready, and no node believed the news. Those two runs were not kept as tests.
+By reading, such a node spreads the news again if it returns before the revocation, and the operator then has to begin again. The firewalls were not tried.

@@ -55,3 +55,5 @@ file operation in turn: no entry was lost.
 
 A third read `gap.rs` against other histories, uncommitted entries, marks from before a recovery and a false witness, whose pulls are dropped. That found no wrong entry, but did find
 [storage-21](storage-21-two-sources-undo-each-other.md). In six labs, a1 and a2 closed gaps with a3's entries and lost no transfer. In one, a power loss tore the write of about 120 large entries that closed the gap.
+
+`last_copies_have_different_damaged_entries` did not leave the known issues unchanged: it now logs more entries, and damages them as the other scripts do. A later reviewer ran its original text against the fixed code, and it passed 12 of 12.

@@ -19,4 +19,6 @@ The status also names every data replica whose disk is seen to be lost.
 None.
 
 ## Review
-Nobody else has tried to break the fix yet.
+A second engineer read the fix, and ran nothing for it. It changes only words, so it cannot make the ledger go on wrongly. It adds the right names, but the holder's nodes are still named although their disks may be sound,
+and the runbook said that all the named nodes had bad disks. It also leaves out a node of the other site that is down, or whose disk is old without being seen to be. The runbook now says both, and has the operator check
+every data node before giving entries up.
