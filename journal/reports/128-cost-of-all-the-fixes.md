@@ -17,4 +17,4 @@ The load does not use the client libraries, so the figures leave out their [wait
 | `eb8aab4` | 7.6 | 13.3 | 18.6 | 232 | 4,088 | 1.79 | 34 | 19.2 |
 | `ca7e470c` | 9.1 | 14.6 | 18.4 | 240 | 4,336 | 2.34 | 68 | 6.4 |
 
-The runs were short, and had no fault. They do not show what the fixes cost in a failover or a restart.
+The runs were short, and had no fault. [Report 129](129-cost-of-the-fixes-in-a-restart-and-a-failover.md) shows what the fixes cost in a failover and a restart.
