@@ -44,6 +44,17 @@ fn a_transfer_is_not_called_forbidden_while_an_earlier_attempt_can_settle() {
 }
 
 #[test]
+fn a_batch_warns_that_a_forbidden_row_of_an_earlier_run_can_still_settle() {
+    let world = World::start();
+    write_payments(&world, &format!("{ID},50,2,5\n"));
+    let (status, report) = spawn(&world, "batch payments.csv --member 7").finish();
+    let message = report["results"][0]["message"].as_str().unwrap();
+    assert!(status == Some(1) && message.contains("can still settle"), "{report}");
+    let text = command(&world, "batch payments.csv --member 7").output().unwrap().stdout;
+    assert!(String::from_utf8_lossy(&text).contains("can still settle"));
+}
+
+#[test]
 fn a_change_of_ledger_during_a_command_leaves_its_outcome_unknown() {
     for (words, id) in [
         (format!("transfer --debit 1 --credit 2 --amount 5 --id {ID}"), json!(ID)),
