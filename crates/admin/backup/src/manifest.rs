@@ -34,6 +34,8 @@ pub struct Manifest {
     pub(crate) ledger: u32,
     /// The authority's certificate, as PEM.
     pub(crate) authority: String,
+    /// Whether the cluster was a rehearsal, whose transfers were only for practice.
+    pub(crate) is_of_rehearsal: bool,
     /// Where the nodes were, for a restore to see that they have stopped.
     pub(crate) addresses: Vec<Address>,
     /// The certificates that the nodes presented, for a restore to revoke.

@@ -426,6 +426,19 @@ fn a_rehearsal_has_no_certificate_that_the_real_cluster_or_its_members_accept() 
     assert!(rehearsal.members.is_empty());
 }
 
+#[test]
+fn a_rehearsals_backup_is_not_restored_as_a_real_ledger() {
+    let (dir, practice) = (three_banks(), TestDir::new());
+    dir.succeed(TAKE);
+    let real = dir.path().display();
+    practice.succeed(&format!("lab restore --from {real}/backups --any-signer --dir ."));
+    practice.succeed(TAKE);
+    practice.succeed("lab down --dir .");
+    let restore = format!("restore --from backups --succeeds lab.json {ELSEWHERE}");
+    practice.refuse(&restore, "of a rehearsal");
+    practice.succeed(&format!("{restore} --rehearsal"));
+}
+
 /// A restore takes the newest backup, and tells the members that it has all that came before it.
 #[test]
 fn neither_a_rehearsal_nor_an_earlier_ledger_can_add_the_newest_backup() {

@@ -1,0 +1,21 @@
+# operations-76: A rehearsal's backup could be restored as a real ledger
+
+**Status:** Fixed.
+
+**Found by:** A tester of the operator's tools, who suspected it. We then showed it on real processes.
+
+## How it showed
+`meridian restore` without `--rehearsal` accepted a backup that a rehearsal had taken. The new cluster had the practice transfers, and counted as the real successor. By reading, it could then add the newest
+backup to the real directory, which the fix of [operations-13](operations-13-a-rehearsal-writes-the-newest-backup.md) was meant to prevent.
+
+## Cause
+Only the cluster file said that a cluster was a rehearsal. Its backups did not.
+
+## Fix
+The signed manifest says so, and such a backup can start only another rehearsal.
+
+## Tests
+`a_rehearsals_backup_is_not_restored_as_a_real_ledger` failed without the fix.
+
+## Cost
+The manifest has a new field, in format 4. A lab that was made from another cluster's backup cannot restore its own backups in place.
