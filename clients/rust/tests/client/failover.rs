@@ -112,6 +112,18 @@ async fn forbidden_is_not_final_while_an_earlier_attempt_can_settle() {
     assert!(matches!(bank.transfer(single).await, Ok(TransferAnswer::Settled { .. })));
 }
 
+#[tokio::test]
+async fn an_ordered_batch_stops_at_a_transfer_that_can_still_settle() {
+    let world = World::start();
+    behave(&world.nodes[..3], Behaviour::Refuse(RetryReason::OutcomeUnknown));
+    let bank = client(&world, member(7));
+    // Account 50 is not open yet.
+    let transfers = vec![transfer(1, 50, 2, 5), transfer(2, 1, 2, 5)];
+    let answers = bank.transfer_batch(&Batch { transfers, ordered: true }).await.unwrap();
+    assert!(matches!(answers[..], [Err(_), Err(_)]), "{answers:?}");
+    assert_eq!(world.balance(2), 0);
+}
+
 /// The clock moves only once, so a second wait would end only when the clock restarts.
 #[tokio::test(start_paused = true)]
 async fn payments_wait_only_once_for_a_site_that_has_gone_silent() {

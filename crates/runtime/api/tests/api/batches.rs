@@ -192,3 +192,26 @@ async fn a_batch_holds_from_none_to_a_thousand() {
     assert_eq!(submit(&world, &transfers[1..]).await, ["settled"; 1_000]);
     assert!(submit(&world, &[]).await.is_empty());
 }
+
+mod known_issues {
+    use super::*;
+    use crate::fake::opening;
+
+    /// The caller sends the batch again because it did not get the first answer.
+    #[tokio::test]
+    #[should_panic(expected = "the first transfer settled after the second")]
+    async fn a_resent_batch_keeps_its_order_although_a_debit_account_was_opened_in_between() {
+        let world = World::start();
+        let bank = Connection::open(&world, member(7)).await;
+        let transfers = [order(1, 50, 2, 5), order(2, 1, 2, 7)];
+        let batch = json!({ "transfers": transfers, "ordered": true });
+        bank.post("/v1/transfers/batch", batch.clone()).await;
+        let paid_before = world.balance(2);
+        world.book.lock().unwrap().open(opening(50, 7, 100));
+        bank.post("/v1/transfers/batch", batch).await;
+        assert!(
+            (paid_before, world.balance(2)) != (7, 12),
+            "the first transfer settled after the second"
+        );
+    }
+}

@@ -369,7 +369,7 @@ impl Book {
         }
     }
 
-    fn open(
+    pub fn open(
         &mut self,
         Opening { account: id, member, balance, limit, .. }: Opening,
     ) -> OpeningResult {

@@ -56,6 +56,9 @@ public final class Client implements AutoCloseable {
           "the transfer is malformed, but an earlier attempt with its ID has no answer, and can"
               + " settle; correct it and keep the ID");
 
+  private static final String HELD_BACK =
+      "it is held back, because an earlier transfer of its ordered batch has an unknown outcome";
+
   /** Completes the callers' futures, so that a slow callback cannot block the connections. */
   private static final Executor CALLBACKS = Executors.newWorkStealingPool();
 
@@ -153,7 +156,8 @@ public final class Client implements AutoCloseable {
    * {@link LedgerChanged}.
    *
    * @param ordered if true, the transfers take effect as if they had been sent one after another,
-   *     even across retries; otherwise they are independent
+   *     even across retries, and the batch stops at an unknown outcome; otherwise they are
+   *     independent
    */
   public List<Outcome> transferBatch(List<Transfer> transfers, boolean ordered) {
     List<Transfer> all = List.copyOf(transfers);
@@ -163,7 +167,17 @@ public final class Client implements AutoCloseable {
       for (int first = 0; first < outcomes.length; first++) {
         while (outcomes[first] == null) {
           var unanswered = IntStream.range(first, all.size()).filter(at -> outcomes[at] == null);
-          pinned.sendPart(all, unanswered.limit(Link.BATCH_MAX).toArray(), ordered, outcomes);
+          // A node goes on past a forbidden transfer. Only the client knows whether another attempt
+          // could still settle that transfer, after the later ones, once its debit account has been
+          // opened. So the transfers of an ordered part all debit one account.
+          long debit = all.get(first).debit();
+          var part = unanswered.takeWhile(at -> !ordered || all.get(at).debit() == debit);
+          int[] places = part.limit(Link.BATCH_MAX).toArray();
+          pinned.sendPart(all, places, ordered, outcomes);
+          if (ordered
+              && Arrays.stream(places).anyMatch(at -> outcomes[at] instanceof Outcome.Unknown)) {
+            throw new MeridianException.NoAnswer(HELD_BACK);
+          }
         }
       }
     } catch (MeridianException.NoAnswer error) {

@@ -200,6 +200,35 @@ class ClientTest {
         second.getTransfersList().stream().map(Wire.Transfer::getAmount).toList());
   }
 
+  /** The first attempt has no answer, and account 99 is not open yet. */
+  @Test
+  void anOrderedBatchStopsAtATransferThatCanStillSettle() {
+    var sent = new ArrayList<Long>();
+    home.script =
+        other.script =
+            call -> {
+              if (call.hasAccount()) {
+                return reply("unknown_account {}");
+              }
+              boolean isFirst = sent.isEmpty();
+              var replies = Wire.Replies.newBuilder();
+              for (Wire.Transfer transfer : call.getBatch().getTransfersList()) {
+                sent.add(transfer.getDebit());
+                replies.addReplies(
+                    transfer.getDebit() == 99 ? reply("forbidden {reason: 'forbidden'}") : SETTLED);
+              }
+              return isFirst
+                  ? reply("retry {reason: REASON_OUTCOME_UNKNOWN}")
+                  : Wire.Reply.newBuilder().setBatch(replies).build();
+            };
+    var transfers =
+        List.of(new Transfer(new UUID(0, 1), 99, 2, 1), new Transfer(new UUID(0, 2), 1, 2, 1));
+    for (Outcome outcome : client.transferBatch(transfers, true)) {
+      assertInstanceOf(Outcome.Unknown.class, outcome);
+    }
+    assertEquals(List.of(99L, 99L), sent);
+  }
+
   @Test
   void eachOfManyCallsOnOneStreamGetsItsOwnAnswer() {
     var allSent = new CompletableFuture<Void>();
