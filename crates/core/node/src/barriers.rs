@@ -14,6 +14,7 @@ use ledger::{CallRef, Epoch, PartitionId};
 
 use crate::Time;
 use crate::message::{Query, Request};
+use crate::outbox::Source;
 
 pub(crate) struct Barriers {
     /// The name of the next barriers to be sent.
@@ -25,6 +26,7 @@ struct WaitingRead {
     /// This barrier releases the read, and so does any later one, in any log.
     barrier: CallRef,
     since: Time,
+    source: Source,
     partition: PartitionId,
     origin: CallRef,
     query: Query,
@@ -35,9 +37,23 @@ impl Barriers {
         Self { next: first, waiting: VecDeque::new() }
     }
 
-    pub fn push(&mut self, partition: PartitionId, origin: CallRef, query: Query, now: Time) {
+    pub fn push(
+        &mut self,
+        source: Source,
+        partition: PartitionId,
+        origin: CallRef,
+        query: Query,
+        now: Time,
+    ) {
         let barrier = self.next;
-        self.waiting.push_back(WaitingRead { barrier, since: now, partition, origin, query });
+        self.waiting.push_back(WaitingRead {
+            barrier,
+            since: now,
+            source,
+            partition,
+            origin,
+            query,
+        });
     }
 
     /// If reads have arrived since the last call, returns a barrier and the logs to send it to.
@@ -52,13 +68,18 @@ impl Barriers {
     }
 
     /// Returns the next read that may run, now that this barrier has committed in this epoch.
-    pub fn release(&mut self, barrier: CallRef, epoch: Epoch) -> Option<(PartitionId, Request)> {
+    pub fn release(
+        &mut self,
+        barrier: CallRef,
+        epoch: Epoch,
+    ) -> Option<(Source, PartitionId, Request)> {
         let is_covered =
             |read: &mut WaitingRead| (read.barrier.0..self.next.0).contains(&barrier.0);
-        let WaitingRead { partition, origin, query, .. } = self.waiting.pop_front_if(is_covered)?;
+        let WaitingRead { source, partition, origin, query, .. } =
+            self.waiting.pop_front_if(is_covered)?;
         // The audit log records an opening one epoch after it was acknowledged.
         let after = if matches!(query, Query::Audit { .. }) { epoch } else { epoch.previous() };
-        Some((partition, Request { origin, after: Some(after), query }))
+        Some((source, partition, Request { origin, after: Some(after), query }))
     }
 
     /// Drops the reads that arrived before this time, whose calls have been refused by now.

@@ -15,6 +15,22 @@ use crate::disk::{ArchiveRead, Job, Lookup};
 use crate::message::{Message, Query, Request, Response, first_origin, gateway_of};
 use crate::{Effect, Time};
 
+/// Which replica of a partition is asked.
+#[derive(Clone, Copy)]
+pub(crate) enum Source {
+    Nearest,
+    /// The next nearest, or the nearest if no other is fit to answer.
+    Second,
+}
+
+impl Source {
+    /// The source for a scan whose call has been started this many times. The two take turns,
+    /// because a replica whose disk cannot read says nothing, and may execute as fast as any other.
+    pub fn of_scan(starts: u32) -> Self {
+        if starts.is_multiple_of(2) { Self::Second } else { Self::Nearest }
+    }
+}
+
 pub(crate) struct Outbox {
     pub me: NodeId,
     pub now: Time,
@@ -24,6 +40,8 @@ pub(crate) struct Outbox {
     pub routes: Vec<Route>,
     /// For each partition, the replica that answers this node's gateway: see `exchange`.
     pub nearest: Vec<Option<NodeId>>,
+    /// For each partition, the replica that is [`Source::Second`].
+    pub second_nearest: Vec<Option<NodeId>>,
     /// The messages that this node has sent to itself.
     pub local: VecDeque<Message>,
     /// For each partition, the commands that go to its leader as one batch in this poll.
@@ -44,6 +62,7 @@ impl Outbox {
             wall_clock: Timestamp::default(),
             routes: vec![Route::Pending; partitions],
             nearest: vec![None; partitions],
+            second_nearest: vec![None; partitions],
             local: VecDeque::new(),
             batches: vec![Vec::new(); partitions],
             barriers: Barriers::new(first_origin(me, incarnation)),
@@ -86,17 +105,34 @@ impl Outbox {
 
     /// Asks the nearest replica after a barrier, so the answer is linearizable.
     pub fn read(&mut self, partition: PartitionId, origin: CallRef, query: Query) {
-        self.barriers.push(partition, origin, query, self.now);
+        self.read_from(Source::Nearest, partition, origin, query);
+    }
+
+    pub fn read_from(
+        &mut self,
+        source: Source,
+        partition: PartitionId,
+        origin: CallRef,
+        query: Query,
+    ) {
+        self.barriers.push(source, partition, origin, query, self.now);
     }
 
     pub fn barrier_committed(&mut self, barrier: CallRef, epoch: Epoch) {
-        while let Some((partition, request)) = self.barriers.release(barrier, epoch) {
-            self.send_request(partition, request);
+        while let Some((source, partition, request)) = self.barriers.release(barrier, epoch) {
+            self.send_request_to(source, partition, request);
         }
     }
 
     pub fn send_request(&mut self, partition: PartitionId, request: Request) {
-        if let Some(replica) = self.nearest[partition.index()].or(self.leader(partition)) {
+        self.send_request_to(Source::Nearest, partition, request);
+    }
+
+    pub fn send_request_to(&mut self, source: Source, partition: PartitionId, request: Request) {
+        let second =
+            self.second_nearest[partition.index()].filter(|_| matches!(source, Source::Second));
+        if let Some(replica) = second.or(self.nearest[partition.index()]).or(self.leader(partition))
+        {
             self.send(replica, Message::Request(partition, request));
         }
     }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use ledger::Period;
 use replication::Site;
+use service::{Call, Caller, Cursor, FeedQuery, Reply, StatementQuery};
 
 use super::helpers::P0;
 use super::scripts;
@@ -23,6 +25,7 @@ scripts![
     stall_of_every_disk_causes_no_grant,
     site_dies_during_a_stall_of_every_disk,
     disk_that_is_short_of_reads_is_reported,
+    disk_that_cannot_read_stops_no_feed_or_statement,
     leadership_leaves_a_node_that_hears_no_second_clock,
 ];
 
@@ -184,6 +187,32 @@ fn disk_that_is_short_of_reads_is_reported(world: &mut World) {
     check!(reports(world), "the status says nothing of b3's disk");
     world.heal();
     world.expect("the status no longer names b3", |world| !reports(world));
+}
+
+/// a3 executes on time, so it remains the nearest replica for itself and for another machine.
+fn disk_that_cannot_read_stops_no_feed_or_statement(world: &mut World) {
+    world.quiesce();
+    world.overload_disk(A3.id(), 100);
+    let mut calls = Vec::new();
+    for partition in world.partitions().collect::<Vec<_>>() {
+        let account = world.clients.workload.probe_account(partition);
+        let ledger = world.invariants.reference(partition).ledger();
+        let member = ledger.account(account).expect("it is open").member;
+        for gateway in (DATA & world.setup.nodes).iter() {
+            let feed = FeedQuery { member, after: Cursor::default(), limit: 10 };
+            let (period, cursor) = (Period::default(), Cursor::default());
+            let statement = StatementQuery { account, period, cursor, limit: 10 };
+            for call in [Call::Feed(feed), Call::Statement(statement.into())] {
+                calls.push(world.call(gateway, Caller::Operator, call));
+            }
+        }
+        world.run(ms(500));
+        let has_page =
+            |call| matches!(world.clients.reply(call), Some(Reply::Feed(_) | Reply::Statement(_)));
+        check!(calls.drain(..).all(has_page), "a feed or a statement waits for a3's disk");
+    }
+    world.heal();
+    world.resume();
 }
 
 /// a1's links to the other data nodes slow down gradually, so that it is never taken for dead.

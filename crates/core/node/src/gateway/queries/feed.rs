@@ -14,8 +14,8 @@ use service::{BadCursor, Caller, FeedPage, FeedQuery, Reply};
 
 use super::HistoryQuery;
 use super::cursor::CursorCodec;
-use crate::message::{Query, Response};
-use crate::outbox::Outbox;
+use crate::message::{Query, Request, Response};
+use crate::outbox::{Outbox, Source};
 
 pub(in crate::gateway) struct Feed {
     member: MemberId,
@@ -70,7 +70,8 @@ impl Feed {
         for (partition, _) in asked() {
             let after = self.places[partition.index()];
             let request = FeedRequest { member, after, completed, room, share };
-            outbox.ask(partition, origin, Query::Feed(request));
+            let request = Request { origin, after: None, query: Query::Feed(request) };
+            outbox.send_request_to(Source::of_scan(self.starts), partition, request);
         }
     }
 
@@ -158,7 +159,7 @@ mod tests {
 
     use super::*;
     use crate::Time;
-    use crate::message::{Message, Request};
+    use crate::message::Message;
 
     #[test]
     fn a_page_whose_scans_are_slow_goes_out_before_it_is_full() {

@@ -13,7 +13,7 @@ use super::HistoryQuery;
 use super::cursor::CursorCodec;
 use crate::Config;
 use crate::message::{Query, Response};
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, Source};
 
 pub(in crate::gateway) struct Statement {
     request: StatementRequest,
@@ -23,6 +23,8 @@ pub(in crate::gateway) struct Statement {
     caller: Caller,
     codec: CursorCodec,
     permitted: bool,
+    /// How often the gateway has started the query.
+    starts: u32,
 }
 
 impl Statement {
@@ -42,7 +44,17 @@ impl Statement {
             caller,
             codec,
             permitted: false,
+            starts: 0,
         })
+    }
+
+    fn ask(&self, origin: CallRef, outbox: &mut Outbox) {
+        let query = if self.permitted {
+            Query::Statement(Box::new(self.request))
+        } else {
+            Query::Account(self.request.account)
+        };
+        outbox.read_from(Source::of_scan(self.starts), self.partition, origin, query);
     }
 
     fn page(&self, StatementScanResult { movements, rest }: StatementScanResult) -> Reply {
@@ -60,12 +72,8 @@ impl HistoryQuery for Statement {
     }
 
     fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
-        let query = if self.permitted {
-            Query::Statement(Box::new(self.request))
-        } else {
-            Query::Account(self.request.account)
-        };
-        outbox.read(self.partition, origin, query);
+        self.starts += 1;
+        self.ask(origin, outbox);
     }
 
     fn on_response(
@@ -82,7 +90,7 @@ impl HistoryQuery for Statement {
             }
             Response::Account(_, Some(_)) => {
                 self.permitted = true;
-                self.start(origin, outbox);
+                self.ask(origin, outbox);
                 None
             }
             Response::Scanned(result) => match *result {

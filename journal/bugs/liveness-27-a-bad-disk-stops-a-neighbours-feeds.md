@@ -1,0 +1,26 @@
+# liveness-27: One machine's bad disk made a healthy machine refuse feeds and statements
+
+**Status:** Fixed.
+
+**Found by:** a tester of the promises, on real processes.
+
+## How it showed
+With six machines in a site, a3's reads hung, failed or were slow, or its archive could not be written. For as long as that lasted, a6 answered `outcome_unknown` to a third or more
+of the feed pages and statements, although its own disk was healthy. No answer was wrong, and transfers were not affected.
+
+## Cause
+A gateway sent every scan to its nearest replica, and every repeat of that scan too. The nearest replica is chosen by its execution and its log, which say nothing of its reads. A scan that fails or hangs sends no answer.
+
+## Fix
+The gateway repeats a call that has had no answer for 200 ms. The repeats of a feed or a statement now go in turn to the next nearest replica and to the nearest. The next nearest is chosen from
+the same candidates, and only if it is not behind, not draining and has a working log. Any replica may answer a scan, and a statement waits for its barrier's epoch at either, so no answer changes.
+
+## Tests
+`disk_that_cannot_read_stops_no_feed_or_statement` asks each of twelve machines, and demands every page within 500 ms. It fails without the fix. The tester's four faults on processes now cause no run of refusals.
+
+## Cost
+While the fault lasts, each page that needs the bad disk takes 200 ms longer, because the gateway remembers nothing between calls. A scan that is merely slow is repeated on a second disk instead of the same one, and
+that disk can be in the other site. The status still does not name a disk on which only scans fail, and two bad disks can still stop a gateway's pages.
+
+## Review
+None yet.
