@@ -20,12 +20,12 @@ pub enum Route {
     NoQuorum,
 }
 
-/// For each group: its route, and when it last had a leader.
-pub struct Routes(Vec<(Route, Time)>);
+/// For each group: its route, when it last had a leader, and which node that was.
+pub struct Routes(Vec<(Route, Time, Option<NodeId>)>);
 
 impl Routes {
     pub fn new(cluster: &ClusterView) -> Self {
-        Self(cluster.topology().groups().map(|_| (Route::Pending, cluster.now())).collect())
+        Self(cluster.topology().groups().map(|_| (Route::Pending, cluster.now(), None)).collect())
     }
 
     pub fn get(&self, group: GroupId) -> Route {
@@ -33,14 +33,15 @@ impl Routes {
     }
 
     pub fn review(&mut self, cluster: &ClusterView) {
-        for (group, (route, led_at)) in cluster.topology().groups().zip(&mut self.0) {
+        for (group, (route, led_at, leader)) in cluster.topology().groups().zip(&mut self.0) {
             *route = if is_shut_out(cluster, group) {
                 Route::OtherSiteServes
             } else if let Some((node, status)) = cluster.serving_leader(group) {
-                *led_at = cluster.now();
+                (*led_at, *leader) = (cluster.now(), Some(node));
                 Route::Leader { node, term: status.term }
             } else if cluster.now() < *led_at + cluster.tuning().no_quorum_after
                 && !is_cut_off(cluster)
+                && !leader.is_some_and(|it| is_lost_only_here(cluster, group, it, *led_at))
             {
                 Route::Pending
             } else {
@@ -57,6 +58,20 @@ pub fn is_shut_out(cluster: &ClusterView, group: GroupId) -> bool {
     holder.is_some_and(|holder| {
         (cluster.group_config(group).site(holder) & cluster.peers.fresh()).is_empty()
     })
+}
+
+/// Whether `leader` has stopped answering this node, but still answers another replica in this site.
+/// No election is then likely, so the clients should go to another node at once.
+///
+/// The neighbour's report is fresh, and is of a fresh answer. That answer therefore came after the
+/// leader had fallen silent here, and so a leader that has died does not meet this test.
+fn is_lost_only_here(cluster: &ClusterView, group: GroupId, leader: NodeId, led_at: Time) -> bool {
+    let silent_since = cluster.peers.get(leader).echoed_at().unwrap_or(led_at);
+    let here = cluster.topology().at(cluster.topology().location(cluster.me()));
+    let mut neighbours = cluster.live_statuses(here & cluster.peers.fresh(), group);
+    !cluster.peers.alive().has(leader)
+        && cluster.now() >= silent_since + cluster.tuning().failure_timeout
+        && neighbours.any(|(node, status)| node != cluster.me() && status.fresh.has(leader))
 }
 
 /// Whether this site lacks the grant, and reaches neither the other site nor the witness. It cannot

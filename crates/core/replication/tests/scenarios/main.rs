@@ -99,6 +99,33 @@ fn with_all_leaders_on_one_machine_no_outage_is_longer() {
 }
 
 #[test]
+fn a_machine_that_alone_has_lost_the_leader_does_not_wait_for_an_election() {
+    for cut_from in [SITE_A, &[1]] {
+        let mut world = World::founded_as_in_production();
+        world.cut(&[6], cut_from);
+        world.run(150 * MS);
+        assert_eq!(world.node(6).route(GroupId(0)), Route::NoQuorum);
+        world.heal();
+        world.run(50 * MS);
+        assert!(matches!(world.node(6).route(GroupId(0)), Route::Leader { .. }));
+    }
+}
+
+#[test]
+fn calls_are_held_while_a_failed_leader_is_replaced() {
+    let faults: [fn(&mut World); 3] =
+        [|it| it.kill(&[1]), |it| it.machine(1).paused = true, |it| it.cut(&[1], SITE_B)];
+    for fault in faults {
+        let mut world = World::founded_as_in_production();
+        fault(&mut world);
+        for _ in 0..500 {
+            world.run(MS);
+            assert!((2..=6).all(|node| world.node(node).route(GroupId(0)) != Route::NoQuorum));
+        }
+    }
+}
+
+#[test]
 fn empty_disks_never_start_a_ledger() {
     let mut world = World::unformatted(Tuning::default());
     world.start(ALL);
