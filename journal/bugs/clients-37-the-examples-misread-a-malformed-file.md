@@ -18,3 +18,6 @@ Both read and check the whole file before they pay anything.
 
 ## Cost
 The examples hold the file in memory. The Python one no longer takes the columns in another order.
+
+## Review
+A tester who did not write the fix read both examples and ran the first script again, and found nothing.

@@ -18,3 +18,6 @@ With `--again`, the command first asks for the status, and refuses if the cluste
 
 ## Cost
 A run with `--again` that was interrupted must be finished without that option, as the refusal says.
+
+## Review
+A tester who did not write the fix ran the first script again, and saw the refusal. Leaving out `--again` at that host, as the refusal offers, revokes the certificate of the machine at that address if it is down: see [membership-33](membership-33-replace-at-a-second-host-revokes-the-new-machine.md).

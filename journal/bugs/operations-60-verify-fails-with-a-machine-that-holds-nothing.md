@@ -18,3 +18,6 @@ It counts as one only if the status gives that node a replica.
 
 ## Cost
 None.
+
+## Review
+A tester who did not write the fix ran the first script again, and `verify` on nine data nodes with one partition, also during an eviction. It found nothing.

@@ -18,3 +18,6 @@ It counts each partition's replicas.
 
 ## Cost
 None.
+
+## Review
+A tester who did not write the fix ran the first script again, and evicted each site of a cluster in which three machines held no replica. No eviction was wrongly refused.

@@ -18,3 +18,6 @@ The command took the site's machines from the cluster file.
 
 ## Cost
 The commands ask for one more status.
+
+## Review
+A tester who did not write the fix ran the first script again, and drained and undrained a site of five machines. By reading, a machine that the file lacks is still left out if it is being removed, but such a machine already sends its callers elsewhere.

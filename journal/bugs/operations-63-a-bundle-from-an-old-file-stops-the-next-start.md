@@ -18,3 +18,6 @@ It refuses a bundle for an earlier machine of that name, and says to refresh the
 
 ## Cost
 None.
+
+## Review
+A tester who did not write the fix read the change and ran the first script again, and found nothing. A replacement that was later lost with its disks was not tried.

@@ -19,3 +19,7 @@ A direct `POST /v1/policy` may give that field too. Without it, the last to arri
 
 ## Cost
 `limits`, `drain` and `evict` make one more round of requests, so a silent node delays them twice. The amendment has a new optional field.
+
+## Review
+A tester who did not write the fix ran the first script again for a limit and for a drain, and drained and undrained a node from hosts whose clocks were an hour ahead and behind. With one node paused, a drain took 6.8 s.
+The fix brought [operations-70](operations-70-an-absurd-time-keeps-changes-from-being-undone.md), which is fixed.

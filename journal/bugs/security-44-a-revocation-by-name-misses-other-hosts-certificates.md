@@ -31,3 +31,8 @@ Two tests demanded that the policy have exactly one entry after a node's key was
 ## Cost
 A serial number has 40 random bits, and not 94 or more. Each revocation by name adds one more entry to the policy, also when it is repeated. Each call costs one more lookup in the policy, which we did not measure.
 An operator can keep a holder from getting a valid certificate for ten minutes. The versions of the data directory, the backup and the peers' protocol were raised, because an earlier program would ignore a range.
+
+## Review
+A tester who did not write the fix read every comparison of serial numbers, and ran the first script again. A member's key from another host stayed revoked, and its successor valid, through an empty disk, a power loss, a recovery,
+four replacements and two restores. The two changed assertions are justified, and stricter than before, since they also check whose certificate it is.
+The fix brought [security-49](security-49-superseded-shuts-out-nodes-that-do-not-answer.md), which is fixed, and leaves [security-50](security-50-superseded-misses-a-rotation-at-another-host.md).

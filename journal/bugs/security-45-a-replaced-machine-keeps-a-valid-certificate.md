@@ -18,3 +18,7 @@ A replacement also revokes the range of that name's certificates from before the
 
 ## Cost
 That of security-44. A removal of a machine that `issued/` does not know now waits for the other nodes to save the revocation, where it used to revoke nothing.
+
+## Review
+A tester who did not write the fix ran the first script again, and added and removed a machine of one name twice. By reading, a removal from an out-of-date file cannot revoke a later machine of that name, because the cluster refuses it.
+The fix brought [membership-33](membership-33-replace-at-a-second-host-revokes-the-new-machine.md).

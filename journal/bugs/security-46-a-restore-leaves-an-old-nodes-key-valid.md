@@ -19,3 +19,6 @@ The tester's script no longer shows the bug.
 
 ## Cost
 That of security-44.
+
+## Review
+A tester who did not write the fix ran the first script again, and restored a restored cluster, which then added and removed machines. The fix brought [security-51](security-51-a-fast-clock-at-a-restore-revokes-later-certificates.md).

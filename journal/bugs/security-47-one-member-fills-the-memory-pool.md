@@ -18,3 +18,7 @@ One member counts in the pool for at most its ceiling and its grace, 320 MiB. Be
 
 ## Cost
 None that we know of.
+
+## Review
+A tester who did not write the fix read the pool's arithmetic for races, and ran the first script for 15 rounds. Member 8 settled 11,859 transfers, with no refusal. The changed test is justified, because one member can no longer count
+for 600 MiB. It puts the same amount in the pool and asserts the same.

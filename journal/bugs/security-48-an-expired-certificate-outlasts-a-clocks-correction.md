@@ -18,3 +18,6 @@ Both compare the wall clock with the expiry again every five seconds.
 
 ## Cost
 Each connection wakes every five seconds. We did not measure that.
+
+## Review
+A tester who did not write the fix read both callers and ran the first script again. The open connection was closed. The peers' links were only read.

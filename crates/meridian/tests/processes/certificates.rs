@@ -199,6 +199,29 @@ fn a_certificate_is_not_superseded_while_a_node_that_is_out_of_touch_presents_it
 }
 
 #[test]
+fn a_node_that_does_not_answer_counts_as_using_a_certificate_from_another_admin_host() {
+    let dir = TestDir::with_lab();
+    let (voters, names) = ("--node a1 --node a2 --node b1 --node b2", ["a1", "a2", "b1", "b2"]);
+    let mut offline = Cluster { file: dir.path().join("offline.json"), ..dir.cluster() };
+    for name in names {
+        rotate_elsewhere(&dir, &Identity::Node(name.into()));
+        dir.succeed(&format!("certs revoke --node {name} --superseded --cluster lab.json"));
+    }
+    // The next rotation's files are on this host alone, and it cannot reach those nodes.
+    for (number, node) in (1..).zip(&mut offline.nodes) {
+        if names.contains(&node.name.as_str()) {
+            (node.cert, node.key) =
+                (node.cert.with_extension("next"), node.key.with_extension("next-key"));
+            node.api = format!("127.0.0.1:{number}");
+        }
+    }
+    offline.issue(&names.map(|it| Identity::Node(it.into())).into(), 1).unwrap();
+    let revoke = format!("certs revoke {voters} --superseded --timeout 0 --cluster offline.json");
+    let (_, report) = dir.spawn(&revoke).finish();
+    assert_eq!(report["reason"], "order_refused", "{report}");
+}
+
+#[test]
 fn a_revocation_that_would_stop_the_ledger_needs_force() {
     let dir = TestDir::with_lab();
     let is_refused = |whom: &str| {
@@ -250,10 +273,14 @@ fn a_revocation_that_would_stop_the_ledger_needs_force() {
         https(&cluster, Caller::Operator, "a3", "POST /v1/policy", &json!({ "revoke": unseen }))
             .unwrap();
     assert_eq!(status, 409);
-    let revoked = || dir.succeed("certs list --cluster lab.json").to_string().contains("at_ms");
-    assert!(!revoked());
+    assert!(!dir.succeed("certs list --cluster lab.json").to_string().contains("at_ms"));
     dir.spawn(&format!("certs revoke {voters} --force --timeout 0 --cluster lab.json")).finish();
-    assert!(revoked());
+    // The ledger has stopped, so within a second no node tells its policy any more.
+    let has_saved = |node: &config::Node| {
+        let policy = config::PolicyFile::open(&node.data).unwrap().current();
+        ["a1", "a2", "b1", "b2"].into_iter().all(|name| policy.is_revoked(serial(name)))
+    };
+    assert!(cluster.nodes.iter().any(has_saved));
 }
 
 /// One partition in a healthy cluster, as a1 sees it.
@@ -320,6 +347,20 @@ fn the_status_says_which_nodes_have_rejoined() {
 mod known_issues {
     use super::*;
     use crate::fake::World;
+
+    #[test]
+    #[should_panic(expected = "the superseded certificate still works")]
+    fn a_rotation_can_be_finished_at_another_admin_host() {
+        let dir = TestDir::with_lab();
+        dir.succeed("certs rotate --member 1 --cluster lab.json");
+        let here = Cluster { file: dir.path().join("here.json"), ..steal(&dir) };
+        here.save().unwrap();
+        rotate_elsewhere(&dir, &Identity::Member(1.try_into().unwrap()));
+        let revoke = "certs revoke --member 1 --superseded --cluster here.json";
+        let (exit, _) = dir.spawn(revoke).finish();
+        let is_revoked = reason_at(&here, "a1") == "certificate_revoked";
+        assert!(exit != Some(0) || is_revoked, "the superseded certificate still works");
+    }
 
     /// The nodes are scripted, to hold the moment before either has told the other.
     #[test]

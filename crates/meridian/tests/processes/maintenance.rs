@@ -228,3 +228,14 @@ fn a_drain_of_a_site_includes_a_machine_that_the_cluster_file_lacks() {
     assert_eq!(drained["amendment"]["drain"]["a4"], true, "{drained}");
     assert!(!is_ready(&dir, "a4"));
 }
+
+#[test]
+fn a_change_with_an_absurd_time_keeps_no_later_one_from_being_undone() {
+    let dir = TestDir::with_lab();
+    let absurd = json!({ "limits": { "9": { "reads_per_s": 3 } }, "at_ms": u64::MAX }).to_string();
+    let answer = https_once(&dir.cluster(), Caller::Operator, "a1", "POST /v1/policy", &absurd);
+    assert_eq!(answer.unwrap().0, 200);
+    for words in ["limits clear 9", "drain a2", "drain a2 --undo"] {
+        dir.succeed(&format!("{words} --cluster lab.json"));
+    }
+}

@@ -23,7 +23,8 @@ use crate::{Serial, Site};
 /// that it is out of touch and acts for nobody.
 pub const REVOCATION_SPREADS_WITHIN: Duration = Duration::from_secs(4);
 
-/// Leaves room above any time that an operator gives, so that a change without one can always follow it.
+/// Beyond this, the time that an operator gives may exceed the last change's by only a millisecond. So
+/// there is always room for another change to follow it.
 const AT_MS_MAX: u64 = 1 << 52;
 
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -159,8 +160,9 @@ impl Policy {
     /// An amendment that has a time of its own leaves any later change in force.
     pub fn amend(&mut self, mut amendment: Amendment, stamp: Stamp) {
         if let Some(at_ms) = amendment.at_ms.take() {
+            let latest = AT_MS_MAX.max(self.last_set_at_ms().saturating_add(1));
             let mut change = Self::default();
-            change.amend(amendment, Stamp { at_ms: at_ms.min(AT_MS_MAX), ..stamp });
+            change.amend(amendment, Stamp { at_ms: at_ms.min(latest), ..stamp });
             return self.merge(change);
         }
         let Amendment { revoke, force: _, limits, drain, evict, at_ms: _ } = amendment;
