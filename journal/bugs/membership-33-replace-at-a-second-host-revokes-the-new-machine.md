@@ -1,6 +1,6 @@
 # membership-33: `machines replace`, run again at another admin host while the new machine is down, revokes that machine's certificate
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** A tester who reviewed the fixes of the operator's tools, on real processes.
 
@@ -12,8 +12,12 @@ At the first host, or before [security-45](security-45-a-replaced-machine-keeps-
 The second host has no record of the first run, so it issues a certificate. Its range then covers the one that the machine has installed.
 
 ## Fix
-None. The host cannot tell this from a run of its own that was interrupted before it issued anything, or from a second failure at that address. In both of those, the earlier certificates must be revoked.
-The command says to pack and install the new bundle. b2 rejoined within a second of that, with its data. The fix of security-45 stays, because a valid key of a replaced machine is worse.
+The host could not tell this from a run of its own that was interrupted before it had issued anything. It now leaves a mark in `issued/` before it asks for a replacement. Without that mark, it refuses
+if the cluster has a later machine of that name than its file. After `machines refresh`, the command makes a new replacement.
 
 ## Tests
-`a_replacement_that_is_run_again_at_another_admin_host_leaves_the_new_certificate_alone` is expected to fail.
+`a_replacement_that_is_run_again_at_another_admin_host_leaves_the_new_certificate_alone` was expected to fail. It now passes, with one more line, which takes the mark from the other host.
+`a_replacement_that_was_interrupted_before_its_certificate_is_finished_at_the_same_host` covers the case that must still work.
+
+## Cost
+A replacement asks for one more status. One that was interrupted cannot be finished at another host, and must be made anew there.

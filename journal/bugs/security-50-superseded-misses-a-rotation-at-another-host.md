@@ -14,7 +14,8 @@ The command takes the certificate in this host's files for the newest, and revok
 ## Fix
 None. Certificates are issued offline, so neither this host nor the nodes need have heard of the newer one. A range that ended at the present would revoke the one that the member is meant to use. Refusing when
 nothing is left to revoke would also refuse a command that must be run again. The operator would have to name the certificate to keep, and we have not tried that change of the interface.
-Finish a rotation at the host where it was begun, or use `--serial`.
+The first host and the nodes hold the same in two histories: with the other host's rotation, which the member has not used yet, and without it. In the second the command must keep the certificate, so it does in the first.
+It now names the certificate that it keeps, which is no fix. Finish a rotation at the host where it was begun, or use `--serial`.
 
 ## Tests
 `a_rotation_can_be_finished_at_another_admin_host` is expected to fail.

@@ -342,6 +342,52 @@ fn a_removal_keeps_what_was_written_to_the_cluster_file_while_it_waited() {
     assert_eq!(kept, (b3, true), "the file has gone back to the start of the removal");
 }
 
+#[test]
+fn a_replacement_that_is_run_again_at_another_admin_host_leaves_the_new_certificate_alone() {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab replace b2 --dir .");
+    dir.succeed("lab up --dir .");
+    let new = dir.cluster().node("b2").unwrap().clone();
+    let installed = Certificate::load(&new.cert).unwrap().serial;
+    dir.succeed("lab kill b2 --dir .");
+    let is_down = |node: &Value| node["up"] == false;
+    until(|| ask(&dir, "status")["nodes"].as_array().unwrap().iter().any(is_down));
+
+    // The other host has the earlier cluster file, and no trace of the replacement in `issued/`.
+    let file = dir.path().join("old.json");
+    let mut old = Cluster { file, topology_version: 0, ..dir.cluster() };
+    old.nodes.iter_mut().for_each(|node| node.since = 0);
+    old.save().unwrap();
+    fs::remove_file(old.issued_file(installed)).unwrap();
+    fs::remove_file(dir.path().join(format!("issued/b2.since-{}.json", new.since))).unwrap();
+    fs::remove_file(dir.path().join("issued/b2.replacing-0")).unwrap();
+    // Until the node that is asked has noticed that b2 is down, the command issues nothing.
+    let replace = format!("machines replace b2 --at {}/{}", new.api, new.peer);
+    until(|| {
+        old.save().unwrap();
+        let (exit, report) = dir.spawn(&format!("{replace} --cluster old.json")).finish();
+        exit != Some(0) || report["revocation"].is_object()
+    });
+
+    let answer = https(&dir.cluster(), Caller::Operator, "a1", "GET /v1/policy", &Value::Null);
+    let policy: config::Policy = serde_json::from_value(answer.unwrap().1).unwrap();
+    assert!(!policy.is_revoked(installed), "the new machine is locked out");
+}
+
+#[test]
+fn a_replacement_that_was_interrupted_before_its_certificate_is_finished_at_the_same_host() {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab kill b2 --dir .");
+    copy_of_the_file(&dir, "old.json");
+    let at = dir.cluster().node("b2").map(|it| format!("{}/{}", it.api, it.peer)).unwrap();
+    let replace = format!("machines replace b2 --at {at} --cluster old.json");
+    until(|| dir.spawn(&replace).finish().0 == Some(0));
+    let since = Cluster::load(&dir.path().join("old.json")).unwrap().node("b2").unwrap().since;
+    fs::remove_file(dir.path().join(format!("issued/b2.since-{since}.json"))).unwrap();
+    copy_of_the_file(&dir, "old.json");
+    assert_eq!(dir.succeed(&replace)["node"]["since"], since);
+}
+
 mod known_issues {
     use super::*;
 
@@ -361,37 +407,5 @@ mod known_issues {
         ask(&dir, &format!("machines replace b2 --at {at}"));
         let new = Certificate::load(&dir.cluster().node("b2").unwrap().cert).unwrap().serial;
         assert!(!range.covers(new), "the new machine's certificate is revoked from the start");
-    }
-
-    #[test]
-    #[should_panic(expected = "the new machine is locked out")]
-    fn a_replacement_that_is_run_again_at_another_admin_host_leaves_the_new_certificate_alone() {
-        let dir = TestDir::with_lab();
-        dir.succeed("lab replace b2 --dir .");
-        dir.succeed("lab up --dir .");
-        let new = dir.cluster().node("b2").unwrap().clone();
-        let installed = Certificate::load(&new.cert).unwrap().serial;
-        dir.succeed("lab kill b2 --dir .");
-        let is_down = |node: &Value| node["up"] == false;
-        until(|| ask(&dir, "status")["nodes"].as_array().unwrap().iter().any(is_down));
-
-        // The other host has the earlier cluster file, and no trace of the replacement in `issued/`.
-        let file = dir.path().join("old.json");
-        let mut old = Cluster { file, topology_version: 0, ..dir.cluster() };
-        old.nodes.iter_mut().for_each(|node| node.since = 0);
-        old.save().unwrap();
-        fs::remove_file(old.issued_file(installed)).unwrap();
-        fs::remove_file(dir.path().join(format!("issued/b2.since-{}.json", new.since))).unwrap();
-        // Until the node that is asked has noticed that b2 is down, the command issues nothing.
-        let replace = format!("machines replace b2 --at {}/{}", new.api, new.peer);
-        until(|| {
-            old.save().unwrap();
-            let (exit, report) = dir.spawn(&format!("{replace} --cluster old.json")).finish();
-            exit != Some(0) || report["revocation"].is_object()
-        });
-
-        let answer = https(&dir.cluster(), Caller::Operator, "a1", "GET /v1/policy", &Value::Null);
-        let policy: config::Policy = serde_json::from_value(answer.unwrap().1).unwrap();
-        assert!(!policy.is_revoked(installed), "the new machine is locked out");
     }
 }

@@ -109,6 +109,19 @@ impl Cluster {
         path.exists().then(read).transpose()
     }
 
+    /// Records that this host is about to ask for the replacement of the machine that joined in `since`.
+    pub fn begin_replacing(&self, name: &str, since: u64) -> Result<(), Error> {
+        replace(&self.replacing_file(name, since), "", PUBLIC)
+    }
+
+    pub fn has_begun_replacing(&self, name: &str, since: u64) -> bool {
+        self.replacing_file(name, since).exists()
+    }
+
+    fn replacing_file(&self, name: &str, since: u64) -> PathBuf {
+        self.issued_dir().join(format!("{name}.replacing-{since}"))
+    }
+
     fn arrival_file(&self, name: &str) -> Result<PathBuf, Error> {
         Ok(self.issued_dir().join(format!("{name}.since-{}.json", self.node(name)?.since)))
     }
