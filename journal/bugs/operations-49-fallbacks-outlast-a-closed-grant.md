@@ -105,3 +105,21 @@ The stored plan names each fallback's grant, so the data directory's format is n
 
 ## Review
 A second engineer read the first fix, and suspected the case of the hung log.
+
+A tester who did not write the fix read it, and ran it on real processes with six machines a site and two partitions. One partition stayed behind while the other's link failed, until each replica had four fallbacks.
+The recovery took the third, which was the newest that fitted. It did so too when it was killed six times during the conversion, and a second recovery with fewer survivors took the first. Each time, every transfer from before
+the verdict's time was kept, every balance followed from the kept transfers, and `verify` passed once site A was back. No run on real processes had the witness miss the last `Close`.
+
+The tester found one new bug, [operations-66](operations-66-a-fallback-keeps-epochs-that-were-given-up.md), which is fixed. The changed tests and simulator rules are as strict as before: they follow the new layout, the known issue's script
+moved unchanged, and the plant that was removed belonged to the rule that was removed.
+
+The tester also measured the cost, with 5,000 accounts.
+
+| The link | What each machine of site B kept |
+|---|---|
+| It fails three times while one partition cannot catch up | One more fallback each time, of 30 to 42 MB for a partition |
+| It fails three more times after `evict b` | No more. All were deleted after `evict b --undo` |
+| With three machines a site, it fails six times, each just as site B gets a vote | At most four fallbacks and 121 MB, of three grants. Releases deleted them |
+
+A fallback is made only when a checkpoint is replaced, so the fallbacks cannot grow faster than the node writes its log and checkpoints. They grow only in the site that is behind, and the runbook's way out works. The tester
+therefore judged this a cost and not a bug. By reading, a recovery holds the entries of all of a machine's fallbacks in memory at once. That was not measured, and nothing was run at full size.
