@@ -20,3 +20,9 @@ Two runs with different new witnesses and no survivor in common cannot learn of 
 
 ## Cost
 A recovery takes one more round of commands.
+
+## Review
+A tester who did not write the fix read it, and ran the first tester's script, which passed. On real processes, a second run was then let in between the first one's witness and its other survivors. Both runs failed,
+only one had converted anything, and running that one again completed it. So did a run that was killed when only the witness had the plan. The fix changed no existing test.
+
+With different witnesses, both runs still convert directories even if they share a survivor, which the guide denied. That is [operations-67](operations-67-recoveries-with-different-witnesses.md).
