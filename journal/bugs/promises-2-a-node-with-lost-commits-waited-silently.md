@@ -1,6 +1,6 @@
 # promises-2: A node that held commits which the others had lost waited silently
 
-**Status:** Partly fixed. Five limits remain, each with a test that is expected to fail. In one of them, no node can recognise the commit.
+**Status:** Partly fixed. Four limits remain, each with a test that is expected to fail. In one of them, no node can recognise the commit.
 
 ## How it showed
 After [replication-1](replication-1-power-loss-without-one-machine.md) had lost a transfer, the machine that still had it returned. The status said `a1 to catch up` for ever.
@@ -24,7 +24,7 @@ A log with a gap before it is compared [by two stored fingerprints](storage-16-a
   So a checkpoint now keeps *samples*: a 16-bit hash of each of the last 1,024 payloads, of the last 1,024 whose index is a multiple of 4, of 16, and so on. A status has the last committed one of each kind.
   A node's payloads carry the time, so any sample after the fork differs, but for one in 65,536. One is kept until the ledger has gone on for 255 times as many entries as were lost.
   We rejected a hash chain over all payloads. It needs the same common index, and one flipped bit would set a replica apart for good.
-  Beyond that distance the bug is **still open,** because no bounded record can check every entry of an endless term. A log stores its last samples with its state, so they are compared if it is stranded or has moved away too. `recover` does not compare them.
+  Beyond that distance the bug is **still open,** because no bounded record can check every entry of an endless term. A log stores its last samples with its state, so they are compared if it is stranded or has moved away too. `recover` compares them as well, as [described below](#the-recoverys-comparison).
   Only the archives differ then. By reading, a state transfer refuses an archive whose confirmed records end differently, though it overwrites later ones, and a replica that follows the log halts at a receipt that differs, but neither names the node.
   We did not make that refusal withdraw it, because a damaged source causes the same refusal.
 - **A commit that the node does not know of cannot be recognised.** If only a3 had stored the entry when the power failed, Raft must replace it. If all had, and then all but a3 went back, the seven disks are
@@ -76,10 +76,24 @@ the marks of such a log now have its last committed samples, and a peer that has
 It adds 32 bytes to a group's state in each log write, and the formats are now 16 and 14. Speed was not measured, nothing was run on real processes for it, and nobody else has read it.
 By reading, a node that has already fetched a checkpoint of the other history compares its stranded log with that checkpoint by terms and by one running hash, and not by samples.
 
-Three more limits now have tests that are expected to fail. No fix was tried for them:
+That engineer gave three more limits tests that were expected to fail. The recovery's has since been fixed, and no fix was tried for the other two:
 
-- `a_recovery_notices_the_lost_commits_of_a_reverted_leader` checks the recovery's comparison alone. A fix would put up to 32 KiB of samples for each copy into every plan.
 - `a_node_that_has_lost_nothing_rejoins_although_the_others_have_forgotten_its_term` shows where a false witness's elections end. It drops the terms from the checkpoints, and does not run 8,000 elections.
 - `a_healthy_node_rejoins_although_the_leaders_samples_are_corrupt` flips one bit of a sample. The status then asks an operator to choose between a1 and a3.
 
 `a_node_with_lost_commits_is_named_although_the_leader_was_reverted_with_its_memory` left the known issues with its original case and one more. `a_node_keeps_a_lost_commit_that_it_does_not_know_to_be_committed` has the same steps as before, in a helper.
+
+## The recovery's comparison
+`recover` knew a log's hashes only from its last commit on. It therefore took a shorter log of a reverted leader's lost history for an earlier part of a longer one, and gave its commits up.
+The samples in a log's marks were not enough, because the longer log must answer for the index at which the shorter one ends. A log's summary now has all its samples through its last commit.
+Two logs are compared at the lower of their commits, and so are the marks of a log that follows a gap. If they differ, the recovery is refused as for any two histories, and the runbook has the way out.
+
+Only entries that both logs have committed are compared, and a sample that is no longer kept matches any other. So logs of one history never differ, unless a sample is corrupt. The limit of 255 times holds here too.
+A log that follows a gap is not compared by samples if it has committed more than the kept log. The verdict then warns of missing entries, as before.
+
+`a_recovery_notices_the_lost_commits_of_a_reverted_leader` left the known issues unchanged. It and `a_recovery_notices_the_lost_commits_of_a_reverted_leader_although_they_follow_a_gap` failed without the comparison.
+`a_recovery_does_not_take_a_log_that_is_only_behind_for_another_history` guards against a false alarm. All three check the comparison alone. The simulator fails on any such refusal, and 85 scripts about recoveries and catch-ups
+passed with two seeds each, as did 200 random seeds, which completed 55 recoveries. Nothing was run on real processes for it, and nobody else has read it.
+
+Each copy adds up to 16,384 samples to a survivor's report and to the plan, which is about 150 KB as JSON, or 100 KB after a billion entries. That is calculated, and the time was not measured.
+The plan is stored, so this is part of format 16. A corrupt sample can now refuse a recovery too, until an operator gives up the machines on one side.

@@ -46,7 +46,7 @@ impl Samples {
     }
 
     /// `end` is the last index that was noted, and `index` must not be beyond it.
-    pub(super) fn get(&self, end: u64, index: u64) -> Sample {
+    pub(crate) fn get(&self, end: u64, index: u64) -> Sample {
         let level = top_level(index);
         let age = (end >> (2 * level)) - (index >> (2 * level));
         self.0[level].iter().nth_back(age as usize).copied().unwrap_or_default()
@@ -70,7 +70,7 @@ fn top_level(index: u64) -> usize {
 pub struct LastSamples([Sample; LEVELS]);
 
 impl LastSamples {
-    pub(super) fn through(index: u64, sample: impl Fn(u64) -> Sample) -> Self {
+    pub(crate) fn through(index: u64, sample: impl Fn(u64) -> Sample) -> Self {
         Self(std::array::from_fn(|level| sample(index >> (2 * level) << (2 * level))))
     }
 

@@ -528,9 +528,39 @@ fn a_node_keeps_the_lost_commits_of_a_reverted_leader_although_their_replica_has
     assert!(awaited[0].starts_with("a3 to be examined"), "{awaited:?}");
 }
 
-/// a3's checkpoint is damaged. The others' checkpoints are beyond its log, which has the same terms.
+/// A recovery has a log's hashes only from its last commit on, so only the samples differ.
+#[test]
+fn a_recovery_notices_the_lost_commits_of_a_reverted_leader() {
+    let mut world = revert_the_others_with_their_memory();
+    grow_the_logs(&mut world, 1);
+    let [kept, lost] = [1, 3].map(|node| world.machine(node).disk.summary());
+    assert!(!kept.covers(&lost), "the two histories are taken for one");
+}
+
+#[test]
+fn a_recovery_notices_the_lost_commits_of_a_reverted_leader_although_they_follow_a_gap() {
+    let mut world = strand_the_lost_commits_of_a_reverted_leader();
+    let [kept, lost] = [1, 3].map(|node| world.machine(node).disk.summary());
+    assert!(!kept.covers(&lost), "the two histories are taken for one");
+}
+
+#[test]
+fn a_recovery_does_not_take_a_log_that_is_only_behind_for_another_history() {
+    let mut world = World::founded_as_in_production();
+    world.run(300 * MS);
+    world.kill(&[3]);
+    grow_the_logs(&mut world, 1);
+    let [kept, behind] = [1, 3].map(|node| world.machine(node).disk.summary());
+    assert!(kept.base > behind.last && kept.covers(&behind));
+}
+
 #[test]
 fn the_lost_commits_of_a_reverted_leader_are_kept_although_they_follow_a_gap() {
+    assert_a3_keeps_its_disk_and_is_named(&mut strand_the_lost_commits_of_a_reverted_leader());
+}
+
+/// a3's checkpoint is damaged. The others' checkpoints are beyond its log, which has the same terms.
+fn strand_the_lost_commits_of_a_reverted_leader() -> World {
     let [mut lost, mut world] = ["lost", "settled since"].map(|payload| {
         let mut world = World::founded_as_in_production();
         world.proposing = false;
@@ -548,7 +578,7 @@ fn the_lost_commits_of_a_reverted_leader_are_kept_although_they_follow_a_gap() {
     disk.checkpoints.remove(&GroupId(0));
     disk.given_up = true;
     world.machine(3).disk = disk;
-    assert_a3_keeps_its_disk_and_is_named(&mut world);
+    world
 }
 
 /// The histories part after an index that is a multiple of four, and a3 has this many commits beyond it.
@@ -960,16 +990,6 @@ mod known_issues {
     #[should_panic(expected = "the status says []")]
     fn a_node_with_few_lost_commits_is_named_although_the_reverted_nodes_have_long_gone_on() {
         assert_a3_is_named_when_it_starts(&mut revert_the_others_and_go_far_beyond(1));
-    }
-
-    /// A recovery has a log's hashes only from its last commit on, and no samples.
-    #[test]
-    #[should_panic(expected = "the two histories are taken for one")]
-    fn a_recovery_notices_the_lost_commits_of_a_reverted_leader() {
-        let mut world = revert_the_others_with_their_memory();
-        grow_the_logs(&mut world, 1);
-        let [kept, lost] = [1, 3].map(|node| world.machine(node).disk.summary());
-        assert!(!kept.covers(&lost), "the two histories are taken for one");
     }
 
     /// Nothing shows that a3's log is of the others' history.
