@@ -27,5 +27,27 @@ None. No format changed.
 ## Review
 A second engineer read the fix, and found no way for it to hide two histories. It passes over only a fallback that ends before an earlier recovery, and at that recovery an operator chose the history. Present logs are compared as before.
 
-A third engineer added `recovery_keeps_the_commits_in_the_fallback_of_a_machine_that_has_lost_its_logs` for the limit under "Fix". It fails in 12 of 12 runs, as expected. No fix was tried: it would change how a recovery chooses among the copies,
-and trust part of a disk that is known to be damaged.
+A third engineer added `recovery_keeps_the_commits_in_the_fallback_of_a_machine_that_has_lost_its_logs` for the limit under "Fix". It fails in 12 of 12 runs, as expected.
+
+## An attempt that failed
+We let the first recovery use that fallback, and did not keep the change. It had two parts, and we made the first only in the simulator's directory.
+
+- A directory that has fallbacks but no stored topology is read with the cluster's initial one, as a founding disk is.
+- Before the plan chooses its logs, a replica with an empty log goes back to its newest fallback. The directory must be of the same ledger, and its topology must have the same earlier recoveries as the plan's.
+
+The expected failure then passed in 8 of 8 runs, so **that script alone does not show that a fix is right**. So did 100 random seeds, but none of them put a fallback back.
+Two unit tests of the plan, which were written to attack the change, both failed:
+
+| The fallback has | The plan |
+|---|---|
+| An entry of term 5, while the other survivors are in term 2 | Appended entries of term 3 after it. That breaks Raft's order of terms in the only log that is kept, and the cut relies on that term too |
+| A voter that was added in a topology which no other survivor has stored | Began its change of voters from a set with a machine that the new ledger does not have |
+
+The cause is the same in both. The plan takes its term and its topology from the survivors' present state, which is never older than a fallback on the same disk. A machine that has lost its logs has lost that state,
+and a fallback holds no copy of the topology. The term could be taken from the fallback too. The topology cannot be, so such a fallback would still have to be passed over.
+By reading, so would any on a directory that has no topology and cannot use the initial one, because its machine was added later or the ledger has been recovered before.
+
+A version with those guards would thus keep the commits in some cases only, and we did not build it. Its mistakes would damage the one log from which the new ledger starts, whereas the present loss is announced.
+A complete fix needs each fallback to store the node's topology. The script `second_recovery_passes_over_a_fallback_whose_commits_the_first_gave_up` would need another setup too, because under the attempt it found no leftover fallback in 8 of 8 runs.
+
+We also considered a refusal, and did not build it. Its only way out would be to give that fallback up, which the operator already accepts with the verdict's warning.
