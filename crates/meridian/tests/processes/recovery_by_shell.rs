@@ -507,7 +507,7 @@ fn a_revocation_that_only_the_witness_has_is_saved_by_each_survivor_before_it_st
     machines.succeed(RECOVER);
 }
 
-/// Only b1 is converted while the witness can be reached, and b1 is then lost. The second recovery
+/// Only the witness and b1 are converted at first, and b1 is later lost. The second recovery
 /// takes no statement of the first ledger, so b2 and b3 must have had the revocation from the plan.
 #[test]
 fn a_recovery_that_is_resumed_without_the_witness_keeps_the_revocation_that_only_it_had() {
@@ -523,7 +523,7 @@ fn a_recovery_that_is_resumed_without_the_witness_keeps_the_revocation_that_only
     until(|| fs::read_to_string(&statements).unwrap().contains(&serial.to_string()));
     machines.systemctl("stop", &SITE_A);
 
-    for machine in ["b2", "b3", "witness"] {
+    for machine in ["b2", "b3"] {
         fs::write(machines.path(machine, "fail-before-Convert"), "").unwrap();
     }
     assert_eq!(machines.run(RECOVER).0, Some(2));
