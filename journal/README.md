@@ -226,6 +226,9 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [clients-25](bugs/clients-25-invalid-beside-another-attempt.md) | Python and Java returned `Rejected` for a malformed transfer while an earlier attempt could settle | Fixed |
 | [clients-30](bugs/clients-30-a-late-settlement-cleared-the-doubt.md) | Python returned `Rejected` for a transfer that an earlier attempt of the same call had settled | Fixed |
 | [clients-31](bugs/clients-31-a-callers-thread-changed-the-links.md) | In Java, a caller's thread could change the maps that only the router's thread may touch | Fixed |
+| [clients-36](bugs/clients-36-an-ordered-batch-passes-a-row-in-doubt.md) | An ordered batch went on past a row whose outcome was unknown, and that row then settled after the later ones | Partly fixed |
+| [clients-37](bugs/clients-37-the-examples-misread-a-malformed-file.md) | The example banks paid the wrong amount, paid in the wrong direction or skipped a payment, and exited with 0 | Fixed |
+| [clients-38](bugs/clients-38-batch-calls-a-row-forbidden-without-a-warning.md) | `meridian batch` called a row forbidden, and did not warn that an earlier run could still settle it | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -256,6 +259,8 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [liveness-22](bugs/liveness-22-given-up-logs-look-like-old-disks.md) | Replicas that had given up their stranded logs looked like old disks after a second power loss | Fixed |
 | [liveness-25](bugs/liveness-25-a-replica-that-missed-a-change-of-voters-never-pulled.md) | A partition had no leader if the only replica that reached a quorum had missed a change of voters | Fixed |
 | [liveness-26](bugs/liveness-26-the-witness-does-not-hear-of-a-change-of-voters.md) | A site does not take over if the witness is cut off from the only replica that knows of a change of voters | Open |
+| [liveness-27](bugs/liveness-27-a-bad-disk-stops-a-neighbours-feeds.md) | One machine's bad disk made a healthy machine refuse feeds and statements | Fixed |
+| [liveness-28](bugs/liveness-28-a-cut-off-machine-holds-its-calls.md) | A machine that was cut off from the other site held its calls for a second | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -275,6 +280,8 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [membership-19](bugs/membership-19-a-removed-node-deleted-its-lost-commits.md) | Removing a node that had withdrawn with lost commits deleted their only record | Fixed |
 | [membership-24](bugs/membership-24-a-move-leaves-only-fallbacks-that-lack-a-transfer.md) | A move during a catch-up left its site with only fallbacks that lacked a transfer | Fixed |
 | [membership-27](bugs/membership-27-a-removal-locks-out-a-replacement.md) | A waiting removal reported success, and locked out its machine's replacement | Fixed |
+| [membership-32](bugs/membership-32-replace-again-replaces-nothing.md) | `machines replace --again` with an out-of-date file reported success, and replaced nothing | Fixed |
+| [membership-33](bugs/membership-33-replace-at-a-second-host-revokes-the-new-machine.md) | `machines replace`, run again at another admin host while the new machine is down, revokes that machine's certificate | Fixed |
 | [operations-1](bugs/operations-1-catching-up-destroys-the-only-consistent-copy.md) | A site that was catching up overwrote its only consistent copy, so losing the other site lost what both had saved | Fixed |
 | [operations-2](bugs/operations-2-a-given-up-site-goes-on-settling.md) | A site that was given up went on settling, although it had met the new ledger | Fixed |
 | [operations-3](bugs/operations-3-recover-gives-up-a-site-that-has-returned.md) | `recover` gave up a site that came back while the command waited at its prompt | Fixed |
@@ -307,10 +314,22 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [operations-44](bugs/operations-44-a-new-holder-keeps-no-fallbacks.md) | A site to which a recovery gave the grant caught up without fallbacks | Fixed |
 | [operations-47](bugs/operations-47-a-recovery-trusted-the-outbid-copy-of-a-disk.md) | A recovery saw no risk, although a survivor's machine had run on with another copy of its disk | Fixed |
 | [operations-48](bugs/operations-48-a-recovery-misread-the-claims.md) | A recovery's comparison of claims missed an old disk by a tie-break, and named sound ones | Fixed |
-| [operations-49](bugs/operations-49-fallbacks-outlast-a-closed-grant.md) | Fallbacks outlasted a grant that was closed but not released, and a recovery went back to them | Partly fixed |
-| [operations-50](bugs/operations-50-a-leftover-fallback-looks-like-a-second-history.md) | A fallback that one recovery had left behind made the next refuse, as if there were two histories | Fixed |
+| [operations-49](bugs/operations-49-fallbacks-outlast-a-closed-grant.md) | Fallbacks outlasted a grant that was closed but not released, and a recovery went back to them | Fixed |
+| [operations-50](bugs/operations-50-a-leftover-fallback-looks-like-a-second-history.md) | A fallback that one recovery had left behind made the next refuse, as if there were two histories | Partly fixed |
 | [operations-51](bugs/operations-51-a-false-witness-inflates-the-plan.md) | A false witness's statements could make a recovery's plan as large as it liked | Fixed |
 | [operations-52](bugs/operations-52-a-second-recovery-states-no-time.md) | A second recovery said that transfers of any age may be lost, although the survivors had been caught up | Fixed |
+| [operations-58](bugs/operations-58-the-status-called-disks-empty-that-were-behind.md) | The status spoke of empty disks, although the replicas were only behind a recovery | Fixed |
+| [operations-59](bugs/operations-59-a-removal-wrote-back-an-old-cluster-file.md) | A removal that had waited wrote back the cluster file from its start | Fixed |
+| [operations-60](bugs/operations-60-verify-fails-with-a-machine-that-holds-nothing.md) | `verify` never passed while a machine held no replica | Fixed |
+| [operations-61](bugs/operations-61-an-eviction-counts-machines-and-not-replicas.md) | An eviction was accepted although the other site could not serve one partition | Fixed |
+| [operations-62](bugs/operations-62-a-drain-of-a-site-misses-an-added-machine.md) | `drain a` said that the site was drained, while a machine that the cluster file lacked served on | Fixed |
+| [operations-63](bugs/operations-63-a-bundle-from-an-old-file-stops-the-next-start.md) | A bundle from an out-of-date cluster file was installed, and the node could then not restart | Fixed |
+| [operations-64](bugs/operations-64-a-delayed-request-undoes-a-later-drain.md) | A delayed request of an earlier command undid a later rate limit or drain, at every node | Fixed |
+| [operations-65](bugs/operations-65-two-recoveries-each-convert-some-directories.md) | Two runs of `recover` at once converted directories to two different ledgers | Fixed |
+| [operations-66](bugs/operations-66-a-fallback-keeps-epochs-that-were-given-up.md) | A second recovery put back a checkpoint with transfers that the first had given up | Fixed |
+| [operations-67](bugs/operations-67-recoveries-with-different-witnesses.md) | Two runs of `recover` with different witnesses each convert some directories | Open |
+| [operations-70](bugs/operations-70-an-absurd-time-keeps-changes-from-being-undone.md) | After one change with an absurd time, no command could undo a drain or clear a limit | Fixed |
+| [operations-76](bugs/operations-76-a-rehearsals-backup-becomes-a-real-ledger.md) | A rehearsal's backup could be restored as a real ledger | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Partly fixed |
@@ -318,6 +337,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [promises-9](bugs/promises-9-the-simulator-ordered-two-copies-by-their-starts.md) | The simulator took the copy of a machine that started last for the later one | Fixed |
 | [promises-10](bugs/promises-10-simulated-dry-runs-skipped-the-comparison-of-clocks.md) | The simulator's dry runs skipped the command's comparison of clocks | Fixed |
 | [promises-11](bugs/promises-11-the-simulator-expected-a-recovery-to-see-an-unknown-twin.md) | The simulator expected a recovery to recognise an old disk of which no survivor had any news | Fixed |
+| [promises-12](bugs/promises-12-two-plants-escaped-their-tests.md) | Two planted bugs escaped the tests that were named for them | Fixed |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |
 | [replication-3](bugs/replication-3-running-learners-had-the-transfer.md) | A leader was elected without a transfer that running learners held | Fixed |
@@ -377,6 +397,14 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [security-41](bugs/security-41-false-news-could-not-be-revoked-after-a-restart.md) | After a restart with a node down, the documented way out of false news of a replaced ledger was refused | Fixed |
 | [security-42](bugs/security-42-the-voters-resumed-without-a-revocation.md) | After the loss of two disks, the voters resumed without a revocation that had succeeded | Fixed |
 | [security-43](bugs/security-43-one-read-proved-only-one-partitions-quorum.md) | A revocation succeeded on one read, which proves the quorum of only one partition | Fixed |
+| [security-44](bugs/security-44-a-revocation-by-name-misses-other-hosts-certificates.md) | A revocation by name succeeded, and missed the certificates that another admin host had issued | Fixed |
+| [security-45](bugs/security-45-a-replaced-machine-keeps-a-valid-certificate.md) | `machines replace` said that the old certificate was revoked, and it was not | Fixed |
+| [security-46](bugs/security-46-a-restore-leaves-an-old-nodes-key-valid.md) | A restore from the vault left valid the key of a node that was down at the last backup | Fixed |
+| [security-47](bugs/security-47-one-member-fills-the-memory-pool.md) | One member could make a node refuse every other for lack of memory | Fixed |
+| [security-48](bugs/security-48-an-expired-certificate-outlasts-a-clocks-correction.md) | An expired certificate went on paying on an open connection, after the node's clock had been corrected | Fixed |
+| [security-49](bugs/security-49-superseded-shuts-out-nodes-that-do-not-answer.md) | `certs revoke --superseded` shut out four nodes without `--force`, if another admin host had issued their certificates | Fixed |
+| [security-50](bugs/security-50-superseded-misses-a-rotation-at-another-host.md) | `certs revoke --superseded` succeeds and leaves the old certificate valid, if the last rotation was at another admin host | Open |
+| [security-51](bugs/security-51-a-fast-clock-at-a-restore-revokes-later-certificates.md) | After a restore on a host whose clock is ahead, every node's next certificate is revoked from the start | Open |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
@@ -402,6 +430,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [storage-39](bugs/storage-39-a-lost-disk-counted-again-once-its-log-grew.md) | A lost disk counted again as soon as its log grew, so a transfer could be lost | Fixed |
 | [storage-40](bugs/storage-40-the-status-asked-for-the-wrong-sites-disks.md) | The status asked for the disks of the wrong site | Fixed |
 | [storage-41](bugs/storage-41-a-test-of-the-scrub-depended-on-timing.md) | A test of the scrub failed now and then | Fixed |
+| [storage-42](bugs/storage-42-a-checkpoint-hid-an-old-disk.md) | A peer's checkpoint hid that a damaged disk was also old, so a transfer could be lost | Fixed |
 
 ## How to read an entry
 
