@@ -63,7 +63,23 @@ known_issues![
     recovery_keeps_the_commits_in_the_fallback_of_a_machine_that_has_lost_its_logs => "gives up commits that a fallback has",
     witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters => "partitions settle transfers",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
+    link_flaps_for_less_than_the_failure_timeout => "flaps have each held a transfer up",
 ];
+
+/// No cut lasts long enough for a site to get the grant. A flapping link should cost 200 ms in all.
+fn link_flaps_for_less_than_the_failure_timeout(world: &mut World) {
+    let mut held_up = 0;
+    for _ in 0..8 {
+        world.expect_service();
+        world.cut(A, B);
+        let calls = [A1, B1].map(|node| world.pay(node));
+        world.wait(80..=80);
+        held_up += usize::from(!calls.iter().any(|&call| world.is_answered(call)));
+        world.repair_links();
+        world.wait(400..=500);
+    }
+    check!(held_up <= 2, "{held_up} of 8 flaps have each held a transfer up for 80 ms");
+}
 
 /// Site A alone could answer every read, but its disks are not fast enough for it to be given the grant.
 fn site_has_very_slow_disks_while_the_other_is_not_fast(world: &mut World) {
