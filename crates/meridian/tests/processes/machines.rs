@@ -4,6 +4,7 @@ use std::fs;
 
 use client::{Client, Options};
 use config::{Certificate, Cluster, Serial, Site};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use service::Caller;
 
@@ -386,6 +387,33 @@ fn a_replacement_that_was_interrupted_before_its_certificate_is_finished_at_the_
     fs::remove_file(dir.path().join(format!("issued/b2.since-{since}.json"))).unwrap();
     copy_of_the_file(&dir, "old.json");
     assert_eq!(dir.succeed(&replace)["node"]["since"], since);
+}
+
+/// The first command is suspended while a second ends the removal, and the name goes to a new machine.
+#[test]
+fn a_removal_that_ends_late_spares_a_new_machine_of_the_same_name() {
+    let dir = TestDir::with_lab();
+    let serial = || Certificate::load(&dir.cluster().node("a1").unwrap().cert).unwrap().serial;
+    let old = serial();
+    dir.succeed("lab add a4 --dir .");
+    dir.succeed("lab pause a4 --dir .");
+    let removal = dir.spawn("machines remove a1 --cluster lab.json");
+    until(|| ask(&dir, "machines list")["machines"].to_string().contains("leaving"));
+    kill_process(Pid::from_child(&removal.0), Signal::STOP).unwrap();
+    dir.succeed("lab resume a4 --dir .");
+    dir.succeed("lab remove a1 --dir .");
+    dir.succeed("lab add a1 --dir .");
+    kill_process(Pid::from_child(&removal.0), Signal::CONT).unwrap();
+
+    let (exit, report) = removal.finish();
+    let policy =
+        https(&dir.cluster(), Caller::Operator, "a2", "GET /v1/policy", &Value::Null).unwrap().1;
+    let revoked = policy["revoked"].as_object().unwrap().keys();
+    let revoked: Vec<Serial> = revoked.map(|it| it.parse().unwrap()).collect();
+    let is_revoked = |serial| revoked.iter().any(|it| it.covers(serial));
+    assert!(is_revoked(old), "{policy}");
+    assert!(!is_revoked(serial()), "the new machine's certificate is revoked");
+    assert_eq!(exit, Some(0), "{report}");
 }
 
 mod known_issues {

@@ -1,0 +1,26 @@
+# operations-74: A removal that ended late revoked the certificate of a new machine with the same name
+
+**Status:** Fixed.
+
+**Found by:** a tester who reviewed [operations-59](operations-59-a-removal-wrote-back-an-old-cluster-file.md), on real processes. The bug is older than that fix.
+
+## How it showed
+`meridian machines remove a1` was suspended while it waited. A second command ended the removal, and a new machine was added as a1. When the first command went on, it reported success,
+and the other nodes rejected the new a1 from then on. If it went on before the machine was added, all was well.
+
+## Cause
+After its wait, the command revoked every certificate that had been issued under that name until then. It does so with `force`, so nothing checked whether a running node had one of them.
+
+## Fix
+If the name belongs to a machine again, the command revokes only the certificates from before its own start. The cluster refuses a removal that names an earlier machine, so none of those is the new machine's.
+That rests on the admin hosts' clocks, as every revocation by name does. A certificate that the old machine got during the wait is left to `machines add`, which revokes all earlier ones if its host has issued any under that name.
+By reading, a command that is suspended in the moment between saving the file and revoking can still do the same harm.
+
+## Tests
+`a_removal_that_ends_late_spares_a_new_machine_of_the_same_name` runs on real processes, and failed without the fix. The case that first showed the bug now passes too.
+
+## Cost
+None.
+
+## Review
+Nobody else has reviewed the fix yet.
