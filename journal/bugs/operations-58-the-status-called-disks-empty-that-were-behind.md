@@ -22,4 +22,5 @@ We did not run the case again on real processes.
 None.
 
 ## Review
-Nobody else has reviewed the fix yet.
+A tester who did not write the fix read it, and ran the case twice on real processes. The status named b1, b2 and b3, and asked for a replica that is up to date. Both of its ways out worked:
+starting a1 brought back every transfer, and `meridian recover` gave up the one that site A had settled alone, and warned of it. The script passed 10 of 10 runs.

@@ -22,4 +22,6 @@ The file has no lock, so two commands that write it within the same moment can s
 None.
 
 ## Review
-Nobody else has reviewed the fix yet.
+A tester who did not write the fix read it, and ran three cases on real processes. A member's certificate, an added machine and a replacement that were written during the wait all stayed in the file.
+A recovery during the wait ended the command with an error that names the new ledger, and the file stayed the new ledger's. That error came from the status, so the new refusal was not reached.
+The third case found an older bug, [operations-74](operations-74-a-late-removal-revoked-a-new-machine.md).

@@ -73,7 +73,7 @@ A sample that flips in memory is stored, and spreads with the checkpoint. It can
 A third engineer ran the limits that had only been read. The samples were not compared for a log that had moved away or followed a gap, and in both cases a3 deleted the only copy of the lost commits. That is fixed:
 the marks of such a log now have its last committed samples, and a peer that has committed as far compares them as it does a status's. Marks from before a recovery are excused as before.
 `a_node_keeps_the_lost_commits_of_a_reverted_leader_although_their_replica_has_moved_away` and `the_lost_commits_of_a_reverted_leader_are_kept_although_they_follow_a_gap` failed with "a3 has lost its log" without it.
-It adds 32 bytes to a group's state in each log write, and the formats are now 16 and 14. Speed was not measured, nothing was run on real processes for it, and nobody else has read it.
+It adds 32 bytes to a group's state in each log write, and the formats are now 16 and 14. Speed was not measured.
 By reading, a node that has already fetched a checkpoint of the other history compares its stranded log with that checkpoint by terms and by one running hash, and not by samples.
 
 That engineer gave three more limits tests that were expected to fail. The recovery's has since been fixed, and no fix was tried for the other two:
@@ -82,6 +82,11 @@ That engineer gave three more limits tests that were expected to fail. The recov
 - `a_healthy_node_rejoins_although_the_leaders_samples_are_corrupt` flips one bit of a sample. The status then asks an operator to choose between a1 and a3.
 
 `a_node_with_lost_commits_is_named_although_the_leader_was_reverted_with_its_memory` left the known issues with its original case and one more. `a_node_keeps_a_lost_commit_that_it_does_not_know_to_be_committed` has the same steps as before, in a helper.
+
+A tester who did not write the fix for the marks read it, and looked for a false alarm on real processes. Two labs under load went through 91 rounds of moves, replacements and absences of up to half a minute, with 112 damaged
+checkpoint files, 108 logs that followed a gap, and 76 kills of every process. No node withdrew or reported another history, the balances were right, and `meridian verify` passed. No machine was reverted with its memory.
+The plant `samples_of_marks_are_not_compared` was caught. In 16 variants of the scenario with a gap, in which the other history was shorter, as long or longer, and had or had not restarted, a3 kept its log and was named.
+By reading, a peer vouches for a stranded log once it has stored that far, but compares the samples only once it has committed that far. No variant lost a log in between.
 
 ## The recovery's comparison
 `recover` knew a log's hashes only from its last commit on. It therefore took a shorter log of a reverted leader's lost history for an earlier part of a longer one, and gave its commits up.
