@@ -4,7 +4,7 @@
 use replication::simulation::PacketKind;
 
 use super::duplicates::{Snapshot, quiesce_and_take_snapshot, revert};
-use super::helpers::{P0, append};
+use super::helpers::{P0, append, raft};
 use super::scripts;
 use crate::clock::ms;
 use crate::failure::check;
@@ -26,6 +26,7 @@ scripts![
     reverted_leader_commits_before_the_second_hand_news_of_its_answers_arrives,
     only_one_follower_has_second_hand_news_of_a_reverted_leader,
     only_an_acknowledgement_brings_second_hand_news_to_a_reverted_leader,
+    only_the_witness_reminds_a_reverted_leader_in_an_acknowledgement,
     only_the_witness_can_tell_a_candidate_that_it_is_on_the_wrong_branch,
     learner_on_the_wrong_branch_asks_the_rebooted_leader_for_its_vote,
     power_fails_before_anyone_has_noticed_a_fork,
@@ -173,6 +174,31 @@ fn revert_a1_after_only_b2_has_heard_of_it(world: &mut World, late: fn(&Envelope
     world.reconnect(A1, others);
     world.pay(A1);
     world.wait(15..=20);
+}
+
+/// A transfer settles on a1, a2 and b1. The witness has no position for it, but a1 has answered its heartbeats.
+/// After the revert it would complete a quorum with b2, which has no news.
+fn only_the_witness_reminds_a_reverted_leader_in_an_acknowledgement(world: &mut World) {
+    let (snapshot, others) = (quiesce_and_take_snapshot(world, A1), A3 | B2 | B3);
+    world.hold(move |it| {
+        it.goes(ALL - others, others) && is_heartbeat(it)
+            || it.goes(ALL, others | W) && it.partition() == Some(P0) && raft(it, ALL, ALL)
+    });
+    world.pay_until_settled(A1);
+    world.wait(30..=40);
+    world.cut(A2 | B1, ALL - A2 - B1);
+    world.cut(A1, others | W);
+    world.pause(A2 | B1, FOR_EVER);
+    world.wait(5..=8);
+    world.hold(|it| it.goes(W, ALL) && is_heartbeat(it));
+    revert(world, snapshot);
+    world.reconnect(A1, others | W);
+    world.pay(A1);
+    world.wait(60..=70);
+    world.hold(|_| false);
+    world.expect_refusal_at(B2);
+    // The witness's word does not stop a1. The first heartbeat from a2 or b1 would.
+    world.kill(A1);
 }
 
 /// The transfer is on b1 and the learner a3, and the witness has completed its quorum. a2 and b2 have a
