@@ -53,7 +53,7 @@ When a replica learnt of a commit, the simulator took the entry from any disk th
 - **Formats.** Entries, checkpoints, the witness's state, a recovery's summaries and plan, and the peers' packets have changed. Directories from before this change cannot be read.
 - **Space.** An entry takes 8 bytes more on the disk, about 10 on the network, and 8 in memory until it is compacted. A packet takes about 14 bytes more.
 - **Speed.** A follower counts an acknowledgement only once it has that entry. If the news of an answer overtakes an append, that follower's copy counts only at the leader until the next append. The same holds for as long as a follower knows
-  only of an answer to a node's earlier process, while the leader has heard a later one. A replica that is short of copies then waits for the leader's commit index, for up to a tick. None of this was measured on real processes.
+  only of an answer to a node's earlier process, while the leader has heard a later one. A replica that is short of copies then waits for the leader's commit index, which [was late at first](replication-53-a-commit-is-announced-late-after-a-restart.md).
 - **The news at second hand** raised the peers' protocol to 14. By calculation, an append has about 16 more bytes for each node, and an acknowledgement to the leader about 30. Every other packet is about 11 bytes shorter.
 - **Availability.** After a fork, a group may wait for an operator, and `meridian recover` may refuse. A false witness can keep its own vote from counting, and by lying in a poll those of the nodes that polled it.
 - The witness stores one hash for each group. It already received a hash of the last committed payload in every heartbeat.
@@ -69,3 +69,12 @@ A second engineer read every place that makes or compares a hash, and found no w
 - **The tests.** The two tests in `offline.rs` fail without their checks. `learner_misses_the_restart_of_a_voter_that_forgot` still fails in 30 of 30 seeds without `Rule::CompareIncarnations`, for the same reason as before.
   The change to the simulator only narrows which stored entry it accepts, and it still fails if there is none.
 - **By reading,** the hash is not cryptographic, so the witness can test a complete guess of an entry against it. The hash in the heartbeats already allowed that for some entries.
+
+A tester who did not write the fix for news at second hand read it across restarts, pulls, replaced machines and cuts, and found no way in which it stops or stalls an honest cluster. It should stay.
+
+- **One new bug,** of latency alone, was found and fixed: [replication-53](replication-53-a-commit-is-announced-late-after-a-restart.md). In a healthy lab, the median of single transfers was about 5 ms both with and without the two rules.
+- **Real processes.** `frozen-leader`, `partial-cuts`, `overlap-disk`, `bad-checkpoint` and `random_faults` each ran once with three machines a site, and `random_changes` with three and with six. They broke no rule, and no process ended by itself.
+  No real process was reverted with its memory.
+- **The witness.** Its acknowledgement is no longer dropped, and the leader now disputes it instead. The new script `only_the_witness_reminds_a_reverted_leader_in_an_acknowledgement` covers that. It passes 60 of 60 runs with each placement of the roles.
+  With rotating roles, it fails in all 60 without `Rule::FreshAcknowledgements`.
+- **The tests.** The script that left the known issues is unchanged. The plant `stale_acknowledgements_count` had to move with its rule, and is as strict: its script still fails in 8 of 8 runs without that rule.

@@ -22,7 +22,7 @@ We rejected two rules that need no stored state. Not fetching a checkpoint beyon
 
 ## Tests
 `old_and_damaged_disk_fetches_a_checkpoint_while_the_other_two_are_empty` and `old_and_damaged_disk_loses_its_power_after_it_has_fetched_a_checkpoint` each lose the entry in 12 of 12 runs without `Rule::StrandedEnd`, and pass 24 of 24 with it.
-They show the loss only if the roles rotate. With the roles of production, they pass without the rule, presumably because b1's other partitions still show that it is old, and stall the ledger. We did not run them on real processes.
+They show the loss only if the roles rotate. With the roles of production, they pass without the rule, presumably because b1's other partitions still show that it is old, and stall the ledger.
 
 Their first form took the backup too late, so that b1's disk was old without any sign. It failed with the fix too, which is [the documented limit](../../docs/failures.md#how-an-acknowledged-transfer-can-be-lost). The scripts now require the sign.
 
@@ -32,4 +32,10 @@ Their first form took the backup too late, so that b1's disk was old without any
   By reading, such replicas are never a quorum by themselves, because a checkpoint covers only entries that a quorum has.
 
 ## Review
-Not yet reviewed.
+A tester who did not write the fix read every use of the stored end, and found no hole and no endless wait. It should stay. Each of these cases ran once on real processes, with one partition:
+
+- **The bug.** Before the fix, the ledger resumed without the acknowledged transfer. With it, the ledger waited and named a1, a2 and b1, also after b1 had restarted and the power had failed again. It served with every transfer once the two volumes were back.
+- **A recovery** from that wait said that transfers may be lost, and named the three disks, whether the checkpoint was damaged or deleted. It does not read the stored end, but a start that finds a gap removes the disk's note.
+  The ledger then served, also after a power loss. By reading, a move clears the stored end with the log, and a recovery that leaves it in place is not held up by it.
+- **A replica that was merely behind,** with a damaged checkpoint, held nothing up after a power loss.
+- **The cost in availability is real.** With such a voter, an empty voter and an empty witness, the ledger now waits although a1 and b1 have everything. It used to serve. The status names the disks, and `meridian recover` ended the wait in 5 s without a loss.

@@ -238,3 +238,22 @@ fn a_follower_that_cannot_learn_of_a_commit_is_told_at_once() {
         assert!(is_handed(&mut world, 3, index), "fault {number}");
     }
 }
+
+/// Nodes 4 and 5 know of the leader's answers only to node 6's earlier process, so they vouch for no append.
+#[test]
+fn the_leader_announces_a_commit_at_once_if_too_few_voters_vouch_for_it() {
+    let mut world = idle_world(None);
+    world.cut(&[6], &[4, 5]);
+    world.kill(&[6]);
+    world.start(&[6]);
+    world.run(SECOND);
+    world.kill(&[6]);
+    world.heal();
+    world.run(SECOND);
+    for _ in 0..5 {
+        let index = propose(&mut world);
+        world.run(7 * MS);
+        assert!([2, 3, 4, 5].into_iter().all(|node| is_handed(&mut world, node, index)));
+        world.run(30 * MS);
+    }
+}

@@ -1,0 +1,27 @@
+# replication-53: After a restart behind a partial cut, one site learnt of every commit a tick late
+
+**Status:** Fixed.
+
+**Found by:** a tester of the fix of [replication-18](replication-18-a-reverted-leader-reuses-its-term.md), by reading and then on real processes.
+
+## How it showed
+b3 was cut from b1 and b2, and restarted. The median of single transfers at b1 rose from 5 ms to between 17 and 20 ms. It stayed there while b3 was down, even with every link repaired. Before that fix, it stayed at 5 ms. No answer was wrong.
+
+## Cause
+b1 and b2 knew of the leader's answers only to b3's earlier process, and each append named the later one. So they vouched for no append, and no follower could learn of a commit by itself.
+The leader had their acknowledgements, assumed that the followers had them too, and sent its commit index only after a tick.
+
+## Fix
+A follower's heartbeat already names the answers that it knows of. When the leader guesses who can learn of a commit, it now leaves out the voters that name an answer to another process than the last that it has heard.
+That only sends a true commit index sooner, so the rules of safety are unchanged.
+
+We rejected letting a follower ignore an answer to an earlier process, because that answer may be its only proof of a revert.
+
+## Tests
+`the_leader_announces_a_commit_at_once_if_too_few_voters_vouch_for_it` fails without the fix. On real processes, the median at b1 is now 7.6 ms in that state.
+
+## Cost
+The leader looks through its followers' known answers for each such guess. That was not measured under load. In that state a commit still takes one more round trip to reach the other site.
+
+## Review
+Not yet reviewed.
