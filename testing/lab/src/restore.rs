@@ -27,6 +27,7 @@ impl Lab {
                 .manifest
                 .ensure_is_of(&self.cluster()?)
                 .context("restore it into a new directory")?;
+            backup.manifest.ensure_is_not_of_rehearsal()?;
             self.down()?;
             predecessor = Some(self.retire_cluster()?);
         }

@@ -439,6 +439,18 @@ fn a_rehearsals_backup_is_not_restored_as_a_real_ledger() {
     practice.succeed(&format!("{restore} --rehearsal"));
 }
 
+#[test]
+fn a_rehearsals_lab_is_left_as_it_is_when_its_own_backup_is_refused() {
+    let (dir, practice) = (three_banks(), TestDir::new());
+    dir.succeed(TAKE);
+    let real = dir.path().display();
+    practice.succeed(&format!("lab restore --from {real}/backups --any-signer --dir ."));
+    practice.succeed(TAKE);
+    practice.refuse("lab restore --from backups --dir .", "of a rehearsal");
+    assert!(practice.path().join("lab.json").exists(), "the lab has been taken apart");
+    practice.succeed(TAKE);
+}
+
 /// A restore takes the newest backup, and tells the members that it has all that came before it.
 #[test]
 fn neither_a_rehearsal_nor_an_earlier_ledger_can_add_the_newest_backup() {
