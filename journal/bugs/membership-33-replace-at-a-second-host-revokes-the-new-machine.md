@@ -21,3 +21,7 @@ if the cluster has a later machine of that name than its file. After `machines r
 
 ## Cost
 A replacement asks for one more status. One that was interrupted cannot be finished at another host, and must be made anew there.
+
+## Review
+A tester who did not write the fix read it, and ran its case on real processes: the second host is refused, and b2 rejoins. A mark that is left by an attempt which came to nothing brings the bug back, which is
+[membership-34](membership-34-a-stale-mark-of-a-replacement.md). The fix should stay, because it only narrows the bug. The line that was added to the test is justified, since the other host would not have the mark, and the assertion is the same.

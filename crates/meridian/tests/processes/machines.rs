@@ -416,8 +416,59 @@ fn a_removal_that_ends_late_spares_a_new_machine_of_the_same_name() {
     assert_eq!(exit, Some(0), "{report}");
 }
 
+/// Replaces b2 as if at another admin host, which leaves no trace in this one's `issued/`. While the new
+/// machine is down, it runs the command here with the earlier cluster file.
+fn replace_elsewhere_and_again_here(dir: &TestDir) {
+    let mark = dir.path().join("issued/b2.replacing-0");
+    let was_marked = mark.exists();
+    dir.succeed("lab replace b2 --dir .");
+    dir.succeed("lab up --dir .");
+    let new = dir.cluster().node("b2").unwrap().clone();
+    let installed = Certificate::load(&new.cert).unwrap().serial;
+    dir.succeed("lab kill b2 --dir .");
+    let is_down = |node: &Value| node["up"] == false;
+    until(|| ask(dir, "status")["nodes"].as_array().unwrap().iter().any(is_down));
+
+    let file = dir.path().join("old.json");
+    let mut old = Cluster { file, topology_version: 0, ..dir.cluster() };
+    old.nodes.iter_mut().for_each(|node| node.since = 0);
+    fs::remove_file(old.issued_file(installed)).unwrap();
+    fs::remove_file(dir.path().join(format!("issued/b2.since-{}.json", new.since))).unwrap();
+    if !was_marked {
+        fs::remove_file(mark).unwrap();
+    }
+    let replace = format!("machines replace b2 --at {}/{}", new.api, new.peer);
+    until(|| {
+        old.save().unwrap();
+        let (exit, report) = dir.spawn(&format!("{replace} --cluster old.json")).finish();
+        exit != Some(0) || report["revocation"].is_object()
+    });
+
+    let answer = https(&dir.cluster(), Caller::Operator, "a1", "GET /v1/policy", &Value::Null);
+    let policy: config::Policy = serde_json::from_value(answer.unwrap().1).unwrap();
+    assert!(!policy.is_revoked(installed), "the new machine is locked out");
+}
+
+#[test]
+fn a_refused_replacement_is_not_taken_for_the_one_that_another_admin_host_makes_later() {
+    let dir = TestDir::with_lab();
+    let (exit, report) =
+        dir.spawn("machines replace b2 --at 127.0.0.1:1 --cluster lab.json").finish();
+    assert!(exit == Some(1) && report.to_string().contains("still answers"), "{report}");
+    replace_elsewhere_and_again_here(&dir);
+}
+
 mod known_issues {
     use super::*;
+
+    /// The first run here ended just before it would have asked the cluster.
+    #[test]
+    #[should_panic(expected = "the new machine is locked out")]
+    fn an_interrupted_replacement_is_not_taken_for_the_one_that_another_admin_host_makes_later() {
+        let dir = TestDir::with_lab();
+        dir.cluster().begin_replacing("b2", 0).unwrap();
+        replace_elsewhere_and_again_here(&dir);
+    }
 
     /// The range stands for one that a restore has made on a host whose clock was ahead.
     #[test]

@@ -114,6 +114,12 @@ impl Cluster {
         replace(&self.replacing_file(name, since), "", PUBLIC)
     }
 
+    /// Records that the cluster has refused it, so that a later replacement is not taken for this host's.
+    pub fn abandon_replacing(&self, name: &str, since: u64) -> Result<(), Error> {
+        let path = self.replacing_file(name, since);
+        if path.exists() { fs::remove_file(&path).of_file("delete", &path) } else { Ok(()) }
+    }
+
     pub fn has_begun_replacing(&self, name: &str, since: u64) -> bool {
         self.replacing_file(name, since).exists()
     }
