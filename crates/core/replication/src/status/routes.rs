@@ -20,7 +20,8 @@ pub enum Route {
     NoQuorum,
 }
 
-/// For each group: its route, when it last had a leader, and which node that was.
+/// For each group: its route, when it last had a leader, and which node that was, for as long as it
+/// has kept answering a neighbour.
 pub struct Routes(Vec<(Route, Time, Option<NodeId>)>);
 
 impl Routes {
@@ -34,6 +35,8 @@ impl Routes {
 
     pub fn review(&mut self, cluster: &ClusterView) {
         for (group, (route, led_at, leader)) in cluster.topology().groups().zip(&mut self.0) {
+            // A leader that has restarted or woken may reach a neighbour first, during the election.
+            leader.take_if(|it| !answers_a_neighbour(cluster, group, *it));
             *route = if is_shut_out(cluster, group) {
                 Route::OtherSiteServes
             } else if let Some((node, status)) = cluster.serving_leader(group) {
@@ -41,7 +44,7 @@ impl Routes {
                 Route::Leader { node, term: status.term }
             } else if cluster.now() < *led_at + cluster.tuning().no_quorum_after
                 && !is_cut_off(cluster)
-                && !leader.is_some_and(|it| is_lost_only_here(cluster, group, it, *led_at))
+                && !leader.is_some_and(|it| is_lost_here(cluster, it, *led_at))
             {
                 Route::Pending
             } else {
@@ -60,18 +63,20 @@ pub fn is_shut_out(cluster: &ClusterView, group: GroupId) -> bool {
     })
 }
 
-/// Whether `leader` has stopped answering this node, but still answers another replica in this site.
-/// No election is then likely, so the clients should go to another node at once.
-///
-/// The neighbour's report is fresh, and is of a fresh answer. That answer therefore came after the
-/// leader had fallen silent here, and so a leader that has died does not meet this test.
-fn is_lost_only_here(cluster: &ClusterView, group: GroupId, leader: NodeId, led_at: Time) -> bool {
+/// Whether `leader` has stopped answering this node. If it has kept answering a neighbour, no election
+/// is likely, so the clients should go to another node at once.
+fn is_lost_here(cluster: &ClusterView, leader: NodeId, led_at: Time) -> bool {
     let silent_since = cluster.peers.get(leader).echoed_at().unwrap_or(led_at);
-    let here = cluster.topology().at(cluster.topology().location(cluster.me()));
-    let mut neighbours = cluster.live_statuses(here & cluster.peers.fresh(), group);
     !cluster.peers.alive().has(leader)
         && cluster.now() >= silent_since + cluster.tuning().failure_timeout
-        && neighbours.any(|(node, status)| node != cluster.me() && status.fresh.has(leader))
+}
+
+/// Whether `leader` answers another replica in this site. The neighbour's report is fresh, and is of a
+/// fresh answer, so a leader that has died fails this test before it times out here.
+fn answers_a_neighbour(cluster: &ClusterView, group: GroupId, leader: NodeId) -> bool {
+    let here = cluster.topology().at(cluster.topology().location(cluster.me()));
+    let mut neighbours = cluster.live_statuses(here & cluster.peers.fresh(), group);
+    neighbours.any(|(node, status)| node != cluster.me() && status.fresh.has(leader))
 }
 
 /// Whether this site lacks the grant, and reaches neither the other site nor the witness. It cannot

@@ -126,6 +126,27 @@ fn calls_are_held_while_a_failed_leader_is_replaced() {
 }
 
 #[test]
+fn calls_are_held_although_a_failed_leader_returns_to_a_neighbour_first() {
+    for is_killed in [false, true] {
+        let mut world = World::founded_as_in_production();
+        // Only heartbeats get through, so the election is as slow as on a long link.
+        world.lose(|_, _, packet| packet.group().is_some());
+        world.cut(&[1], &[2]);
+        world.machine(1).paused = true;
+        world.run(150 * MS);
+        world.machine(1).paused = false;
+        if is_killed {
+            world.kill(&[1]);
+            world.start(&[1]);
+        }
+        for _ in 0..100 {
+            world.run(MS);
+            assert_ne!(world.node(2).route(GroupId(0)), Route::NoQuorum);
+        }
+    }
+}
+
+#[test]
 fn empty_disks_never_start_a_ledger() {
     let mut world = World::unformatted(Tuning::default());
     world.start(ALL);
