@@ -41,4 +41,11 @@ A payroll from one account and an independent batch are sent as before.
 A row in doubt holds up the rest of its batch until its account is opened, or the bank corrects the row or leaves it out.
 
 ## Review
-None yet.
+A tester who did not write the fix read the node's schedule and the three clients, and found no row that is forbidden wrongly. `pass_over` takes out only used IDs, and an owner never changes.
+On processes, the tester compared ordered batches with a model, through HTTP, `meridian batch`, Python and Java. They mixed repeated IDs with foreign and unopened accounts, and were sent new, again, two thirds done,
+under a rate limit and while nodes froze. Every final answer matched, and a payroll of 1,000 took 30 ms over HTTP. The one change to an existing test only makes a method of the fake node public.
+
+Two limits are older than the fix:
+
+- A second run of `meridian batch` knows nothing of the first run's attempts, so it goes on past the forbidden row. That is the case under "What remains".
+- A batch that exceeds a second of the member's rate limit gets no further if it is resent whole over HTTP, because replays count against the limit. The clients resend only the `retry` rows, and finish.

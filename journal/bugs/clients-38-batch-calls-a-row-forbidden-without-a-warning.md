@@ -18,3 +18,6 @@ A command knows only of its own attempts. The warning had been added to one of t
 
 ## Cost
 None.
+
+## Review
+A tester who did not write the fix read it, and ran `meridian batch --json` with forbidden rows on processes. Each row kept its outcome, and the tester found no fault.

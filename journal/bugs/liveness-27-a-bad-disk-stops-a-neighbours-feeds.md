@@ -23,4 +23,8 @@ While the fault lasts, each page that needs the bad disk takes 200 ms longer, be
 that disk can be in the other site. The status still does not name a disk on which only scans fail, and two bad disks can still stop a gateway's pages.
 
 ## Review
-None yet.
+A tester who did not write the fix read how a feed and a statement take late, repeated and lagging responses. A feed takes only a response for its present place, and a statement has its barrier at either replica.
+On twelve machines, three disks at a time read slowly while nodes froze, died and were cut off. Readers took each page from a random node, and 1,151 of 9,217 pages took over 200 ms.
+No feed skipped or repeated a posting or completed a cut-off early, and none of 988 statements missed an acknowledged transfer.
+
+The plant `read_has_no_barrier` only follows the new argument, and is as strict as before: every linearizable read still passes the line that it replaces. The tester did not run it.

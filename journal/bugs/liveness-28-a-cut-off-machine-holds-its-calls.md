@@ -22,4 +22,5 @@ On processes, the longest transfer now takes 0.13 s.
 If the leader is cut off from only some of a site's replicas and is then replaced, those nodes answer `retry` during the election, where they used to hold the calls. A node that is cut off logs `unavailable` after 130 ms instead of a second.
 
 ## Review
-None yet.
+A tester who did not write the fix froze, killed, stopped and restarted the leader with the sites 30 ms apart. A leader that stayed away caused no refusal, and nor did a follower's short freezes.
+One that returned during the election did, which is [liveness-30](liveness-30-a-returning-leader-causes-refusals.md).
