@@ -24,3 +24,6 @@ The plan in the file `recovery` has one more field, and is larger by the witness
 ## Review
 The engineer who found it wrote the fix. A second engineer read it. A malformed file counts as empty, a forged statement is passed over, and the plan's code covers the new field.
 But nothing limited the field's size: see [operations-51](operations-51-a-false-witness-inflates-the-plan.md).
+
+Since the witness is converted first, `a_recovery_that_is_resumed_without_the_witness_keeps_the_revocation_that_only_it_had` fails only the conversions of b2 and b3. A tester who did not make that change found it as strict as before:
+with the statements taken out of a resumed plan, the test failed for its own reason.

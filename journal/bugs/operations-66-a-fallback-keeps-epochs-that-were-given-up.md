@@ -27,4 +27,5 @@ put back the older fallback, served, and had the right balances. A third run did
 A replica that has not yet received the earlier recovery's entry may go back one fallback further than it needs to.
 
 ## Review
-Nobody but its author has read this fix.
+A tester who did not write the fix read it, and ran its script twice on real processes. One run did not reach the second recovery, because both replicas had taken a checkpoint. In the other, the second recovery put back the
+older fallback, and every balance was right. A second recovery in the middle of a catch-up, after three renewals, passed too. The older plant's quotation only follows the new argument, and plants the same bug.

@@ -21,4 +21,4 @@ Above that bound, a change may still be one millisecond later than the last that
 None.
 
 ## Review
-Nobody else has reviewed this fix.
+A tester who did not write the fix read it and reran the script on real processes, where the drain was undone and the limit cleared. By reading, a delayed request keeps its earlier time above the bound too.

@@ -98,7 +98,15 @@ A log that follows a gap is not compared by samples if it has committed more tha
 
 `a_recovery_notices_the_lost_commits_of_a_reverted_leader` left the known issues unchanged. It and `a_recovery_notices_the_lost_commits_of_a_reverted_leader_although_they_follow_a_gap` failed without the comparison.
 `a_recovery_does_not_take_a_log_that_is_only_behind_for_another_history` guards against a false alarm. All three check the comparison alone. The simulator fails on any such refusal, and 85 scripts about recoveries and catch-ups
-passed with two seeds each, as did 200 random seeds, which completed 55 recoveries. Nothing was run on real processes for it, and nobody else has read it.
+passed with two seeds each, as did 200 random seeds, which completed 55 recoveries.
 
 Each copy adds up to 16,384 samples to a survivor's report and to the plan, which is about 150 KB as JSON, or 100 KB after a billion entries. That is calculated, and the time was not measured.
 The plan is stored, so this is part of format 16. A corrupt sample can now refuse a recovery too, until an operator gives up the machines on one side.
+
+A tester who did not write the fix read it, and looked for false refusals on real processes. Recoveries followed a restore, an outage across checkpoints, a link cut, moves of replicas, a lost checkpoint and
+earlier recoveries, each with dry runs for six sets of lost machines. None reported two histories, and the balances were right. A true case needs a machine that is reverted with its memory, and was not run.
+The setup that moved into `strand_the_lost_commits_of_a_reverted_leader` has the same steps, and its test the same assertion.
+
+The witness also receives the plan twice, and sends it back twice. With two partitions the plans had 77 to 217 KB. With 256 partitions and under 700 entries in each, one had 14 MB, of which 10 MB were samples, and every
+survivor was converted. That cluster was too large for the test machine to serve, before the recovery or after it. We then filled that plan with the samples of a billion entries a partition. It had 136 MB, and the witness needed
+4.4 s and 706 MB of memory to convert. At the 10 Mbit/s that we recommend for a witness, the four transfers would take seven minutes, or ten seconds with the default six partitions.

@@ -24,4 +24,5 @@ It now reads their policies from their disks, and demands that one has all four 
 None that we know of.
 
 ## Review
-Nobody else has reviewed this fix.
+A tester who did not write the fix read it and reran the script on real processes, which no longer shows the bug. The change can only add refusals, and `--force` overrides them.
+The change to `a_revocation_that_would_stop_the_ledger_needs_force` is justified, and it is stricter: it demands four revocations on a disk, and still checks that there is none before.
