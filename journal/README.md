@@ -261,6 +261,8 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [liveness-26](bugs/liveness-26-the-witness-does-not-hear-of-a-change-of-voters.md) | A site does not take over if the witness is cut off from the only replica that knows of a change of voters | Open |
 | [liveness-27](bugs/liveness-27-a-bad-disk-stops-a-neighbours-feeds.md) | One machine's bad disk made a healthy machine refuse feeds and statements | Fixed |
 | [liveness-28](bugs/liveness-28-a-cut-off-machine-holds-its-calls.md) | A machine that was cut off from the other site held its calls for a second | Fixed |
+| [liveness-30](bugs/liveness-30-a-returning-leader-causes-refusals.md) | A leader that returned during its own replacement made a healthy machine refuse its calls | Fixed |
+| [liveness-32](bugs/liveness-32-each-short-flap-costs-a-pause.md) | Each flap of the link that is shorter than the failure timeout costs its own pause | Open |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -282,6 +284,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [membership-27](bugs/membership-27-a-removal-locks-out-a-replacement.md) | A waiting removal reported success, and locked out its machine's replacement | Fixed |
 | [membership-32](bugs/membership-32-replace-again-replaces-nothing.md) | `machines replace --again` with an out-of-date file reported success, and replaced nothing | Fixed |
 | [membership-33](bugs/membership-33-replace-at-a-second-host-revokes-the-new-machine.md) | `machines replace`, run again at another admin host while the new machine is down, revokes that machine's certificate | Fixed |
+| [membership-34](bugs/membership-34-a-stale-mark-of-a-replacement.md) | An admin host whose own replacement had come to nothing took another host's for it, and revoked the new machine's certificate | Partly fixed |
 | [operations-1](bugs/operations-1-catching-up-destroys-the-only-consistent-copy.md) | A site that was catching up overwrote its only consistent copy, so losing the other site lost what both had saved | Fixed |
 | [operations-2](bugs/operations-2-a-given-up-site-goes-on-settling.md) | A site that was given up went on settling, although it had met the new ledger | Fixed |
 | [operations-3](bugs/operations-3-recover-gives-up-a-site-that-has-returned.md) | `recover` gave up a site that came back while the command waited at its prompt | Fixed |
@@ -329,7 +332,9 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [operations-66](bugs/operations-66-a-fallback-keeps-epochs-that-were-given-up.md) | A second recovery put back a checkpoint with transfers that the first had given up | Fixed |
 | [operations-67](bugs/operations-67-recoveries-with-different-witnesses.md) | Two runs of `recover` with different witnesses each convert some directories | Open |
 | [operations-70](bugs/operations-70-an-absurd-time-keeps-changes-from-being-undone.md) | After one change with an absurd time, no command could undo a drain or clear a limit | Fixed |
+| [operations-74](bugs/operations-74-a-late-removal-revoked-a-new-machine.md) | A removal that ended late revoked the certificate of a new machine with the same name | Fixed |
 | [operations-76](bugs/operations-76-a-rehearsals-backup-becomes-a-real-ledger.md) | A rehearsal's backup could be restored as a real ledger | Fixed |
+| [operations-77](bugs/operations-77-a-refused-restore-takes-a-lab-apart.md) | `lab restore` took a rehearsal's lab apart, and then refused its backup | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Partly fixed |
@@ -364,6 +369,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [replication-41](bugs/replication-41-a-voter-and-the-leaders-wait-for-each-other.md) | After a power loss, a voter with an old disk and the leaders waited for each other | Partly fixed |
 | [replication-44](bugs/replication-44-a-false-hash-from-the-witness-blocks-an-election.md) | A false hash from the witness blocks an election, even after that witness has been stopped | Fixed |
 | [replication-47](bugs/replication-47-restarts-kept-an-idle-log-growing.md) | The log of an idle node kept growing if the node often restarted | Fixed |
+| [replication-53](bugs/replication-53-a-commit-is-announced-late-after-a-restart.md) | After a restart behind a partial cut, one site learnt of every commit a tick late | Fixed |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |

@@ -2,6 +2,8 @@
 
 **Status:** Partly fixed. A client still pays into the old site while the new one looks down to it, which it cannot tell from a dead site.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 Site a served alone, and the operator recovered the ledger at site b. A client whose home was site a got `Settled` for 50 more transfers, none of
 which the real ledger had.

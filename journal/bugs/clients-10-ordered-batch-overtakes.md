@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 
 In an ordered batch, 600 transfers went back and forth between two accounts, and row 601 used two others. Row 601 settled 2.5 s before row 600, and in the cut-off before it.

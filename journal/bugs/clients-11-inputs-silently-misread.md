@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 `meridian batch` paid 50 for a file that ended in `"50`, and paid account 1 for the row `ID,12,"1,500"`. An empty `Last-Event-ID` sent the whole feed
 again. `?ordered=true` ran a batch in any order.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 With 1,000 statements in flight, the Python client got a message of 10 MB. Its stream broke, with any transfers on it.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 A deadline of `Duration::MAX` panicked. `Follower::next` took 3 s with a deadline of 200 ms.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 Against a lab, a Python feed with a cursor of 600,000 characters was retried until its timeout, and the nodes ended its streams with `decoded message length too large`.
 

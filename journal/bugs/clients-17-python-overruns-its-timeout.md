@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 With 40,000 transfers at once and a timeout of 10 s, the slowest call took 16.7 s on a busy machine, and 6,026 were answered `settled`.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 An import into an overloaded cluster reported 60,012 new accounts as already open. Every account was opened once and on the right terms.
 

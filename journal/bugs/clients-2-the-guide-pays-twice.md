@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 An invoice was declined for funds, and paid again under a new ID. After a restore, the bank resent both as the guide said, and both settled.
 

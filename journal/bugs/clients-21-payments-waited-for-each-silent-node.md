@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 A Python client paid one transfer after another at site a, and site b was frozen. In three runs, three or four payments in a row took 139 to 174 ms each. A lost site should cost 200 ms in all.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 We opened two million accounts over gRPC, in batches that all had the ID 1. A batch of one account then took 52 and 241 ms with that ID, and 13 and 20 ms with another. Every transfer waits while a batch is executed.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 A caller waited for `Follower::next` for 500 ms at a time, as it would in a `select!` beside other work. Its node was paused. A minute later it had still not tried another.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 It was found by reading, and is a gap in the fix of [clients-14](clients-14-forbidden-beside-another-attempt.md). If a route changed after a transfer had been sent to the log, the
 answer could be `no_quorum`, `other_site_serves` or `overloaded`. All three clients take any reason but `outcome_unknown` to mean that the attempt can no longer settle. If the bank

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 An attempt had no answer. The bank sent the same ID again with an amount of 0, and got `Rejected`, which promises that no earlier attempt by this client can settle.
 This is a gap in the fix of [clients-14](clients-14-forbidden-beside-another-attempt.md). The Rust client cannot express a malformed transfer.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed. A client cannot know of an attempt that another process made, so the guide says to keep the ID.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 An attempt waited in a paused node. The next one got `forbidden`, because the debit account did not exist yet. The account was opened, the bank paid
 under a new ID, and the paused node then settled the first attempt too.

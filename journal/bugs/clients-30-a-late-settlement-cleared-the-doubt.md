@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 It was found by reading, and shown with a scripted node. A call's first attempt has no answer, and its second gets `forbidden`, because the debit account does not exist yet.
 The account is opened, and the first attempt settles. If the client reads both replies before the call wakes up, as it does after a pause of its event loop, it returns `Rejected`.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 It was found by reading. A counter in `Link.forget` then showed that it ran on another thread in 10 of 300,000 batches, and in 29 of 300,000 reads. We saw no harm come of it.
 By reading, the race can lose an entry of an unsynchronized map, or throw in the timer that detects silent nodes, which then never runs again. It also opens the window of

@@ -2,7 +2,7 @@
 
 **Status:** Partly fixed. The order holds within a call of our clients. It can still break for a caller that resends a batch whose answer it has not seen.
 
-**Found by:** a tester of the clients, on real processes.
+**Found by:** A tester of the clients, on real processes.
 
 ## How it showed
 A bank sent an ordered batch of two rows. The first debited an account that was not open yet, and the first attempt was delayed in the network. The call returned

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 While `cp` had left the key file empty, the client reconnected, and the process ended with `Check failed: private_key != nullptr`.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 With room for 4 KiB, `meridian statement` wrote 44 of 100 postings, and exited with 0. `feed --follow` silently stopped.
 

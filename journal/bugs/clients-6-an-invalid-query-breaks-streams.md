@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 A statement with swapped cut-offs failed only at its deadline. With fifty of them, the same client's transfers took 3 s.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 A recovery completed a transfer that the command had in flight. The command said to get the new file, and running it again made a new ID and paid
 twice.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 After a restore, `read_feed` got a 412, stored its body as a page, and left the cursor `null`.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 During a link cut, a single transfer settled at the other site. A batch was still `retry` after 20 resends to the same node.
 

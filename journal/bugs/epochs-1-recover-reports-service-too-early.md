@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 With six machines a site and logs that ended about 64,000 epochs apart, the first transfer was answered 32 s after the command had exited with 0.
 

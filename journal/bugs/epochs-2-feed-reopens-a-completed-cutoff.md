@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 
 A member read its feed to `complete_through: 1`. A restore lost that cut-off, but none of the member's postings. The same cursor then delivered a new posting of cut-off 1.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 With no fault, 20 requests at a time got 165 pages a second, and 140 got none. A feed that was behind got 503.
 

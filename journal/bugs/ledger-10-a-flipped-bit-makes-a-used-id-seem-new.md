@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading, and then in a unit test: with one bit of a recent decision's ID flipped, a replica decided that ID a second time, and wrote the corrupt ID into its checkpoint.
 

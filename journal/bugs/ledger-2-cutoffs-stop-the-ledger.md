@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 With 65,535 members and 60 cut-offs at once, no transfer settled again, even after a restart. The logs said `a frame of 74453484 bytes is too long`.
 

@@ -2,6 +2,8 @@
 
 **Status:** Open.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 It was known from the design, and has now been shown in the simulator. b3's replica of partition 1 fell behind, so its replica of partition 0 took that partition's verdicts from b2. b2 reversed one.
 b3 missed a credit, and halted when the epoch's receipt committed. b2 went on running.

@@ -2,6 +2,8 @@
 
 **Status:** Partly fixed. The runbook now has a way out, which is tested. The wrong result can still be logged.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In the simulator, a2 sent the same reversed verdict to a1, which led partition 0, and to b1. b1 confirmed a1's result, and its receipt committed.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 It was found by reading, and shown with a unit test. The node logs that its intact archive is damaged, and overwrites the record with a peer's identical copy. The scan fails, so its page waits
 200 ms for the gateway to ask again. No answer is wrong. It did not occur in 20 s at 3,000 transfers a second with 140 live feeds.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed. It is also promises-3.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 A leader that was frozen for 60 s, and still led when it woke, gave a time 59.7 s before the transfer was sent. Every clock was right. The promises had been
 weakened to allow that, and the audit allowed 5 s.

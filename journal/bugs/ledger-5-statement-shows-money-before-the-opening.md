@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 
 A member had 1,000 in cut-off 1. An operator then opened another account for it, with 500. Its statements through cut-off 1 added up to 1,500.

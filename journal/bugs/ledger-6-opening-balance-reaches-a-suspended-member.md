@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 
 A funding of a suspended member was refused, but opening a new account with a balance of 500 raised its position from 1,000 to 1,500.

@@ -2,6 +2,8 @@
 
 **Status:** Partly fixed. A flipped bit in an account, its new balance or its index is caught before any answer, but one in a request or a reply can still reach a client.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 
 One bit of a balance was flipped in a follower's memory. Three seconds later it still reported the wrong balance. It then answered `settled` for a transfer that

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 
 In the simulator, one message told a learner that epoch 2^32 had started. The number spread to the leader. Once it is logged, every replica must execute

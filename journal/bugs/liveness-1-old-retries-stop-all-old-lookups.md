@@ -2,6 +2,8 @@
 
 **Status:** Fixed. It is also ledger-3.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 A member resent 3,000 old transfers a second to a node whose disk could read 1,000. None was answered, nor was any other member's, until 58 s after it had stopped.
 

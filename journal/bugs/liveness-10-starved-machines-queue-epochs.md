@@ -2,6 +2,8 @@
 
 **Status:** Fixed. Only the simulator shows that: real processes were starved again only in the outside check, which has no rule for this.
 
+**Found by:** The reviewer who ran the promise check, on real processes.
+
 ## How it showed
 In three runs of the promise check, thirteen nodes shared one machine with a load average of 150 to 350, and their event loops stalled for 100 to 200 ms at a time.
 For up to two minutes, almost every read, lookup, statement and opening got `retry` at the deadline of 1.5 s, while the status reached `normal`. It ended when the traffic did.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 We stalled all disks at once in the simulator, for 300 ms to 2 s. After a stall of under a second, no transfer took much over 50 ms. After a longer one, the first took
 up to 550 ms more, and up to 910 ms after four stalls in a row. No run came near the outages of 3.8 and 5.7 s that two drills have shown on a shared disk, which remain unexplained.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 1. Site A held the grant, and was cut from site B and the witness. `meridian status` showed site B's view, in which all of site A was down, although it answered.
 2. A disk that was short of reads dropped lookups, and the status said nothing.

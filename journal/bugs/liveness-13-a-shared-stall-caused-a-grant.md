@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In the simulator, every data node's disk stalled for 1.5 s, each a few milliseconds after the last. In 16 of 24 runs the witness issued a grant. In 11 of 24 runs in which a site died during the stall,
 the other site waited for it.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 It was found by reading. Suppose that site A serves alone, its epochs outlast their calls, and the operator reaches only site B and the witness. Members still get decisions by retrying.
 `recover --lost a` would go ahead, with its usual warning of a loss. It converts the witness, so site A would stop, and two ledgers would not serve.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 On real processes we killed site B, and then the witness and a1. The new leader waited for *the witness or the other site to store the change of leader*. `machines replace witness` got no answer until its timeout.
 Only a witness at the old address could have ended the wait.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading, and then in the simulator. Site B was down. a2 restarted and rejoined, but had yet to get the entries up to its vote floor. Then a3 was cut from the witness, and a1 died.
 Only a2 reached a quorum, and only a3 had the entries. The ledger stopped for as long as the cut lasted.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 a1 was cut from the witness while a3 was down, or had just been cut from a2. Site B then died. The status said `an election` for ever.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In the simulator, with a throwaway script. It cut the power, damaged checkpoints and logs on any replicas but the one with the longest log, and then restarted nodes at random.
 It was stuck with 2 of 600 seeds, and with 7 of 150 when each site had six machines.

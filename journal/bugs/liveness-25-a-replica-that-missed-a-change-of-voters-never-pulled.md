@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A random run of the simulator.
+
 ## How it showed
 Random seed 5548 was stuck on `c8ae68c3`. Site A had just begun to vote again, but its learner a3 had yet to get that change in one partition. The link between a1 and a2 was cut, and site B died.
 Only a3 reached a quorum. The ledger stopped for as long as the cut lasted.

@@ -2,6 +2,8 @@
 
 **Status:** Open.
 
+**Found by:** The reviewer of an earlier fix.
+
 ## How it showed
 In the simulator, in a review of [liveness-25](liveness-25-a-replica-that-missed-a-change-of-voters-never-pulled.md). b2 died, and b3 took over its vote. Site A died when b1 had heard that this change was
 complete, and b3 had not. The link between b1 and the witness was cut. b3 reached b1 and the witness, which is a quorum of the new voters, but the ledger stopped.

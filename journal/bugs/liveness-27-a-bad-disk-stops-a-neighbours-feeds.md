@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** a tester of the promises, on real processes.
+**Found by:** A tester of the promises, on real processes.
 
 ## How it showed
 With six machines in a site, a3's reads hung, failed or were slow, or its archive could not be written. For as long as that lasted, a6 answered `outcome_unknown` to a third or more

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** a tester of the clients, on real processes.
+**Found by:** A tester of the clients, on real processes.
 
 ## How it showed
 The leaders were in site A, and b3 was cut off from that site, or only from a1. Each call at b3 hung for 1.01 s while the other nodes served. The promise is `retry` after 150 ms.

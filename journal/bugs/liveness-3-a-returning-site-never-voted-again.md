@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 Site A served alone, and a1 was cut from the witness or from site B. Site B returned, and the status said for ever that it, or the witness, was catching up.
 

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** a tester who reviewed [liveness-28](liveness-28-a-cut-off-machine-holds-its-calls.md), on real processes. That fix had brought it.
+**Found by:** A tester who reviewed [liveness-28](liveness-28-a-cut-off-machine-holds-its-calls.md), on real processes. That fix had brought it.
 
 ## How it showed
 The sites were 30 ms apart, so an election took longer than the failure timeout. The leader was killed and started again at once. In 4 of 12 trials, a healthy machine answered `retry` to the call that it held,

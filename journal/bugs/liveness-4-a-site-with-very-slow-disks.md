@@ -2,6 +2,8 @@
 
 **Status:** Partly fixed. The bug remains if a voter of the other site is drained, or its fsyncs take over 125 ms.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 With every fsync of site B at 900 ms, the review saw 9 to 12 s without one answered read, while the status said `normal` or `unavailable`. `meridian evict b` cured it.
 

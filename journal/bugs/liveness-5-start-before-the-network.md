@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 The node exited with status 2, after which systemd does not restart it. After a power loss that could strike all of a site's machines together.
 

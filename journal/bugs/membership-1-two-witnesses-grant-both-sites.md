@@ -2,6 +2,8 @@
 
 **Status:** Fixed for a witness that starts. One that is cloned with its memory makes no new claim: see membership-8.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 Site A reached the clone, and site B the original. When the link was cut, both settled transfers, and spent the same money.
 

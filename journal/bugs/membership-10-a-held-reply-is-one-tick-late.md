@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A random run of the simulator.
+
 ## How it showed
 In a random run, a gateway's clock jumped past a chain's deadline, and the next iteration did not answer the chain.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In the simulator, the voters were a1, a2 and the witness. A clone of a2 committed a transfer with a1, and both froze. The witness then elected the original of a2,
 which lacked the transfer. There were two ways to that:

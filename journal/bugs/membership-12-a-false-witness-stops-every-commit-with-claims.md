@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In a scenario, all six data nodes were healthy, and each got a heartbeat with a new claim of the witness every 250 microseconds. In 200 ms, no partition committed
 anything.

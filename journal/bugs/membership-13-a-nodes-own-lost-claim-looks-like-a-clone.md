@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In the simulator, a2 started once with its clock half an hour ahead, and only b3 heard of that. a2 then rejoined with the right time and an empty disk, while b3 was away.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewer of an earlier fix.
+
 ## How it showed
 A review of security-1 found it by reading. The guide said that the old machine could do no harm once `replace` had returned, but a node that was cut off still trusted its key.
 

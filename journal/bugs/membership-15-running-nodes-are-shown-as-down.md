@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 a1 had its disk, b3 was down, and the other five ran with empty disks. Since the fix of membership-7, none of them connects. `meridian status` waited for all six
 "to come back", and the runbook said to start them. Only the nodes' logs had the reason.

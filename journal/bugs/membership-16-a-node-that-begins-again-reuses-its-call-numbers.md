@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In the simulator, every data node restarted after a snapshot of a3, as in an upgrade. a3 was then reverted with its memory. Nothing proved that it had a rival, so it began again in place.
 A barrier that it had logged before the revert then released a new read, which was answered without a barrier of its own.

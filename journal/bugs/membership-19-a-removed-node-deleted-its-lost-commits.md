@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading, and then in the replication scenarios. a3 had withdrawn with commits that the ledger had lost, and the status said to keep its data directory. We added a4 and removed a3, which is how
 a working machine is exchanged. a3 cleared all six logs and deleted its checkpoints, and the status then waited for nothing.

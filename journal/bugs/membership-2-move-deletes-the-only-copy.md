@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 The link failed as a replica began to move from b1. Site A finished the move alone, and b1 heard of that through the witness and deleted its files. After the
 loss of site A, a transfer that both sites had saved was gone.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading, and then in the simulator. Site B lost power when only b2 had its copy of partition 1's last entries. It returned without b2, which was removed.
 Partition 1 caught up, so b2's replica moved, while partition 0 was still behind. Site A was then lost, and b2 came back. Every disk of site B was intact, and yet

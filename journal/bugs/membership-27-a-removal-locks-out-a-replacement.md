@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading, and then on real processes. `machines remove b1` was waiting for site B to vote again, and the operator replaced b1 to bring the site back. The removal
 at once said that b1 was removed, and revoked the new b1's certificate. That machine still had all its replicas, and the site needed it.

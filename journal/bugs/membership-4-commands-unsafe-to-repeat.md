@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 An `add` that was repeated while the new machine restarted revoked the certificate that it had installed. A repeated `replace` replaced the new machine too.
 A `remove` that was repeated after the cluster file had been refreshed failed, and left the certificate valid.

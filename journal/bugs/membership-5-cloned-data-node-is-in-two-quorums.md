@@ -2,6 +2,8 @@
 
 **Status:** Fixed for a clone that starts. One that is cloned with its memory makes no new claim: see replication-5.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In the simulator, the clone of a2 committed a transfer with a1 and b1. Those two froze, and the original helped to elect b2 without the transfer.
 

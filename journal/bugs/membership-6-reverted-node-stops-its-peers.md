@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In the simulator, the other data nodes restarted after a snapshot of a2, as they do in an upgrade. a2 was then reverted with its memory, and was out of contact for a
 while. On its first heartbeats, healthy nodes exited with `another process has taken this one's place`, after which systemd does not start them.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 A thief with a1's revoked key listened at a1's address. b3 lost its disk, asked a1 first, and started on a forged topology, which the other nodes then adopted from b3.
 A forged topology can retire every node.

@@ -2,6 +2,8 @@
 
 **Status:** Partly fixed. In the case that remains, no node can tell it from a history in which they must serve, so no change to the protocol is left to try for it. The news of a witness's answers is passed on only once, as in replication-5.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In the simulator, site B was cut off from everyone after a snapshot of the witness, and site A served alone. A copy of the witness was resumed from the snapshot, and
 reached only site B. Both sites committed.

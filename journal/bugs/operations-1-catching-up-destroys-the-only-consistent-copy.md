@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 A transfer settled while both sites served. Site B was then away for long enough to need a state transfer, and site A was lost while B copied.
 `meridian recover` refused, because B's partitions were at different points in time. Only a restore was left. With six machines a site no timing

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading, where the fixes of operations-1 and storage-4 meet, and then in a test of the store. A replica with a damaged checkpoint fetched a peer's,
 and so had its whole log again. Its next checkpoint replaced that state, and its fallback had no entries. They may have been the site's only copy of

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 After `restore --succeeds --rehearsal`, the real a1 accepted the key of the rehearsal's a2. The real `issued/` did not list that certificate, so `certs revoke --node` would
 have missed it. By reading, a member whose client reached the rehearsal would also have taken its greater ledger ID for a restore.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 Site A served alone, was frozen, and was given up. Once every link worked again, the same 1,000 was paid at a1 and at b1. A restore beside a running
 cluster had the same effect.

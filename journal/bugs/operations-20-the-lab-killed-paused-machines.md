@@ -2,6 +2,8 @@
 
 **Status:** Fixed. The cause is inferred from the logs and from how Linux treats process groups, and the failure itself was not reproduced.
 
+**Found by:** CI.
+
 ## How it showed
 `a_site_that_was_given_up_stops_for_good_once_one_of_its_nodes_meets_the_new_ledger` failed on a CI runner. It pauses site A, recovers site B, and resumes site A.
 None of A's three nodes wrote another line to its log, where a resumed node writes one at once. Started from a shell on the same machine, the test passed 32 times out of 32.

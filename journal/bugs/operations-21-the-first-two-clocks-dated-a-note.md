@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A random run of the simulator.
+
 ## How it showed
 A random run of the simulator (seed 5229 at `1d2c90ad`) had two fast wall clocks among six. A dry run of a recovery said that nothing acknowledged in the next 32 s could be lost, and would have lost it.
 Until a few commits earlier, the simulator had excused any verdict after two wrong clocks.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewer of an earlier fix.
+
 ## How it showed
 A review of security-19 gave the witness's disk the last term but one, and the recovery made a plan from it. By reading, every survivor would have been converted to the last term, so that no
 election could follow, and a second recovery would have overflowed even with an empty witness. Only a backup would have been left. The grant's number, the topology's version and the ledger ID were open to the same.

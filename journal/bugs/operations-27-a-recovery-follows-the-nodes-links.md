@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 We gave a survivor's data directory to another user, and made `identity.draft` and `log/x` that user's links to two files of root's. After `recover`, that user owned both files,
 and the first had been overwritten.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 On the faulty disk, the fsync of one survivor's conversion failed. The next run went on to give that directory the new ID, while the write was only in the page cache. A power loss before the node's start would have left it with the old ledger's log under the new ID.
 

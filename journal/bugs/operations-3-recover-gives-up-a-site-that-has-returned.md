@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 Site A's power returned while the operator was being asked. The command went on, and both ledgers then paid the same 1,000.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 On the faulty disk, `certs issue --member 7` succeeded, and the power was cut. `issued/` then had no copy of the certificate. That directory is how a revocation by name finds a holder's certificates.
 

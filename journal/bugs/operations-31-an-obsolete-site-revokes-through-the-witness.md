@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading the fix of [operations-25](operations-25-a-recovery-forgets-a-revocation.md), and in a unit test. It takes three things: a lost site that runs on without news of the recovery, a false witness, and the key of an operator
 whom that site still accepts. That operator can revoke any certificate or set any rate limit there, and the witness passes it on. It can stop the new ledger, but gives nobody access and changes no balance.

@@ -2,6 +2,8 @@
 
 **Status:** Partly fixed. The time is still too late if all the data nodes' clocks were ahead and nothing shows that any more, where no fix is possible.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 With b3's clock 30 minutes ahead, a recovery named a time 30 minutes after a transfer that it lost. A fast clock on the admin host did the same to a backup.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewer of an earlier fix.
+
 ## How it showed
 In a review of [operations-31](operations-31-an-obsolete-site-revokes-through-the-witness.md), on real processes. Only site A and the witness had a revocation. A recovery was interrupted when it had converted
 b1 alone. The next run could not reach the witness, so it converted b2 and b3 and then refused to go on. The witness returned, b1 was lost, and a third run succeeded. The revoked certificate worked again,

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading the fix of [operations-22](operations-22-a-stored-note-misses-a-clocks-correction.md), and in a test of the store. A step of the clock copies each fallback's log to a draft. If that copy filled the disk,
 the draft stayed until the fallback was deleted. A node stops on a full disk, and a recovery needs some space too.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading, and then in the simulator. Site A served alone while site B caught up, and B was ahead in partition 1 and behind in partition 0. Site A lost a2 and a3, and the
 ledger was recovered from a1 and site B. Before B had caught up, a1 died too. Every disk of site B was intact, and yet the second recovery refused, because money would not add up.

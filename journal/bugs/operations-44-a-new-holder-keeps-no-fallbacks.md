@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading, and then in the simulator, with six machines a site. Site B was catching up when site A lost all its replicas of partition 0. The recovery gave site B the grant, and kept
 site A's longer logs of partitions 1 and 3. Site B copied partition 1, and the rest of site A was lost before it had copied partition 3. Every disk of site B was intact, and yet the second

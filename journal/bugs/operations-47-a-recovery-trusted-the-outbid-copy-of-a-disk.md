@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A random run of the simulator.
+
 ## How it showed
 Random seeds 2005469 and 2009959, with three machines a site, on `5afa9882`. Site A served alone, and a2 had been cloned. The copy that won committed entries with a3, and a1 never heard it directly.
 A dry run without a3 and the witness's disk, and with the other copy's disk, said that nothing could be lost, and would have dropped acknowledged transfers.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading the fix for [operations-47](operations-47-a-recovery-trusted-the-outbid-copy-of-a-disk.md), and then in unit tests. None of the three cases was seen on real processes.
 

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** the author of operations-43, by reading. The reviewer of the first fix suspected the case of the hung log.
+**Found by:** The author of operations-43, by reading. The reviewer of the first fix suspected the case of the hung log.
 
 ## How it showed
 The author of [operations-43](operations-43-a-recovery-ends-an-outage-too-early.md) suspected it, and two scripts showed it. Site B caught up after an outage, and every partition committed

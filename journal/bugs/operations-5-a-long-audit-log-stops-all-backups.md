@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 After 240 cut-offs of 20,000 members, `backup take` failed with "length limit exceeded" at every node, while the mode was `normal`.
 

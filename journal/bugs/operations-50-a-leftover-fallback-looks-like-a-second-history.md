@@ -2,6 +2,8 @@
 
 **Status:** Partly fixed. The first recovery still gives up what only that fallback has, and a test of that is expected to fail.
 
+**Found by:** The author of the fix of operations-43.
+
 ## How it showed
 The author of [operations-43](operations-43-a-recovery-ends-an-outage-too-early.md) suspected it, and a script showed it. One machine's fallback had site B's only copy of partition 1's last commits.
 That machine's log became unreadable, and site A was lost. The recovery gave those commits up, as its verdict warned, and the fallback stayed on the disk. Before the outage had ended, more was lost,

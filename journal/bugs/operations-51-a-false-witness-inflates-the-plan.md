@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewer of an earlier fix.
+
 ## How it showed
 By reading, in a review of [operations-40](operations-40-a-resumed-recovery-forgets-a-revocation.md). The plan carries the witness's statements unchecked, and every survivor stores it. Gigabytes of them
 could fill a survivor's disk. Once one data node had stored that plan, every later run would have to complete it, even with an empty witness.

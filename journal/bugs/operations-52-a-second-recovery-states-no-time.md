@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewer who ran the promise check, on real processes.
+
 ## How it showed
 On real processes, in both runs in which site B was still behind. Site A served alone, and a recovery without a2 and a3 passed the grant to site B before it had caught up. A second recovery then gave up
 the rest of site A. Its verdict was that transfers of any age may be lost, although site B was intact and had been caught up 37 seconds earlier. All that both sites had saved was kept, but the members would

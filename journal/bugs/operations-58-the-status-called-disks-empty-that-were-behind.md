@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** a tester of the promises, on real processes.
+**Found by:** A tester of the promises, on real processes.
 
 ## How it showed
 Between the two recoveries of [operations-52](operations-52-a-second-recovery-states-no-time.md), site B waited for "a node with this cluster's data: empty disks never start a ledger". No disk was empty.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** a tester of the promises, on real processes.
+**Found by:** A tester of the promises, on real processes.
 
 ## How it showed
 Nodes were restarted while `meridian machines remove` waited. Afterwards `lab.json` had their earlier process IDs, and a checker took two running nodes for ended.

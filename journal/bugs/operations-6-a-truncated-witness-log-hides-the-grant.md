@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 Site B was down while site A served alone. The witness's log lost its last 866 bytes, with the grant. The verdict gave no warning, and transfers were lost.
 

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** a tester of the fix for [operations-49](operations-49-fallbacks-outlast-a-closed-grant.md), by reading and then on real processes.
+**Found by:** A tester of the fix for [operations-49](operations-49-fallbacks-outlast-a-closed-grant.md), by reading and then on real processes.
 
 ## How it showed
 Site B was behind in partition 0, and b4 had two fallbacks of partition 1 because the grant had been renewed. Site A was lost, and so was b4's log. The recovery was right, and the new ledger served.

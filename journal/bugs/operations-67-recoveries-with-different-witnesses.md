@@ -2,7 +2,7 @@
 
 **Status:** Open.
 
-**Found by:** a tester of the fix for [operations-65](operations-65-two-recoveries-each-convert-some-directories.md), on real processes.
+**Found by:** A tester of the fix for [operations-65](operations-65-two-recoveries-each-convert-some-directories.md), on real processes.
 
 ## How it showed
 One operator named site A as lost, and was slow after converting the witness. Another installed a new witness, and named b2 and b3. In 3 of 3 runs b2, b3 and the old witness were converted to one ledger,

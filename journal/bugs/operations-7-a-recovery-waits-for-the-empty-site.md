@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 Site A held the grant and lost its volumes. The recovery let it serve alone, although site B had all the data.
 

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** a tester who reviewed [operations-59](operations-59-a-removal-wrote-back-an-old-cluster-file.md), on real processes. The bug is older than that fix.
+**Found by:** A tester who reviewed [operations-59](operations-59-a-removal-wrote-back-an-old-cluster-file.md), on real processes. The bug is older than that fix.
 
 ## How it showed
 `meridian machines remove a1` was suspended while it waited. A second command ended the removal, and a new machine was added as a1. When the first command went on, it reported success,

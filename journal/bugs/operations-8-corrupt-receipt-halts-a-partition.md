@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 
 A leader logged a receipt with one flipped bit in its messages. The cluster stayed `normal`, and `verify` passed. After a power loss, all six replicas of the

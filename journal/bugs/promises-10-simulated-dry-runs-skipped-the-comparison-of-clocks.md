@@ -2,6 +2,8 @@
 
 **Status:** Fixed. The fault was in the simulator, and the product did not change.
 
+**Found by:** A random run of the simulator.
+
 ## How it showed
 Random seed 2008374, with three machines a site, on `5afa9882`: a dry run named a time that was about 17 s too late. For over a second, every data node that ran had had a clock far ahead.
 

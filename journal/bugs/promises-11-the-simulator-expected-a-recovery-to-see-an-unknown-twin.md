@@ -2,6 +2,8 @@
 
 **Status:** Fixed. The fault was in the simulator, and the product did not change.
 
+**Found by:** The reviewer of an earlier fix.
+
 ## How it showed
 In a script, in the review of [operations-47](operations-47-a-recovery-trusted-the-outbid-copy-of-a-disk.md). The clone of a2 catches up and stops, and the original starts again and commits with a3, while a1 is cut off.
 A dry run with a1 and the clone's disk says that nothing can be lost, and the simulator called that unsafe.

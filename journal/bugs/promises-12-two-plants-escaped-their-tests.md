@@ -2,7 +2,7 @@
 
 **Status:** Fixed. The fault was in the tests, and the product did not change.
 
-**Found by:** a run of the planted bugs.
+**Found by:** A run of the planted bugs.
 
 ## How it showed
 `last_replica_takes_the_withdrawal_with_it` and `forgotten_term_is_taken_on_trust` were planted, and their tests in `lost_commits.rs` still passed. CI does not run the plants, so either rule could have been broken unnoticed.

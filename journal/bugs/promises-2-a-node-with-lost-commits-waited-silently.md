@@ -2,6 +2,8 @@
 
 **Status:** Partly fixed. Four limits remain, each with a test that is expected to fail. In one of them, no node can recognise the commit.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 After [replication-1](replication-1-power-loss-without-one-machine.md) had lost a transfer, the machine that still had it returned. The status said `a1 to catch up` for ever.
 An operator would in the end have emptied the only record of the transfer. That loss is fixed, but a quorum of old disks can still lead here while a learner is down.

@@ -2,6 +2,8 @@
 
 **Status:** Partly fixed. It remains if the witness's record is lost together with the site, or lacks the change of leader, where no fix is possible.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 Site A logged a transfer just as it was cut off. Site B served alone, and declined the same transfer. Site B was then lost. The recovery kept A's last
 entries, and the transfer settled although nobody had sent it again. Its bank may have paid it under a new ID meanwhile.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In the simulator, a1 had the only surviving copy of some commits, and had lost that partition's checkpoint and archive. The recovery announced the loss, and kept a3's shorter log. Then a1 fetched a3's checkpoint,
 which closed its gap, and counted its old entries as committed in the new ledger, which had other entries there.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed. The fault was in the checker, and the product did not change.
 
+**Found by:** A random run of the simulator.
+
 ## How it showed
 Random seed 1002326, with three machines a site, failed on `28ff6c0a` with "b2 learns of entry 240 without a consistent majority".
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed. It is the same bug as promises-1.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 Only a1, a2 and b1 had an acknowledged transfer. Everything lost power, a1 stayed down, and a2 and b1 started on disks that lacked their last writes.
 The ledger resumed as `normal`, the transfer was unknown, and its money could be spent again. A second power loss could also give one term two leaders.

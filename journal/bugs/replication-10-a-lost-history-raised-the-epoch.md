@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 On real processes, every machine but a3 went back to an earlier disk and resumed. After a power loss a3 started too, and the status named the two histories. But a log line that we added
 for the purpose showed every other node's epoch goal jump from about 25 to a3's: 4,052 with three machines a site, and 2,287 with six. Every replica must execute each of those epochs.

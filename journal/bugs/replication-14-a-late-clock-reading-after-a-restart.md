@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A random run of the simulator.
+
 ## How it showed
 In a random run of the simulator, every node restarted. A report that b3 had sent before that reached b2 about 650 ms late. b2 then logged entries whose times were
 half a second early, and a settlement time was 26 ms before its transfer was sent, with every clock right.

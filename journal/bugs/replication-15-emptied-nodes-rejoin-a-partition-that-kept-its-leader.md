@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A random run of the simulator.
+
 ## How it showed
 In a random run, nine of twelve data nodes started on empty disks while the rest ran on. Partition 0 waited for its volumes. Partition 1 still had a quorum, took the
 emptied nodes back, and made three of them voters. Once all the volumes were mounted, those three had old disks, and every partition waited for good.

@@ -2,6 +2,8 @@
 
 **Status:** Partly fixed. No node takes one such entry for another any more. A quorum that has had no news of the leader since the snapshot, even at second hand, can still commit a second one. No protocol can prevent that, as in replication-5.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In the simulator, a1 led, settled a transfer after a snapshot, and was reverted. It logged a new transfer before the first heartbeat arrived, noticed the revert, and exited. Once it had started
 again, it took its own entry for the one that its peers had committed, and committed it. No link need be cut: it also happened when a1 exited 1.4 ms after it woke. In one seed of ten, a1 had

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In the simulator, with six machines a site, a2 and a5 restarted and could not reach the witness for a while. Each got recovery entries from its own partitions, and site B's processes died 100 ms later.
 The ledger then waited for site B, although it had all that it needed to go on.

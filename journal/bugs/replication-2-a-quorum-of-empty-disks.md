@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 a1, a2 and b1 alone had a transfer, and then started with their volumes unmounted. The ledger resumed from the other replicas, without the transfer and without a warning.
 

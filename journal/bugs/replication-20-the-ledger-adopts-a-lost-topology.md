@@ -2,6 +2,8 @@
 
 **Status:** Partly fixed. It remains for a node that meets the returning one while it knows of no working leader of partition 0.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading, and then in the replication scenarios. We added a4, let four replicas move to it, and put every disk but a3's and a4's back to a time before the moves. Those nodes resumed.
 When a3 returned it withdrew, as it should, but the others had already adopted its topology. a1 deleted two logs that it had been leading. After a power loss the ledger did not resume,

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading, and then in the replication scenarios. a3 had withdrawn. While it was down we added b4 and removed b3, which moved a replica in every group. After a3 had heard of that, each start of it began as if it had never withdrawn.
 It withdrew again on seeing the ledger serve. By reading, it would instead have made the ledger wait for an operator after a power loss.

@@ -2,6 +2,8 @@
 
 **Status:** Partly fixed. The node keeps its disk and is named. A machine that was added only in the lost history keeps its disk too, but is not named.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading the fix of [replication-20](replication-20-the-ledger-adopts-a-lost-topology.md), and then in the replication scenarios. We added a4, let four replicas move to it, and put every other disk back to a time
 between the addition and the moves. When a4 returned, it deleted its logs and joined the ledger, and nothing said that transfers were lost. With that fix taken out, a4 kept its logs and was named.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A random run of the simulator.
+
 ## How it showed
 Random seed 4653 failed with "b5 stops for no reason: InTime". That check had just been added, with the fix of [membership-13](membership-13-a-nodes-own-lost-claim-looks-like-a-clone.md).
 A clone of b3 and its original had outbid each other many times, and some packets were half a second late.

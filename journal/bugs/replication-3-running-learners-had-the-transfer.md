@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 Site A served alone, and the evicted site B stored every entry. a1 and a2 then lost their last writes. a1 was elected without the transfer, and site B never rejoined.
 

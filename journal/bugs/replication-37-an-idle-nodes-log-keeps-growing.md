@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading the fix for [replication-5](replication-5-reverted-machine-votes-at-once.md), and then on the real store. With files of 256 KiB, a log that held 100 entries took 40 MB of writes of the node's own state,
 and freed none of it. By calculation, a data node's log would have reached about 40 GiB before anything was freed, where it should stay near 1 GiB. That takes months on an idle ledger. It was not seen on real processes.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading the fix for [replication-5](replication-5-reverted-machine-votes-at-once.md), and then in a scenario. b2 is replaced. Every machine but a3 and b3 then goes back to an earlier disk, the old b2 included, and
 the ledger resumes. a3 has run throughout, and adopts the others' topology. It then exits, and says that its machine has gone back to a snapshot.

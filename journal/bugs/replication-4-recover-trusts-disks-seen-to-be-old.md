@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 With a1 lost and a2 and b1 on earlier copies of their disks, the verdict was "No acknowledged transfer can be lost", and a settled transfer was gone.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 The last script of [replication-15](replication-15-emptied-nodes-rejoin-a-partition-that-kept-its-leader.md) failed with six machines a site. a1, a2 and b1 lose their volumes, and a1 is late. 15 ms after its start,
 a2 had rejoined two partitions on its empty disk, while partition 0 went on to wait for those volumes. Mounting them then takes back what a2 has promised, which can leave `meridian recover` as the only way out.

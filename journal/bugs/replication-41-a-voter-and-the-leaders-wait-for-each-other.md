@@ -2,6 +2,8 @@
 
 **Status:** Partly fixed. The ledger resumes by itself, unless the old disk has an unconfirmed log of the very partition that needs the voter. Restarting that node then ends the wait.
 
+**Found by:** The reviewer of an earlier fix.
+
 ## How it showed
 In the review of [replication-22](replication-22-a-node-deleted-the-only-lost-commits.md). a2 gave partition 0 away and became a voter of partition 1. The power failed, and a2 alone started on a disk from before those moves.
 No partition elected a leader, in the scenarios and on real processes, and the status waited for `a2 to hear from the leaders`. The runbook had no step for that.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 It was found by reading the fix for [replication-18](replication-18-a-reverted-leader-reuses-its-term.md), which brought it, and then shown in a test. Three voters had restarted and rejoined by a poll since
 the leader was elected. The leader died with one entry uncommitted. The witness named another hash for that entry, and fell silent. The three data voters, which need no witness, elected nobody.

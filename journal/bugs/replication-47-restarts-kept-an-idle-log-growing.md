@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewer of an earlier fix.
+
 ## How it showed
 In the review of [replication-37](replication-37-an-idle-nodes-log-keeps-growing.md), on the real store with small files. It was not seen on real processes.
 

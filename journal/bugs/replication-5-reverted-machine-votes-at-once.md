@@ -3,6 +3,8 @@
 **Status:** Partly fixed. It is noticed once news of an answer since the snapshot reaches it, through any chain of running nodes. No protocol can close the case without such news.
 The news survives a restart of the data nodes that have it, and no election overtakes news that its voters had before they began. Asking the hypervisor could narrow the rest, and we have none to try it on.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 a1, a2 and b1 had a transfer. a1 and b1 froze, a2 was reverted, and b2 was elected without the transfer.
 

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** a tester of the fix of [replication-18](replication-18-a-reverted-leader-reuses-its-term.md), by reading and then on real processes.
+**Found by:** A tester of the fix of [replication-18](replication-18-a-reverted-leader-reuses-its-term.md), by reading and then on real processes.
 
 ## How it showed
 b3 was cut from b1 and b2, and restarted. The median of single transfers at b1 rose from 5 ms to between 17 and 20 ms. It stayed there while b3 was down, even with every link repaired. Before that fix, it stayed at 5 ms. No answer was wrong.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 The link was cut, and site A got the grant. Site A was then cut off from the witness too. It went on settling, while site B, which reached the witness, refused.
 Nothing was lost, but P5 says that only the side that has the witness accepts transfers.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 After a power loss, some machines started on old or empty disks. One partition waited, and the others elected leaders. Mounting the right volumes would take away what those
 had written, so that they could have to wait for `meridian recover`. No transfer settled meanwhile. Random runs hid this, because they left such a partition its files.

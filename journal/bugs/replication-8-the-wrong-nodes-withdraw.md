@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 The cluster was restarted twice after its disks had been copied. Every machine but a3 then went back to its copy, and the ledger resumed and served. When a3 returned,
 the ledger stopped, and the status said that a1, a2, b1, b2 and b3 were to be examined. The runbook would have had an operator empty all five.

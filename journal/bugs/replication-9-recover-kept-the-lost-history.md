@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 The ledger had resumed from old disks and committed again, while a3 was away with the lost commits. a3's checkpoint was beyond the end of the other logs. With every machine as a
 survivor, the plan kept a3's log, and so gave up everything that had settled since. It did warn that entries were missing.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 After `certs revoke` had succeeded, a member emptied its account through a node that had been frozen. An operator used a node that had been down to
 revoke the honest operator. After a first fix, a revoked node's key still gave a false policy to two nodes that were cut off together, and to one node

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 Seven seconds after the witness's certificate expired, `meridian status` still showed it as up. docs/security.md says that connections close at expiry.
 

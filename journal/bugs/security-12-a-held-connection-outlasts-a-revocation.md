@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewer of an earlier fix.
+
 ## How it showed
 A review of the fix of security-1 found it by reading. With a1's key, a test opened a state transfer to b3 and asked for nothing. It also began an exchange of
 policies, and sent a space every 50 ms. Then b3 was cut off, and `certs revoke` succeeded. Afterwards b3 answered the first request for a checkpoint's header, and took the thief's policy.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewer of an earlier fix.
+
 ## How it showed
 A review of the fix of security-2 found it by reading. In a scenario in which the witness sent `Grant::first` as `u64::MAX`, the data nodes took that as the
 number of the present outage. By the store's code, a fallback with that number is never deleted, and no later one is made. So a recovery long after the

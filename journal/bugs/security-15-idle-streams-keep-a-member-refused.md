@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading the fix of [security-3](security-3-one-member-exhausts-memory.md). A stream is charged for its longest message for as long as it lasts. If other
 members then fill the pool, the budget shrinks below what a member's idle streams hold. Its other clients get `rate_limited`, on which they do not fail over.

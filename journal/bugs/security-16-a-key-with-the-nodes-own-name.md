@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 Found by reading, and then run. A connection to a1 with a1's key offered a topology of version 1000, and a1 adopted it. The key of a replaced machine has its successor's name,
 and the successor starts without knowing that the key is revoked.

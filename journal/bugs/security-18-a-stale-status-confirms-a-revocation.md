@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 Found by reading, while looking for ways in which a test could fail by chance. Site B holds the grant, and is cut off from site A, the witness and the operator. For a moment
 the others still report that the ledger serves. A member's revocation in that moment succeeded, although site B went on serving without it.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewer of an earlier fix.
+
 ## How it showed
 A review of security-2 found it by reading. Site A is lost, and site B has last entries that it does not yet know to be committed. A witness whose disk says that their term ended
 earlier makes the recovery cut them off.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed. What is inherent in a voter's role is under "A false witness" in docs/security.md.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 With only the witness's key, a script appended an entry that funded an account in an operator's name, made all six data nodes exit as replaced, and
 revoked the operator. Going through every message showed five more ways. The witness could commit an entry through its vote, acknowledge an entry

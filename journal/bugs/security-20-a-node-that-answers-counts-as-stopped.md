@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 b3 was cut off from its peers, and the operator could still reach it. `meridian status` showed it as `down`. `certs revoke --node a1 --stopped b3` printed
 b3's own answer, that it may have missed a revocation, and exited with 0. b3 would have gone on believing the thief.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewer of an earlier fix.
+
 ## How it showed
 A review of membership-7 found it by reading, and then ran it. The witness had an empty disk with a copy of `policy`, as docs/security.md advises. An empty b3 reached only
 the witness and the thief of a1's key, and took the thief's topology. Without that copy, b3 would have waited.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewer of an earlier fix.
+
 ## How it showed
 A review of [security-21](security-21-a-witness-vouches-without-proof.md) suspected it. On a lab we revoked a member, killed every node, and deleted the witness's `statements` and the `policy` of b1 and b2.
 Those three were then started. b1 and b2 each connected to the witness, but not to each other in the 10 s that we waited, and the status asked for another node to confirm them.

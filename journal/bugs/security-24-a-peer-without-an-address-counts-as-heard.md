@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 b3 was down while b2 and the witness were replaced and an operator was revoked. It then started with the new cluster file, cut off from all other nodes.
 It showed the revoked operator the policy, and took a rate limit from them, which spread to every node once the cut had healed.

@@ -2,6 +2,8 @@
 
 **Status:** Partly fixed. Requests that reach two nodes at the same moment can still both pass.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 Four `POST /v1/policy` in a row, from a shell loop, each revoked one voter. All got 200, and the ledger stopped. This is a gap in the fix of
 [security-5](security-5-revoking-nodes-stops-the-ledger.md).

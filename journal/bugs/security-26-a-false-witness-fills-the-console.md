@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 It was found by reading. The page's model was given two views that said `unavailable`, and one from the witness that said `normal`, with a higher grant number. If that
 view named itself a1, or put the witness in site A, the page chose it. In the second case the page also sends its lookups to the witness, and the proxy passed on the balance that came back.

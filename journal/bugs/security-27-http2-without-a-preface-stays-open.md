@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 Two clients chose HTTP/2 in the TLS handshake, and then sent nothing, or half of the preface. Both connections were still open after 330 s, although the limit for a silent
 client is 120 s. Each such connection keeps one of its member's 1,024 slots, also if the client's machine has died.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 b3 was cut off from its peers, and had not been given its new files. The command printed b3's own answer, and exited with 0. b3 could not rejoin when the cut had healed.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 Site B was down while an operator was revoked, which succeeded. Site A then died, the witness lost its disk, and site B and the witness were started. b3 showed the revoked
 operator the policy. The same check guards amendments and the archive's records, which were not tried.

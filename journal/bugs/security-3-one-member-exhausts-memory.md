@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 Valid requests for a feed, with a closed HTTP/2 window, held 175 MiB for every 75 KB sent, for ever. Batches behind an unread reply, unfinished gRPC
 messages and request bodies did the same. A revoked certificate could do it too.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 The witness's key made 150 links to a1, one after the other, while its address answered each connection with a byte every 50 ms. A minute later a1 still had at least 75 threads waiting.
 A node that cannot start a thread stops, although the test did not go that far.

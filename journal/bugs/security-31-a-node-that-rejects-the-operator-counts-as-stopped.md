@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 A stand-in for b3 presented b3's certificate, and rejected the operator's in the handshake, as a node with a wrong clock would. `certs revoke --node a1 --force --stopped b3` exited with 0.
 This is a gap in the fix of [security-20](security-20-a-node-that-answers-counts-as-stopped.md).

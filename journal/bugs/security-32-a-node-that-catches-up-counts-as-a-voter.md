@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 It was found by reading. With a status in which a2 was still copying a partition, the check let a1 and b1 be revoked without `force`, although the voters that are left cannot commit without a2.
 It was not tried on processes.

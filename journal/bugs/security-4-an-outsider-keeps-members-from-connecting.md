@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 One process kept 3,000 silent connections going to the API port. Up to 28 of a member's 30 new connections failed or took over 2 s.
 

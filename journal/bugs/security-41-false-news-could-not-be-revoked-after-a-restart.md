@@ -2,6 +2,8 @@
 
 **Status:** Fixed. The documents have two more ways out, which are tested. The product did not change.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 b3 was down, and its stolen key told the others that their ledger had been replaced. They were restarted. `meridian certs revoke --node b3 --force`, which was the only documented way out, was then refused by every node.
 Before the second fix of [security-29](security-29-an-empty-witness-confirms-a-stale-site.md) it succeeded.

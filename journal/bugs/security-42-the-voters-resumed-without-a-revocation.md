@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewer of an earlier fix.
+
 ## How it showed
 It was found on processes with one partition, in the review of [security-29](security-29-an-empty-witness-confirms-a-stale-site.md), whose fix did not cause it. a2, b1 and the witness were paused.
 An operator was revoked at a1, a3, b2 and b3, and the command succeeded. The learners a3 and b3 then died, a1 and b2 lost their disks, and the paused nodes woke. The ledger resumed, and settled a transfer for the revoked operator.

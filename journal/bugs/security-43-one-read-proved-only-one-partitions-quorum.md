@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewer of an earlier fix.
+
 ## How it showed
 In the review of [security-42](security-42-the-voters-resumed-without-a-revocation.md). In the simulator, an idle ledger answered one read although the other partitions could not commit, and then no more.
 The command took such a read for proof that a quorum of voters had the revocation. But each partition has its own voters, and a node is in touch if partition 0 has a leader.

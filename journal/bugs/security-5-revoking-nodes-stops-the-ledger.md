@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 The last step of a rotation, with `--superseded` forgotten, shut out two nodes of the only serving site. Service returned only with the offline key.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 An operator emptied a member's account and copied the ledger. Neither the audit log nor any node's log named her.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 Someone with no key changed a name in a backup's audit log, and removed its revocations. `backup check` passed, and the revoked operator worked after the restore.
 

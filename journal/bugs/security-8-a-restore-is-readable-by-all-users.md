@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 With the usual umask, any user of the admin host could read 18 archive segments, and 36 files that hold the placement key.
 

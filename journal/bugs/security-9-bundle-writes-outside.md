@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 A bundle whose cluster file named `../cron.d/extra` as the authority's certificate was installed there.
 

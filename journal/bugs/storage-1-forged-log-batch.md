@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 A member sent one ordered batch of declined transfers. After a graceful restart all six nodes reported a damaged log and set it aside.
 Moving the files back did not help, and neither did `meridian recover`.

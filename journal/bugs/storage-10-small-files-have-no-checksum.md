@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 After a flipped bit in `identity`, a node refused to start and blamed the wrong directory. Reading the code showed worse: with a bit flipped in the word `sealed`, the node
 would start on a directory that a recovery had sealed. `superseded` and `recovery` were plain JSON, in which a changed digit is another ledger ID or another plan.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 One EIO in the scrub, or a moment without a free descriptor, stopped a node with status 2. After a restart the scrub would reach the same sector again.
 

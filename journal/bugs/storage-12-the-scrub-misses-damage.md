@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading `store/src/maintenance.rs`, and then in two tests. The fix showed a third fault: the scrub followed the end of a growing archive for ever, and never came back to its beginning.
 

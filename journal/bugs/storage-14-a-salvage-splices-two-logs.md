@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 A randomized test of the store wrote, cleared and damaged a log, and compared each start with a model. In 3 of 100 seeds the salvaged log had an entry that had been
 deleted, among the right ones. In one more, a salvaged log that was then cut short had lost two groups' votes and kept a third's.

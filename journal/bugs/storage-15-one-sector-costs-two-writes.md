@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In a test of the store, 512 bytes were zeroed where one write ended and the last began. The start cut off both, and kept the bootstrap mark. `meridian recover` would have seen no damage.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In a scenario, a3 returned with commits that the others had lost, and without its checkpoints. It fetched theirs and continued them with its own entries, even where the term then went
 down. If they had none that reached its entries, it deleted those. The status said only `a3 to catch up`.

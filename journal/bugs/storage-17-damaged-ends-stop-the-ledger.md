@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In a simulator script site A served alone, and lost power. a1 and a2 had a damaged last entry, and a3 was intact. The ledger waited for ever, in 4 of 4 runs.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading, and then in a script. Site A serves alone, a1 and a2 commit an entry, and the power fails before either writes again. Both disks then lose a sector of
 that write. The site resumes: "a1 leads term 4 without the committed entry", in 13 of 18 seeds. In the other five a later write had followed on one disk.

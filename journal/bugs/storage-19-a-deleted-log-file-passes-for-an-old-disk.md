@@ -2,6 +2,8 @@
 
 **Status:** Fixed. For the witness, see [storage-18](storage-18-a-damaged-last-write-passes-for-a-torn-one.md).
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading, and then in a script. Site A serves alone with a3 down, and a1 and a2 both lose their newest log file, as a script that frees disk space might do.
 The site resumed without the transfers in those files. It was not seen on real processes.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 Each node in turn had one fsync fail, stopped, and was started again. After a later power loss all six logs had holes. With the archive's fsync,
 1,531 of 15,000 acknowledged transfers could no longer be looked up, because every replica had its hole at the same byte.

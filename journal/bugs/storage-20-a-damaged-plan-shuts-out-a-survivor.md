@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewer of an earlier fix.
+
 ## How it showed
 In the review of [storage-10](storage-10-small-files-have-no-checksum.md). No node reads that file, so its damage showed only in the next disaster. The command then refused the survivor, and advised a restart, which does not help.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading the fix of [storage-4](storage-4-one-flipped-bit-discards-every-log.md), and then in a script. A stranded replica had two sources: an old leader whose last entry had been replaced, and a peer
 with the right one. If it asked the old leader first, its gap stayed open for good. Nothing wrong was stored, but a ledger that needed that log would have gone on waiting.

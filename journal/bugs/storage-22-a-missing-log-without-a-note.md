@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading where [storage-19](storage-19-a-deleted-log-file-passes-for-an-old-disk.md) meets [storage-23](storage-23-a-missing-log-passes-for-a-new-one.md), and then in a test of the store. The node had a checkpoint and `log/node-state`, but no note,
 as after earlier damage. It logged that it would rejoin as with a lost disk, and then started from its checkpoint with no unknown end. A quorum of such nodes could have resumed without their last transfers, which was not run.

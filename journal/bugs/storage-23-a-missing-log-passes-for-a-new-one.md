@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In a lab with one partition, we stopped every machine, deleted each `log/`, and started them. They elected a leader and logged `normal`, without the transfers after the last checkpoint.
 Some replaced their checkpoints with a peer's. Three then halted as corrupt, because the log's epochs or receipts were out of order.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In the store's tests, we flipped the last bit of a replica's archive. Each fetch from a healthy peer then failed, for the two minutes that we tried. The scrub would have ended that, but it reads 226 GB a day.
 

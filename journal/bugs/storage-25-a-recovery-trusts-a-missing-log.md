@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 By reading the fix of [storage-23](storage-23-a-missing-log-passes-for-a-new-one.md), which changed only a node's start. In the store's tests, a recovery's reading of such a directory returned its note `up-to-date`. We did not run a whole recovery.
 

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 One read of the log gave EIO, or the system refused a thread. Every node set its intact log and checkpoints aside.
 

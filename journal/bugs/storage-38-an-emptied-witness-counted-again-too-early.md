@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The author of the fix of storage-18, and its reviewer.
+
 ## How it showed
 The author of the fix of [storage-18](storage-18-a-damaged-last-write-passes-for-a-torn-one.md) named the gap, and its reviewer showed it in a script. a1, b1 and the witness commit a transfer, and the power fails
 before any disk records the commit. The witness starts on an empty disk and rejoins. The power fails again before a leader has sent it a position. a1 and b1 then start on empty disks,

@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The author of the fix of storage-18, and its reviewer.
+
 ## How it showed
 The author of the fix of [storage-18](storage-18-a-damaged-last-write-passes-for-a-torn-one.md) named the gap, and its reviewer showed it in a script. Only a1, a2 and b1 have two transfers, and the power fails
 before any disk records that the second is committed. b1 starts with a shortened or empty log, rejoins, and gets the first transfer back. a1 and a2 then lose their disks.

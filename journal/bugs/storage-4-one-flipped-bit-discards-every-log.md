@@ -3,6 +3,8 @@
 **Status:** Partly fixed. No damage to a checkpoint, an archive, an entry, the log's framing or one of its files costs a node its whole log any more. But a damaged entry still makes
 its partition's earlier entries useless on that node, so the ledger waits if no replica has them in a whole log.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 Site A served alone, and only a1 and a2 had 100 acknowledged transfers when it lost power. a1 had a flipped bit in partition 0's checkpoint, and a2
 in partition 1's. Both started as if empty. The cluster reported `normal`, and knew none of the 100.

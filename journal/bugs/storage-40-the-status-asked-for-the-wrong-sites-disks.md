@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+
 ## How it showed
 In the script for [storage-39](storage-39-a-lost-disk-counted-again-once-its-log-grew.md). a1 and a2 started on empty disks, and the ledger rightly waited for a lost log.
 The status said "Give b1, b2, b3 their newest disks back", which would not have helped, and offered `meridian recover` as the only other way.

@@ -2,6 +2,8 @@
 
 **Status:** Fixed. The fault was in the test, and the product did not change.
 
+**Found by:** CI.
+
 ## How it showed
 `the_scrub_finds_a_damaged_checkpoint` failed in CI on `334e94c3`, with "the next checkpoint builds on the damaged one". It then failed in two of six copies that began after different pauses.
 

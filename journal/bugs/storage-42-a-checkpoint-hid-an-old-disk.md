@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** the reviewer of [storage-39](storage-39-a-lost-disk-counted-again-once-its-log-grew.md), by reading. Another engineer then showed it in the simulator.
+**Found by:** The reviewer of [storage-39](storage-39-a-lost-disk-counted-again-once-its-log-grew.md), by reading. Another engineer then showed it in the simulator.
 
 ## How it showed
 Only a1, a2 and b1 have a transfer, and the power fails. a1 and a2 start on empty disks. b1 starts on an old one, whose checkpoint of that partition is also damaged.

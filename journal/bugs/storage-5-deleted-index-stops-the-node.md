@@ -2,6 +2,8 @@
 
 **Status:** Fixed.
 
+**Found by:** The reviewers of `eb8aab4`.
+
 ## How it showed
 The index is a cache that may be deleted. A node whose index was deleted exited at its next flush, with "failed to remove file".
 
