@@ -25,4 +25,7 @@ into the topology, which changes a format, and we did not try it. Running `machi
 If a request takes effect unanswered, and every repetition in that run is refused, the replacement must be made anew after `machines refresh`.
 
 ## Review
-Nobody else has reviewed this fix.
+A tester who did not write the fix read it, and ran it with two admin hosts on real processes. A refused run left no mark, with or without `--again`. After the other host's replacement, both forms were refused, and b2 rejoined.
+After `machines refresh`, the first host could replace b2 and repeat that safely. The test fails without the fix. No existing test was changed.
+
+The fix brought no bug, but the same harm had two more ways in: [membership-35](membership-35-a-repeated-replacement-revokes-a-later-one.md) and [operations-80](operations-80-add-at-a-second-host-revokes-the-new-machine.md).

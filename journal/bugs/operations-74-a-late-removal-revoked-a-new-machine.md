@@ -23,4 +23,7 @@ By reading, a command that is suspended in the moment between saving the file an
 None.
 
 ## Review
-Nobody else has reviewed the fix yet.
+A tester who did not write the fix read it, and suspended the removal at a second admin host, on real processes. The new a1 was running, down, or had itself been replaced, once each. Each time the old certificate was revoked,
+the new one was not, and a1 rejoined after a restart. A removal with a file from before was refused. With no new machine, the old certificate was revoked as before. The test fails without the fix. No existing test was changed.
+
+By reading, the moment that remains begins with the command's last status, if the new machine is added at another host. `meridian machines add` can do a similar harm, which is [operations-80](operations-80-add-at-a-second-host-revokes-the-new-machine.md).

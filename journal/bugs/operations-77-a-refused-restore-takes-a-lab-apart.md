@@ -21,4 +21,7 @@ The lab makes the same check before it stops anything.
 None.
 
 ## Review
-Nobody else has reviewed this fix.
+A tester who did not write the fix read it, and found that it refuses nothing that used to succeed. On real processes, a rehearsal's lab that refused its own backup kept its processes and passed `meridian verify`, and a stopped one started again.
+That backup still started another rehearsal, and a real lab was restored in place twice. The test fails without the fix. No existing test was changed.
+
+A restore that fails for a later reason still leaves the lab's files in `former/N`, from where they can be moved back. The tester saw that after taking the authority's key out of a lab by hand.

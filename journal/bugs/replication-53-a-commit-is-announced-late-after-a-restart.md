@@ -24,4 +24,8 @@ We rejected letting a follower ignore an answer to an earlier process, because t
 The leader looks through its followers' known answers for each such guess. That was not measured under load. In that state a commit still takes one more round trip to reach the other site.
 
 ## Review
-Not yet reviewed.
+A tester who did not write the fix read it, and found no fault. It changes only when a true commit index is sent, and the witness's word is set aside before it is looked up. The test fails without the fix. No existing test was changed.
+
+On real processes, a learner, a voter or the witness was restarted behind one of seven partial cuts and then left down. In two such series every transfer settled, the checker of `meridian bench` found nothing in the first, and `meridian verify` passed.
+The machine was busy, so the times say little. In the quieter series, the median at b1 was 10 ms in the state of the bug, and between 7 and 14 ms with every node up.
+A further run of 200 s with random faults and changes of machines, and with the sites 15 ms apart, settled 105,574 transfers and broke no rule.

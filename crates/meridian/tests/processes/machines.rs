@@ -458,8 +458,65 @@ fn a_refused_replacement_is_not_taken_for_the_one_that_another_admin_host_makes_
     replace_elsewhere_and_again_here(&dir);
 }
 
+/// Kills a machine that another admin host is to have given its certificate, and takes the records of that
+/// from this host's `issued/`. Returns the certificate's serial number.
+fn kill_the_machine_of_another_host(dir: &TestDir, name: &str) -> Serial {
+    dir.succeed("lab up --dir .");
+    let new = dir.cluster().node(name).unwrap().clone();
+    let installed = Certificate::load(&new.cert).unwrap().serial;
+    dir.succeed(&format!("lab kill {name} --dir ."));
+    let is_down = |node: &Value| node["name"] == name && node["up"] == false;
+    until(|| ask(dir, "status")["nodes"].as_array().unwrap().iter().any(is_down));
+    fs::remove_file(dir.cluster().issued_file(installed)).unwrap();
+    fs::remove_file(dir.path().join(format!("issued/{name}.since-{}.json", new.since))).unwrap();
+    installed
+}
+
+/// Runs `command` with the `old` cluster file until it is refused or revokes something. It does neither
+/// while the node that it asks still takes the machine to be up.
+fn assert_spares(dir: &TestDir, old: Cluster, command: &str, installed: Serial) {
+    let old = Cluster { file: dir.path().join("old.json"), ..old };
+    until(|| {
+        old.save().unwrap();
+        let (exit, report) = dir.spawn(&format!("{command} --cluster old.json")).finish();
+        assert!(matches!(exit, Some(0 | 1)), "{report}");
+        exit == Some(1) || report["revocation"].is_object()
+    });
+    let answer = https(&dir.cluster(), Caller::Operator, "a2", "GET /v1/policy", &Value::Null);
+    let policy: config::Policy = serde_json::from_value(answer.unwrap().1).unwrap();
+    assert!(!policy.is_revoked(installed), "the new machine is locked out");
+}
+
+#[test]
+fn a_finished_replacement_that_is_run_again_spares_a_later_one_by_another_admin_host() {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab replace b2 --dir .");
+    dir.succeed("lab up --dir .");
+    let old = dir.cluster();
+    let first = old.node("b2").unwrap().clone();
+    let replace = format!("machines replace b2 --at {}/{}", first.api, first.peer);
+    dir.succeed("lab wipe b2 --dir .");
+    dir.succeed(&format!("{replace} --again --cluster lab.json"));
+    let installed = kill_the_machine_of_another_host(&dir, "b2");
+    fs::remove_file(dir.path().join(format!("issued/b2.replacing-{}", first.since))).unwrap();
+    assert_spares(&dir, old, &replace, installed);
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "the new machine is locked out")]
+    fn a_used_name_that_is_added_again_at_another_admin_host_keeps_its_certificate() {
+        let dir = TestDir::with_lab();
+        dir.succeed("lab add a4 --dir .");
+        dir.succeed("lab remove a1 --dir .");
+        let old = dir.cluster();
+        dir.succeed("lab add a1 --dir .");
+        let installed = kill_the_machine_of_another_host(&dir, "a1");
+        let at = dir.cluster().node("a1").map(|it| format!("{}/{}", it.api, it.peer)).unwrap();
+        assert_spares(&dir, old, &format!("machines add a1 --site a --at {at}"), installed);
+    }
 
     /// The first run here ended just before it would have asked the cluster.
     #[test]
