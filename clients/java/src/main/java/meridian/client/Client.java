@@ -198,12 +198,21 @@ public final class Client implements AutoCloseable {
     Client pinned = pinned();
     for (Transfer transfer : transfers) {
       var outcome = pinned.transfer(transfer);
-      inFlight.add(() -> report.accept(transfer, await(outcome)));
+      inFlight.add(() -> report.accept(transfer, pinned.unlessReplaced(await(outcome))));
       if (inFlight.size() == WINDOW) {
         inFlight.remove().run();
       }
     }
     inFlight.forEach(Runnable::run);
+  }
+
+  /** The ledger may have been replaced while this outcome waited for the caller. */
+  private Outcome unlessReplaced(Outcome outcome) {
+    var change = pinnedTo.change();
+    if (change.isPresent()) {
+      throw change.get();
+    }
+    return outcome;
   }
 
   /**

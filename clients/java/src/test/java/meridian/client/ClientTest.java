@@ -29,6 +29,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.client.MeridianException.LedgerChanged;
@@ -639,6 +640,21 @@ class ClientTest {
         LedgerChanged.class, () -> client.transferAll(acceptedMidway::iterator, (it, end) -> {}));
     assertThrows(LedgerChanged.class, pages::next);
     assertEquals(List.of(), other.calls);
+  }
+
+  @Test
+  void aRunOfTransfersReportsNoOutcomeThatWasWaitingWhenTheLedgerChanged() {
+    var reported = new ArrayList<Outcome>();
+    BiConsumer<Transfer, Outcome> report =
+        (transfer, outcome) -> {
+          reported.add(outcome);
+          client.transfer(PAYMENT).join(); // Its answer comes after those of the run.
+          other.ledger = NEW;
+          client.acceptLedger(NEW);
+        };
+    var run = List.of(PAYMENT, PAYMENT, PAYMENT);
+    assertThrows(LedgerChanged.class, () -> client.transferAll(run, report));
+    assertEquals(1, reported.size());
   }
 
   /** Both streams are opened before either node has named its ledger, so neither names one. */
