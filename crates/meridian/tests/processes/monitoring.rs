@@ -72,7 +72,11 @@ fn the_metrics_and_the_log_tell_of_a_lost_site_and_its_return() {
     let dir = TestDir::with_lab();
     let log = || fs::read_to_string(dir.lab().log_file("a1")).unwrap();
     let before = log().len();
+    // The grant could otherwise arrive before a1 has seen any pause, and it would have none to log.
+    dir.succeed("lab pause witness --dir .");
     dir.succeed("lab kill b --dir .");
+    eventually(|| log()[before..].contains(r#"event="unavailable""#));
+    dir.succeed("lab resume witness --dir .");
     eventually(|| metric(&dir, "a1", r#"meridian_mode{mode="degraded"}"#) == 1.0);
     assert_eq!(metric(&dir, "a1", r#"meridian_grant{holder="a"}"#), 1.0);
     assert_eq!(metric(&dir, "a1", r#"meridian_peer_up{peer="b2",peer_site="b"}"#), 0.0);
@@ -84,7 +88,7 @@ fn the_metrics_and_the_log_tell_of_a_lost_site_and_its_return() {
         [["contact_lost", "resumed", "contact_made"], ["grant_held", "degraded", "recovering"]];
     let is_told = |story: [&str; 3]| {
         let log = log();
-        let mut lines = log[before..].lines();
+        let mut lines = log[before..].lines().filter(|line| !line.contains(r#"nodes="witness""#));
         let mut events = story.into_iter().chain(["grant_released", "normal"]);
         events.all(|event| lines.any(|line| line.contains(&format!(r#"event="{event}""#))))
     };

@@ -1,0 +1,17 @@
+# promises-13: A test of the log failed now and then
+
+**Status:** Fixed. The fault was in the test, and the product did not change.
+
+**Found by:** CI, on `80f43bbf` and an overloaded machine.
+
+## How it showed
+`the_metrics_and_the_log_tell_of_a_lost_site_and_its_return` waited in vain for the event `resumed` in a1's log. Every other event was there, and the ledger was back to normal.
+
+## Cause
+a1 was not yet the leader. It heard of the grant before the leader had reported the loss of site B, so it never saw a partition without a leader, and had no pause to log.
+
+## Fix
+The test freezes the witness until a1 has logged that it refuses calls, so there is always a pause. It demands the same events in the same order, and ignores those that name only the witness.
+
+## Cost
+The test takes about a second longer.
