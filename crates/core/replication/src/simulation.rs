@@ -226,7 +226,7 @@ impl Replicator {
         {
             let witness_replica = &witness.replicas[usize::from(group.0)];
             (
-                witness_replica.status(),
+                witness_replica.status(&self.cluster),
                 &witness_replica.restart_recovery,
                 witness_replica.state.vote,
                 witness_replica.state.position,

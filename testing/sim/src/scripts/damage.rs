@@ -419,7 +419,7 @@ fn expect_a_wait_after_truncation(world: &mut World, truncated: Nodes, started: 
     mount_volumes(world, truncated);
 }
 
-fn mount_volumes(world: &mut World, nodes: Nodes) {
+pub(super) fn mount_volumes(world: &mut World, nodes: Nodes) {
     world.kill(ALL);
     for node in nodes.iter() {
         world.swap_disk(node, Earlier(world.machine(node).volumes.len() - 1));

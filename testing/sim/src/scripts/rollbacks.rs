@@ -6,6 +6,7 @@
 
 use replication::Site;
 
+use super::damage::mount_volumes;
 use super::degraded::lose_site_b;
 use super::helpers::append;
 use super::recoveries::recover;
@@ -22,6 +23,9 @@ scripts![
     site_gets_back_its_disks_from_a_recovery_with_a_new_witness,
     site_gets_back_those_disks_and_then_loses_the_witness,
     site_gets_back_those_disks_and_reaches_nobody,
+    site_gets_back_its_old_disks_and_the_witness_has_missed_the_release,
+    site_gets_back_its_old_disks_and_the_witness_an_empty_one,
+    site_gets_back_its_old_disks_and_reaches_the_witness_first,
 ];
 
 fn site_gets_back_its_disks_from_when_it_served_alone(world: &mut World) {
@@ -92,6 +96,52 @@ fn site_gets_back_those_disks_and_reaches_nobody(world: &mut World) {
     world.expect_service_at(B);
 }
 
+/// The witness's disk is intact, and shows nothing later than site A's old ones.
+fn site_gets_back_its_old_disks_and_the_witness_has_missed_the_release(world: &mut World) {
+    commit_in_both_sites_while_the_witness_is_down(world);
+    start_site_a_on_its_backups(world);
+    world.expect_refusal_at(A);
+    world.expect_service_at(B);
+}
+
+fn site_gets_back_its_old_disks_and_reaches_the_witness_first(world: &mut World) {
+    commit_in_both_sites_while_the_witness_is_down(world);
+    world.cut(B, A | W);
+    (A & world.setup.nodes).iter().for_each(|node| world.swap_disk(node, BadDisk::Old));
+    world.start(A | W);
+    world.wait(500..=600);
+    world.reconnect(B, W);
+    world.expect_refusal_at(A);
+}
+
+/// That is a quorum of bad disks, so site B waits too.
+fn site_gets_back_its_old_disks_and_the_witness_an_empty_one(world: &mut World) {
+    back_up_site_a_while_it_serves_alone(world);
+    world.hold(|_| false);
+    world.swap_disk(W.id(), BadDisk::Empty);
+    start_site_a_on_its_backups(world);
+    world.expect_refusal_at(A);
+    world.expect_reason(A1, "newest disks back");
+    mount_volumes(world, (A | W) & world.setup.nodes);
+}
+
+/// The backups are from just before site B gets its votes back.
+pub(super) fn commit_in_both_sites_while_the_witness_is_down(world: &mut World) {
+    lose_site_b(world);
+    world.start(B);
+    world.hold(|packet| append(packet, ALL, W));
+    world.back_up();
+    world.reach("a change of voters begins", |world| world.p0_replica(A1).joint);
+    world.kill(W);
+    world.hold(|_| false);
+    world.reach("site B votes in every partition", |world| {
+        world.partitions().all(|it| world.voters(it).is_some_and(|it| (it & B).count() == 2))
+    });
+    world.wait(200..=300);
+    world.pay_until_settled(B1);
+    world.wait(100..=200);
+}
+
 fn back_up_site_a_after_a_recovery_with_a_new_witness(world: &mut World) {
     world.kill(B | W);
     world.wait_about_a_second();
@@ -126,7 +176,7 @@ fn roll_back_site_a(world: &mut World) {
     start_site_a_on_its_backups(world);
 }
 
-fn start_site_a_on_its_backups(world: &mut World) {
+pub(super) fn start_site_a_on_its_backups(world: &mut World) {
     world.cut(A, B);
     (A & world.setup.nodes).iter().for_each(|node| world.swap_disk(node, BadDisk::Old));
     world.start(A | W);

@@ -17,6 +17,15 @@ impl ClusterView {
         })
     }
 
+    /// The serving leader, unless it is late or its quorum is. The cluster may have revoked a
+    /// certificate since those nodes spoke, or have gone on without this site.
+    pub fn timely_leader(&self, group: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
+        self.serving_leader(group).filter(|&(node, status)| {
+            let timely = ReplicaStatus { up: status.up - status.late, ..*status };
+            !self.peers.late().has(node) && self.could_commit(group, node, &timely)
+        })
+    }
+
     pub fn is_caught_up(&self, node: NodeId, group: GroupId) -> bool {
         self.up(group).has(node)
             && self.newest_leader(group).is_some_and(|(_, status)| status.caught_up.has(node))

@@ -61,6 +61,7 @@ impl Replicator {
                         durable,
                         durable_hash,
                         lost_end,
+                        heard_commit,
                         ..
                     } = (*status)?;
                     is_plausible(group, term).then(|| ReplicaStatus {
@@ -69,8 +70,9 @@ impl Replicator {
                         term_known_outside,
                         durable,
                         durable_hash,
-                        // This can only hold up service, as the claim of an empty disk can.
+                        // These can only hold up service, as the claim of an empty disk can.
                         lost_end: lost_end.map(|_| UNKNOWN_END),
+                        heard_commit,
                         ..ReplicaStatus::default()
                     })
                 };

@@ -39,7 +39,7 @@ impl Routes {
             leader.take_if(|it| !answers_a_neighbour(cluster, group, *it));
             *route = if is_shut_out(cluster, group) {
                 Route::OtherSiteServes
-            } else if let Some((node, status)) = cluster.serving_leader(group) {
+            } else if let Some((node, status)) = cluster.timely_leader(group) {
                 (*led_at, *leader) = (cluster.now(), Some(node));
                 Route::Leader { node, term: status.term }
             } else if cluster.now() < *led_at + cluster.tuning().no_quorum_after

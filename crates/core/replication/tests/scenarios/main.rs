@@ -2,6 +2,7 @@
 
 mod awaited;
 mod false_witness;
+mod late_peers;
 mod learnt_commits;
 mod lost_commits;
 mod stored_answers;

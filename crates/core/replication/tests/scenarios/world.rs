@@ -133,6 +133,8 @@ pub struct World {
     pub now: Time,
     pub tuning: Tuning,
     pub to_witness: Duration,
+    /// What the packets from one node to another spend in a queue.
+    pub queued: BTreeMap<(u8, u8), Duration>,
     pub fetch_time: Duration,
     pub proposing: bool,
     pub checkpointing: bool,
@@ -195,6 +197,7 @@ impl World {
             now: Time::ZERO,
             tuning,
             to_witness: 5 * MS,
+            queued: BTreeMap::new(),
             fetch_time: 100 * MS,
             proposing: true,
             checkpointing: true,
@@ -395,7 +398,8 @@ impl World {
                     (here, there) if here == there => STEP,
                     _ => MS,
                 };
-                (to, delay, Event::Packet(me, packet))
+                let queued = self.queued.get(&(me.0, to.0)).copied().unwrap_or_default();
+                (to, delay + queued, Event::Packet(me, packet))
             }
             Effect::WriteLog(write) => (me, STEP, Event::Write(self.now, write)),
             Effect::ReadLog(read) => (me, MS, Event::Read(read)),

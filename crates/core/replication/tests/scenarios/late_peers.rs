@@ -1,0 +1,58 @@
+//! A congested link delivers everything, but late. A node behind it must not take old news for the present.
+
+use meridian_replication::{GroupId, Mode, Route};
+
+use crate::SECOND;
+use crate::world::{MS, SITE_A, SITE_B, WITNESS, World};
+
+/// Lets the queue into `nodes` grow to two seconds, so evenly that no peer times out.
+fn congest_the_way_into(nodes: &[u8]) -> World {
+    let mut world = World::founded_as_in_production();
+    world.proposing = false;
+    world.run(SECOND);
+    let others = [SITE_A, SITE_B, WITNESS].concat().into_iter().filter(|it| !nodes.contains(it));
+    let links: Vec<_> = others.flat_map(|from| nodes.iter().map(move |&to| (from, to))).collect();
+    for queued in 1..=2_000 {
+        world.queued.extend(links.iter().map(|&link| (link, queued * MS)));
+        world.run(2 * MS);
+    }
+    world
+}
+
+/// In site A, which leads, every node hears the leader at once. But the leader's own news is old.
+const CONGESTED: [&[u8]; 4] = [&[6], SITE_B, &[1], SITE_A];
+
+#[test]
+fn a_node_behind_a_long_queue_does_not_note_that_its_disk_is_up_to_date() {
+    for nodes in CONGESTED {
+        let mut world = congest_the_way_into(nodes);
+        for &node in nodes {
+            assert!(world.node(node).up_to_date(0).is_none(), "{node} of {nodes:?}");
+        }
+        world.queued.clear();
+        world.run(10 * SECOND);
+        assert!(nodes.iter().all(|&node| world.node(node).up_to_date(0).is_some()), "{nodes:?}");
+    }
+}
+
+/// A revocation may be waiting in that queue.
+#[test]
+fn a_node_behind_a_long_queue_starts_no_call_and_says_why() {
+    for nodes in CONGESTED {
+        let mut world = congest_the_way_into(nodes);
+        for &node in nodes {
+            assert_eq!(world.node(node).route(GroupId(0)), Route::NoQuorum, "{node} of {nodes:?}");
+            let overview = world.node(node).overview();
+            assert_eq!(overview.mode, Mode::Unavailable);
+            assert!(overview.waiting_for[0].contains("to answer each other"), "{overview:?}");
+        }
+    }
+}
+
+#[test]
+fn one_late_machine_does_not_stop_the_others() {
+    let mut world = congest_the_way_into(&[4]);
+    for node in [1, 2, 3, 5, 6] {
+        assert!(matches!(world.node(node).route(GroupId(0)), Route::Leader { .. }), "{node}");
+    }
+}

@@ -1,0 +1,25 @@
+# operations-86: After a congested link, `recover` named too late a time, and transfers from before it were lost
+
+**Status:** Fixed.
+
+**Found by:** A tester of the operator's tools, on real processes.
+
+## How it showed
+The way into site B carried 40% of its traffic, in order, so its queue grew. Payments stalled, and the operator evicted site B. Site A settled for 15 s, and was then lost. The recovery lost about 300 transfers that had
+been acknowledged up to 12.6 s before the time from which it told the members to resend, in 2 of 2 runs. A link that delivered in bursts did the same by 1 to 3 s, with no eviction. A clean cut did not.
+
+## Cause
+The failure detector asks when the last answer arrived, and not how old it is. Site B read heartbeats that had waited for many seconds, and which said that it was caught up. Each second it noted that its disks were up to date.
+
+## Fix
+A peer is *late* while the last heartbeat that it has answered was sent over 750 ms ago, by a clock that counts pauses. A node has no route to a leader that is late, or that has no quorum without late peers. Without a route it
+writes no note. A note states a time at least 2 s in the past, which covers both round trips. The status names the late nodes.
+
+We did not make a late peer count as down. Its messages would be dropped, so a replica that catches up over a thin link might never get any further.
+
+## Tests
+`a_node_behind_a_long_queue_does_not_note_that_its_disk_is_up_to_date` fails without the fix. It congests the way into a follower, the leader, and each site. `one_late_machine_does_not_stop_the_others` guards the other direction.
+
+## Cost
+With a round trip over 750 ms, calls are refused, where one could take up to its deadline of 1.5 s before. A node that was paused for that long holds its calls until its next round trip. Congestion still causes no failover by itself.
+A replica's status has one more field. The protocol's version, 14, has not been released.

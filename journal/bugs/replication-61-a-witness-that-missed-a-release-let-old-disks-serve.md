@@ -1,0 +1,31 @@
+# replication-61: A site on disks from when it served alone served again, if the witness had missed the release or lost its disk
+
+**Status:** Partly fixed. It remains if the witness hears nothing of the other site.
+
+**Found by:** A tester of the core, on real processes.
+
+## How it showed
+Site A served alone, and its disks were copied. Site B got its votes back just as the witness's disk filled up, and a transfer settled in both sites. The link was cut, site A started on the copies, and the witness started too.
+Site A spent the same money again, although the witness reached site B, which had the transfer. The same happened if the witness had released the grant and then started on an empty disk. With an intact witness, site A waited.
+
+## Cause
+Site A's logs named only its own machines as voters, so its poll did not wait for site B. The only proof that those logs were old was the position which the witness stores when it releases a grant, and this witness had none.
+
+## Fix
+The witness also reports the highest commit that any data replica has reported to it. A poll that leaves a site out gives no floor while that commit is missing. After its start, the witness gives both sites a second to connect.
+
+We rejected raising the witness's stored position instead. That would take an fsync to be seen, and could never be undone.
+
+## What remains
+If the witness hears nothing of site B in that second, site A and the witness hold exactly what they would after a power loss at the moment of the copies, with site B dead. They must then resume, so they do in both histories.
+Site A's voters stay its own, so it goes on even if the witness later hears of the `Close` and releases the grant. With an empty witness, that is a [quorum of lost disks](../../docs/failures.md#how-an-acknowledged-transfer-can-be-lost), and no fix is possible.
+
+With a witness that only missed the release, one is: no transfer would be answered after the change of voters until the witness had stored it. A witness that died at that moment would then stop a ledger whose two sites are healthy.
+We did not build that.
+
+## Tests
+`site_gets_back_its_old_disks_and_the_witness_has_missed_the_release` and `site_gets_back_its_old_disks_and_the_witness_an_empty_one` each failed 12 of 12 runs without the fix.
+`site_gets_back_its_old_disks_and_reaches_the_witness_first` covers the second of waiting. `site_gets_back_its_old_disks_and_the_witness_has_heard_nothing_since` is expected to fail.
+
+## Cost
+If a site that serves alone loses power together with the witness, and the other site is silent, it resumes up to a second later. A replica's status has one more field.
