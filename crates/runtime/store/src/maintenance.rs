@@ -126,3 +126,18 @@ fn write_bookmarks(storage: &Storage, bookmarks: &Bookmarks) {
         tracing::debug!(%error, "the scrub cannot store how far it has come");
     }
 }
+
+#[cfg(test)]
+mod known_issues {
+    use super::*;
+
+    /// The pace is fixed, so this compares it with the archives' growth that decision 22 gives for
+    /// 40,000 transfers a second. A fix that adapts the pace must compute it here for that growth.
+    #[test]
+    #[should_panic(expected = "the scrub falls behind")]
+    fn the_scrub_keeps_up_with_the_archives_at_full_load() {
+        const WRITTEN_PER_S: f64 = 4.5e6;
+        let read_per_s = STEP_LEN as f64 / SCRUB_GAP.as_secs_f64();
+        assert!(read_per_s > WRITTEN_PER_S, "the scrub falls behind");
+    }
+}

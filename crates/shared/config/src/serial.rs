@@ -179,3 +179,19 @@ mod tests {
         }
     }
 }
+
+#[cfg(all(test, feature = "authority"))]
+mod known_issues {
+    use super::*;
+
+    /// The range is all that `certs revoke` sends for a certificate that `issued/` lacks.
+    #[test]
+    #[should_panic(expected = "the stolen key still works")]
+    fn a_revocation_by_name_includes_a_certificate_from_a_host_whose_clock_is_ahead() {
+        let (holder, minute) = (Identity::parse("member 7").unwrap(), Duration::from_secs(60));
+        let issued_at = UNIX_EPOCH + 1000 * minute;
+        let stolen = Serial(holder_bits(&holder) | time_bits(issued_at + 2 * minute) | RANDOM);
+        let range = Serial::all_of(&holder, issued_at + minute);
+        assert!(range.covers(stolen), "the stolen key still works");
+    }
+}
