@@ -20,3 +20,6 @@ A data node ignores a packet from the witness in which `first` is above the gran
 
 ## Cost
 None.
+
+## Review
+A reviewer saw the test fail without the check, and read each use of `Grant::first`. It cannot exceed the grant's number, which has a bound of its own. A false witness can still name too early an outage in a grant of its own. That was not run.

@@ -21,3 +21,6 @@ on real processes.
 
 ## Cost
 Such a member is still refused at that node for about a minute.
+
+## Review
+A reviewer saw the test fail without the rule, and read it. The count begins again at any check at which the member is within its budget, so a member that is over it only briefly loses no connection. It was not run on real processes.

@@ -19,3 +19,9 @@ It now names the certificate that it keeps, which is no fix. Finish a rotation a
 
 ## Tests
 `a_rotation_can_be_finished_at_another_admin_host` is expected to fail.
+
+## Cost
+None, since the bug is not fixed.
+
+## Review
+A reviewer ran the test, which fails with the expected message. There is no fix to review.

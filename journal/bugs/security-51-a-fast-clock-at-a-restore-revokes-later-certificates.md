@@ -18,3 +18,9 @@ None. A restore has no other clock to compare with. Giving each new serial numbe
 
 ## Tests
 `a_replacement_gets_a_valid_certificate_after_an_admin_hosts_clock_was_ahead` is expected to fail. It cannot set a command's clock, so it sends a range for one node in place of the restore's.
+
+## Cost
+None, since the bug is not fixed.
+
+## Review
+A reviewer ran the test, which fails with the expected message. There is no fix to review.
