@@ -46,10 +46,10 @@ impl Replica {
     pub(super) fn propose_conf_change(&mut self, cluster: &mut ClusterView) {
         let Some(leader) = &mut self.leader else { return };
         // A short lag does not restart the hold-down. Otherwise a busy cluster would never finish
-        // it.
+        // it. Nor does a stall of the witness, which is needed only when the votes go back.
         let lately = leader.listening
             & leader.caught_up_within(cluster.tuning().replace_after, cluster.now());
-        let back = is_back(lately, &self.group_config, self.site.other());
+        let back = is_back(lately.with(self.group_config.witness), &self.group_config, self.site.other());
         leader.back_since = back.then(|| leader.back_since.unwrap_or(cluster.now()));
 
         let busy = self.awaits_control();

@@ -148,6 +148,22 @@ fn calls_are_held_although_a_failed_leader_returns_to_a_neighbour_first() {
 }
 
 #[test]
+fn short_stalls_of_the_witness_do_not_keep_a_healthy_site_from_voting() {
+    let mut world = world();
+    world.cut(SITE_A, SITE_B);
+    world.run(SECOND);
+    assert_eq!(world.node(1).grant_holder(), Some(Site::A));
+    world.heal();
+    for _ in 0..6 {
+        world.machine(7).paused = true;
+        world.run(200 * MS);
+        world.machine(7).paused = false;
+        world.run(800 * MS);
+    }
+    assert_eq!(world.node(1).grant_holder(), None);
+}
+
+#[test]
 fn empty_disks_never_start_a_ledger() {
     let mut world = World::unformatted(Tuning::default());
     world.start(ALL);
