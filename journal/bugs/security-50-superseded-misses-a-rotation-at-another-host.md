@@ -1,6 +1,6 @@
 # security-50: `certs revoke --superseded` succeeds and leaves the old certificate valid, if the last rotation was at another admin host
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** A tester who reviewed the fixes of the operator's tools, on real processes.
 
@@ -9,19 +9,23 @@ Member 7's certificate was rotated at one admin host, and later at another. `--s
 It did the same before [security-44](security-44-a-revocation-by-name-misses-other-hosts-certificates.md) was fixed.
 
 ## Cause
-The command takes the certificate in this host's files for the newest, and revokes those from before it.
+The command took the certificate in this host's files for the newest, and revoked those from before it.
 
 ## Fix
-None. Certificates are issued offline, so neither this host nor the nodes need have heard of the newer one. A range that ended at the present would revoke the one that the member is meant to use. Refusing when
-nothing is left to revoke would also refuse a command that must be run again. The operator would have to name the certificate to keep, and we have not tried that change of the interface.
-The first host and the nodes hold the same in two histories: with the other host's rotation, which the member has not used yet, and without it. In the second the command must keep the certificate, so it does in the first.
-It now names the certificate that it keeps, which is no fix. Finish a rotation at the host where it was begun, or use `--serial`.
+The operator names each certificate to keep, with `--keep`. `certs rotate` prints the whole command. Without `--keep`, or if it does not name this host's newest certificate, the command refuses and revokes nothing.
+Otherwise it does exactly what it did before. The rotation can be finished at the host that began it, or made anew, or the old certificates can be revoked with `--serial`.
+
+No fix can leave the command as it was. Certificates are issued offline, so the first host and the nodes hold the same in two histories: with the other host's rotation, which the member has not used yet, and without it.
+In the second the command had to keep the certificate, so it did in the first. We also considered revoking up to any number that the operator gives, but a mistyped one would revoke the certificate in use, for good.
+
+An operator who names a superseded certificate at the host that issued it is still obeyed, and the command says which one it has kept.
 
 ## Tests
-`a_rotation_can_be_finished_at_another_admin_host` is expected to fail.
+`a_rotation_is_not_reported_as_finished_at_an_admin_host_that_has_missed_it` failed without the fix. It replaces the expected failure, and also runs the command that a rotation prints.
+Every test and audit that finishes a rotation now passes `--keep`, and demands what it did before.
 
 ## Cost
-None, since the bug is not fixed.
+The interface has changed. A script that uses `--superseded` alone exits with 2 until it adds `--keep`, for which `certs rotate --json` has the new field `serial`.
 
 ## Review
-A reviewer ran the test, which fails with the expected message. There is no fix to review.
+Nobody else has reviewed this fix.

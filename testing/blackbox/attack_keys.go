@@ -23,7 +23,7 @@ func (a *Attacker) rotateAMember() {
 	var revoked time.Time
 	stream(&http.Transport{TLSClientConfig: old}, a.node("b1").API, Call{Ask: Ask{Member: 8}}, func(page *Call) bool {
 		if revoked.IsZero() && page.HTTP == 200 {
-			a.order("certs", "revoke", "--member", "8", "--superseded")
+			a.order("certs", "revoke", "--member", "8", "--superseded", "--keep", serial(a.as(8)))
 			revoked = time.Now()
 		}
 		return time.Since(revoked) < silenceMax
@@ -48,7 +48,7 @@ func (a *Attacker) rotateANode() {
 		a.order("certs", "rotate", "--node", name)
 		useNew := a.keepKey(name)
 		a.ok(a.showsItsFiles(name), name, "does not present its new certificate")
-		a.order("certs", "revoke", "--node", name, "--superseded")
+		a.order("certs", "revoke", "--node", name, "--superseded", "--keep", serial(a.asNode(name)))
 		a.do("kill", name)
 		useOld()
 		a.do("start", name)

@@ -96,7 +96,9 @@ func (l *Lab) evictAmidAnAccident(node string) {
 // rotate gives a leader a new certificate and revokes its old one, which forces it to reconnect to all its peers.
 func (l *Lab) rotate(node string) {
 	l.order("certs", "rotate", "--node", node)
-	l.order("certs", "revoke", "--node", node, "--superseded")
+	files := readClusterFile(l.file()).node(node)
+	keep := serial(tlsConfig(l.file(), Credentials{files.Cert, files.Key}))
+	l.order("certs", "revoke", "--node", node, "--superseded", "--keep", keep)
 }
 
 // startReplacedMachine starts a machine that was replaced, with its old address, files and disk. It must exit with status 2.

@@ -3,6 +3,7 @@
 The truth is read over HTTP, so a client is never its own witness.
 """
 
+import json
 import os
 import random
 import subprocess
@@ -159,8 +160,9 @@ def test_a_rate_limit_and_a_change_of_certificate_cost_only_time(lab, start, tmp
     lab.operate("limits", "set", PAYER, "--transfers", 500)
     payer = start(PAYER, "pay", file)
     outcomes = [payer.stdout.readline().strip()]
-    lab.operate("certs", "rotate", "--member", PAYER)
-    lab.operate("certs", "revoke", "--member", PAYER, "--superseded")
+    rotate = [lab.program, "certs", "rotate", "--member", str(PAYER), "--cluster", lab.folder / "lab.json"]
+    serial = json.loads(subprocess.check_output([*rotate, "--json"]))["members"][str(PAYER)]["serial"]
+    lab.operate("certs", "revoke", "--member", PAYER, "--superseded", "--keep", serial)
     assert outcomes + finish(payer) == [f"{payment.id} {payment.outcome}" for payment in payments]
 
 

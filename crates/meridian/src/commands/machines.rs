@@ -4,7 +4,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use client::machines::{self, Changed, MachinesError};
-use config::{Cluster, Node, NodePlan, Serial, Site};
+use config::{Certificate, Cluster, Node, NodePlan, Serial, Site};
 use serde_json::{Value, json};
 use service::{NodeStatus, Status};
 
@@ -246,18 +246,21 @@ fn replace_for_recovery(
     let since = server::roster(&cluster).since_of_new_witness(now, rand::random());
     cluster.replace_witness_offline(plan, since)?;
     let node = cluster.node(&name)?;
+    let serial = Certificate::load(&node.cert)?.serial;
     let text = format!(
         "\
 {file} now lists a new {name} at {}. No node knows of it yet. Next:
   meridian pack {name}                 here; then move the bundle to the machine, and there:
   meridian install {name}.tar && systemctl enable meridian
 Do not start it. Run `meridian recover` with this file, and leave {name} out of --lost.
+Its certificate is {serial}, which `certs revoke --superseded` will need as --keep.
 If you do not recover after all, put {} back as {file}.",
         node.api,
         earlier.display(),
         file = cluster.file.display(),
     );
-    Ok(Done::new(json!({ "node": node, "topology_version": cluster.topology_version }), text))
+    let version = cluster.topology_version;
+    Ok(Done::new(json!({ "node": node, "serial": serial, "topology_version": version }), text))
 }
 
 fn next_steps(cluster: &Cluster, node: &Node, done: &str) -> Done {

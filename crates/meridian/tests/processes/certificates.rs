@@ -80,6 +80,45 @@ pub fn rotate_elsewhere(dir: &TestDir, holder: &Identity) -> Serial {
     serial
 }
 
+/// The options that finish the rotation of these holders, such as `--member 1 --node a1`, with the
+/// certificates in this cluster file.
+pub fn superseded_in(cluster: &Cluster, holders: &str) -> String {
+    let keep = holders.split("--").skip(1).map(|holder| {
+        let holder = match holder.trim().split_once(' ').unwrap() {
+            ("node", name) => Identity::Node(name.to_owned()),
+            (_, number) => Identity::Member(wire::text::member(number).unwrap()),
+        };
+        let files = cluster.files_of(&holder).unwrap();
+        format!(" --keep {}", Certificate::load(&files.cert).unwrap().serial)
+    });
+    format!("{holders} --superseded{}", keep.collect::<String>())
+}
+
+#[test]
+fn a_rotation_is_not_reported_as_finished_at_an_admin_host_that_has_missed_it() {
+    let dir = TestDir::with_lab();
+    let rotated = dir.succeed("certs rotate --member 1 --cluster lab.json");
+    let here = Cluster { file: dir.path().join("here.json"), ..steal(&dir) };
+    here.save().unwrap();
+    let new = rotate_elsewhere(&dir, &Identity::Member(1.try_into().unwrap()));
+    let revoke = "certs revoke --member 1 --superseded";
+    dir.refuse(&format!("{revoke} --cluster here.json"), "needs one --keep");
+    dir.refuse(&format!("{revoke} --keep {new} --cluster here.json"), "this host's newest");
+    let old = rotated["members"]["1"]["serial"].as_str().unwrap();
+    dir.refuse(&format!("{revoke} --keep {old} --keep {new} --cluster here.json"), "one --keep");
+    dir.refuse(&format!("{revoke} --keep {old} --cluster lab.json"), "this host's newest");
+    assert!(!dir.succeed("certs list --cluster lab.json").to_string().contains("at_ms"));
+
+    // The command that a rotation prints finishes it.
+    let mut rotate = std::process::Command::new(env!("CARGO_BIN_EXE_meridian"));
+    rotate.args("certs rotate --member 1 --cluster lab.json".split(' ')).current_dir(dir.path());
+    let text = String::from_utf8(rotate.output().unwrap().stdout).unwrap();
+    let (_, printed) = text.rsplit_once("  meridian ").unwrap();
+    dir.succeed(&format!("{printed} --cluster lab.json"));
+    assert_eq!(reason_at(&here, "a1"), "certificate_revoked");
+    assert_eq!(reason_at(&dir.cluster(), "a1"), Value::Null);
+}
+
 #[test]
 fn a_revocation_by_name_includes_the_certificates_that_another_admin_host_issued() {
     let dir = TestDir::with_lab();
@@ -87,7 +126,8 @@ fn a_revocation_by_name_includes_the_certificates_that_another_admin_host_issued
     rotate_elsewhere(&dir, &holder);
     let superseded = steal(&dir);
     dir.succeed("certs rotate --member 1 --cluster lab.json");
-    dir.succeed("certs revoke --member 1 --superseded --cluster lab.json");
+    let old = superseded_in(&dir.cluster(), "--member 1");
+    dir.succeed(&format!("certs revoke {old} --cluster lab.json"));
     assert_eq!(reason_at(&superseded, "a1"), "certificate_revoked");
     assert_eq!(reason_at(&dir.cluster(), "a1"), Value::Null);
 
@@ -147,7 +187,8 @@ fn every_nodes_certificate_is_replaced_under_load_and_a_revoked_node_is_shut_out
     let bench =
         dir.spawn(&format!("bench --cluster lab.json --seconds 6 {LIGHT_LOAD}")).under_way();
     dir.succeed(&format!("certs rotate {all} --cluster lab.json"));
-    dir.succeed(&format!("certs revoke {all} --superseded --cluster lab.json"));
+    let old = superseded_in(&dir.cluster(), &all);
+    dir.succeed(&format!("certs revoke {old} --cluster lab.json"));
     bench.keeps_the_promises();
 
     let b3_is_up = || {
@@ -192,8 +233,9 @@ fn a_certificate_is_not_superseded_while_a_node_that_is_out_of_touch_presents_it
             (node.cert.with_extension("next"), node.key.with_extension("next-key"));
     }
     offline.issue(&[Identity::Node("b3".into())].into(), 1).unwrap();
+    let old = superseded_in(&offline, "--node b3");
     until(|| {
-        let revoke = dir.spawn("certs revoke --node b3 --superseded --cluster offline.json");
+        let revoke = dir.spawn(&format!("certs revoke {old} --cluster offline.json"));
         revoke.finish().1.to_string().contains("b3 still uses its old certificate")
     });
 }
@@ -205,7 +247,8 @@ fn a_node_that_does_not_answer_counts_as_using_a_certificate_from_another_admin_
     let mut offline = Cluster { file: dir.path().join("offline.json"), ..dir.cluster() };
     for name in names {
         rotate_elsewhere(&dir, &Identity::Node(name.into()));
-        dir.succeed(&format!("certs revoke --node {name} --superseded --cluster lab.json"));
+        let old = superseded_in(&dir.cluster(), &format!("--node {name}"));
+        dir.succeed(&format!("certs revoke {old} --cluster lab.json"));
     }
     // The next rotation's files are on this host alone, and it cannot reach those nodes.
     for (number, node) in (1..).zip(&mut offline.nodes) {
@@ -216,7 +259,8 @@ fn a_node_that_does_not_answer_counts_as_using_a_certificate_from_another_admin_
         }
     }
     offline.issue(&names.map(|it| Identity::Node(it.into())).into(), 1).unwrap();
-    let revoke = format!("certs revoke {voters} --superseded --timeout 0 --cluster offline.json");
+    let old = superseded_in(&offline, voters);
+    let revoke = format!("certs revoke {old} --timeout 0 --cluster offline.json");
     let (_, report) = dir.spawn(&revoke).finish();
     assert_eq!(report["reason"], "order_refused", "{report}");
 }
@@ -256,7 +300,7 @@ fn a_revocation_that_would_stop_the_ledger_needs_force() {
     until(|| dir.spawn("certs list --cluster lab.json").finish().0 == Some(2));
     is_refused(voters);
     dir.succeed(&format!("certs rotate {voters} --cluster lab.json"));
-    is_refused(&format!("{voters} --superseded"));
+    is_refused(&superseded_in(&dir.cluster(), voters));
 
     dir.succeed("lab up --dir .");
     // Nobody has seen these certificates, which the nodes may be about to present.
@@ -347,20 +391,6 @@ fn the_status_says_which_nodes_have_rejoined() {
 mod known_issues {
     use super::*;
     use crate::fake::World;
-
-    #[test]
-    #[should_panic(expected = "the superseded certificate still works")]
-    fn a_rotation_can_be_finished_at_another_admin_host() {
-        let dir = TestDir::with_lab();
-        dir.succeed("certs rotate --member 1 --cluster lab.json");
-        let here = Cluster { file: dir.path().join("here.json"), ..steal(&dir) };
-        here.save().unwrap();
-        rotate_elsewhere(&dir, &Identity::Member(1.try_into().unwrap()));
-        let revoke = "certs revoke --member 1 --superseded --cluster here.json";
-        let (exit, _) = dir.spawn(revoke).finish();
-        let is_revoked = reason_at(&here, "a1") == "certificate_revoked";
-        assert!(exit != Some(0) || is_revoked, "the superseded certificate still works");
-    }
 
     /// The nodes are scripted, to hold the moment before either has told the other.
     #[test]

@@ -10,6 +10,7 @@ use config::Cluster;
 use ledger::TransferId;
 use serde_json::{Value, json};
 
+use crate::certificates::superseded_in;
 use crate::harness::{TestDir, until};
 use crate::recovery::contents;
 
@@ -319,7 +320,8 @@ fn a_site_and_the_witness_are_lost_together_and_a_new_witness_at_another_address
     assert!(verdict.contains("may have served alone") && refusal.contains(verdict), "{verdict}");
     assert_eq!(machines.succeed(RECOVER)["grant"], "b");
     assert_eq!(machines.pay(0)["replayed"], true);
-    machines.succeed("certs revoke --node witness --superseded --stopped a1,a2,a3");
+    let old = superseded_in(&machines.operators_file(), "--node witness");
+    machines.succeed(&format!("certs revoke {old} --stopped a1,a2,a3"));
 
     // The lost machines return as they were. Site B loses power, and the new witness its disk.
     machines.systemctl("start", &["old", "a1", "a2", "a3"]);
