@@ -1,6 +1,6 @@
 # membership-34: An admin host whose own replacement had come to nothing took another host's for it, and revoked the new machine's certificate
 
-**Status:** Partly fixed. It remains for a run that is interrupted, or gets no answer, before the cluster has made the replacement.
+**Status:** Fixed.
 
 **Found by:** A tester who reviewed the fix of [membership-33](membership-33-replace-at-a-second-host-revokes-the-new-machine.md), on real processes.
 
@@ -9,20 +9,23 @@
 same address and its old cluster file. It exited with 0, and b2 could not rejoin, in 2 of 2 runs. Without the refused attempt, the command refused and b2 rejoined.
 
 ## Cause
-The fix of membership-33 leaves a mark before it asks the cluster, and takes any later machine of that name for the result. The mark outlasted a refusal.
+The fix of membership-33 left a mark before it asked the cluster, and took any later machine of that name for the result. The mark outlasted a refusal, and an interruption.
 
 ## Fix
-A run that the cluster refuses deletes the mark, unless an earlier run had left it.
+The mark is gone. The topology does not say who asked for a replacement, so a host whose file is behind never takes one for its own. It refuses, and says to run `machines refresh`. After that, the command makes
+a new replacement, as it always has. A run that has issued its certificate has a record of that, and can still be repeated.
 
-A run that ends without an answer must keep it, because the cluster may have made the replacement. The topology does not say who asked, so the next run cannot tell. A full fix would put an ID of the request
-into the topology, which changes a format, and we did not try it. Running `machines refresh` first avoids the bug. After it has happened, install the bundle of the host that ran the command last.
+A first fix only deleted the mark after a refusal, and left the bug for a run that ended without an answer.
+
+Two hosts that replace one machine at one address at the same moment can still both succeed, since the check comes before the request. Install the bundle of the host that issued its certificate last.
 
 ## Tests
-`a_refused_replacement_is_not_taken_for_the_one_that_another_admin_host_makes_later` failed without the fix.
-`an_interrupted_replacement_is_not_taken_for_the_one_that_another_admin_host_makes_later` is expected to fail.
+`an_interrupted_replacement_is_not_taken_for_the_one_that_another_admin_host_makes_later` failed without the fix, and `a_refused_replacement_is_not_taken_for_the_one_that_another_admin_host_makes_later` without the first.
+`a_replacement_that_was_interrupted_before_its_certificate_is_made_anew_after_a_refresh` follows the way out, for a data node and for the witness, until the new machine has joined. It replaces a test which demanded that the mark
+let such a run be finished directly.
 
 ## Cost
-If a request takes effect unanswered, and every repetition in that run is refused, the replacement must be made anew after `machines refresh`.
+A run that is interrupted after the cluster has made the replacement, and before it has saved the cluster file, needs one more command and one more change of the topology.
 
 ## Review
 A tester who did not write the fix read it, and ran it with two admin hosts on real processes. A refused run left no mark, with or without `--again`. After the other host's replacement, both forms were refused, and b2 rejoined.

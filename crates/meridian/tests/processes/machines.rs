@@ -361,7 +361,6 @@ fn a_replacement_that_is_run_again_at_another_admin_host_leaves_the_new_certific
     old.save().unwrap();
     fs::remove_file(old.issued_file(installed)).unwrap();
     fs::remove_file(dir.path().join(format!("issued/b2.since-{}.json", new.since))).unwrap();
-    fs::remove_file(dir.path().join("issued/b2.replacing-0")).unwrap();
     // Until the node that is asked has noticed that b2 is down, the command issues nothing.
     let replace = format!("machines replace b2 --at {}/{}", new.api, new.peer);
     until(|| {
@@ -376,17 +375,32 @@ fn a_replacement_that_is_run_again_at_another_admin_host_leaves_the_new_certific
 }
 
 #[test]
-fn a_replacement_that_was_interrupted_before_its_certificate_is_finished_at_the_same_host() {
+fn a_replacement_that_was_interrupted_before_its_certificate_is_made_anew_after_a_refresh() {
     let dir = TestDir::with_lab();
-    dir.succeed("lab kill b2 --dir .");
-    copy_of_the_file(&dir, "old.json");
-    let at = dir.cluster().node("b2").map(|it| format!("{}/{}", it.api, it.peer)).unwrap();
-    let replace = format!("machines replace b2 --at {at} --cluster old.json");
-    until(|| dir.spawn(&replace).finish().0 == Some(0));
-    let since = Cluster::load(&dir.path().join("old.json")).unwrap().node("b2").unwrap().since;
-    fs::remove_file(dir.path().join(format!("issued/b2.since-{since}.json"))).unwrap();
-    copy_of_the_file(&dir, "old.json");
-    assert_eq!(dir.succeed(&replace)["node"]["since"], since);
+    for name in ["b2", "witness"] {
+        let old = dir.cluster().node(name).unwrap().clone();
+        let stolen = Certificate::load(&old.cert).unwrap().serial;
+        dir.succeed(&format!("lab kill {name} --dir ."));
+        // This is all that the interrupted run has done.
+        let change = json!({ "action": "replace", "name": name, "since": 0, "api": old.api, "peer": old.peer });
+        let is_made = |node: &&config::Node| {
+            let (request, body) = ("POST /v1/machines", change.to_string());
+            let answer = https_once(&dir.cluster(), Caller::Operator, &node.name, request, &body);
+            answer.is_ok_and(|(status, _)| status == 200)
+        };
+        let others = dir.cluster().data_nodes().filter(|it| it.name != name).count();
+        until(|| dir.cluster().data_nodes().filter(is_made).count() == others);
+
+        let replace = format!("machines replace {name} --at {}/{}", old.api, old.peer);
+        is_refused(&dir, &format!("{replace} --cluster lab.json"), "machines refresh");
+        ask(&dir, "machines refresh");
+        ask(&dir, &replace);
+        let answer = https(&dir.cluster(), Caller::Operator, "a1", "GET /v1/policy", &Value::Null);
+        let policy: config::Policy = serde_json::from_value(answer.unwrap().1).unwrap();
+        assert!(policy.is_revoked(stolen));
+        dir.succeed(&format!("lab wipe {name} --dir ."));
+        dir.succeed("lab up --dir .");
+    }
 }
 
 /// The first command is suspended while a second ends the removal, and the name goes to a new machine.
@@ -419,8 +433,6 @@ fn a_removal_that_ends_late_spares_a_new_machine_of_the_same_name() {
 /// Replaces b2 as if at another admin host, which leaves no trace in this one's `issued/`. While the new
 /// machine is down, it runs the command here with the earlier cluster file.
 fn replace_elsewhere_and_again_here(dir: &TestDir) {
-    let mark = dir.path().join("issued/b2.replacing-0");
-    let was_marked = mark.exists();
     dir.succeed("lab replace b2 --dir .");
     dir.succeed("lab up --dir .");
     let new = dir.cluster().node("b2").unwrap().clone();
@@ -434,9 +446,6 @@ fn replace_elsewhere_and_again_here(dir: &TestDir) {
     old.nodes.iter_mut().for_each(|node| node.since = 0);
     fs::remove_file(old.issued_file(installed)).unwrap();
     fs::remove_file(dir.path().join(format!("issued/b2.since-{}.json", new.since))).unwrap();
-    if !was_marked {
-        fs::remove_file(mark).unwrap();
-    }
     let replace = format!("machines replace b2 --at {}/{}", new.api, new.peer);
     until(|| {
         old.save().unwrap();
@@ -498,8 +507,15 @@ fn a_finished_replacement_that_is_run_again_spares_a_later_one_by_another_admin_
     dir.succeed("lab wipe b2 --dir .");
     dir.succeed(&format!("{replace} --again --cluster lab.json"));
     let installed = kill_the_machine_of_another_host(&dir, "b2");
-    fs::remove_file(dir.path().join(format!("issued/b2.replacing-{}", first.since))).unwrap();
     assert_spares(&dir, old, &replace, installed);
+}
+
+/// An interrupted run leaves nothing behind now. It used to leave this mark, which must count for nothing.
+#[test]
+fn an_interrupted_replacement_is_not_taken_for_the_one_that_another_admin_host_makes_later() {
+    let dir = TestDir::with_lab();
+    fs::write(dir.path().join("issued/b2.replacing-0"), "").unwrap();
+    replace_elsewhere_and_again_here(&dir);
 }
 
 mod known_issues {
@@ -516,15 +532,6 @@ mod known_issues {
         let installed = kill_the_machine_of_another_host(&dir, "a1");
         let at = dir.cluster().node("a1").map(|it| format!("{}/{}", it.api, it.peer)).unwrap();
         assert_spares(&dir, old, &format!("machines add a1 --site a --at {at}"), installed);
-    }
-
-    /// The first run here ended just before it would have asked the cluster.
-    #[test]
-    #[should_panic(expected = "the new machine is locked out")]
-    fn an_interrupted_replacement_is_not_taken_for_the_one_that_another_admin_host_makes_later() {
-        let dir = TestDir::with_lab();
-        dir.cluster().begin_replacing("b2", 0).unwrap();
-        replace_elsewhere_and_again_here(&dir);
     }
 
     /// The range stands for one that a restore has made on a host whose clock was ahead.

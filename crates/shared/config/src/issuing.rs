@@ -109,25 +109,6 @@ impl Cluster {
         path.exists().then(read).transpose()
     }
 
-    /// Records that this host is about to ask for the replacement of the machine that joined in `since`.
-    pub fn begin_replacing(&self, name: &str, since: u64) -> Result<(), Error> {
-        replace(&self.replacing_file(name, since), "", PUBLIC)
-    }
-
-    /// Records that the cluster has refused it, so that a later replacement is not taken for this host's.
-    pub fn abandon_replacing(&self, name: &str, since: u64) -> Result<(), Error> {
-        let path = self.replacing_file(name, since);
-        if path.exists() { fs::remove_file(&path).of_file("delete", &path) } else { Ok(()) }
-    }
-
-    pub fn has_begun_replacing(&self, name: &str, since: u64) -> bool {
-        self.replacing_file(name, since).exists()
-    }
-
-    fn replacing_file(&self, name: &str, since: u64) -> PathBuf {
-        self.issued_dir().join(format!("{name}.replacing-{since}"))
-    }
-
     fn arrival_file(&self, name: &str) -> Result<PathBuf, Error> {
         Ok(self.issued_dir().join(format!("{name}.since-{}.json", self.node(name)?.since)))
     }

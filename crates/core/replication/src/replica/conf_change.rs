@@ -49,7 +49,8 @@ impl Replica {
         // it. Nor does a stall of the witness, which is needed only when the votes go back.
         let lately = leader.listening
             & leader.caught_up_within(cluster.tuning().replace_after, cluster.now());
-        let back = is_back(lately.with(self.group_config.witness), &self.group_config, self.site.other());
+        let back =
+            is_back(lately.with(self.group_config.witness), &self.group_config, self.site.other());
         leader.back_since = back.then(|| leader.back_since.unwrap_or(cluster.now()));
 
         let busy = self.awaits_control();
