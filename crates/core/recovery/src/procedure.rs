@@ -1,8 +1,8 @@
 //! The order of a recovery's steps.
 //!
 //! ```text
-//!   inspect -> dry run -> confirm -> seal all -> plan -> adopt on all -> convert each -> record -> start
-//!                                                                        ^ the commit point
+//!   inspect -> dry run -> confirm -> seal all -> plan -> adopt on all -> store on all -> convert each
+//!     -> record -> start                                                 ^ the commit point
 //! ```
 //! Until one folder has stored the plan, the command can be run again with any list of lost
 //! machines. A machine that has returned can then be sealed too, which loses nothing. Once a folder
@@ -11,8 +11,10 @@
 //! Invariant: every survivor is sealed, and has the new ID in its cluster file, before any folder
 //! is converted. So no survivor serves the old ledger while the new one can serve.
 //!
-//! Invariant: the witness is converted first. It is the only survivor that two operators' runs must
-//! have in common, so they could otherwise each convert some, to different ledgers.
+//! Invariant: every survivor has stored the plan before any is converted, and none stores a second
+//! plan meanwhile. Two operators' runs could otherwise each convert some, to different ledgers.
+//!
+//! The witness goes first. Two runs usually have it in common, and the loser then stores nothing.
 //!
 //! Invariant: the operator's cluster file gets the new ID only once that ledger can serve, or has
 //! run. Until then the few folders that have the plan may be lost, and the others must still be
@@ -245,12 +247,14 @@ fn convert<M: Machines>(
     is_stored: bool,
 ) -> Result<Folders, M::Error> {
     machines.perform(names, &Step::Adopt { plan: plan.clone().into(), is_stored })?;
-    let (topology, step) = (&plan.start.topology, Step::Convert(plan.clone().into()));
+    let topology = &plan.start.topology;
     let witness = topology.name(topology.group_config(GroupId(0)).witness);
     let (first, rest): (Vec<_>, Vec<_>) = names.iter().cloned().partition(|name| name == witness);
     let mut folders = Folders::new();
-    for names in [first, rest].iter().filter(|names| !names.is_empty()) {
-        folders.extend(machines.perform(names, &step)?);
+    for step in [Step::Store(plan.clone().into()), Step::Convert(plan.clone().into())] {
+        for names in [&first, &rest].into_iter().filter(|names| !names.is_empty()) {
+            folders.extend(machines.perform(names, &step)?);
+        }
     }
     Ok(folders)
 }

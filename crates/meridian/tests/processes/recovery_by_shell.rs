@@ -414,7 +414,7 @@ fn the_survivors_are_recovered_after_the_loss_of_the_only_machine_that_stored_th
     machines.systemctl("stop", &SITE_A);
     machines.systemctl("stop", &SURVIVORS);
     for machine in SITE_B {
-        fs::write(machines.path(machine, "fail-before-Convert"), "").unwrap();
+        fs::write(machines.path(machine, "fail-before-Store"), "").unwrap();
     }
     assert_eq!(machines.run(RECOVER).0, Some(2));
     assert_eq!(machines.run(&RECOVER.replace("--lost a", "--lost a,b")).0, Some(1));
@@ -449,6 +449,33 @@ fn a_recovery_that_fails_while_it_seals_is_finished_by_the_next_run() {
 #[test]
 fn a_recovery_that_fails_while_it_writes_the_cluster_files_is_finished_by_the_next_run() {
     Installation::after_the_loss_of_the_holder().survives_failures_at("Adopt");
+}
+
+/// Another operator's run, with a witness of its own, reaches b1 just after this one has.
+#[test]
+fn a_recovery_that_loses_one_survivor_to_another_run_converts_nothing() {
+    let machines = Installation::after_the_loss_of_the_holder();
+    let rival = Cluster::load(&machines.path("b1", "etc/meridian/cluster.json")).unwrap();
+    let file = machines.path("b1", "etc/meridian/rival.json");
+    Cluster { id: uuid::Uuid::max(), file, ..rival }.save().unwrap();
+    let adopt = "cp etc/meridian/rival.json etc/meridian/cluster.json";
+    fs::write(machines.path("b1", "after-Adopt"), adopt).unwrap();
+    let (status, report) = machines.run(RECOVER);
+    assert!(status == Some(2) && report.to_string().contains("another recovery"), "{report}");
+    for machine in SURVIVORS {
+        let directory = store::offline::read(&machines.path(machine, "var/lib/meridian")).unwrap();
+        assert!(directory.sealed, "{machine} has been converted");
+    }
+
+    // The other run has come to nothing, so this one can still be finished.
+    fs::remove_file(machines.path("b1", "after-Adopt")).unwrap();
+    machines.succeed(RECOVER);
+    assert_eq!(machines.pay(0)["outcome"], "settled");
+}
+
+#[test]
+fn a_recovery_that_fails_while_it_stores_the_plan_is_finished_by_the_next_run() {
+    Installation::after_the_loss_of_the_holder().survives_failures_at("Store");
 }
 
 #[test]

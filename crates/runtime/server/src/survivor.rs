@@ -69,7 +69,7 @@ impl Survivor<'_> {
         // Another run of the command may have changed the directory since it was read without the
         // lock.
         let claim = Claim::new(self.data)?;
-        if let Step::Convert(_) = step {
+        if let Step::Store(_) | Step::Convert(_) = step {
             claim.make_log_durable()?;
         }
         let folder = self.describe(claim.read()?)?;
@@ -97,6 +97,7 @@ impl Survivor<'_> {
                 adopt(&mut cluster, plan);
                 Ok(cluster.save()?)
             }
+            Step::Store(plan) => Ok(claim.store_plan(&serde_json::to_vec(plan)?)?),
             Step::Convert(plan) => {
                 claim.store_plan(&serde_json::to_vec(plan)?)?;
                 if !self.is_witness()? {

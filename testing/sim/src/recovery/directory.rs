@@ -121,6 +121,11 @@ impl World<'_> {
                     machine.topology = (*plan.start.topology).clone().with_replacement(node, own);
                 }
             }
+            Step::Store(plan) => {
+                begin(self, Stage::StorePlan)?;
+                self.note_conversion(node, plan);
+                self.metadata(node).plan = Some(Rc::new(Plan::clone(plan)));
+            }
             Step::Convert(plan) => {
                 begin(self, Stage::StorePlan)?;
                 self.note_conversion(node, plan);

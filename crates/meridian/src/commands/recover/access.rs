@@ -90,6 +90,7 @@ fn describe(step: &Step) -> &'static str {
         Step::Inspect => "reading the logs of",
         Step::Seal { .. } => "stopping and sealing",
         Step::Adopt { .. } => "writing the new ledger ID to",
+        Step::Store(_) => "storing the plan on",
         Step::Convert(_) => "converting",
         Step::Start => "starting",
     }
