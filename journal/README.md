@@ -229,6 +229,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [clients-36](bugs/clients-36-an-ordered-batch-passes-a-row-in-doubt.md) | An ordered batch went on past a row whose outcome was unknown, and that row then settled after the later ones | Partly fixed |
 | [clients-37](bugs/clients-37-the-examples-misread-a-malformed-file.md) | The example banks paid the wrong amount, paid in the wrong direction or skipped a payment, and exited with 0 | Fixed |
 | [clients-38](bugs/clients-38-batch-calls-a-row-forbidden-without-a-warning.md) | `meridian batch` called a row forbidden, and did not warn that an earlier run could still settle it | Fixed |
+| [clients-45](bugs/clients-45-a-run-of-transfers-reports-a-replaced-ledger.md) | A run of transfers went on reporting the old ledger's outcomes after the client had accepted a new one | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -243,6 +244,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [ledger-20](bugs/ledger-20-a-corrupt-machine-halts-a-healthy-one.md) | A machine with corrupt memory halts a healthy one | Open |
 | [ledger-21](bugs/ledger-21-a-wrong-result-is-logged.md) | One corrupt machine gets a wrong result logged, and the runbook did not cover the wait that follows | Partly fixed |
 | [ledger-23](bugs/ledger-23-a-scan-took-new-records-for-damage.md) | A feed's scan could take a newly appended record for damage | Fixed |
+| [ledger-35](bugs/ledger-35-a-jump-of-the-monotonic-clock-moves-the-time.md) | A jump of the leader's monotonic clock put settlement times up to a second ahead | Fixed |
 | [liveness-1](bugs/liveness-1-old-retries-stop-all-old-lookups.md) | One member's old retries on a cold disk stopped all old lookups at that node | Fixed |
 | [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Fixed |
 | [liveness-3](bugs/liveness-3-a-returning-site-never-voted-again.md) | A site that returned never voted again, if only the usual leader lacked one link | Fixed |
@@ -263,6 +265,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [liveness-28](bugs/liveness-28-a-cut-off-machine-holds-its-calls.md) | A machine that was cut off from the other site held its calls for a second | Fixed |
 | [liveness-30](bugs/liveness-30-a-returning-leader-causes-refusals.md) | A leader that returned during its own replacement made a healthy machine refuse its calls | Fixed |
 | [liveness-32](bugs/liveness-32-each-short-flap-costs-a-pause.md) | Each flap of the link that is shorter than the failure timeout costs its own pause | Open |
+| [liveness-37](bugs/liveness-37-stalls-of-the-witness-restart-the-hold-down.md) | Short stalls of the witness kept a healthy site from voting again | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -284,7 +287,8 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [membership-27](bugs/membership-27-a-removal-locks-out-a-replacement.md) | A waiting removal reported success, and locked out its machine's replacement | Fixed |
 | [membership-32](bugs/membership-32-replace-again-replaces-nothing.md) | `machines replace --again` with an out-of-date file reported success, and replaced nothing | Fixed |
 | [membership-33](bugs/membership-33-replace-at-a-second-host-revokes-the-new-machine.md) | `machines replace`, run again at another admin host while the new machine is down, revokes that machine's certificate | Fixed |
-| [membership-34](bugs/membership-34-a-stale-mark-of-a-replacement.md) | An admin host whose own replacement had come to nothing took another host's for it, and revoked the new machine's certificate | Partly fixed |
+| [membership-34](bugs/membership-34-a-stale-mark-of-a-replacement.md) | An admin host whose own replacement had come to nothing took another host's for it, and revoked the new machine's certificate | Fixed |
+| [membership-35](bugs/membership-35-a-repeated-replacement-revokes-a-later-one.md) | A finished replacement that was run again revoked the certificate of a later one | Fixed |
 | [operations-1](bugs/operations-1-catching-up-destroys-the-only-consistent-copy.md) | A site that was catching up overwrote its only consistent copy, so losing the other site lost what both had saved | Fixed |
 | [operations-2](bugs/operations-2-a-given-up-site-goes-on-settling.md) | A site that was given up went on settling, although it had met the new ledger | Fixed |
 | [operations-3](bugs/operations-3-recover-gives-up-a-site-that-has-returned.md) | `recover` gave up a site that came back while the command waited at its prompt | Fixed |
@@ -330,11 +334,13 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [operations-64](bugs/operations-64-a-delayed-request-undoes-a-later-drain.md) | A delayed request of an earlier command undid a later rate limit or drain, at every node | Fixed |
 | [operations-65](bugs/operations-65-two-recoveries-each-convert-some-directories.md) | Two runs of `recover` at once converted directories to two different ledgers | Fixed |
 | [operations-66](bugs/operations-66-a-fallback-keeps-epochs-that-were-given-up.md) | A second recovery put back a checkpoint with transfers that the first had given up | Fixed |
-| [operations-67](bugs/operations-67-recoveries-with-different-witnesses.md) | Two runs of `recover` with different witnesses each convert some directories | Open |
+| [operations-67](bugs/operations-67-recoveries-with-different-witnesses.md) | Two runs of `recover` with different witnesses each convert some directories | Partly fixed |
 | [operations-70](bugs/operations-70-an-absurd-time-keeps-changes-from-being-undone.md) | After one change with an absurd time, no command could undo a drain or clear a limit | Fixed |
 | [operations-74](bugs/operations-74-a-late-removal-revoked-a-new-machine.md) | A removal that ended late revoked the certificate of a new machine with the same name | Fixed |
 | [operations-76](bugs/operations-76-a-rehearsals-backup-becomes-a-real-ledger.md) | A rehearsal's backup could be restored as a real ledger | Fixed |
 | [operations-77](bugs/operations-77-a-refused-restore-takes-a-lab-apart.md) | `lab restore` took a rehearsal's lab apart, and then refused its backup | Fixed |
+| [operations-80](bugs/operations-80-add-at-a-second-host-revokes-the-new-machine.md) | `machines add` for a name that was used before, run again at another admin host, revokes the new machine's certificate | Open |
+| [operations-86](bugs/operations-86-a-congested-link-falsifies-the-time-to-resend-from.md) | After a congested link, `recover` named too late a time, and transfers from before it were lost | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Partly fixed |
@@ -343,6 +349,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [promises-10](bugs/promises-10-simulated-dry-runs-skipped-the-comparison-of-clocks.md) | The simulator's dry runs skipped the command's comparison of clocks | Fixed |
 | [promises-11](bugs/promises-11-the-simulator-expected-a-recovery-to-see-an-unknown-twin.md) | The simulator expected a recovery to recognise an old disk of which no survivor had any news | Fixed |
 | [promises-12](bugs/promises-12-two-plants-escaped-their-tests.md) | Two planted bugs escaped the tests that were named for them | Fixed |
+| [promises-13](bugs/promises-13-a-test-of-the-log-raced-with-the-grant.md) | A test of the log failed now and then | Fixed |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |
 | [replication-3](bugs/replication-3-running-learners-had-the-transfer.md) | A leader was elected without a transfer that running learners held | Fixed |
@@ -370,6 +377,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [replication-44](bugs/replication-44-a-false-hash-from-the-witness-blocks-an-election.md) | A false hash from the witness blocks an election, even after that witness has been stopped | Fixed |
 | [replication-47](bugs/replication-47-restarts-kept-an-idle-log-growing.md) | The log of an idle node kept growing if the node often restarted | Fixed |
 | [replication-53](bugs/replication-53-a-commit-is-announced-late-after-a-restart.md) | After a restart behind a partial cut, one site learnt of every commit a tick late | Fixed |
+| [replication-61](bugs/replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md) | A site on disks from when it served alone served again, if the witness had missed the release or lost its disk | Partly fixed |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
@@ -409,8 +417,10 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [security-47](bugs/security-47-one-member-fills-the-memory-pool.md) | One member could make a node refuse every other for lack of memory | Fixed |
 | [security-48](bugs/security-48-an-expired-certificate-outlasts-a-clocks-correction.md) | An expired certificate went on paying on an open connection, after the node's clock had been corrected | Fixed |
 | [security-49](bugs/security-49-superseded-shuts-out-nodes-that-do-not-answer.md) | `certs revoke --superseded` shut out four nodes without `--force`, if another admin host had issued their certificates | Fixed |
-| [security-50](bugs/security-50-superseded-misses-a-rotation-at-another-host.md) | `certs revoke --superseded` succeeds and leaves the old certificate valid, if the last rotation was at another admin host | Open |
+| [security-50](bugs/security-50-superseded-misses-a-rotation-at-another-host.md) | `certs revoke --superseded` succeeds and leaves the old certificate valid, if the last rotation was at another admin host | Fixed |
 | [security-51](bugs/security-51-a-fast-clock-at-a-restore-revokes-later-certificates.md) | After a restore on a host whose clock is ahead, every node's next certificate is revoked from the start | Open |
+| [security-54](bugs/security-54-a-revocation-by-name-misses-a-fast-hosts-certificate.md) | A revocation by name succeeds and misses a certificate, if the admin hosts' clocks differ | Open |
+| [security-56](bugs/security-56-a-revoked-certificate-works-behind-a-congested-link.md) | A revoked certificate still moved money through a node behind a congested link | Fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
@@ -437,6 +447,8 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [storage-40](bugs/storage-40-the-status-asked-for-the-wrong-sites-disks.md) | The status asked for the disks of the wrong site | Fixed |
 | [storage-41](bugs/storage-41-a-test-of-the-scrub-depended-on-timing.md) | A test of the scrub failed now and then | Fixed |
 | [storage-42](bugs/storage-42-a-checkpoint-hid-an-old-disk.md) | A peer's checkpoint hid that a damaged disk was also old, so a transfer could be lost | Fixed |
+| [storage-46](bugs/storage-46-the-scrub-falls-behind.md) | At full load the scrub falls ever further behind the archives | Open |
+| [storage-47](bugs/storage-47-overwritten-entries-came-back.md) | A start brought overwritten entries back, if all the others had been compacted | Fixed |
 
 ## How to read an entry
 
