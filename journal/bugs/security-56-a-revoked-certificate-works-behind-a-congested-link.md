@@ -19,3 +19,11 @@ leader within one timely round trip, and any node that serves within another.
 
 ## Cost
 As for operations-86.
+
+## Review
+A tester who did not write the fix reran the case on real processes. In 2 of 2 runs the command succeeded, b3 answered `no_quorum`, and nothing settled. With the queue into all of site B, the ledger waited and the command exited with 1, as it should.
+The test fails without the fix, and without either half of it.
+
+The tester then revoked a member and an operator behind a queue of 11 s, and tried transfers, reads, feeds, the policy, the audit, backups and a verification with their keys. On the earlier build, b3 settled both transfers, showed the feed, and let
+the operator read and post the policy. With the fix, every request was refused and nothing settled. The queue led into b3, into b3 with a pause of 1.5 s, into a1, and into an evicted site B with such a pause.
+With the queue into two nodes of a site that served alone, the command exited with 1.

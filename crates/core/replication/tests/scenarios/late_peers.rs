@@ -56,3 +56,18 @@ fn one_late_machine_does_not_stop_the_others() {
         assert!(matches!(world.node(node).route(GroupId(0)), Route::Leader { .. }), "{node}");
     }
 }
+
+/// The late machine refuses every call, and its own view is not the one that an operator is shown.
+#[test]
+fn the_others_name_a_late_machine_in_their_status() {
+    for (nodes, name) in [(&[6][..], "b3"), (WITNESS, "witness")] {
+        let mut world = congest_the_way_into(nodes);
+        let overview = world.node(2).overview();
+        assert_eq!(overview.mode, Mode::Normal);
+        let expected = format!("{name} to answer sooner");
+        assert!(overview.waiting_for.iter().any(|it| it.starts_with(&expected)), "{overview:?}");
+        world.queued.clear();
+        world.run(10 * SECOND);
+        assert_eq!(world.node(2).overview().waiting_for, [""; 0]);
+    }
+}

@@ -1,0 +1,23 @@
+# operations-87: The status showed nothing wrong while a node behind a congested link refused every call
+
+**Status:** Fixed.
+
+**Found by:** A tester who reviewed the fix of [operations-86](operations-86-a-congested-link-falsifies-the-time-to-resend-from.md), on real processes.
+
+## How it showed
+The way into b3 had a queue of 2.5 s, during a quiet spell. b3 refused every call, and its `/readyz` said why. But `meridian status` showed the mode `normal`, with every node ready and nothing to wait for. A late witness was not named either.
+
+## Cause
+The command shows the view of a node that serves. Such a node named late peers only if they had stopped a partition, and with nothing to replicate, b3 counted as caught up.
+
+## Fix
+A node that serves lists its late peers among the things that the cluster waits for. Their field `ready` still says only whether they are caught up.
+
+## Tests
+`the_others_name_a_late_machine_in_their_status` fails without the fix.
+
+## Cost
+None.
+
+## Review
+Not yet reviewed.
