@@ -31,7 +31,7 @@ its time. Three runs with bursts passed too, and so did one with the queue into 
 Two runs under load mixed congestion with pauses, starved processes and restarts. They settled 90,266 transfers, the checker of `meridian bench` found nothing, and the ledger returned to normal. A congested leader handed over as it did before.
 `/readyz` agreed with the answers to calls at every node that was asked. The status did not name a single late node, which is [operations-87](operations-87-the-status-did-not-name-a-late-node.md).
 
-The tester also saw these waits, none of which gave a wrong answer:
+The tester also saw these waits, none of which gave a wrong answer. The first three are [liveness-38](liveness-38-one-congested-machine-stops-the-ledger.md):
 
 - An eviction ended the wait in either direction. But with a growing queue into the leaders' site, evicting that site took 27 s, and longer on the earlier build.
 - With a queue of 5 s into a2, the death of a1 stopped the ledger for 35 s on both builds, because a2 was then the only voter of its site. Stopping a2 ended that in 3 s.

@@ -2,6 +2,7 @@
 //! a careful one finishes any interrupted recovery at the end.
 
 use ledger::PartitionId;
+use recovery::StepRefused::{ConvertedByAnotherRun, NotTheSealedFolder};
 use recovery::{Plan, Refusal};
 use replication::simulation::stored_ballot;
 use replication::{LogId, NodeId};
@@ -91,7 +92,7 @@ impl World<'_> {
                 Failed::Refused(Refusal::OtherLedger { name, .. }) => {
                     self.rejoin(node_named(name).into())
                 }
-                &Failed::Step(node, recovery::StepRefused::NotTheSealedFolder) => {
+                &Failed::Step(node, NotTheSealedFolder | ConvertedByAnotherRun(_)) => {
                     self.rejoin(node.into())
                 }
                 _ => {}

@@ -122,6 +122,7 @@ fn site_gets_back_its_old_disks_and_the_witness_an_empty_one(world: &mut World) 
     start_site_a_on_its_backups(world);
     world.expect_refusal_at(A);
     world.expect_reason(A1, "newest disks back");
+    world.repair_links();
     mount_volumes(world, (A | W) & world.setup.nodes);
 }
 
