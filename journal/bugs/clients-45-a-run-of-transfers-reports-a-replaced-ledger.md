@@ -15,7 +15,13 @@ Outcomes wait in a queue until the caller takes them, and the ledger was checked
 Both clients check the ledger as they hand over each outcome.
 
 ## Tests
-`test_a_run_of_transfers_yields_no_outcome_that_was_waiting_when_the_ledger_changed` and `aRunOfTransfersReportsNoOutcomeThatWasWaitingWhenTheLedgerChanged` fail without the fix.
+`test_a_run_of_transfers_yields_no_waiting_outcome_of_a_replaced_ledger` and `aRunOfTransfersReportsNoOutcomeThatWasWaitingWhenTheLedgerChanged` fail without the fix.
 
 ## Cost
 None.
+
+## Review
+A tester who did not write the fix ran the case that first showed the bug, with 100 transfers and with 300, which is more than the window. Both clients reported nothing more and raised `LedgerChanged`. Without a restore, both reported all 100.
+Each test fails without the fix, and neither depends on a timing. The Python test's name was too long for the linter, and was shortened.
+
+By reading, the batches, the feeds, and Rust's follower and import hold no answer back from the caller. Java's `statement` fetches its first page before it returns, so that page can be read after a change of ledger, like any result that a call has already returned.
