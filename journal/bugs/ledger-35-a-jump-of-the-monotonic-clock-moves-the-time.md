@@ -11,10 +11,21 @@ Every wall clock was right, and the leader's monotonic clock was stepped forward
 A leader advances each peer's last reading by its own monotonic clock. The jump moved them all, and the leader's right clock was raised to their median.
 
 ## Fix
-If the monotonic clock gains over 100 ms on the wall clock within one iteration, the leader has no time until every older reading has been renewed or has expired.
+If the monotonic clock gains over 200 ms within one iteration, the leader has no time, and starts no epoch, until every older reading has been renewed or has expired.
+
+A first fix compared the gain with the wall clock's, and went on starting epochs. The review below says why that was not enough.
 
 ## Tests
-`a_jump_of_the_leaders_monotonic_clock_does_not_move_the_time` fails without the fix.
+`a_jump_of_the_leaders_monotonic_clock_does_not_move_the_time` fails without the fix. `a_jump_of_both_of_the_leaders_clocks_moves_the_time_by_a_bounded_amount` fails with the first fix.
+The script `logs_stop_growing_while_no_leader_has_a_time` fails if epochs are started meanwhile.
 
 ## Cost
-After such a jump, commands wait for the peers' next reports, which take up to 100 ms. If a peer has just died, they wait up to a second.
+After such a jump, or a pause of the leader that is as long, commands wait for the peers' next reports, which take about 100 ms. If a peer has just died, they wait up to a second.
+
+## Review
+A tester who did not write the first fix ran it on real processes. Jumps of the monotonic clock by 600 and 800 ms no longer put any time ahead. The tester found two holes, and wrote the present fix, which nobody else has reviewed.
+
+- A fault in a machine's counter moves both of its clocks, and that was taken for a pause. With both stepped by 600 ms, times were 525 to 577 ms ahead in 4 of 4 jumps. They are now at most 193 ms ahead, also with steps of 190 and 800 ms.
+- A leader without a time went on starting empty epochs for the commands that it could not log, about 2,000 a second. A random run of the simulator showed that, once pauses counted as jumps.
+
+By reading, several jumps of under 200 ms each can still add up, if they all come between two reports of the peers.

@@ -36,6 +36,7 @@ scripts![
     rivals_for_an_id_are_answered_after_a_stall,
     transfers_drain_through_a_leader_whose_backlog_is_full,
     logs_stop_growing_while_one_is_stalled,
+    logs_stop_growing_while_no_leader_has_a_time,
     leaders_on_two_nodes_fall_silent,
     backlog_is_executed_although_it_is_larger_than_the_archives_queue,
     leader_cannot_read_the_entries_that_its_next_commit_needs,
@@ -457,6 +458,21 @@ fn fall_behind_with_receipts(world: &mut World) -> u64 {
     world.start_load();
     world.wait_about_a_second();
     world.invariants.reference(P0).logged().since(world.invariants.stable())
+}
+
+/// The last reading of b3's clock is from before the jumps, and takes over half a second to expire.
+fn logs_stop_growing_while_no_leader_has_a_time(world: &mut World) {
+    world.expect_service();
+    world.setup.request_gap = ms(5);
+    world.start_load();
+    world.kill(B3);
+    world.setup.nodes.iter().for_each(|node| world.jump_clock(node, ms(250)));
+    world.wait(300..=300);
+    let before = world.invariants.reference(P0).logged();
+    world.wait(200..=200);
+    let epochs = world.invariants.reference(P0).logged().since(before);
+    check!(epochs <= 1, "{epochs} epochs were started for commands that could not be logged");
+    world.expect_service();
 }
 
 /// The list can have thousands of terms, and only a checkpoint needs a copy.
