@@ -13,16 +13,17 @@ A run that counts as a repetition skipped the check of [membership-33](membershi
 The host had no record of that machine, so it issued a certificate and revoked all earlier ones.
 
 ## Fix
-A repetition makes the same check. It is refused if the cluster has a later machine of that name than the file, unless this host has begun to replace the one in the file.
-
-By reading, the harm remains if the first host uses a copy of its file from before its own replacement, because its mark then fits. That is the gap of membership-34, and `machines refresh` avoids it.
+A repetition is refused if the cluster's answer to it has a later machine of that name than the file. A first fix checked a status before the request, which was not enough.
 
 ## Tests
 `a_finished_replacement_that_is_run_again_spares_a_later_one_by_another_admin_host` failed without the fix. The case that first showed the bug is now refused, and b2 rejoins.
-A run with `--again` whose files were put back as if it had been interrupted could still be finished without that flag.
 
 ## Cost
-A repetition asks for one more status.
+None.
 
 ## Review
-Nobody else has reviewed this fix.
+A tester who did not write the first fix ran its case on real processes: the repetition was refused, and b2 rejoined. The tester then cut one node off before both replacements, and froze the others for the first four seconds of the repetition.
+Only that node gave a status, so the check passed, and b2 was locked out in 2 of 2 runs. The tester moved the check to the answer. That case is now refused, and has no test of its own.
+
+The same faults still defeat the check of membership-33, for a host that has not made a replacement itself and whose file is behind (1 of 1 runs). Its request may really change the cluster, so the answer cannot tell it.
+That is the gap between the check and the request which membership-34 describes. Install the bundle of the host that issued its certificate last.
