@@ -1,6 +1,6 @@
 //! Tests that the metrics, the health checks and the logs report the truth.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use serde_json::{Value, json};
@@ -76,6 +76,8 @@ fn the_metrics_and_the_log_tell_of_a_lost_site_and_its_return() {
     dir.succeed("lab pause witness --dir .");
     dir.succeed("lab kill b --dir .");
     eventually(|| log()[before..].contains(r#"event="unavailable""#));
+    // A pause under 50 ms is not logged if a1 had seen every loss before it began.
+    thread::sleep(Duration::from_millis(500));
     dir.succeed("lab resume witness --dir .");
     eventually(|| metric(&dir, "a1", r#"meridian_mode{mode="degraded"}"#) == 1.0);
     assert_eq!(metric(&dir, "a1", r#"meridian_grant{holder="a"}"#), 1.0);
