@@ -266,6 +266,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [liveness-30](bugs/liveness-30-a-returning-leader-causes-refusals.md) | A leader that returned during its own replacement made a healthy machine refuse its calls | Fixed |
 | [liveness-32](bugs/liveness-32-each-short-flap-costs-a-pause.md) | Each flap of the link that is shorter than the failure timeout costs its own pause | Open |
 | [liveness-37](bugs/liveness-37-stalls-of-the-witness-restart-the-hold-down.md) | Short stalls of the witness kept a healthy site from voting again | Fixed |
+| [liveness-38](bugs/liveness-38-one-congested-machine-stops-the-ledger.md) | A long queue into one machine can stop the ledger | Open |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -341,6 +342,8 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [operations-77](bugs/operations-77-a-refused-restore-takes-a-lab-apart.md) | `lab restore` took a rehearsal's lab apart, and then refused its backup | Fixed |
 | [operations-80](bugs/operations-80-add-at-a-second-host-revokes-the-new-machine.md) | `machines add` for a name that was used before, run again at another admin host, revokes the new machine's certificate | Open |
 | [operations-86](bugs/operations-86-a-congested-link-falsifies-the-time-to-resend-from.md) | After a congested link, `recover` named too late a time, and transfers from before it were lost | Fixed |
+| [operations-87](bugs/operations-87-the-status-did-not-name-a-late-node.md) | The status showed nothing wrong while a node behind a congested link refused every call | Fixed |
+| [operations-90](bugs/operations-90-an-abandoned-run-blocks-a-resumed-recovery.md) | A directory that an abandoned run had converted blocked a resumed recovery, which named no way out | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Partly fixed |
@@ -378,6 +381,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [replication-47](bugs/replication-47-restarts-kept-an-idle-log-growing.md) | The log of an idle node kept growing if the node often restarted | Fixed |
 | [replication-53](bugs/replication-53-a-commit-is-announced-late-after-a-restart.md) | After a restart behind a partial cut, one site learnt of every commit a tick late | Fixed |
 | [replication-61](bugs/replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md) | A site on disks from when it served alone served again, if the witness had missed the release or lost its disk | Partly fixed |
+| [replication-62](bugs/replication-62-a-site-serves-on-after-the-release-of-its-grant.md) | A site that had resumed on old disks went on settling after the release of its grant | Fixed |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |

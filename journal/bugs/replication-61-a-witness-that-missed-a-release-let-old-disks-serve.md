@@ -18,7 +18,8 @@ We rejected raising the witness's stored position instead. That would take an fs
 
 ## What remains
 If the witness hears nothing of site B in that second, site A and the witness hold exactly what they would after a power loss at the moment of the copies, with site B dead. They must then resume, so they do in both histories.
-Site A's voters stay its own, so it goes on even if the witness later hears of the `Close` and releases the grant. With an empty witness, that is a [quorum of lost disks](../../docs/failures.md#how-an-acknowledged-transfer-can-be-lost), and no fix is possible.
+The same holds if the witness restarts while site B is away, because it keeps what it has heard only in memory.
+Site A [stops](replication-62-a-site-serves-on-after-the-release-of-its-grant.md) if the witness later hears of the `Close` and releases the grant. With an empty witness, that is a [quorum of lost disks](../../docs/failures.md#how-an-acknowledged-transfer-can-be-lost), and no fix is possible.
 
 With a witness that only missed the release, one is: no transfer would be answered after the change of voters until the witness had stored it. A witness that died at that moment would then stop a ledger whose two sites are healthy.
 We did not build that.
@@ -29,3 +30,18 @@ We did not build that.
 
 ## Cost
 If a site that serves alone loses power together with the witness, and the other site is silent, it resumes up to a second later. A replica's status has one more field.
+
+## Review
+A tester who did not write the fix reran the case on real processes. With the full disk and with the empty one, it spent the money twice before the fix, and in neither of two runs each after it. With the full disk, site B served,
+and site A rejoined with the transfer once the link was back. With the empty one, the status waited for a lost log. Site A's newest disks ended that wait, and so did `meridian recover`, with site B and without it.
+Without the second of waiting, `site_gets_back_its_old_disks_and_reaches_the_witness_first` fails 12 of 12 runs.
+
+Four runs under load looked for a wait that does not end while site A serves alone. They had power losses of site A, of the witness too, and of everything, an empty and a replaced witness, an emptied machine, a dead and an emptied site B,
+a cut during a catch-up and soon after a machine was added, and a recovery. Service returned each time, and each of the 4,904 acknowledged transfers that were looked up was there. Two of the runs had the fix of replication-62.
+A false witness was only reasoned about. It can make a poll wait for a lost log, as a false position already could.
+
+The review found that the heard commit stood in for the rule `RecordClosing` in three scripts, so the test that removes each rule saw no harm. That switch now removes both.
+The script with the empty witness failed at its last step, because it restarted both sites with the link still cut. It now repairs the link first.
+
+The remaining case spends the money twice on real processes too. The fix that was not built would not help if the witness died a moment earlier, before the change of voters. Site A would then still vote alone, and its old disks would lose the same transfer.
+In both cases the grant is never released, so the status does not say that transfers are saved in both sites.

@@ -2,7 +2,7 @@
 
 use super::ClusterView;
 use crate::replica_status::ReplicaStatus;
-use crate::topology::{GroupId, NodeId};
+use crate::topology::{GroupId, NodeId, Site};
 
 impl ClusterView {
     pub fn newest_leader(&self, group: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
@@ -18,12 +18,26 @@ impl ClusterView {
     }
 
     /// The serving leader, unless it is late or its quorum is. The cluster may have revoked a
-    /// certificate since those nodes spoke, or have gone on without this site.
+    /// certificate since those nodes spoke, or have gone on without this site. The same goes for a leader
+    /// that has outlasted its grant.
     pub fn timely_leader(&self, group: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
         self.serving_leader(group).filter(|&(node, status)| {
             let timely = ReplicaStatus { up: status.up - status.late, ..*status };
-            !self.peers.late().has(node) && self.could_commit(group, node, &timely)
+            !self.peers.late().has(node)
+                && self.could_commit(group, node, &timely)
+                && self.alone_without_grant(group).is_none()
         })
+    }
+
+    /// The serving leader's site, if the other has no votes although the grant has been released.
+    ///
+    /// A `Close` is logged only after both sites vote again, so this leader's log lacks one that is committed,
+    /// or the witness is false. It needs nobody outside its site, and the other may be given the grant unheard.
+    pub fn alone_without_grant(&self, group: GroupId) -> Option<Site> {
+        let (leader, status) = self.serving_leader(group).filter(|_| self.grant.released)?;
+        let other_voters =
+            |site: Site| self.group_config(group).site(site.other()) & status.voters.all();
+        self.site_of(leader).filter(|&site| other_voters(site).is_empty())
     }
 
     pub fn is_caught_up(&self, node: NodeId, group: GroupId) -> bool {

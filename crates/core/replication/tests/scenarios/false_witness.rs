@@ -8,7 +8,7 @@ use std::time::Duration;
 use meridian_replication::simulation::{
     Answer, Body, EntryId, Grant, Message, PacketKind, Relayed,
 };
-use meridian_replication::{GroupId, LogId, NodeId, Packet};
+use meridian_replication::{GroupId, LogId, Mode, NodeId, Packet, Route};
 
 use crate::world::{MS, SITE_A, SITE_B, WITNESS, World};
 use crate::{SECOND, short_logs, world};
@@ -165,6 +165,33 @@ fn the_witness_cannot_use_up_the_numbers_of_the_outages() {
     for &node in [SITE_A, SITE_B].concat().iter() {
         assert!(world.node(node).fallbacks().outage < 100);
     }
+}
+
+/// A true witness says the same to a site that has resumed on old disks, once it hears of the `Close`.
+#[test]
+fn a_site_that_votes_alone_starts_no_call_after_the_release_of_its_grant() {
+    let mut world = world();
+    world.kill(SITE_B);
+    world.run(SECOND);
+    world.forge(|from, _, packet| {
+        if from == 7 {
+            *packet.grant_mut() = Grant { released: true, ..packet.grant() };
+        }
+    });
+    world.run(100 * MS);
+    world.kill(WITNESS);
+    world.run(5 * SECOND);
+    for &node in SITE_A {
+        assert_eq!(world.node(node).route(GROUP), Route::NoQuorum);
+        let overview = world.node(node).overview();
+        assert_eq!(overview.mode, Mode::Unavailable);
+        assert!(overview.waiting_for[0].contains("votes alone without the grant"), "{overview:?}");
+    }
+    world.forge(|_, _, _| {});
+    world.machine(7).disk = Default::default();
+    world.start(WITNESS);
+    world.run(2 * SECOND);
+    assert_eq!(world.node(1).overview().mode, Mode::Degraded);
 }
 
 #[test]

@@ -1,0 +1,27 @@
+# replication-62: A site that had resumed on old disks went on settling after the release of its grant
+
+**Status:** Fixed.
+
+**Found by:** A tester of the core, on real processes, together with [replication-61](replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md).
+
+## How it showed
+Site A resumed on disks from when it served alone. The witness then heard site B's `Close`, and released the grant. The status said `normal: every transfer is saved in both sites`, with site B cut off.
+Site A went on settling, even after it had been cut from the witness too.
+
+## Cause
+Three voters of one site commit by themselves, and only the holder of a grant checks its contact with the outside. Nothing compared the voters with the grant, because a `Close` is logged only after both sites vote again.
+
+## Fix
+While the grant is released, no node has a route to a leader whose voters leave the other site out. So no call starts, and the status asks for an operator. Elections and commits are as before.
+
+## Tests
+`a_site_that_votes_alone_starts_no_call_after_the_release_of_its_grant` fails without the fix. A false witness releases the grant there, and an empty one in its place ends the wait.
+
+## Cost
+A false witness has one more way to interrupt service. A witness that restarts gives the grant anew to a site that votes alone in the newest log, and that site then serves again, as `degraded`.
+Calls that had started before the release may still be answered. What site A settled before it is a second history, which [an operator must resolve](../../docs/runbook.md#the-ledger-has-two-histories).
+
+## Review
+The reviewer of replication-61 wrote this fix, and nobody else has reviewed it yet. On real processes, site A settled nothing after the release in two runs. One run then kept site A's history, and the other site B's.
+Both needed `meridian recover` after the other site had been emptied. Once the witness was cut from site A, site B could elect no leader, and the status then spoke of an election, as it did before this fix.
+With site B down too, `machines replace` made its change but could not revoke the old witness's certificate, because no node had a leader or reached a majority.
