@@ -26,7 +26,7 @@ const (
 )
 
 // The command prints one of these as it begins each step that changes something.
-var recoverySteps = []string{"stopping and sealing", "writing the new ledger ID", "converting", "starting"}
+var recoverySteps = []string{"stopping and sealing", "writing the new ledger ID", "storing the plan", "converting", "starting"}
 
 var verdictLine = regexp.MustCompile(`No acknowledged transfer can be lost|acknowledged since (\S+) may be LOST|of any age may be LOST`)
 
