@@ -1,6 +1,9 @@
 //! Tests replacing, adding and removing machines, and that the cluster still works afterwards.
 
 use std::fs;
+use std::io::Write;
+use std::net::TcpListener;
+use std::process::Command;
 
 use client::{Client, Options};
 use config::{Certificate, Cluster, Serial, Site};
@@ -532,6 +535,66 @@ mod known_issues {
         let installed = kill_the_machine_of_another_host(&dir, "a1");
         let at = dir.cluster().node("a1").map(|it| format!("{}/{}", it.api, it.peer)).unwrap();
         assert_spares(&dir, old, &format!("machines add a1 --site a --at {at}"), installed);
+    }
+
+    /// The slow command reads the authority's certificate from a pipe, which holds it up once it has
+    /// asked for the status. A listener in b2's place shows when that is.
+    #[test]
+    #[should_panic(expected = "the new machine is locked out")]
+    fn of_two_admin_hosts_that_replace_a_machine_at_once_neither_revokes_the_others_certificate() {
+        let dir = TestDir::with_lab();
+        let all_see = |holds: &dyn Fn(&Value) -> bool| {
+            dir.cluster().data_nodes().filter(|it| it.name != "b2").all(|node| {
+                let (cluster, request) = (dir.cluster(), "GET /v1/status");
+                let view = https(&cluster, Caller::Operator, &node.name, request, &Value::Null);
+                let nodes = view.unwrap().1["nodes"].as_array().unwrap().clone();
+                nodes.iter().any(|it| it["name"] == "b2" && holds(it))
+            })
+        };
+        dir.succeed("lab kill b2 --dir .");
+        until(|| all_see(&|b2| b2["up"] == false));
+        let at = dir.cluster().node("b2").map(|it| format!("{}/{}", it.api, it.peer)).unwrap();
+        let replace = format!("machines replace b2 --at {at}");
+
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let [file, ca, next] = ["old.json", "pipe", "next"].map(|it| dir.path().join(it));
+        let mut old = Cluster { file, ca: ca.clone(), ..dir.cluster() };
+        let b2 = old.nodes.iter_mut().find(|it| it.name == "b2").unwrap();
+        b2.api = listener.local_addr().unwrap().to_string();
+        old.save().unwrap();
+        let authority = fs::read(dir.cluster().ca).unwrap();
+        let renew_the_pipe = || {
+            assert!(Command::new("mkfifo").arg(&next).status().unwrap().success());
+            fs::rename(&next, &ca).unwrap();
+        };
+        renew_the_pipe();
+        let slow = dir.spawn(&format!("{replace} --cluster old.json"));
+        let mut pipe = loop {
+            let mut pipe = fs::File::options().write(true).open(&ca).unwrap();
+            if listener.accept().is_ok() {
+                break pipe;
+            }
+            renew_the_pipe();
+            pipe.write_all(&authority).unwrap();
+        };
+        drop(listener);
+
+        until(|| dir.spawn(&format!("{replace} --cluster lab.json")).finish().0 == Some(0));
+        let new = dir.cluster().node("b2").unwrap().clone();
+        let installed = Certificate::load(&new.cert).unwrap().serial;
+        fs::remove_file(old.issued_file(installed)).unwrap();
+        fs::remove_file(dir.path().join(format!("issued/b2.since-{}.json", new.since))).unwrap();
+        until(|| all_see(&|b2| b2["since"] == new.since));
+
+        fs::write(&next, &authority).and_then(|()| fs::rename(&next, &ca)).unwrap();
+        pipe.write_all(&authority).unwrap();
+        drop(pipe);
+        let (exit, report) = slow.finish();
+        assert!(matches!(exit, Some(0 | 1)), "{report}");
+        let answer = https(&dir.cluster(), Caller::Operator, "a2", "GET /v1/policy", &Value::Null);
+        let policy: config::Policy = serde_json::from_value(answer.unwrap().1).unwrap();
+        assert!(!policy.is_revoked(installed), "the new machine is locked out");
     }
 
     /// The range stands for one that a restore has made on a host whose clock was ahead.
