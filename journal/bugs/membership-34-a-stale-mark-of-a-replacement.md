@@ -17,7 +17,7 @@ a new replacement, as it always has. A run that has issued its certificate has a
 
 A first fix only deleted the mark after a refusal, and left the bug for a run that ended without an answer.
 
-Two hosts that replace one machine at one address at the same moment can still both succeed, since the check comes before the request. Install the bundle of the host that issued its certificate last.
+Two hosts that replace one machine at one address at the same moment can still both succeed, since the check comes before the request. That is [membership-37](membership-37-two-hosts-replace-one-machine-at-once.md).
 
 ## Tests
 `an_interrupted_replacement_is_not_taken_for_the_one_that_another_admin_host_makes_later` failed without the fix, and `a_refused_replacement_is_not_taken_for_the_one_that_another_admin_host_makes_later` without the first.
@@ -28,7 +28,14 @@ let such a run be finished directly.
 A run that is interrupted after the cluster has made the replacement, and before it has saved the cluster file, needs one more command and one more change of the topology.
 
 ## Review
-A tester who did not write the fix read it, and ran it with two admin hosts on real processes. A refused run left no mark, with or without `--again`. After the other host's replacement, both forms were refused, and b2 rejoined.
+A tester who did not write the first fix read it, and ran it with two admin hosts on real processes. A refused run left no mark, with or without `--again`. After the other host's replacement, both forms were refused, and b2 rejoined.
 After `machines refresh`, the first host could replace b2 and repeat that safely. The test fails without the fix. No existing test was changed.
 
-The fix brought no bug, but the same harm had two more ways in: [membership-35](membership-35-a-repeated-replacement-revokes-a-later-one.md) and [operations-80](operations-80-add-at-a-second-host-revokes-the-new-machine.md).
+That fix brought no bug, but the same harm had two more ways in: [membership-35](membership-35-a-repeated-replacement-revokes-a-later-one.md) and [operations-80](operations-80-add-at-a-second-host-revokes-the-new-machine.md).
+
+Another tester read the final fix, and ran it with two admin hosts on real processes. One host's command was killed while it waited for b2 to stop, and the other then replaced b2. The first was refused, with and without `--again`,
+and b2 rejoined. So it did in the case that first showed the bug, and in that of membership-35. Six more runs were killed just after the topology, the cluster file or the certificate had changed. Each was finished by a repetition,
+two of them after the refresh that it asked for. Each time the old certificate was revoked and the new machine joined.
+
+The test that was replaced demanded the very behaviour that caused the bug. Its successor also demands the revocation, and that the machine joins. The other tests only stopped deleting the mark.
+The regression test plants the old mark and interrupts no command, so only the runs above cover a real interruption. The tester found no bug that the fix brought.

@@ -26,4 +26,4 @@ A tester who did not write the first fix ran its case on real processes: the rep
 Only that node gave a status, so the check passed, and b2 was locked out in 2 of 2 runs. The tester moved the check to the answer. That case is now refused, and has no test of its own.
 
 The same faults still defeat the check of membership-33, for a host that has not made a replacement itself and whose file is behind (1 of 1 runs). Its request may really change the cluster, so the answer cannot tell it.
-That is the gap between the check and the request which membership-34 describes. Install the bundle of the host that issued its certificate last.
+That is the gap between the check and the request which [membership-37](membership-37-two-hosts-replace-one-machine-at-once.md) describes. Install the bundle of the host that issued its certificate last.

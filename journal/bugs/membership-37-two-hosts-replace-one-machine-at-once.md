@@ -15,6 +15,8 @@ and answers both alike. Each host then issues a certificate, and revokes all ear
 ## Fix
 None was tried. A check before each retry would only narrow the gap. To close it, the topology would have to record who asked for a replacement, which changes a stored format and the API.
 
+The check also passes if only a node that is out of date answers it, as the review of [membership-35](membership-35-a-repeated-replacement-revokes-a-later-one.md) found.
+
 Replace a machine at one admin host at a time. After it has happened, install the bundle of the host that issued its certificate last.
 
 ## Tests

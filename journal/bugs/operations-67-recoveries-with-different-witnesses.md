@@ -33,4 +33,14 @@ Two tests that act just before a plan is stored now name the new step, and deman
 A recovery takes two more rounds of commands, and writes its plan twice. We did not measure that. The losing run's machines may have stored its plan, and must then be emptied to rejoin, as they had to be before.
 
 ## Review
-Nobody else has reviewed this fix.
+A tester who did not write the fix read it, and ran it on real processes, each with its own cluster file, and found no bug that it brought.
+
+Two runs were raced 24 times, with random delays at each machine: with different witnesses and one or three survivors in common, and with one witness. Directories were never converted to two ledgers, and each ledger kept every transfer.
+Without the fix, 3 of 4 such races made two ledgers. In 11 of the 24 both runs were refused, and repeating them one at a time finished the recovery. The guide now says so.
+
+The command was also killed 72 times, at ten points from the seal to the start. Before it was run again, a data node or the witness was lost or emptied, or both were lost, or everything was restarted, or nothing happened.
+Sixty recoveries were finished, and kept every transfer. The other twelve were refused, as they must be once a plan is stored: six had an earlier copy of a directory put back, and six named the other site as lost.
+
+By reading, a resumed run and a run with another witness can still each store their plan on one of two common survivors. Neither then converts anything, until an operator empties one of those directories or names it as lost.
+
+The changed tests are as strict as before. The audit's `disasters` did not know the new step, so it no longer aimed a kill at the moment when a plan is stored. It now does, and a run of 200 seconds with two such kills broke no rule.

@@ -28,4 +28,10 @@ Every test and audit that finishes a rotation now passes `--keep`, and demands w
 The interface has changed. A script that uses `--superseded` alone exits with 2 until it adds `--keep`, for which `certs rotate --json` has the new field `serial`.
 
 ## Review
-Nobody else has reviewed this fix.
+A tester who did not write the fix read it, and ran the case that first showed the bug on real processes. The first host refused without `--keep`, with the other host's serial number, with both numbers, and with `--force`,
+and revoked nothing. The second host's command then shut out both earlier keys, and the newest still settled a transfer. The commands that a rotation prints worked for a member, a signing request, an operator, a data node and the witness.
+One serial number given twice for two holders was refused. The tester found no bug that the fix brought.
+
+The command says that a holder keeps the named certificate even if another host has already revoked it. It stays revoked.
+
+The changed tests, `attack` and `upkeep` pass and demand what they did before. No script or guide still gives the command without `--keep`.
