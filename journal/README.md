@@ -290,6 +290,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [membership-33](bugs/membership-33-replace-at-a-second-host-revokes-the-new-machine.md) | `machines replace`, run again at another admin host while the new machine is down, revokes that machine's certificate | Fixed |
 | [membership-34](bugs/membership-34-a-stale-mark-of-a-replacement.md) | An admin host whose own replacement had come to nothing took another host's for it, and revoked the new machine's certificate | Fixed |
 | [membership-35](bugs/membership-35-a-repeated-replacement-revokes-a-later-one.md) | A finished replacement that was run again revoked the certificate of a later one | Fixed |
+| [membership-37](bugs/membership-37-two-hosts-replace-one-machine-at-once.md) | Two admin hosts that replace one machine at once both succeed, and one revokes the other's certificate | Open |
 | [operations-1](bugs/operations-1-catching-up-destroys-the-only-consistent-copy.md) | A site that was catching up overwrote its only consistent copy, so losing the other site lost what both had saved | Fixed |
 | [operations-2](bugs/operations-2-a-given-up-site-goes-on-settling.md) | A site that was given up went on settling, although it had met the new ledger | Fixed |
 | [operations-3](bugs/operations-3-recover-gives-up-a-site-that-has-returned.md) | `recover` gave up a site that came back while the command waited at its prompt | Fixed |
