@@ -1,6 +1,6 @@
 # 129 What the fixes cost in a restart and in a failover
 
-**Status:** Current. It compares `d242304d` with `eb8aab4`. The few fixes that came after `d242304d` were not measured.
+**Status:** Current. It compares `d242304d` with `eb8aab4`. [Report 130](130-cost-of-the-fixes-in-a-cut-link-and-a-killed-leader.md) measures a later commit, and also `link-cut` and `leader-kill`.
 
 - After all seven processes are killed, service returns in 19 to 21 s. It took 14 to 16 s before the fixes.
 - When site B is killed, the pause is 98 to 122 ms in the two runs that show it, against 46 to 60 ms. While site A then serves alone, p99 is about 14 ms, against 6 or 7.
