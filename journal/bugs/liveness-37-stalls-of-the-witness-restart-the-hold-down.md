@@ -19,3 +19,7 @@ Only the returning site restarts the hold-down. The witness must still be caught
 
 ## Cost
 A site can get its votes back as soon as a witness has returned. If that witness fails again at once, the grant is released only when it is back.
+
+## Review
+A tester who did not write the fix reran its case on real processes. With a hold-down of 8 s, the mode was `normal` after 10 s with the stalls, and after 9 s without them.
+By reading, the step that gives the votes back still needs the witness to be caught up, and so does the `Close`.

@@ -20,4 +20,5 @@ A node that serves lists its late peers among the things that the cluster waits 
 None.
 
 ## Review
-Not yet reviewed.
+A tester who did not write the fix congested the way into b3 on real processes, during a quiet spell. While b3's `/readyz` said 503, 3 of 3 statuses said `normal` and waited for "b3 to answer sooner".
+They waited for nothing before that, or once the queue had drained. A late witness was not tried on real processes.

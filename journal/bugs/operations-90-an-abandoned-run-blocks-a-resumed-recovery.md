@@ -21,3 +21,12 @@ The simulator's operator follows that advice, and so empties the directory as it
 
 ## Cost
 None.
+
+## Review
+A tester who did not write the fix applied only its changes of the source and of the simulator's operator to `80f43bbf`. Seed 709 then met the new refusal once, and passed every check.
+
+On real processes, one run was killed after it had converted the witness, and another, with the other site and an empty witness, at the same point. With the first witness back, the second run gave the new message each time.
+Both pieces of advice worked, in one run each: emptying the witness, and finishing the first run instead. The earlier transfers were there, the other site rejoined empty, and `meridian verify` passed.
+
+The simulator is as strict as it was before operations-65. Its operator acts only on the new refusal, and a run that stays refused as a rival still fails.
+That operator always empties the directory, so the simulator does not try the advice to keep the other ledger.

@@ -21,3 +21,4 @@ A tester who did not write the change found it as strict as the old test in what
 
 A race was left. If a1 sees the witness go before site B, it refuses calls as soon as the pause begins, and a pause under 50 ms is then not logged. With that order forced on real processes, and the witness resumed at once,
 `resumed` was missing in 2 of 5 runs. With the half second, which the tester added, it was there in 6 of 6.
+Another tester read that change. The half second only lengthens the fault, and no assertion depends on how long anything takes.

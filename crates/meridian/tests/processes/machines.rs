@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 
 use client::{Client, Options};
@@ -511,6 +511,62 @@ fn a_finished_replacement_that_is_run_again_spares_a_later_one_by_another_admin_
     dir.succeed(&format!("{replace} --again --cluster lab.json"));
     let installed = kill_the_machine_of_another_host(&dir, "b2");
     assert_spares(&dir, old, &replace, installed);
+}
+
+/// Only a3, which has missed both replacements, would give the repetition a status. The way to a1 opens
+/// with the second connection, and the file leads to no other node.
+#[test]
+fn a_finished_replacement_that_is_run_again_is_not_misled_by_a_node_that_is_cut_off() {
+    let dir = TestDir::with_lab();
+    let at = dir.cluster().node("b2").map(|it| format!("{}/{}", it.api, it.peer)).unwrap();
+    let replace = format!("machines replace b2 --at {at}");
+    dir.succeed("lab cut a3:all --dir .");
+    dir.succeed("lab wipe b2 --dir .");
+    // The exit status says whether a3 has saved the revocation, which it may refuse.
+    let make = |flag| {
+        let (_, report) = dir.spawn(&format!("{replace} {flag}--cluster lab.json")).finish();
+        assert!(report["revocation"].is_object(), "{report}");
+    };
+    make("");
+    let mut old = Cluster { file: dir.path().join("old.json"), ..dir.cluster() };
+    make("--again ");
+    let new = dir.cluster().node("b2").unwrap().clone();
+    let installed = Certificate::load(&new.cert).unwrap().serial;
+    fs::remove_file(old.issued_file(installed)).unwrap();
+    fs::remove_file(dir.path().join(format!("issued/b2.since-{}.json", new.since))).unwrap();
+    until(|| {
+        let view = https(&dir.cluster(), Caller::Operator, "a1", "GET /v1/status", &Value::Null);
+        let is_new = |it: &Value| it["name"] == "b2" && it["since"] == new.since;
+        view.unwrap().1["nodes"].as_array().unwrap().iter().any(is_new)
+    });
+
+    for (port, name) in (1..).zip(["a1", "a2", "b1", "b3"]) {
+        let api = &mut old.nodes.iter_mut().find(|it| it.name == name).unwrap().api;
+        *api =
+            if name == "a1" { relay_all_but_the_first(api) } else { format!("127.0.0.1:{port}") };
+    }
+    old.save().unwrap();
+    let (exit, report) = dir.spawn(&format!("{replace} --cluster old.json")).finish();
+    assert!(exit == Some(1) && report.to_string().contains("has been replaced since"), "{report}");
+    let answer = https(&dir.cluster(), Caller::Operator, "a1", "GET /v1/policy", &Value::Null);
+    let policy: config::Policy = serde_json::from_value(answer.unwrap().1).unwrap();
+    assert!(!policy.is_revoked(installed), "the new machine is locked out");
+}
+
+/// Returns an address that closes its first connection, and passes the later ones on to `target`.
+fn relay_all_but_the_first(target: &str) -> String {
+    let (listener, target) = (TcpListener::bind("127.0.0.1:0").unwrap(), target.to_owned());
+    let address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for near in listener.incoming().flatten().skip(1) {
+            let Ok(far) = TcpStream::connect(&target) else { continue };
+            let back = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            for (mut from, mut to) in [(near, far), back] {
+                std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+            }
+        }
+    });
+    address
 }
 
 /// An interrupted run leaves nothing behind now. It used to leave this mark, which must count for nothing.
