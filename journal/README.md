@@ -161,6 +161,7 @@ These ten decisions explain the system, and are best read in this order.
 - [128 What all the fixes cost at the contract load](reports/128-cost-of-all-the-fixes.md)
 - [129 What the fixes cost in a restart and in a failover](reports/129-cost-of-the-fixes-in-a-restart-and-a-failover.md)
 - [130 What the fixes cost in a cut link and a killed leader](reports/130-cost-of-the-fixes-in-a-cut-link-and-a-killed-leader.md)
+- [131 What the last fixes cost, without a fault and in a cut link](reports/131-cost-of-the-last-fixes.md)
 - [118 Drills and benchmarks of the epoch commit](reports/118-drills-and-benchmarks-of-the-epoch-commit.md)
 - [119 The old and the new commit on separate machines](reports/119-old-and-new-commit-on-separate-machines.md)
 

@@ -1,6 +1,6 @@
 # 130 What the fixes cost in a cut link and a killed leader
 
-**Status:** Current. It measures `80f43bbf` and `b828204b`, which have the same code. The fixes that came after them were not measured, and some of those change how heartbeats are judged and how a site returns.
+**Status:** Current. It measures `80f43bbf` and `b828204b`, which have the same code. Some later fixes change how heartbeats are judged and how a site returns. [Report 131](131-cost-of-the-last-fixes.md) measures those without a fault and in `link-cut`, which failed two runs of three there.
 
 - A cut link stops service for 174 to 184 ms, against 171 to 179 before the fixes. All runs were within the limit of 200 ms.
 - **One of the three runs of `leader-kill` failed.** While the killed node caught up, service stopped for 54 ms, where the drill allows 50. The other two had 39 and 34 ms, and the old commit had 21 to 27.
