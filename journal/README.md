@@ -265,7 +265,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [liveness-26](bugs/liveness-26-the-witness-does-not-hear-of-a-change-of-voters.md) | A site does not take over if the witness is cut off from the only replica that knows of a change of voters | Open |
 | [liveness-27](bugs/liveness-27-a-bad-disk-stops-a-neighbours-feeds.md) | One machine's bad disk made a healthy machine refuse feeds and statements | Fixed |
 | [liveness-28](bugs/liveness-28-a-cut-off-machine-holds-its-calls.md) | A machine that was cut off from the other site held its calls for a second | Fixed |
-| [liveness-29](bugs/liveness-29-drills-miss-their-limits-while-a-node-returns.md) | Since the fixes, drills sometimes miss their limits while a node or a site returns | Open |
+| [liveness-29](bugs/liveness-29-drills-miss-their-limits-while-a-node-returns.md) | Since the fixes, drills sometimes miss their limits | Open |
 | [liveness-30](bugs/liveness-30-a-returning-leader-causes-refusals.md) | A leader that returned during its own replacement made a healthy machine refuse its calls | Fixed |
 | [liveness-32](bugs/liveness-32-each-short-flap-costs-a-pause.md) | Each flap of the link that is shorter than the failure timeout costs its own pause | Open |
 | [liveness-37](bugs/liveness-37-stalls-of-the-witness-restart-the-hold-down.md) | Short stalls of the witness kept a healthy site from voting again | Fixed |
@@ -357,6 +357,7 @@ Those that are not fixed are among the README's [known issues](../README.md#know
 | [promises-11](bugs/promises-11-the-simulator-expected-a-recovery-to-see-an-unknown-twin.md) | The simulator expected a recovery to recognise an old disk of which no survivor had any news | Fixed |
 | [promises-12](bugs/promises-12-two-plants-escaped-their-tests.md) | Two planted bugs escaped the tests that were named for them | Fixed |
 | [promises-13](bugs/promises-13-a-test-of-the-log-raced-with-the-grant.md) | A test of the log failed now and then | Fixed |
+| [promises-14](bugs/promises-14-a-script-no-longer-reached-its-situation.md) | A script passed without reaching its situation | Fixed |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |
 | [replication-3](bugs/replication-3-running-learners-had-the-transfer.md) | A leader was elected without a transfer that running learners held | Fixed |

@@ -1,4 +1,4 @@
-# liveness-29: Since the fixes, drills sometimes miss their limits while a node or a site returns
+# liveness-29: Since the fixes, drills sometimes miss their limits
 
 **Status:** Open. No answer was wrong.
 
@@ -7,12 +7,14 @@
 ## How it showed
 In one of nine runs of `drill site-loss`, service stopped for 301 ms while site B caught up, where 200 ms are allowed. That run had [84 elections](../reports/129-cost-of-the-fixes-in-a-restart-and-a-failover.md#site-b-is-killed), and a p99 of 8 s in its worst 10 s.
 In one of three runs of `drill leader-kill`, it stopped for [54 ms](../reports/130-cost-of-the-fixes-in-a-cut-link-and-a-killed-leader.md#a-leader-is-killed) while the node caught up, where 50 ms are allowed. `eb8aab4` passed three runs of each.
+In four of twelve runs of `drill link-cut`, [p99 was not back under 20 ms within 3 s](../reports/131-cost-of-the-last-fixes.md#the-link-is-cut). `eb8aab4` passed all six.
 
 ## Cause
 Unknown. All the processes shared one machine and one disk. The failed run of `site-loss` kept no logs, and six further runs that kept them had no election.
+After a cut, each answer now [waits for the witness](replication-6-the-side-without-the-witness-settled.md#cost), which leaves p99 only 3 or 4 ms under the limit. That may explain `link-cut`.
 
 ## Fix
 None.
 
 ## Tests
-**There is none.** The fault is a time on a full-size cluster, so a test of it would neither fail every time nor fit into CI. The two drills show it.
+**There is none.** The fault is a time on a full-size cluster, so a test of it would neither fail every time nor fit into CI. The drills show it.

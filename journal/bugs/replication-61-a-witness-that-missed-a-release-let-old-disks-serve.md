@@ -29,7 +29,7 @@ We did not build that.
 `site_gets_back_its_old_disks_and_reaches_the_witness_first` covers the second of waiting. `site_gets_back_its_old_disks_and_the_witness_has_heard_nothing_since` is expected to fail.
 
 ## Cost
-If a site that serves alone loses power together with the witness, and the other site is silent, it resumes up to a second later. A replica's status has one more field.
+If a site that serves alone loses power together with the witness, and the other site is silent, it resumes up to a second later. So does a site that serves alone after a recovery. A replica's status has one more field.
 
 ## Review
 A tester who did not write the fix reran the case on real processes. With the full disk and with the empty one, it spent the money twice before the fix, and in neither of two runs each after it. With the full disk, site B served,

@@ -44,7 +44,20 @@ The link is cut at 10 s and repaired at 60 s. Each run had one grant, and its lo
 Both failed runs said `p99 was not back under 20 ms within 3000 ms`, and missed nothing else. In report 130 all three runs with the fixes were calm after 1 s.
 
 A site that serves alone [waits for a round trip to the witness](../bugs/replication-6-the-side-without-the-witness-settled.md#cost), so on this machine its p99 is only 3 or 4 ms under the limit, and one slow second starts the count of five again.
-That may be the whole cause, but it is a guess. We did not record the p99 of each second, and did not run report 130's commit on this machine, so **we cannot say whether the last fixes or the machine made the difference.**
+That may be the whole cause, but it is a guess. We did not record the p99 of each second, and did not run report 130's commit on this machine, so these runs cannot say whether the last fixes or the machine made the difference.
+
+We therefore ran the drill alone on another such machine, on report 130's `80f43bbf` and on `4b64177e`, which has the same product code as `6a87ae98`. **Each failed one run of three,** so the miss is older than the last fixes.
+
+| Commit | Verdict | Outage, ms | Calm after, s | p99, ms | Floor p99.9, ms | Wait for the host, s |
+|---|---|---|---|---|---|---|
+| `80f43bbf` | **Failed** | 187 | **9** | 31.0 | 19 | 10 |
+| `4b64177e` | Passed | 182 | 1 | 24.2 | 21 | 1 |
+| `80f43bbf` | Passed | 175 | 3 | 48.6 | 58 | 117 |
+| `4b64177e` | **Failed** | 183 | **Never** | 186.6 | 38 | 446 |
+| `80f43bbf` | Passed | 191 | 3 | 26.3 | 22 | 24 |
+| `4b64177e` | Passed | 172 | 1 | 27.8 | 31 | 1 |
+
+The run that never became calm had by far the longest wait for the host. None had a violation or an election.
 
 ## What was not measured
 

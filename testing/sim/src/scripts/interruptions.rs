@@ -274,6 +274,7 @@ fn ledger_that_lost_its_new_witness_before_it_served_can_be_recovered_again(worl
     world.wait_about_a_second();
     world.hold(|packet| raft(packet, ALL, ALL));
     recover(world, B | W);
+    world.reach("a1 has finished restart recovery", |world| world.p0_replica(A1).admitted);
     world.wait(200..=300);
     world.kill(A | W);
     world.repair_links();

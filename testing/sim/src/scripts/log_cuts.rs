@@ -306,6 +306,7 @@ fn recovery_does_not_execute_an_epoch_that_another_log_has_on_one_disk(world: &m
     world.hold(|packet| append(packet, B1, ALL) && packet.partition() == Some(P0));
     recover(world, A | W);
     world.require("the transfer is before the cut", world.decision(transfer.id).is_some());
+    world.reach("the second partition has a leader", |world| world.leader(P1).is_some());
     for _ in 0..50 {
         let gateway = world.rng.pick(&[B1, B2]);
         send(world, gateway, transfer);

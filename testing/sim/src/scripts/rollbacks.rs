@@ -53,6 +53,7 @@ fn site_gets_back_its_old_disks_while_the_other_site_holds_the_grant(world: &mut
     world.kill(W);
     world.cut(B, W);
     roll_back_site_a(world);
+    world.expect_refusal_at(A);
 }
 
 /// The grant names site A, as A's old logs do, but it has a higher number. Site A has committed
