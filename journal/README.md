@@ -198,7 +198,7 @@ These ten decisions explain the system, and are best read in this order.
 ## Bugs
 
 A review of `eb8aab4` found 62 bugs, and the reviews of their fixes found more. Each file says how the bug showed, its cause, the fix, the tests and the cost.
-Those that are not fixed are among the README's [known issues](../README.md#known-issues).
+Those that are not fixed are among the README's [known issues](../docs/known-issues.md).
 
 | Bug | What happened | Status |
 |---|---|---|

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks docs/promise-list.md from outside, on labs in which every node is its own process.
+"""Checks testing/promise-list.md from outside, on labs in which every node is its own process.
 
 It runs the audit's parts, the scenarios of promise-check and the random faults, each with three and with six
 machines in a site, and then the parts of ./test.sh that cover the clients and the tools. It goes on after a

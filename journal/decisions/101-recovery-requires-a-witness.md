@@ -85,4 +85,4 @@ Both are now in the `recovery` crate, and the server and the simulator call the 
   the new witness's disk. The other replaces the witness in the middle of an interrupted recovery.
 - With an empty witness trusted as evidence, four unit tests, a process test and 12 of 12 runs of a script fail.
 - One run of the black-box `disasters` audit made nine recoveries, four of them with an empty witness. It broke one rule, in the way that
-  [the audit](../../docs/audit.md#open) lists as a false alarm: a disaster struck 4 s after one ledger's background bench had started, before the bench had an answer. That ledger had kept its witness.
+  [the audit](../../testing/audit.md#open) lists as a false alarm: a disaster struck 4 s after one ledger's background bench had started, before the bench had an answer. That ledger had kept its witness.

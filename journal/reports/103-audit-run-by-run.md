@@ -1,8 +1,8 @@
 # 103 The audits run by run, and every bug that they found
 
-**Status:** A report on the commits from `85905f3` to `5bdac22`. [docs/audit.md](../../docs/audit.md) says what is checked today, and what is still open.
+**Status:** A report on the commits from `85905f3` to `5bdac22`. [testing/audit.md](../../testing/audit.md) says what is checked today, and what is still open.
 
-- This is the text of `docs/audit.md` as it stood at `84165ad`, with only its links changed. Words such as "latest" and "open" refer to that time.
+- This is the text of `testing/audit.md` as it stood at `84165ad`, with only its links changed. Words such as "latest" and "open" refer to that time.
 - It has the faults and the counts of each run, the rule that was replaced, and the table of the bugs that were found and fixed.
 - No transfer was lost without a warning, and none took effect twice. Most of the serious bugs were found by reading the code, and not by a run.
 

@@ -1,6 +1,6 @@
 # 105 The audit after a recovery began to require a witness
 
-**Status:** A report on `175460e`, by a reviewer who wrote none of that commit. [docs/audit.md](../../docs/audit.md) says what is still open.
+**Status:** A report on `175460e`, by a reviewer who wrote none of that commit. [testing/audit.md](../../testing/audit.md) says what is still open.
 [116](../decisions/116-recovery-skips-versions-and-records-last.md) has since closed both gaps, and found that three of the four stuck seeds showed a defect in the command.
 
 - No run lost an acknowledged transfer without a warning, and none applied one twice. The black-box audit broke no rule, on one machine or on eight.

@@ -1,6 +1,6 @@
 # 120 The audit of the commit in epochs
 
-**Status:** A report on `dbf7b8c`, by a reviewer who wrote none of that commit. [docs/audit.md](../../docs/audit.md) lists every promise with its rule, and says what is open.
+**Status:** A report on `dbf7b8c`, by a reviewer who wrote none of that commit. [testing/audit.md](../../testing/audit.md) lists every promise with its rule, and says what is open.
 
 - No rule was broken, with three or six machines in a site, on one machine or on separate ones with true power losses. Nothing in the system had to be fixed.
 - The checker has seven new rules, for batches, for settlement times, and for a power loss after which one machine stays down. It caught all 128 planted errors.

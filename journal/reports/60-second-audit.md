@@ -8,7 +8,7 @@
 
 **Problem.** Since [33](33-first-audit-power-loss.md), transfers are answered after one round ([35](../decisions/35-acknowledge-after-one-raft-round.md)), checkpoints
 and the ID index were rewritten, and there are lookups, feeds, statements, cut-offs and changes. Their authors also wrote their checks.
-A second reviewer, who wrote none of it, rebuilt the first one's driver as `audit/`. [docs/audit.md](../../docs/audit.md), at that commit, had
+A second reviewer, who wrote none of it, rebuilt the first one's driver as `audit/`. [testing/audit.md](../../testing/audit.md), at that commit, had
 the promises and the counts.
 
 ## Choices

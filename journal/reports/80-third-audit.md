@@ -7,7 +7,7 @@
 - The entry also lists where the audit itself was wrong.
 
 In one afternoon the ledger gained planned work, changes of machines, backups and `verify`. The audit ([60](60-second-audit.md)) knew
-none of them. A reviewer who wrote none of that code extended it, and then ran it all on `6739bcb`. [docs/audit.md](../../docs/audit.md), at that commit, had the counts.
+none of them. A reviewer who wrote none of that code extended it, and then ran it all on `6739bcb`. [testing/audit.md](../../testing/audit.md), at that commit, had the counts.
 
 ## Choices
 | Question | Chosen | Why not the other |
