@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AdminOp, AdminOpId, ArchiveOffset, CutTag, Decision, Epoch, Opening, OpeningBatch,
-    OpeningResult, Receipt, Timestamp, Transfer, TransferId, VerifyId,
+    OpeningResult, Receipt, Timestamp, Transfer, TransferId, Upgrade, VerifyId,
 };
 
 /// One entry of a partition's log.
@@ -38,6 +38,8 @@ pub enum Command {
     Verify(VerifyId),
     /// Asks the admin partition to start a backup cut: see [`crate::BackupCut`].
     Cut(CutTag),
+    /// Asks the admin partition to switch every partition to later [`Rules`](crate::Rules).
+    Upgrade(Box<Upgrade>),
 }
 
 impl Command {

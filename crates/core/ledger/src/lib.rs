@@ -13,6 +13,7 @@
 //! | `model` | Money, accounts, transfers, the settlement time and the records of the archive |
 //! | `commit` | The atomic commit across partitions, and the deduplication of IDs. Start here |
 //! | `admin` | Operators' changes, cut-offs and the audit log |
+//! | `rules` | The version of the rules, and the switch to a later one |
 //! | `query` | Feeds and statements |
 //! | `checkpoint` | Writing a partition's state out, and reading it back |
 //! | `backup` | Taking a consistent cut of all partitions, and rebuilding from one |
@@ -27,6 +28,7 @@ mod encoding;
 mod model;
 mod partition;
 mod query;
+mod rules;
 #[cfg(feature = "simulation")]
 mod simulation;
 mod verify;
@@ -45,7 +47,7 @@ pub use commit::epoch::{Epoch, Step};
 pub use commit::executor::{Advance, Executor};
 pub use commit::message::PassMessage;
 pub use commit::receipt::{Divergence, ExecutionDigest, Receipt};
-pub use encoding::append_encoded;
+pub use encoding::{UnknownFormat, append_encoded, decode_exact};
 pub use model::account::{Account, AccountId, AccountStatus, MemberId, Opening, OpeningResult};
 pub use model::money::{Amount, Balance, OverdraftLimit};
 pub use model::placement::{PartitionId, Placement};
@@ -58,6 +60,7 @@ pub use partition::Partition;
 pub use query::feed::{FeedChecksum, FeedCursor, FeedRequest, FeedScan, FeedScanResult};
 pub use query::scan::{Movement, Scan, ScanResult};
 pub use query::statement::{Period, Rest, StatementCursor, StatementRequest, StatementScanResult};
+pub use rules::{Rules, UnknownRules, Upgrade};
 pub use verify::evidence::{Discrepancy, Evidence, Legs, Milestones};
 pub use verify::proof::Proof;
 pub use verify::sketch::{Sketch, Suspects};

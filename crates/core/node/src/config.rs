@@ -1,6 +1,6 @@
 //! The settings that a node is given when it starts.
 
-use ledger::{PartitionId, Placement};
+use ledger::{PartitionId, Placement, Rules};
 use replication::{NodeId, Topology};
 
 use crate::{Tuning, group};
@@ -12,6 +12,8 @@ pub struct Config {
     pub ledger_id: u128,
     /// Maps accounts and transfer IDs to partitions. The witness does not use its hash key.
     pub placement: Placement,
+    /// The rules that this node gives a new ledger, if it logs that ledger's first entry.
+    pub first_rules: Rules,
     pub tuning: Tuning,
 }
 

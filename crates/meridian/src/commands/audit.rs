@@ -53,6 +53,7 @@ fn line(&AuditEntry { number, attribution, action }: &AuditEntry) -> String {
             format!("{change} (refused: {reason})")
         }
         AuditAction::CutOff { cutoff, .. } => format!("take cut-off {cutoff}"),
+        AuditAction::Upgraded { rules } => format!("switch to rules {rules}"),
         AuditAction::Opened { count: 1, lowest, .. } => format!("open account {lowest}"),
         AuditAction::Opened { count, lowest, highest } => {
             format!("open {count} accounts between {lowest} and {highest}")

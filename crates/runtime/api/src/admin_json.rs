@@ -54,6 +54,9 @@ fn entry(&AuditEntry { number, attribution, action }: &AuditEntry) -> Value {
             "action": "open", "outcome": "done",
             "count": count, "lowest": lowest.to_string(), "highest": highest.to_string(),
         }),
+        AuditAction::Upgraded { rules } => {
+            json!({ "action": "upgrade", "outcome": "done", "rules": rules })
+        }
     };
     json["number"] = number.to_string().into();
     json["operator"] = attribution.operator.to_string().into();

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Change, CutoffNumber, OperatorName, Refusal, TransferId};
+use crate::{AccountId, Change, CutoffNumber, OperatorName, Refusal, Rules, TransferId};
 
 /// The idempotency key of an admin operation, chosen by the operator and remembered for ever. It
 /// has the form of a transfer ID, but does not use one up.
@@ -63,16 +63,20 @@ pub enum AuditAction {
         lowest: AccountId,
         highest: AccountId,
     },
+    /// The ledger was switched to these rules.
+    Upgraded {
+        rules: Rules,
+    },
 }
 
 impl AuditAction {
-    /// The admin operation that this entry records. An opening has none, because the account's
-    /// number already makes it idempotent.
+    /// The admin operation that this entry records. An opening and a switch of the rules have none,
+    /// because they are idempotent without an ID.
     pub fn admin_op(self) -> Option<(AdminOpId, AdminAction)> {
         match self {
             Self::Changed { id, change, .. } => Some((id, AdminAction::Change(change))),
             Self::CutOff { id, .. } => Some((id, AdminAction::CutOff)),
-            Self::Opened { .. } => None,
+            Self::Opened { .. } | Self::Upgraded { .. } => None,
         }
     }
 }

@@ -8,7 +8,7 @@
 //!
 //! All partitions act at the end of the same epoch, when no transfer is half done. A change
 //! therefore never contradicts a vote, and a cut-off never holds one leg of a transfer alone. A
-//! verification and a backup begin in the same way.
+//! verification, a backup and a switch of the rules begin in the same way.
 
 pub(crate) mod admin_op;
 pub(crate) mod audit_log;
@@ -27,7 +27,7 @@ use crate::commit::message::Votes;
 use crate::{
     AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditLog, CallRef, Command, CutTag,
     Cutoff, CutoffNumber, Entry, Event, Opening, OpeningBatch, OpeningResult, Partition, Refusal,
-    VerifyId,
+    Rules, VerifyId,
 };
 
 /// What the admin partition tells every partition to do at the end of an epoch.
@@ -36,6 +36,7 @@ pub(crate) enum Directive {
     Op(AdminOpId, AdminAction),
     Verify(VerifyId),
     Cut(CutTag),
+    Upgrade(Rules),
 }
 
 /// What a partition tells the admin partition in the epoch after that. A change that was made needs
@@ -55,7 +56,7 @@ pub(crate) struct AdminState {
     reports: Vec<Report>,
     /// Only in the admin partition: the operations that it logged in that epoch, with any repeats.
     submitted: Vec<(CallRef, AdminOp)>,
-    audit_log: AuditLog,
+    pub audit_log: AuditLog,
     recent_batches: RecentBatches,
 }
 
@@ -97,6 +98,7 @@ impl Partition {
             }
             Command::Verify(id) => Some(Directive::Verify(id)),
             Command::Cut(tag) => Some(Directive::Cut(tag)),
+            Command::Upgrade(ref upgrade) => Some(Directive::Upgrade(upgrade.rules)),
             _ => None,
         };
         entry.commands.iter().filter_map(directive).collect()
@@ -111,6 +113,7 @@ impl Partition {
     ) {
         self.state.admin.reports.clear();
         self.write_audit_log(votes, events);
+        let mut upgrades = Vec::new();
         for command in entry.commands {
             match command {
                 Command::Open(origin, openings, batch) => {
@@ -119,9 +122,13 @@ impl Partition {
                 Command::AdminOp(origin, op) if self.id() == AuditLog::ADMIN_PARTITION => {
                     self.state.admin.submitted.push((origin, *op));
                 }
+                Command::Upgrade(upgrade) => upgrades.push(*upgrade),
                 _ => {}
             }
         }
+        self.audit_upgrades(upgrades);
+        // The whole epoch runs by one version of the rules, so the switch comes last.
+        let mut next_rules = self.rules();
         for &directive in &votes[AuditLog::ADMIN_PARTITION.index()].directives {
             let report = match directive {
                 Directive::Op(id, AdminAction::Change(change)) => {
@@ -138,9 +145,14 @@ impl Partition {
                     self.state.cut.begin(tag, entry.epoch);
                     None
                 }
+                Directive::Upgrade(rules) => {
+                    next_rules = next_rules.max(rules);
+                    None
+                }
             };
             self.state.admin.reports.extend(report);
         }
+        self.state.rules = next_rules;
     }
 
     fn open_all(&mut self, openings: &[Opening], batch: OpeningBatch) -> Vec<OpeningResult> {

@@ -7,7 +7,7 @@ use meridian_ledger::{
     AccountId, AdminAction, AdminOp, ArchiveOffset, AuditAction, AuditLog, Balance, CallRef,
     Change, CheckpointImage, Command, CutoffNumber, Divergence, Entry, Epoch, Event, Opening,
     OpeningResult, Outcome, Partition, PartitionId, PassMessage, Placement, Posting, Record,
-    Refusal, Request, Step, Timestamp, Transfer, TransferId, VerifyId, VerifyImage,
+    Refusal, Request, Rules, Step, Timestamp, Transfer, TransferId, Upgrade, VerifyId, VerifyImage,
 };
 
 use crate::replica::{Replica, reload};
@@ -70,6 +70,11 @@ impl Bank {
     /// Opens accounts 1, 2 and so on, each with its balance and limit. Accounts 1 to 3 lie in the
     /// partitions with the same numbers, so none of them is in the admin partition.
     pub fn with(accounts: &[(i64, u64)]) -> Self {
+        Self::under(Rules::NEWEST, accounts)
+    }
+
+    /// Like [`Self::with`], for a ledger that begins with these rules.
+    pub fn under(rules: Rules, accounts: &[(i64, u64)]) -> Self {
         let partitions = 4.try_into().unwrap();
         let is_in_order = |placement: &Placement| {
             (1..=3).all(|number| u64::from(placement.of_account(account(number)).0) == number)
@@ -85,6 +90,9 @@ impl Bank {
             withholds_receipts: None,
             clocks: Default::default(),
         };
+        if rules > Rules::V1 {
+            bank.queue(ADMIN, Command::Upgrade(Upgrade::of_new_ledger(rules).into()));
+        }
         for (number, &(balance, limit)) in (1..).zip(accounts) {
             assert_eq!(bank.open(number, balance, limit), OpeningResult::Opened);
         }

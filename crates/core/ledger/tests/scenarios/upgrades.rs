@@ -1,22 +1,22 @@
-//! What must stay the same from one release to the next.
+//! What must stay the same from one release to the next, and the switch to later rules.
 //!
-//! During a rolling upgrade two releases execute the same entries, and an upgraded node executes
-//! entries whose receipts the earlier release logged. Nothing in a log says which rules apply to an
-//! entry, so any difference in their results halts nodes, and may give one transfer two answers.
+//! An upgraded node executes entries whose receipts an earlier release logged. Any difference in their
+//! results halts nodes, and may give one transfer two answers.
 
-use meridian_ledger::{AdminAction, Change, Partition, Timestamp};
+use meridian_ledger::{
+    AdminAction, Attribution, AuditAction, BackupCut, Change, Command, CutTag, Partition, Rules,
+    Timestamp, Upgrade,
+};
 
-use crate::bank::{Bank, account, transfer};
+use crate::bank::{ADMIN, Bank, account, transfer};
 
-/// If this fails, the change cannot be rolled out one node at a time: see "Upgrade" in
-/// docs/operations.md. Raise the versions of the peer protocol, the data directory and the log entry
-/// together with these numbers, so that the two releases refuse each other.
+/// If this fails, a change has altered the first rules. Make it depend on `Partition::rules`.
 ///
 /// A new version of `postcard` can also cause that, because the checksum of a message depends on the
 /// pieces in which it is serialized.
 #[test]
 fn this_release_executes_a_history_exactly_as_the_last_one_did() {
-    let mut bank = Bank::with(&[(100, 0), (0, 20), (i64::MAX - 100, 0), (1_000, 0)]);
+    let mut bank = Bank::under(Rules::V1, &[(100, 0), (0, 20), (i64::MAX - 100, 0), (1_000, 0)]);
     bank.clocks = [5, 9, 7, 3].map(Timestamp);
     // A credit that is spent too early, two rivals for an ID, and an account that does not exist.
     bank.submit_all([
@@ -45,4 +45,61 @@ fn this_release_executes_a_history_exactly_as_the_last_one_did() {
     let hash =
         logs.iter().fold(0_u64, |hash, &byte| hash.wrapping_mul(257).wrapping_add(byte.into()));
     assert_eq!((hash, Partition::DEDUP_WINDOW), (10_482_101_634_760_126_894, 32_768));
+}
+
+fn rules(bank: &Bank) -> Vec<Rules> {
+    bank.placement.all().map(|id| bank.replica(id).partition().rules()).collect()
+}
+
+fn ask_for(rules: Rules, bank: &mut Bank) {
+    let upgrade = Upgrade { rules, attribution: Some(Attribution::default()) };
+    bank.queue(ADMIN, Command::Upgrade(upgrade.into()));
+}
+
+#[test]
+fn every_partition_switches_at_the_end_of_one_epoch_and_again_in_a_replay() {
+    let mut bank = Bank::under(Rules::V1, &[(100, 0), (0, 0)]);
+    let before = bank.checkpoints();
+    ask_for(Rules::V2, &mut bank);
+    bank.commit_epoch();
+    assert_eq!(rules(&bank), [Rules::V1; 4]);
+    bank.exchange();
+    assert_eq!(rules(&bank), [Rules::V2; 4]);
+    bank.finish();
+    let after = bank.checkpoints();
+
+    bank.restart(before);
+    assert_eq!(rules(&bank), [Rules::V1; 4]);
+    // No message passes, so each partition has only the receipts in its own log.
+    bank.exchange_only(|_| false);
+    assert_eq!(rules(&bank), [Rules::V2; 4]);
+
+    bank.restart(after);
+    assert_eq!(rules(&bank), [Rules::V2; 4]);
+}
+
+#[test]
+fn a_switch_is_audited_once_and_never_goes_back() {
+    let mut bank = Bank::under(Rules::V1, &[]);
+    for asked in [[Rules::V2, Rules::V2], [Rules::V2, Rules::V1]] {
+        asked.into_iter().for_each(|rules| ask_for(rules, &mut bank));
+        bank.finish();
+    }
+    assert_eq!(rules(&bank), [Rules::V2; 4]);
+    let audited = Vec::from_iter(bank.audit_log().entries_after(0).map(|entry| entry.action));
+    assert_eq!(audited, [AuditAction::Upgraded { rules: Rules::V2 }]);
+}
+
+#[test]
+fn a_backup_cut_has_the_rules_of_the_end_of_its_epoch() {
+    let mut bank = Bank::under(Rules::V1, &[]);
+    for (tag, rules) in (1..).zip([Rules::V1, Rules::V2]) {
+        bank.queue(ADMIN, Command::Cut(CutTag(tag)));
+        ask_for(rules, &mut bank);
+        bank.run_epoch();
+        for id in bank.placement.all() {
+            let cut = bank.replica_mut(id).executor.partition_mut().take_backup_cut().unwrap();
+            assert_eq!(BackupCut::from_bytes(&cut.to_bytes()).unwrap().rules(), rules);
+        }
+    }
 }

@@ -26,8 +26,10 @@ impl Fixture {
         let me = NodeId(0);
         let placement = Placement { key: [0; 16], partitions: NonZeroU16::MIN };
         let tuning = Tuning { concurrency_min: 1, ..Tuning::default() };
-        let (config, mut outbox) =
-            (Config { me, ledger_id: 0, placement, tuning }, Outbox::new(me, 1, 1, Time::ZERO));
+        let (config, mut outbox) = (
+            Config { me, ledger_id: 0, placement, first_rules: ledger::Rules::NEWEST, tuning },
+            Outbox::new(me, 1, 1, Time::ZERO),
+        );
         outbox.routes[0] = route;
         let mut gateway = Gateway::new(me, 1);
         for id in 0..count {

@@ -116,6 +116,9 @@ pub(super) fn encode_entry(
                 highest: highest.get(),
             })
         }
+        AuditAction::Upgraded { rules } => {
+            audit_entry::Action::Upgraded(audit_entry::Upgraded { rules: rules.get().into() })
+        }
     };
     let operator = attribution.operator.to_string();
     proto::AuditEntry {
@@ -141,6 +144,9 @@ pub(super) fn decode_entry(entry: proto::AuditEntry) -> Option<AuditEntry> {
                 lowest: lowest.try_into().ok()?,
                 highest: highest.try_into().ok()?,
             }
+        }
+        audit_entry::Action::Upgraded(audit_entry::Upgraded { rules }) => {
+            AuditAction::Upgraded { rules: u8::try_from(rules).ok()?.try_into().ok()? }
         }
     };
     let attribution =

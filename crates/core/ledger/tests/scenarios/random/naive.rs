@@ -239,6 +239,7 @@ impl NaiveLedger {
         for entry in audit_log.entries_after(0) {
             match entry.action {
                 AuditAction::Opened { count, .. } => opened += count as usize,
+                AuditAction::Upgraded { .. } => {}
                 AuditAction::Changed { id, change, refusal } => {
                     operations.push((id, Done::Changed(change, refusal)))
                 }

@@ -115,7 +115,13 @@ mod tests {
     fn a_statement_that_was_begun_before_a_recovery_or_a_restore_must_be_begun_again() {
         let placement = Placement { key: [1; 16], partitions: 1.try_into().unwrap() };
         let begin = |ledger_id, cursor| {
-            let config = Config { me: NodeId(1), ledger_id, placement, tuning: Default::default() };
+            let config = Config {
+                me: NodeId(1),
+                ledger_id,
+                placement,
+                first_rules: ledger::Rules::NEWEST,
+                tuning: Default::default(),
+            };
             let query = StatementQuery {
                 account: 2.try_into().unwrap(),
                 period: Default::default(),

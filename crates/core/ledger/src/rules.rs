@@ -1,0 +1,96 @@
+//! The version of the rules by which a ledger executes its logs, and the switch to a later one.
+//!
+//! A release keeps every earlier version of the rules, because it replays entries whose receipts an
+//! earlier release logged. Code that changes what an entry does therefore asks for the version first:
+//! `if self.rules() >= Rules::V2`. `passes::split` must not ask, since it runs an epoch ahead.
+//!
+//! The admin partition logs the switch, and sends it with its votes. Every partition switches at the
+//! end of that epoch, when no transfer is half done. The receipts hold the votes, so a replay switches
+//! there too.
+//!
+//! Invariant: an empty partition has the first rules, and only the log raises them. A new ledger gets
+//! the newest from its first entry. If a node's release or settings chose them, a node with an empty
+//! disk would replay an old log by new rules.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Attribution, AuditAction, AuditLog, Partition};
+
+/// A version of the ledger's rules that this release knows.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+#[serde(try_from = "u8")]
+pub struct Rules(u8);
+
+/// To add a version, add its constant, make it the newest, and describe it in docs/upgrading.md.
+impl Rules {
+    pub const V1: Self = Self(1);
+    pub const V2: Self = Self(2);
+    pub const NEWEST: Self = Self::V2;
+
+    pub const fn get(self) -> u8 {
+        self.0
+    }
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        Self::V1
+    }
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
+#[error("this release knows rules 1 to {newest}, and not rules {0}", newest = Rules::NEWEST)]
+pub struct UnknownRules(pub u8);
+
+impl TryFrom<u8> for Rules {
+    type Error = UnknownRules;
+
+    fn try_from(number: u8) -> Result<Self, UnknownRules> {
+        let is_known = (Self::V1..=Self::NEWEST).contains(&Self(number));
+        is_known.then_some(Self(number)).ok_or(UnknownRules(number))
+    }
+}
+
+impl fmt::Display for Rules {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// A switch to later rules. It has no effect if they are in force already, so it may be repeated.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Upgrade {
+    pub rules: Rules,
+    /// Who asked. Nobody asks for the switch that begins a new ledger, and the audit log omits it.
+    pub attribution: Option<Attribution>,
+}
+
+impl Upgrade {
+    pub fn of_new_ledger(rules: Rules) -> Self {
+        Self { rules, attribution: None }
+    }
+}
+
+impl Partition {
+    /// The rules by which the next epoch is executed. They are the same in every partition.
+    pub fn rules(&self) -> Rules {
+        self.state.rules
+    }
+
+    /// In the admin partition, writes the audit entry of each of an epoch's switches that raises the
+    /// rules.
+    pub(crate) fn audit_upgrades(&mut self, upgrades: Vec<Upgrade>) {
+        let mut reached = self.rules();
+        for Upgrade { rules, attribution } in upgrades {
+            if let Some(attribution) = attribution
+                && self.id() == AuditLog::ADMIN_PARTITION
+                && rules > reached
+            {
+                self.state.admin.audit_log.write(attribution, AuditAction::Upgraded { rules });
+            }
+            reached = reached.max(rules);
+        }
+    }
+}
