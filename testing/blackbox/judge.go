@@ -253,7 +253,7 @@ func (v *Verdict) judgeLookups() {
 		case c.HTTP == 404:
 			v.require(fate == nil || fate.acked >= c.Sent, "lookup: it finds all that was acknowledged", c, fate)
 		case !v.require(fate != nil && fate.sent <= c.Answered, "lookup: it returns the real transfer and outcome", c, fate):
-		case v.permitted(c, v.owns(c.Who, fate.Ask.Debit) || v.owns(c.Who, fate.Ask.Credit)):
+		case v.permitted(c, v.owns(c.Who, fate.Ask.Debit) || fate.Got.Outcome == "settled" && v.owns(c.Who, fate.Ask.Credit)):
 			told := Ask{ID: c.Got.ID, Debit: c.Got.Debit, Credit: c.Got.Credit, Amount: c.Got.Amount}
 			same := told == fate.Ask && c.Got.Outcome == fate.Got.Outcome && c.Got.Reason == fate.Got.Reason
 			v.require(same, "lookup: it returns the real transfer and outcome", c, fate)

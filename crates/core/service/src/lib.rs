@@ -64,7 +64,7 @@ pub enum Call {
     /// A linearizable read of an account.
     Balance(AccountId),
     /// Asks for the decision on a transfer ID, and never executes the transfer. Operators may ask,
-    /// and so may the owners of the transfer's two accounts.
+    /// and so may the payer, and the payee of a transfer that settled.
     Lookup(TransferId),
     Feed(FeedQuery),
     Statement(Box<StatementQuery>),

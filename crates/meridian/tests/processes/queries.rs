@@ -88,6 +88,7 @@ fn a_lookup_shows_a_transfer_to_its_two_members_and_executes_nothing() {
     assert_eq!(banks.get(8, "b3", &path(30)), (200, settled.clone()));
     assert_eq!(banks.run(&format!("lookup {}", id(30))), settled);
     assert_eq!(banks.get(7, "a2", &path(5_000)).1["reason"], "insufficient_funds");
+    assert_eq!(banks.refusal(8, &path(5_000)), "403 forbidden", "the payee has seen a decline");
     assert_eq!(banks.refusal(9, &path(30)), "403 forbidden");
     assert_eq!(banks.refusal(7, "transfers/30"), "400 invalid_id");
     assert_eq!(

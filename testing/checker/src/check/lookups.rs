@@ -1,6 +1,7 @@
-//! Checks lookups. A lookup must return the true decision, only to the transfer's two members and
-//! to operators, and must never cause a transfer.
+//! Checks lookups. A lookup must return the true decision, and must never cause a transfer. It
+//! answers only operators, the payer, and the payee of a transfer that settled.
 
+use ledger::Outcome;
 use service::Caller;
 use uuid::Uuid;
 
@@ -30,12 +31,18 @@ fn discrepancy(
     let mut holders = history
         .causes(answered)
         .filter(|it| decision.is_none_or(|known| known.transfer == it.transfer));
+    let has_settled = decision.is_some_and(|known| known.outcome == Outcome::Settled);
+    let is_party = |holder: &Submission| {
+        let payee = holder.credit_owner.filter(|_| has_settled);
+        let mut parties = [holder.debit_owner, payee].into_iter().flatten();
+        caller == Caller::Operator || parties.any(|party| caller.acts_for(party))
+    };
     match found {
         Found::Nothing => {
             let taken = history.known_taken();
             (taken < sent).then(|| format!("though the ID was known at {taken} to be taken"))
         }
-        Found::Forbidden => holders.all(|holder| is_party(caller, holder)).then(|| {
+        Found::Forbidden => holders.all(is_party).then(|| {
             "though the caller is a party to every transfer that can have held the ID".into()
         }),
         Found::Decision(told)
@@ -48,13 +55,8 @@ fn discrepancy(
         Found::Decision(_) => match holders.next() {
             None => Some("though no entitled caller had sent that transfer".into()),
             Some(holder) => {
-                (!is_party(caller, holder)).then(|| "though the caller is not a party to it".into())
+                (!is_party(holder)).then(|| "though the caller is not a party to it".into())
             }
         },
     }
-}
-
-fn is_party(caller: Caller, transfer: &Submission) -> bool {
-    let mut owners = [transfer.debit_owner, transfer.credit_owner].into_iter().flatten();
-    caller == Caller::Operator || owners.any(|owner| caller.acts_for(owner))
 }

@@ -40,6 +40,17 @@ fn only_the_two_members_and_operators_see_a_transfer() {
     breaks(&[Lookups], &format!("{PAID} 21-30 9 finds t1 1>2 60 settled"));
 }
 
+#[test]
+fn the_payee_does_not_see_a_decline() {
+    let declined = "10-20 7@a t1 1>2 600 => no-funds\n";
+    for party in ["7", "op"] {
+        passes(&format!("{declined} 21-30 {party} finds t1 1>2 600 no-funds"));
+        breaks(&[Lookups], &format!("{declined} 21-30 {party} finds t1 forbidden"));
+    }
+    passes(&format!("{declined} 21-30 8 finds t1 forbidden"));
+    breaks(&[Lookups], &format!("{declined} 21-30 8 finds t1 1>2 600 no-funds"));
+}
+
 const PAID_THRICE: &str = "
     10-20 7@a t1 1>2 60 => settled
     21-30 7@a t2 1>2 10 => settled

@@ -1,7 +1,10 @@
 //! Looks up a transfer by its ID. The ID's partition gives the decision. A member may see it only
-//! if it owns one of the two accounts, so their owners are read next.
+//! if it is a party, so the accounts' owners are read next. The payee is a party only to a transfer
+//! that settled, because a decline would tell it about the payer's funds.
 
-use ledger::{AccountId, CallRef, Decision, DecisionNotice, PartitionId, Placement, TransferId};
+use ledger::{
+    AccountId, CallRef, Decision, DecisionNotice, Outcome, PartitionId, Placement, TransferId,
+};
 use service::{Caller, Reply};
 
 use super::HistoryQuery;
@@ -57,7 +60,10 @@ impl HistoryQuery for Lookup {
             }
             (Response::Decided(DecisionNotice { decision, .. }), None) => {
                 self.decision = Some(decision);
-                self.parties = vec![decision.transfer.debit, decision.transfer.credit];
+                self.parties = vec![decision.transfer.debit];
+                if decision.outcome == Outcome::Settled {
+                    self.parties.push(decision.transfer.credit);
+                }
                 self.start(origin, outbox);
                 None
             }
