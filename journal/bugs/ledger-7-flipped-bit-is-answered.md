@@ -1,6 +1,6 @@
 # ledger-7: A node with one flipped bit in a balance answers from it
 
-**Status:** Partly fixed. A flipped bit in an account, its new balance or its index is caught before any answer, but one in a request or a reply can still reach a client.
+**Status:** Fixed as far as the fault model goes. A flipped bit in an account, its new balance, its index or a transfer on its way into the log is caught before any answer. One elsewhere can still reach a client.
 
 **Found by:** The reviewers of `eb8aab4`.
 
@@ -21,7 +21,10 @@ that came from the row. The value is not stored on disk.
 The balance enters the check value as a multiple, so a posting adds the same multiple of its amount, and never seals the balance that it has computed. A bit that flips in that computation halts the node
 before it answers. A flipped control byte in the hash index made an account seem unknown, so a miss is now confirmed in a second index.
 
-**What is left.** Requests, messages and replies have no check values while they are in memory, and the comparison with a limit is made once. More checks would narrow that, and we did not add them. None can close it.
+A transfer gets a check value as the API submits it, which the leader compares with the bytes of the encoded entry. On a mismatch the leader drops the entry's commands, and the gateways resend them.
+It does not halt, because the corrupt machine may be the gateway. Keeping the value in `Transfer`'s padding would start it a little earlier, but every decoding would pay for it.
+
+**What is left.** Messages between partitions and replies have no check values while they are in memory, and the comparison with a limit is made once. More checks would narrow that, and we did not add them. None can close it.
 A member that sends the amount 3, and one that sends 1 whose bit flips before the first check, leave every node in the same state. Likewise a reply can be corrupted after its last check.
 Only a client that signed its requests and asked two nodes could tell.
 
@@ -31,7 +34,7 @@ Only a client that signed its requests and asked two nodes could tell.
 - `any_flipped_bit_in_a_row_is_found_when_the_row_is_read_or_changed` and `a_row_with_a_corrupt_id_is_not_lost_unnoticed_when_the_index_grows` failed without it.
 - The earlier scripts of corrupt balances now give the row a check value that fits, so that they still test the replicas' comparison.
 - `node_that_has_computed_a_wrong_balance_does_not_report_it`, `a_bit_that_flips_while_a_balance_is_computed_is_found_at_once` and `an_account_that_the_index_has_lost_is_not_taken_for_unknown` failed without the later fixes.
-- `node_that_has_posted_a_corrupt_amount_does_not_report_the_balance` and `transfer_that_is_corrupted_before_it_is_logged_moves_no_money` are expected to fail.
+- `node_that_has_posted_a_corrupt_amount_does_not_report_the_balance` is expected to fail. `transfer_that_is_corrupted_before_it_is_logged_moves_no_money` failed until transfers had check values.
 
 In the reproduction on processes, the node now halts without an answer to either call.
 

@@ -179,7 +179,8 @@ impl World<'_> {
         } else {
             calls.push(sent(call.clone()));
         }
-        self.give(node, Input::Call(id, caller, call));
+        let check = node::CheckValue::of(call.transfers());
+        self.give(node, Input::Call(id, caller, call, check));
         id
     }
 

@@ -121,7 +121,7 @@ impl World<'_> {
     /// receiver will use. A replica ignores one that it has taken already, for example from a receipt.
     pub fn corrupt_if_due(&mut self, envelope: &mut Envelope) {
         let node = envelope.to;
-        if let Message::Commands(_, commands) = &mut envelope.message
+        if let Message::Commands(_, commands, _) = &mut envelope.message
             && let Some(Command::Transfer(Request { transfer, .. })) = commands.first_mut()
             && let Some(process) = &mut self.machine_mut(node).process
             && process.memory == Memory::AwaitsTransfer

@@ -13,7 +13,7 @@ use replication::{NodeId, Route};
 use crate::barriers::Barriers;
 use crate::disk::{ArchiveRead, Job, Lookup};
 use crate::message::{Message, Query, Request, Response, first_origin, gateway_of};
-use crate::{Effect, Time};
+use crate::{CheckValue, Effect, Time};
 
 /// Which replica of a partition is asked.
 #[derive(Clone, Copy)]
@@ -45,7 +45,7 @@ pub(crate) struct Outbox {
     /// The messages that this node has sent to itself.
     pub local: VecDeque<Message>,
     /// For each partition, the commands that go to its leader as one batch in this poll.
-    batches: Vec<Vec<Command>>,
+    batches: Vec<(Vec<Command>, CheckValue)>,
     pub barriers: Barriers,
     /// The ID lookups and the archive scans that go to the disk as two batches, at the end of the
     /// poll.
@@ -64,7 +64,7 @@ impl Outbox {
             nearest: vec![None; partitions],
             second_nearest: vec![None; partitions],
             local: VecDeque::new(),
-            batches: vec![Vec::new(); partitions],
+            batches: vec![Default::default(); partitions],
             barriers: Barriers::new(first_origin(me, incarnation)),
             lookups: Vec::new(),
             scans: Vec::new(),
@@ -81,7 +81,14 @@ impl Outbox {
 
     /// Adds a command to this poll's batch for the partition's log.
     pub fn log(&mut self, partition: PartitionId, command: Command) {
-        self.batches[partition.index()].push(command);
+        self.log_checked(partition, command, CheckValue::default());
+    }
+
+    /// The same for a transfer, with the check value that has followed it since it arrived.
+    pub fn log_checked(&mut self, partition: PartitionId, command: Command, check: CheckValue) {
+        let (commands, sum) = &mut self.batches[partition.index()];
+        commands.push(command);
+        *sum += check;
     }
 
     /// Sends each batch to its leader, with any barrier that is due. A batch is dropped if its
@@ -91,9 +98,9 @@ impl Outbox {
             partitions.into_iter().for_each(|it| self.log(it, Command::Barrier(barrier)));
         }
         for partition in (0..self.batches.len() as u16).map(PartitionId) {
-            let batch = mem::take(&mut self.batches[partition.index()]);
+            let (batch, check) = mem::take(&mut self.batches[partition.index()]);
             if let Some(leader) = self.leader(partition).filter(|_| !batch.is_empty()) {
-                self.send(leader, Message::Commands(partition, batch));
+                self.send(leader, Message::Commands(partition, batch, check));
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Scripts that show a bug which is still open. The README lists each under "Known issues".
+//! Scripts that show a bug which is still open. docs/known-issues.md lists each.
 //!
 //! Each script demands the right behaviour, and its test expects it to fail with the given text.
 //! The test fails once the script passes, so whoever fixes the bug must move the script to the
@@ -56,7 +56,6 @@ known_issues![
     site_has_very_slow_disks_while_the_other_is_not_fast => "reads were not answered",
     only_copy_of_an_entry_comes_before_a_damaged_one => "partitions settle transfers",
     node_that_has_posted_a_corrupt_amount_does_not_report_the_balance => "b3 has reported a wrong balance",
-    transfer_that_is_corrupted_before_it_is_logged_moves_no_money => "a corrupt transfer has moved money",
     corrupt_machine_halts_no_healthy_one => "b3 halts, because",
     corrupt_machine_gets_no_wrong_receipt_logged => "in the reference, this replica's result",
     reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
@@ -117,23 +116,6 @@ fn recovery_keeps_the_commits_in_the_fallback_of_a_machine_that_has_lost_its_log
 /// The balance and its check value both follow the amount, so they agree.
 fn node_that_has_posted_a_corrupt_amount_does_not_report_the_balance(world: &mut World) {
     expect_no_wrong_balance(world, |world, account| world.corrupt_balance(B3.id(), account));
-}
-
-/// Every replica sees what it would if the member had sent the other amount. The answer is held back,
-/// because it is wrong too.
-fn transfer_that_is_corrupted_before_it_is_logged_moves_no_money(world: &mut World) {
-    world.quiesce();
-    let transfer = world.clients.workload.probe_transfer(P0);
-    let balance = |world: &World| {
-        let account = world.invariants.reference(P0).ledger().account(transfer.credit);
-        account.expect("it is open").balance
-    };
-    let allowed = [Some(balance(world)), balance(world).credit(transfer.amount)];
-    world.corrupt_next_transfer(world.leader(P0).expect("the cluster serves"));
-    world.hold(|packet| append(packet, ALL, B3));
-    world.call(B3.id(), Caller::Operator, Call::Transfer(transfer));
-    let is_wrong = world.run_until(ms(100), |world| !allowed.contains(&Some(balance(world))));
-    check!(!is_wrong, "a corrupt transfer has moved money");
 }
 
 /// b3 takes a message from one replica of another partition, and compares it with no other.

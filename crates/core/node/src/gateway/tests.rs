@@ -120,7 +120,7 @@ impl ChainFixture {
         }
         outbox.send_batches();
         let commands = outbox.effects.drain(..).flat_map(|effect| match effect {
-            Effect::Send(_, Message::Commands(_, commands)) => commands,
+            Effect::Send(_, Message::Commands(_, commands, _)) => commands,
             _ => Vec::new(),
         });
         let gist =

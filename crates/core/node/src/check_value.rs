@@ -1,0 +1,84 @@
+//! A check value that follows transfers from the API to the bytes of their log entry.
+//!
+//! TLS protects a transfer on the wire, and the entry's own code protects it once it is encoded. In
+//! between it waits in the queues of up to two machines. A bit that flipped there would make every
+//! replica move the wrong money, and agree on it.
+
+use std::iter::Sum;
+use std::ops::{Add, AddAssign};
+
+use ledger::{ArchiveOffset, Command, Transfer};
+use serde::{Deserialize, Serialize};
+
+/// The check value of several things is the sum of theirs, so batches can be split and joined.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct CheckValue(#[serde(with = "postcard::fixint::le")] u64);
+
+impl CheckValue {
+    pub fn of(transfers: &[Transfer]) -> Self {
+        let of_one = |&Transfer { id, debit, credit, amount, .. }: &Transfer| {
+            Self::mix([id.0 as u64, (id.0 >> 64) as u64, debit.get(), credit.get(), amount.get()])
+        };
+        transfers.iter().map(of_one).sum()
+    }
+
+    /// Extends a transfer's value to its request. An offset that is too high could let it settle twice.
+    pub(crate) fn absent_below(self, offset: ArchiveOffset) -> Self {
+        Self::mix([self.0, offset.0])
+    }
+
+    pub(crate) fn of_commands(commands: &[Command]) -> Self {
+        let requests = commands.iter().filter_map(Command::request);
+        requests.map(|it| Self::of(&[it.transfer]).absent_below(it.absent_below)).sum()
+    }
+
+    /// Each step is a bijection, so a change to any one word always changes the result.
+    fn mix<const N: usize>(words: [u64; N]) -> Self {
+        let step =
+            |sum: u64, word: u64| (sum ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+        Self(words.into_iter().fold(N as u64, step))
+    }
+}
+
+impl Add for CheckValue {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(self.0.wrapping_add(other.0))
+    }
+}
+
+impl AddAssign for CheckValue {
+    fn add_assign(&mut self, other: Self) {
+        *self = *self + other;
+    }
+}
+
+impl Sum for CheckValue {
+    fn sum<I: Iterator<Item = Self>>(values: I) -> Self {
+        values.fold(Self::default(), Add::add)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::TransferId;
+
+    use super::*;
+
+    #[test]
+    fn every_flipped_bit_of_a_request_changes_its_check_value() {
+        let of = |[low, high, debit, credit, amount, offset]: [u64; 6]| {
+            let id = TransferId(u128::from(high) << 64 | u128::from(low));
+            let (debit, credit) = (debit.try_into().ok()?, credit.try_into().ok()?);
+            let transfer = Transfer::new(id, debit, credit, amount.try_into().ok()?).ok()?;
+            Some(CheckValue::of(&[transfer]).absent_below(ArchiveOffset(offset)))
+        };
+        let words = [1, 0, 12, 35, 500, 4096];
+        for bit in 0..6 * 64 {
+            let mut corrupt = words;
+            corrupt[bit / 64] ^= 1 << (bit % 64);
+            assert_ne!(of(corrupt), of(words), "bit {bit}");
+        }
+    }
+}
