@@ -14,6 +14,7 @@ mod fake;
 mod false_witness;
 mod fuzzing;
 mod harness;
+mod hosts;
 mod impostor;
 mod kills;
 mod machines;

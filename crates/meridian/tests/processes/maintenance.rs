@@ -31,7 +31,7 @@ fn leaders(status: &Value) -> Vec<&str> {
         .collect()
 }
 
-fn is_ready(dir: &TestDir, node: &str) -> bool {
+pub fn is_ready(dir: &TestDir, node: &str) -> bool {
     https_once(&dir.cluster(), Caller::Operator, node, "GET /readyz", "")
         .is_ok_and(|(code, _)| code == 200)
 }

@@ -27,6 +27,7 @@ pub(crate) struct Callers {
     policy: Arc<PolicyFile>,
     capacity: Arc<Capacity>,
     connections: AtomicUsize,
+    connections_max: usize,
     /// Every caller that has ever connected. Entries are never removed, because a member could
     /// otherwise refill its token bucket by reconnecting.
     known: Mutex<BTreeMap<Caller, CallerState>>,
@@ -45,11 +46,12 @@ pub(crate) struct ConnectionSlot {
 }
 
 impl Callers {
-    pub fn new(policy: Arc<PolicyFile>, calls_max: usize) -> Self {
+    pub fn new(policy: Arc<PolicyFile>, calls_max: usize, connections_max: usize) -> Self {
         Self {
             policy,
             capacity: Capacity::new(calls_max),
             connections: 0.into(),
+            connections_max: connections_max.min(CONNECTIONS_MAX),
             known: Mutex::default(),
         }
     }
@@ -66,7 +68,7 @@ impl Callers {
             CallerState { share, connections: 0 }
         });
         if own.connections
-            >= CALLER_CONNECTIONS_MAX.min(CONNECTIONS_MAX - self.connections.load(Relaxed))
+            >= CALLER_CONNECTIONS_MAX.min(self.connections_max - self.connections.load(Relaxed))
         {
             let message = format!(
                 "you already have {} connections to this node; reuse them, or close some",

@@ -23,7 +23,8 @@ use rustix::net::{
 use rustix::process::{Signal, set_parent_process_death_signal};
 use signal_hook::iterator::Signals;
 
-const PARENT_DIED: Signal = Signal::USR2;
+/// No operator sends this one, as they may send others to every process of the service.
+const PARENT_DIED: Signal = Signal::VTALARM;
 const CONTROL_LEN: usize = rustix::cmsg_space!(ScmRights(1));
 
 /// The order in which the sockets are closed. The ports come first, so that a peer which dials again
@@ -128,7 +129,7 @@ fn receive(channel: impl AsFd) -> io::Result<Option<Order>> {
 
 /// The sentinel's own process. It returns once the node has died.
 pub fn run_sentinel() -> io::Result<()> {
-    let mut signals = Signals::new([PARENT_DIED.as_raw()])?;
+    let mut signals = Signals::new([PARENT_DIED.as_raw()].iter().chain(&crate::signals::IGNORED))?;
     set_parent_process_death_signal(Some(PARENT_DIED))?;
     let sockets = Arc::new(Mutex::new(BTreeMap::new()));
     let (held, stop_waiting) = (sockets.clone(), signals.handle());
@@ -144,7 +145,7 @@ pub fn run_sentinel() -> io::Result<()> {
         held.lock().unwrap_or_else(PoisonError::into_inner).clear();
         stop_waiting.close();
     });
-    signals.forever().next();
+    signals.forever().find(|&signal| signal == PARENT_DIED.as_raw());
     for socket in sockets.lock().unwrap_or_else(PoisonError::into_inner).values() {
         let _ = rustix::net::shutdown(socket, Shutdown::Both);
     }

@@ -25,7 +25,9 @@ pub(crate) fn closing_response(status: u16, problem: &Problem, ledger: Uuid) -> 
 }
 
 pub(crate) fn head_too_large() -> Problem {
-    Problem::invalid("head_too_large", "the URL or the headers are too long, or too many")
+    let message =
+        "a request may have at most 64 KiB of URL and headers, and 100 headers over HTTP/1.1";
+    Problem::invalid("head_too_large", message)
 }
 
 /// A stream wrapper that replaces hyper's bodyless error response with a JSON one.

@@ -1,6 +1,7 @@
 //! What callers see of the API, through real sockets and mutual TLS.
 
 mod batches;
+mod cancelled;
 mod console;
 mod fairness;
 mod fake;
