@@ -3,7 +3,9 @@
 //! Like a transfer, an admin operation has an ID that makes it idempotent. Store the ID before
 //! sending the operation, and after an error send the same operation again.
 
-use ledger::{AdminAction, AdminOp, AdminOpId, AuditEntry, Change, Cutoff, CutoffNumber, Refusal};
+use ledger::{
+    AdminAction, AdminOp, AdminOpId, AuditEntry, Change, CutoffNumber, CutoffReport, Refusal,
+};
 use service::{AUDIT_PAGE_MAX, Call, Reply};
 
 use crate::{CallError, Client, LedgerChanged, NoAnswer};
@@ -43,7 +45,7 @@ impl From<CallError> for AdminError {
 impl Client {
     /// Takes a cut-off, which includes every transfer that was acknowledged before this call.
     /// Repeating the ID returns the same cut-off.
-    pub async fn take_cutoff(&self, id: AdminOpId) -> Result<Cutoff, AdminError> {
+    pub async fn take_cutoff(&self, id: AdminOpId) -> Result<CutoffReport, AdminError> {
         let accept = |reply| if let Reply::Cutoff(cutoff) = reply { Some(*cutoff) } else { None };
         self.call_as_admin(Call::AdminOp(AdminOp::new(id, AdminAction::CutOff).into()), accept)
             .await
@@ -51,7 +53,10 @@ impl Client {
 
     /// Fetches a cut-off by its number, or the latest if `number` is `None`. Returns `None` if that
     /// cut-off has not been taken. A member sees only its own position.
-    pub async fn cutoff(&self, number: Option<CutoffNumber>) -> Result<Option<Cutoff>, CallError> {
+    pub async fn cutoff(
+        &self,
+        number: Option<CutoffNumber>,
+    ) -> Result<Option<CutoffReport>, CallError> {
         let accept = |reply| match reply {
             Reply::Cutoff(cutoff) => Some(Some(*cutoff)),
             Reply::UnknownCutoff => Some(None),

@@ -63,7 +63,7 @@ def statement_page(page: wire.StatementPage) -> model.StatementPage:
 
 def cutoff(message: wire.Cutoff) -> model.Cutoff:
     positions = {
-        each.member: model.Position(int(each.balance), int(each.opening_balance))
+        each.member: model.Position(int(each.balance), int(each.opening_balance), int(each.previous_balance))
         for each in message.positions
     }
     return model.Cutoff(message.cutoff, _time(message.asked_at_unix_ms), positions)

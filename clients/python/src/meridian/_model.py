@@ -148,6 +148,7 @@ class Position:
 
     balance: int
     opening_balance: int
+    previous_balance: int  # `balance` in the cut-off before, or 0 if the member had no position there.
 
 
 @dataclass(frozen=True, slots=True)

@@ -36,7 +36,7 @@ mod verify;
 pub use admin::admin_op::{AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditEntry};
 pub use admin::audit_log::AuditLog;
 pub use admin::change::{Change, Refusal};
-pub use admin::cutoff::{Cutoff, CutoffNumber, Position};
+pub use admin::cutoff::{Cutoff, CutoffNumber, CutoffReport, Position};
 pub use admin::opening_batch::OpeningBatch;
 pub use admin::operator::{BadOperatorName, OperatorName};
 pub use backup::cut::{BackupCut, CutTag};

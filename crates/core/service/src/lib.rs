@@ -14,8 +14,9 @@ mod versions;
 use std::time::Duration;
 
 use ledger::{
-    Account, AccountId, AdminOp, Attribution, AuditEntry, Cutoff, CutoffNumber, Decision, MemberId,
-    Opening, OpeningBatch, OpeningResult, Outcome, Refusal, Timestamp, Transfer, TransferId,
+    Account, AccountId, AdminOp, Attribution, AuditEntry, CutoffNumber, CutoffReport, Decision,
+    MemberId, Opening, OpeningBatch, OpeningResult, Outcome, Refusal, Timestamp, Transfer,
+    TransferId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -158,7 +159,7 @@ pub enum Reply {
         replayed: bool,
     },
     /// The part of the cut-off that the caller may see.
-    Cutoff(Box<Cutoff>),
+    Cutoff(Box<CutoffReport>),
     UnknownCutoff,
     /// Entries of the audit log, oldest first.
     Audit(Vec<AuditEntry>),

@@ -1,7 +1,7 @@
 //! `meridian cutoff`
 
 use api::admin_json;
-use ledger::{Cutoff, CutoffNumber};
+use ledger::{CutoffNumber, CutoffReport};
 use wire::{Problem, text};
 
 use crate::admin_op::{AdminOpArgs, report_admin_error};
@@ -55,7 +55,7 @@ pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
     }
 }
 
-fn report(cutoff: &Cutoff) -> Report {
+fn report(cutoff: &CutoffReport) -> Report {
     let mut text = format!(
         "cut-off {}, asked for at {}\n",
         cutoff.number,

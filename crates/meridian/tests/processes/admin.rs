@@ -55,6 +55,7 @@ fn changes_and_cutoffs_take_effect_once_and_are_remembered_after_a_power_cut() {
     yes("transfer --debit 2 --credit 3 --amount 1");
     assert_eq!((yes(CUTOFF), yes("cutoff show 1")), (first.clone(), first));
     assert_eq!(balances(&yes("cutoff take")), ["0", "125"]);
+    assert_eq!(yes("cutoff show 2 --member 8")["positions"][0]["previous_balance"], "130");
     assert_eq!(no("cutoff show 3"), "unknown_cutoff");
 
     let log = yes("audit");
@@ -102,7 +103,9 @@ fn over_http_a_member_sees_its_own_position_and_cannot_send_admin_operations() {
     let (_, whole) = operator("POST /v1/cutoffs", Value::Null);
     assert_eq!([&whole["issuer"], &whole["total"]], ["-9223372036854775907", "0"]);
     let (_, own) = member("GET /v1/cutoffs/1", Value::Null);
-    let position = json!({ "member": 8, "balance": "9223372036854775807", "opening_balance": "0" });
+    let position = json!({
+        "member": 8, "balance": "9223372036854775807", "opening_balance": "0", "previous_balance": "0"
+    });
     assert_eq!((&own["positions"], &own["issuer"]), (&json!([position]), &Value::Null));
     assert_eq!(
         [member("POST /v1/cutoffs", Value::Null).0, member("GET /v1/audit", Value::Null).0],

@@ -3,19 +3,20 @@
 
 use std::time::{Duration, SystemTime};
 
-use ledger::{AdminOpId, AuditAction, AuditEntry, Change, Cutoff, Refusal};
+use ledger::{AdminOpId, AuditAction, AuditEntry, Change, CutoffReport, Refusal};
 use serde_json::{Value, json};
 use wire::text;
 
 /// The last instant that RFC 3339 can write.
 const UNIX_MS_MAX: u64 = 253_402_300_799_999;
 
-pub fn cutoff(cutoff: &Cutoff) -> Value {
+pub fn cutoff(cutoff: &CutoffReport) -> Value {
     let positions = cutoff.positions.iter().map(|(member, position)| {
         json!({
             "member": member.get(),
             "balance": position.balance.to_string(),
             "opening_balance": position.opening_balance.to_string(),
+            "previous_balance": cutoff.previous_balances[member].to_string(),
         })
     });
     json!({

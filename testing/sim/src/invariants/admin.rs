@@ -57,7 +57,7 @@ impl World<'_> {
                 Some(AuditAction::Changed { change, refusal: logged, .. }),
             ) => (AdminAction::Change(change), logged) == (operation.action, refusal),
             (Reply::Cutoff(told), Some(AuditAction::CutOff { cutoff, .. })) => {
-                audit_log.cutoff(Some(cutoff)) == Some(told)
+                audit_log.cutoff(Some(cutoff)) == Some(&told.cutoff)
             }
             (Reply::Changed { .. } | Reply::Cutoff(_), _) => false,
             _ => true,

@@ -10,7 +10,8 @@ use rpds::{RedBlackTreeMapSync, VectorSync};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdminOpId, Attribution, AuditAction, AuditEntry, CallRef, Cutoff, CutoffNumber, PartitionId,
+    AdminOpId, Attribution, AuditAction, AuditEntry, CallRef, Cutoff, CutoffNumber, CutoffReport,
+    MemberId, PartitionId,
 };
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -34,6 +35,22 @@ impl AuditLog {
     pub fn cutoff(&self, number: Option<CutoffNumber>) -> Option<&Cutoff> {
         let Some(CutoffNumber(number)) = number else { return self.cutoffs.last() };
         self.cutoffs.get(usize::try_from(number.checked_sub(1)?).ok()?)
+    }
+
+    /// The same cut-off for a caller. A member is shown only its own position.
+    pub fn cutoff_report(
+        &self,
+        number: Option<CutoffNumber>,
+        member: Option<MemberId>,
+    ) -> Option<CutoffReport> {
+        let cutoff = self.cutoff(number)?;
+        let cutoff = member.map_or_else(|| cutoff.clone(), |member| cutoff.as_shown_to(member));
+        let previous = self.cutoff(Some(CutoffNumber(cutoff.number.0.saturating_sub(1))));
+        let previous_balance = |&member| {
+            (member, previous.and_then(|it| it.positions.get(&member)).map_or(0, |it| it.balance))
+        };
+        let previous_balances = cutoff.positions.keys().map(previous_balance).collect();
+        Some(CutoffReport { cutoff, previous_balances })
     }
 
     pub fn entries_after(&self, number: u64) -> impl Iterator<Item = AuditEntry> {

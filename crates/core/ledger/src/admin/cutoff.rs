@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +75,22 @@ impl Cutoff {
     pub fn as_shown_to(&self, member: MemberId) -> Self {
         let own = self.positions.get(&member).map(|&position| (member, position));
         Self { issuer: None, positions: own.into_iter().collect(), ..*self }
+    }
+}
+
+/// A cut-off as a caller is told of it: what is stored, and what follows from the cut-off before.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct CutoffReport {
+    pub cutoff: Cutoff,
+    /// For each of the positions, the member's balance in the cut-off before, or 0 if it had none.
+    pub previous_balances: BTreeMap<MemberId, i128>,
+}
+
+impl Deref for CutoffReport {
+    type Target = Cutoff;
+
+    fn deref(&self) -> &Cutoff {
+        &self.cutoff
     }
 }
 

@@ -2,7 +2,7 @@
 
 use ledger::{
     AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditEntry, Change, Cutoff,
-    CutoffNumber, MemberId, Position, Refusal,
+    CutoffNumber, CutoffReport, MemberId, Position, Refusal,
 };
 
 use super::{Numbered, decode_id, encode_id};
@@ -64,11 +64,12 @@ pub(super) fn decode_refusal(refusal: Option<i32>) -> Option<Option<Refusal>> {
     refusal.map_or(Some(None), |number| Numbered::of(number).map(Some))
 }
 
-pub(super) fn encode_cutoff(cutoff: &Cutoff) -> proto::Cutoff {
+pub(super) fn encode_cutoff(cutoff: &CutoffReport) -> proto::Cutoff {
     let position = |(member, position): (&MemberId, &Position)| proto::Position {
         member: member.get().into(),
         balance: position.balance.to_string(),
         opening_balance: position.opening_balance.to_string(),
+        previous_balance: cutoff.previous_balances[member].to_string(),
     };
     proto::Cutoff {
         cutoff: cutoff.number.0,
@@ -79,21 +80,25 @@ pub(super) fn encode_cutoff(cutoff: &Cutoff) -> proto::Cutoff {
     }
 }
 
-pub(super) fn decode_cutoff(cutoff: proto::Cutoff) -> Option<Cutoff> {
+pub(super) fn decode_cutoff(cutoff: proto::Cutoff) -> Option<CutoffReport> {
     let position = |it: &proto::Position| {
         let position = Position {
             balance: it.balance.parse().ok()?,
             opening_balance: it.opening_balance.parse().ok()?,
         };
-        Some((u64::from(it.member).try_into().ok()?, position))
+        let member: MemberId = u64::from(it.member).try_into().ok()?;
+        Some(((member, position), (member, it.previous_balance.parse::<i128>().ok()?)))
     };
-    Some(Cutoff {
+    let (positions, previous_balances) =
+        cutoff.positions.iter().map(position).collect::<Option<_>>()?;
+    let cutoff = Cutoff {
         number: CutoffNumber(cutoff.cutoff),
         asked_at_unix_ms: cutoff.asked_at_unix_ms,
         total: cutoff.total.parse().ok()?,
         issuer: cutoff.issuer.map(|issuer| issuer.parse()).transpose().ok()?,
-        positions: cutoff.positions.iter().map(position).collect::<Option<_>>()?,
-    })
+        positions,
+    };
+    Some(CutoffReport { cutoff, previous_balances })
 }
 
 pub(super) fn encode_entry(

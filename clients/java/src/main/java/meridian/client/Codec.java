@@ -108,7 +108,9 @@ final class Codec {
 
   private static Cutoff.Position position(Wire.Position position) {
     return new Cutoff.Position(
-        new BigInteger(position.getBalance()), new BigInteger(position.getOpeningBalance()));
+        new BigInteger(position.getBalance()),
+        new BigInteger(position.getOpeningBalance()),
+        new BigInteger(position.getPreviousBalance()));
   }
 
   private static UUID id(ByteString id) {

@@ -11,6 +11,10 @@ import java.util.Map;
  *     had no account
  */
 public record Cutoff(long number, Instant askedAt, Map<Integer, Position> positions) {
-  /** {@code balance} is {@code openingBalance} plus the member's postings up to the cut-off. */
-  public record Position(BigInteger balance, BigInteger openingBalance) {}
+  /**
+   * {@code balance} is {@code openingBalance} plus the member's postings up to the cut-off. {@code
+   * previousBalance} is its balance in the cut-off before, or zero if it had no position there.
+   */
+  public record Position(
+      BigInteger balance, BigInteger openingBalance, BigInteger previousBalance) {}
 }
