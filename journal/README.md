@@ -505,3 +505,25 @@ The other entries keep the words in which they were written:
 
 Take the next number, and put the file in `decisions/` or `reports/`. Title a decision with what was chosen, open it with its status and
 a summary of three lines, and list it here. When a decision supersedes another, change the older one's status and keep its text.
+
+## Earlier names
+
+The journal and the commit history use some words that have since been replaced.
+
+| Earlier | Now | Earlier | Now |
+|---|---|---|---|
+| spare | learner | home | the ID's partition |
+| ping | heartbeat | join | coordinator |
+| boot | incarnation | foresight, foreseen | early acknowledgement |
+| admission, mute | restart recovery | fence | barrier |
+| marker | recovery entry | ruling | decision |
+| census | polling all voters | recall | dedup window |
+| level | caught up | register, keeper | audit log, admin partition |
+| handover, heir | leadership transfer, transferee | the deciding code | deterministic core |
+| override, `declare-lost` | disaster recovery | story | script |
+| desk | admin host | parcel | install bundle |
+| order | admin operation | folder | directory |
+| epoch, of a grant | grant number | | |
+
+The words *claim*, *reservation*, *coordinator*, *channel* and *early acknowledgement* belong to
+[the two-phase commit](decisions/05-claim-and-reserve-in-parallel.md) that Meridian used before it had epochs.

@@ -55,7 +55,7 @@ The worst run counts.
 | p50 within 3.5 floors | 3.1 | Met |
 | p99 under 20 ms with one site lost | 5 to 10 ms a second, once the failover is over | Met |
 | … in a rejoin, and in a retry storm | 16.5 and 18.3 ms | Met, in one run each |
-| 30 minutes with no 10 s over 20 ms, and no drift | At earlier commits: in ten minutes, 2 windows of 60 were over, and latency did not drift. [Thirty on separate machines](../../docs/scale.md#thirty-minutes-at-40000s) had 175 of 180 over | **Missed.** Latency followed the hosts' noise. One disk is too small for the run |
+| 30 minutes with no 10 s over 20 ms, and no drift | At earlier commits: in ten minutes, 2 windows of 60 were over, and latency did not drift. [Thirty on separate machines](../reports/161-more-machines-with-the-two-phase-commit.md#thirty-minutes-at-40000s) had 175 of 180 over | **Missed.** Latency followed the hosts' noise. One disk is too small for the run |
 | 250,000/s, p99 under 20 ms, 80 µs | p99 is 26 ms at 70,000/s, 105 at 100,000 and 100 at 150,000. Offered 250,000, it answers 159,000, for 103 µs each | **Missed.** [The one disk, and the hot account's leader](43-peak-throughput-on-one-machine.md) |
 | Twice the highest rate | Offered 200,000/s for 5 s, the latest code answered 199,000 a second, and was calm 1 s later; `85905f3` had missed that calm in one run of two. Offered 500,000, as `drill overload` does unless told otherwise, it answered 174,000, [told the rest to retry](../decisions/64-shed-calls-queued-for-500-ms.md), and was calm after 8 s | Met at 200,000. **Missed** at 500,000 |
 | 4 GB a node | 2.4 GB at most. With history, only its filters grow, to 512 MB | Met, but see below |
@@ -67,7 +67,7 @@ The worst run counts.
 **A long history is measured only in parts.** After about two hours at the contract load, a node's ID filters no longer all fit in its own memory.
 A new ID then costs two to six reads, which overlap. [Capacity](../../docs/capacity.md) says what memory and disk that takes.
 
-![The rate against the number of machines](../../docs/scale.svg)
+![The rate against the number of machines](scale.svg)
 
 ## Other traffic
 At 40,000/s, for 20 s. The aim is a p99 under 20 ms. **The latest code met it, in one run of each.** `85905f3` missed it in all twelve,
