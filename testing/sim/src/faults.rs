@@ -119,10 +119,9 @@ impl World<'_> {
         );
         self.zombie.iter_mut().for_each(|zombie| zombie.note_start(id));
         let first_iteration = now + self.rng.up_to(TICK);
-        let clock_watch = recovery::ClockWatch::new(ledger::Timestamp(unix_ms), reading);
         let machine = self.machine_mut(id);
         (machine.process, machine.clock) =
-            (Some(Process::new(node, first_iteration, clock_watch)), Clock::new(now, reading));
+            (Some(Process::new(node, first_iteration)), Clock::new(now, reading));
         machine.disk.contents.metadata.ledger = Some(machine.ledger);
         machine.give(Input::Maintenance(machine.maintenance.clone()), now);
     }

@@ -5,7 +5,7 @@ use std::rc::{Rc, Weak};
 
 use node::disk::Done;
 use node::{CallId, Input, Node, Time};
-use recovery::{ClockWatch, UpToDateTimer};
+use recovery::UpToDateTimer;
 use replication::{Maintenance, NodeId, Topology};
 use uuid::Uuid;
 
@@ -55,7 +55,6 @@ pub struct Process {
     /// for another at once. This detects a busy loop.
     pub idle_iterations: u32,
     pub up_to_date: UpToDateTimer,
-    pub clock_watch: ClockWatch,
 }
 
 impl Machine {
@@ -122,7 +121,7 @@ impl Machine {
 }
 
 impl Process {
-    pub fn new(node: Node, first_iteration: Time, clock_watch: ClockWatch) -> Self {
+    pub fn new(node: Node, first_iteration: Time) -> Self {
         Self {
             node,
             inbox: Vec::new(),
@@ -133,7 +132,6 @@ impl Process {
             calls: BTreeMap::new(),
             idle_iterations: 0,
             up_to_date: UpToDateTimer::default(),
-            clock_watch,
         }
     }
 }

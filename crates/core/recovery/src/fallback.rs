@@ -2,9 +2,9 @@
 //! [`replication::disk::Fallbacks`].
 
 use ledger::Epoch;
+use replication::Applied;
 use replication::disk::StoredGroup;
-use replication::offline::{LogSummary, UpToDate};
-use replication::{Applied, GroupId};
+use replication::offline::LogSummary;
 use serde::{Deserialize, Serialize};
 
 use crate::{Epochs, Folder};
@@ -15,17 +15,6 @@ pub struct Fallback {
     pub grant: u64,
     pub log: LogSummary,
     pub epochs: Epochs,
-    /// The node's note as it was when the fallback was made. A later one speaks for entries that
-    /// this log lacks.
-    pub up_to_date: Option<UpToDate>,
-}
-
-impl Fallback {
-    /// Like [`Folder::up_to_date_at`].
-    pub(crate) fn up_to_date_at(&self, group: GroupId) -> Option<u64> {
-        let noted = self.up_to_date.as_ref()?;
-        (*noted.stored.get(&group)? <= self.log.last.index).then_some(noted.at)
-    }
 }
 
 impl Folder {
@@ -35,13 +24,12 @@ impl Folder {
         grant: u64,
         stored: StoredGroup,
         checkpoint: Option<(Applied, Epoch)>,
-        up_to_date: Option<UpToDate>,
     ) {
         let Some(topology) = &self.disk.topology else { return };
         let (group, (applied, epoch)) = (stored.group, checkpoint.unzip());
         let log = LogSummary::of(topology, group, applied, Some(stored.clone()));
         let epochs =
             Epochs::of(epoch.unwrap_or_default(), &log, &stored.entries, topology.log_cuts());
-        self.fallbacks.entry(group).or_default().push(Fallback { grant, log, epochs, up_to_date });
+        self.fallbacks.entry(group).or_default().push(Fallback { grant, log, epochs });
     }
 }

@@ -18,7 +18,7 @@
 //! | `plan` | which logs are kept, which copies are given up, and who votes |
 //! | `risk` | whether the lost machines may have acknowledged a transfer that no survivor has |
 //! | `procedure` | the order of the steps, which makes the command safe to kill and to run again |
-//! | `up_to_date` | when a running node notes the time up to which it has every transfer |
+//! | `up_to_date` | when a running node notes that its disk has caught up |
 
 mod epochs;
 mod fallback;
@@ -36,4 +36,4 @@ pub use plan::{Plan, Refusal, Roster};
 pub use procedure::{Machines, Outcome, Stop, recover};
 pub use risk::{Reason, Risk};
 pub use survivor::{Folder, Folders, Step, StepRefused};
-pub use up_to_date::{ClockWatch, UpToDateTimer};
+pub use up_to_date::UpToDateTimer;

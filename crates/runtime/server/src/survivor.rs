@@ -2,11 +2,10 @@
 //! and in what order.
 
 use std::path::Path;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use config::{Cluster, Loss, Origin, Predecessor, Site};
-use ledger::{PartitionId, Timestamp};
+use ledger::PartitionId;
 use recovery::{Folder, Plan, Roster, Step};
 use replication::{Address, Machine, SitesKey};
 use store::Identity;
@@ -44,14 +43,14 @@ impl Survivor<'_> {
         if let Step::Inspect | Step::Seal { .. } = step {
             store::offline::verify_checkpoints(self.data)?;
             for fallback in store::offline::read_fallbacks(self.data)? {
-                let store::offline::Fallback { grant, log, checkpoint, up_to_date } = fallback;
-                folder.add_fallback(grant, log, checkpoint, up_to_date);
+                let store::offline::Fallback { grant, log, checkpoint } = fallback;
+                folder.add_fallback(grant, log, checkpoint);
             }
         }
         if self.is_witness()? {
             folder.statements = statements::stored(self.data)?;
         }
-        Ok(Folder { clock: wall_clock(), ..folder })
+        Ok(folder)
     }
 
     fn carry_out(&self, step: &Step) -> Result<Folder> {
@@ -187,11 +186,6 @@ impl Survivor<'_> {
     fn is_witness(&self) -> Result<bool> {
         Ok(self.cluster.node(self.name)?.site == Site::Witness)
     }
-}
-
-/// This machine's wall clock.
-pub fn wall_clock() -> Timestamp {
-    Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
 }
 
 /// Makes a cluster file that of the recovered ledger.

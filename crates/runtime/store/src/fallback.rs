@@ -3,8 +3,7 @@
 //!
 //! ```text
 //! fallback/GRANT/PARTITION/PARTITION[.N]   hard links to the files of the old checkpoint, if any
-//! fallback/GRANT/PARTITION/log             the group's state, its entries, and the node's note
-//! fallback/GRANT/PARTITION/back-SECONDS-N  an empty file for each step of the clock that `log` has missed
+//! fallback/GRANT/PARTITION/log             the group's state and its entries
 //! ```
 //!
 //! A checkpoint's file never changes, and the reaper spares one that still has a name. The log's
@@ -28,14 +27,12 @@ use serde::{Deserialize, Serialize};
 use crate::archive::Archive;
 use crate::checkpoint::{self, Stack};
 use crate::data_dir::DataDir;
-use crate::error::{damage, is_damage};
+use crate::error::damage;
 use crate::files::{create_dir, sync_dir};
 use crate::frame::{FrameReader, FrameWriter};
-use crate::offline::read_note;
 use crate::partitions::Storage;
 
 const LOG: &str = "log";
-const MISSED_STEP: &str = "back-";
 
 /// A fallback, without its accounts.
 #[derive(Debug)]
@@ -44,14 +41,14 @@ pub struct Fallback {
     pub grant: u64,
     pub log: StoredGroup,
     pub checkpoint: Option<(Applied, Epoch)>,
-    pub up_to_date: Option<UpToDate>,
 }
 
 /// The start of the file `log`. The entries follow it.
 #[derive(Deserialize, Serialize)]
 struct Header {
     checkpoint_index: Option<u64>,
-    up_to_date: Option<UpToDate>,
+    /// Nothing reads this.
+    reserved: Option<UpToDate>,
     state: Vec<u8>,
     entries: usize,
 }
@@ -86,11 +83,6 @@ pub fn keep(
             return sync_dir(&dir);
         }
     }
-    // The note is read before the log, so that it never speaks for entries that the copy lacks.
-    let up_to_date = {
-        let _whole = storage.noting.lock();
-        read_note(data_dir)?
-    };
     let checkpoint_index = old.map(|stack| stack.header().applied.index);
     // A log that follows a gap is of use only with the checkpoint that is about to close it. A fallback
     // without its entries would keep that one from being made. But if the new checkpoint is beyond the
@@ -102,7 +94,7 @@ pub fn keep(
     remove_dir(&dir)?;
     create_dir(&dir)?;
     link(&data_dir.checkpoints(), &dir, partition, old)?;
-    let header = Header { checkpoint_index, up_to_date, state, entries: entries.len() };
+    let header = Header { checkpoint_index, reserved: None, state, entries: entries.len() };
     write_log(&dir, &header, |frames| {
         for Entry { index, term, entry_type, context, data, .. } in &entries {
             let is_conf_change = *entry_type != Default::default();
@@ -114,7 +106,7 @@ pub fn keep(
     Ok(())
 }
 
-/// Makes or replaces the file `log`, atomically and durably.
+/// Makes the file `log`, atomically and durably.
 fn write_log(
     dir: &Path,
     header: &Header,
@@ -131,57 +123,6 @@ fn write_log(
     write().inspect_err(|_| drop(fs_err::remove_file(&draft)))?;
     fs_err::rename(draft, dir.join(LOG))?;
     sync_dir(dir)
-}
-
-/// Moves the time in each fallback's note back. One that fails does not keep the others from moving.
-pub fn set_notes_back(storage: &Storage, seconds: u64) -> io::Result<()> {
-    let (_changing, mut result) = (storage.fallbacks.changing.lock(), Ok(()));
-    for grant in grants(&storage.data_dir)? {
-        for entry in fs_err::read_dir(dir_of_grant(&storage.data_dir, grant))? {
-            let dir = entry?.path();
-            match set_note_back(&dir, seconds) {
-                // A recovery passes over a fallback that is unfinished or damaged.
-                Err(error) if is_damage(&error) => {}
-                Err(error) => {
-                    result = result.and(record_missed_step(&dir, seconds)).and(Err(error));
-                }
-                Ok(()) => {}
-            }
-        }
-    }
-    result
-}
-
-/// The entries are checked as they are copied, so that damage does not get a new checksum.
-fn set_note_back(dir: &Path, seconds: u64) -> io::Result<()> {
-    let mut old = FrameReader::new(BufReader::new(File::open(dir.join(LOG))?))?;
-    let mut header: Header = read_item(&mut old)?;
-    let Some(note) = &mut header.up_to_date else { return Ok(()) };
-    note.set_back(seconds);
-    write_log(dir, &header, |frames| {
-        for _ in 0..header.entries {
-            write_item(frames, &read_item::<EntryItem>(&mut old)?)?;
-        }
-        old.finish()
-    })
-}
-
-/// A disk that has no room for a copy of the log may still take an empty file. Without it, a recovery
-/// would name too late a time. If the rewrite did take effect, the time is only earlier than it need be.
-fn record_missed_step(dir: &Path, seconds: u64) -> io::Result<()> {
-    let number = missed_steps(dir)?.len();
-    File::create(dir.join(format!("{MISSED_STEP}{seconds}-{number}")))?.sync_all()?;
-    sync_dir(dir)
-}
-
-fn missed_steps(dir: &Path) -> io::Result<Vec<u64>> {
-    let seconds =
-        |name: &str| name.strip_prefix(MISSED_STEP)?.split_once('-')?.0.parse::<u64>().ok();
-    let mut steps = Vec::new();
-    for entry in fs_err::read_dir(dir)? {
-        steps.extend(seconds(&entry?.file_name().to_string_lossy()));
-    }
-    Ok(steps)
 }
 
 /// Deletes the fallbacks of the outages that have ended.
@@ -216,10 +157,7 @@ pub fn read(
 ) -> io::Result<Option<Fallback>> {
     let Some(dir) = finished(data_dir, partition, grant)? else { return Ok(None) };
     let mut frames = FrameReader::new(BufReader::new(File::open(dir.join(LOG))?))?;
-    let Header { checkpoint_index, mut up_to_date, state, entries } = read_item(&mut frames)?;
-    if let Some(note) = &mut up_to_date {
-        missed_steps(&dir)?.into_iter().for_each(|seconds| note.set_back(seconds));
-    }
+    let Header { checkpoint_index, state, entries, .. } = read_item(&mut frames)?;
     let read_entry = |_| {
         let (index, term, is_conf_change, context, data): EntryItem = read_item(&mut frames)?;
         let entry_type =
@@ -243,7 +181,6 @@ pub fn read(
         grant,
         log: StoredGroup { group: GroupId(partition.0), state, entries },
         checkpoint: header.map(|header| (header.applied.clone(), header.epoch)),
-        up_to_date,
     }))
 }
 

@@ -285,9 +285,8 @@ pub fn set_superseded(dir: &Path, news: Option<&[u8]>) -> io::Result<()> {
     }
 }
 
-/// The note is synced, because a recovery often follows a power loss, and without the note it must
-/// say that transfers of any age may be lost. A torn note fails its checksum, and so only
-/// overstates the loss too.
+/// The note is synced, because a recovery often follows a power loss, and without the note it may
+/// count the disk as lost. A torn note fails its checksum, and so only overstates the loss too.
 pub(crate) fn note_up_to_date(data_dir: &DataDir, note: &UpToDate) -> io::Result<()> {
     let mut frames = FrameWriter::new(Vec::new())?;
     write_value(&mut frames, note)?;
@@ -299,7 +298,7 @@ pub(crate) fn note_up_to_date(data_dir: &DataDir, note: &UpToDate) -> io::Result
     if is_new { sync_dir(&data_dir.dir) } else { Ok(()) }
 }
 
-pub(crate) fn read_note(data_dir: &DataDir) -> io::Result<Option<UpToDate>> {
+fn read_note(data_dir: &DataDir) -> io::Result<Option<UpToDate>> {
     Ok(read_if_present(&data_dir.up_to_date())?.and_then(|bytes| parse_note(&bytes).ok()))
 }
 

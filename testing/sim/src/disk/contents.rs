@@ -10,7 +10,7 @@ use node::disk::{Checkpoint, Stored};
 use replication::disk::{
     Entry, Fallbacks, GroupWrite, LogRead, LogWrite, StoredGroup, StoredLog, UNKNOWN_END,
 };
-use replication::offline::{UpToDate, clearing};
+use replication::offline::clearing;
 use replication::simulation::{Grant, stored_grant};
 use replication::{Applied, GroupId, LogId};
 
@@ -65,7 +65,6 @@ pub struct PartitionFiles {
 pub struct Fallback {
     pub checkpoint: Option<Rc<CheckpointFile>>,
     pub log: StoredGroup,
-    pub up_to_date: Option<UpToDate>,
 }
 
 pub struct CheckpointFile {
@@ -116,19 +115,11 @@ impl Contents {
             let fallback = Fallback {
                 checkpoint: self.checkpoint(partition).cloned(),
                 log: self.load_group(group),
-                up_to_date: self.metadata.up_to_date.clone(),
             };
             self.files(partition).fallbacks.insert(wanted.grant, fallback.into());
         }
         self.files(partition).checkpoint = Some(file);
         true
-    }
-
-    /// Moves the time in the note back, and in those of the fallbacks.
-    pub fn set_notes_back(&mut self, seconds: u64) {
-        let fallbacks = self.partitions.values_mut().flat_map(|it| it.fallbacks.values_mut());
-        let notes = fallbacks.map(|it| &mut Rc::make_mut(it).up_to_date);
-        notes.chain([&mut self.metadata.up_to_date]).flatten().for_each(|it| it.set_back(seconds));
     }
 
     /// Replaces a partition's checkpoint and log with its fallback of this grant, or with nothing if it

@@ -9,9 +9,9 @@ use replication::disk::Entry;
 use replication::simulation::ReplicaProbe;
 use replication::{Applied, LogId, NodeId};
 
+use super::Invariants;
 use super::logs::group;
 use super::protocol::{ReplicaRecord, invariant};
-use super::{Invariants, reference};
 use crate::coverage::Seen;
 use crate::disk::bytes_of;
 use crate::failure::{check, fail};
@@ -52,7 +52,7 @@ impl World<'_> {
         }
         let last = reference.last_committed_by(u64::MAX).expect("it has just committed one");
         commits.insert((partition, self.now), last);
-        reference::execute(references);
+        self.invariants.execute(self.now);
         self.note_what_both_sites_have();
         if previous > EPOCHS_MAX {
             self.describe();

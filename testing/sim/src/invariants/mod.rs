@@ -33,7 +33,7 @@ mod verify;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledger::{CheckpointImage, PartitionId};
+use ledger::{CheckpointImage, Epoch, PartitionId};
 use node::disk::Job;
 use node::{Message, Time};
 use replication::{LogId, NodeId, Topology};
@@ -57,6 +57,8 @@ pub struct Invariants {
     references: Vec<Reference>,
     /// For each partition and each time at which it committed entries, the last of those entries.
     commits: BTreeMap<(PartitionId, Time), LogId>,
+    /// For each epoch, when every log had committed it, in this ledger or in the one that it came from.
+    executed_at: Vec<Time>,
     /// For each site, each partition's last commit as of when both sites last served. It is empty if
     /// the site has had a bad disk since.
     pub saved_in_site: [Vec<LogId>; 2],
@@ -82,6 +84,7 @@ impl Invariants {
             topologies: BTreeMap::new(),
             protocol: Default::default(),
             commits: BTreeMap::new(),
+            executed_at: Vec::new(),
             saved_in_site: Default::default(),
             committed_without_grant: BTreeMap::new(),
             leaders: BTreeMap::new(),
@@ -91,9 +94,28 @@ impl Invariants {
     }
 
     /// Returns the checks for a new ledger, which a disaster recovery has started from these logs.
-    pub fn inheriting(setup: &Setup, mut references: Vec<Reference>) -> Self {
-        reference::execute(&mut references);
-        Self { references, ..Self::new(setup) }
+    pub fn successor(&self, setup: &Setup, references: Vec<Reference>, now: Time) -> Self {
+        let cut = references[0].log_cuts.last().expect("a recovery adds one").last_epoch;
+        let executed_at = self.executed_at.iter().copied().take(cut as usize + 1).collect();
+        let mut successor = Self { references, executed_at, ..Self::new(setup) };
+        successor.execute(now);
+        successor
+    }
+
+    fn execute(&mut self, now: Time) {
+        reference::execute(&mut self.references);
+        self.executed_at.resize(self.references[0].times.len(), now);
+    }
+
+    /// The first epoch with a settlement time in or after this Unix second, and when it was executed.
+    pub fn reaching(&self, second: u64) -> (Epoch, Time) {
+        let epoch = self.references[0].times.partition_point(|time| time.0 < second * 1000);
+        match self.executed_at.get(epoch) {
+            Some(&at) => (Epoch(epoch as u64), at),
+            None => {
+                fail!(Unsafe, "a recovery states the time {second}, which no epoch has reached")
+            }
+        }
     }
 
     /// The last entry that this ledger committed before that time.

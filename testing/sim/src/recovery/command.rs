@@ -281,7 +281,7 @@ impl Machines for Command<'_, '_> {
             };
             match result {
                 Ok(folder) => {
-                    folders.insert(name(node).to_owned(), self.world.as_reported(node, folder));
+                    folders.insert(name(node).to_owned(), folder);
                 }
                 Err(Failed::Killed) => {
                     waiting.retain(|_| self.attempt.leaves_steps_behind);

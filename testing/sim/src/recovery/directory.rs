@@ -9,7 +9,6 @@ use replication::{GroupId, NodeId, SitesKey};
 use uuid::Uuid;
 
 use super::command::{Failed, Stage};
-use crate::clock::WallClock;
 use crate::faults::BadDisk;
 use crate::machine::Machine;
 use crate::nodes::{self, W, name};
@@ -44,27 +43,14 @@ impl Machine {
 }
 
 impl World<'_> {
-    /// Updates the node's stored record of when it was last up to date. Call it before each
+    /// Updates the node's stored note of how current its disk is. Call it before each
     /// iteration.
     pub fn note_if_up_to_date(&mut self, node: NodeId) {
-        let Machine { process, clock, wall_clock, disk, .. } =
-            &mut self.machines[nodes::index(node)];
+        let Machine { process, clock, disk, .. } = &mut self.machines[nodes::index(node)];
         let (process, reading) = (process.as_mut().expect("it is running"), clock.read(self.now));
         if let Some(note) = process.up_to_date.poll(reading, &process.node) {
             disk.contents.metadata.up_to_date = Some(note);
         }
-        if let seconds @ 1.. = process.clock_watch.poll(wall_clock.read(self.now), reading) {
-            disk.contents.set_notes_back(seconds);
-        }
-    }
-
-    /// The folder as the command uses it, once it has compared the machine's clock with the operator's.
-    pub fn as_reported(&self, node: NodeId, mut folder: Folder) -> Folder {
-        let now = self.now;
-        folder.clock = self.machine(node).wall_clock.shows(now);
-        let operators_clock = WallClock::synchronized(0).shows(now);
-        folder.allow_for_clock(operators_clock, operators_clock);
-        folder
     }
 
     /// Performs one step of a recovery on one machine. `goes_on` is called before each stage, and
@@ -182,12 +168,7 @@ impl World<'_> {
         for (&grant, fallback) in disk.contents.partitions.values().flat_map(|it| &it.fallbacks) {
             let checkpoint = fallback.checkpoint.as_ref().map(|file| file.load());
             let checkpoint = checkpoint.map(|it| (it.applied, it.ledger.epoch()));
-            folder.add_fallback(
-                grant,
-                fallback.log.clone(),
-                checkpoint,
-                fallback.up_to_date.clone(),
-            );
+            folder.add_fallback(grant, fallback.log.clone(), checkpoint);
         }
         folder
     }

@@ -6,13 +6,12 @@
 
 use ledger::{Epoch, PartitionId};
 use node::Time;
-use recovery::{Folders, Plan, Refusal};
+use recovery::{Folders, Plan, Refusal, Risk};
 use replication::offline::LogSummary;
 use replication::{LogId, NodeId, Site};
 use uuid::Uuid;
 
 use super::command::roster;
-use crate::clock::WallClock;
 use crate::coverage::Seen;
 use crate::failure::check;
 use crate::invariants::{Reference, group};
@@ -27,10 +26,7 @@ impl World<'_> {
     pub fn check_dry_runs(&mut self) -> Option<Nodes> {
         let mut gives_up_a_copy = None;
         let machines = self.setup.nodes.those(|node| self.is_of_active(node));
-        let inspect = |node| {
-            let folder = self.inspect_directory(node);
-            (node, self.as_reported(node, folder))
-        };
+        let inspect = |node| (node, self.inspect_directory(node));
         let folders: Vec<_> = machines.iter().map(inspect).collect();
         let roster = roster(self.ledgers.current, &self.topology);
         for _ in 0..LISTS {
@@ -152,21 +148,28 @@ impl World<'_> {
     }
 
     pub fn check_dry_run(&mut self, plan: &Plan, survivors: Nodes) {
-        let safe_before = match &plan.risk {
-            Some(risk) => WallClock::when(risk.since.unwrap_or(0)),
+        let epoch = match &plan.risk {
+            Some(Risk { since: None, .. }) => return,
+            Some(Risk { since: Some(since), .. }) => Some(self.invariants.reaching(*since).0),
             None if survivors.iter().any(|node| self.is_rolled_back(node)) => return,
             None if self.has_unknown_twin(plan) => return,
-            None => Time::MAX,
+            None => None,
         };
-        let promised = |partition| self.invariants.committed_before(partition, safe_before);
+        let last = |partition| self.invariants.committed_before(partition, Time::MAX);
+        // Every answer with an earlier time than the plan states is from an epoch before that one.
+        let promised = |partition| {
+            let Some(epoch) = epoch else { return last(partition) };
+            let reference = self.invariants.reference(partition);
+            let entry = reference.entry(reference.index_closing(epoch)?)?;
+            Some(LogId { term: entry.term, index: entry.index })
+        };
         if let Some(promised) = self.partitions().map(promised).collect::<Option<Vec<_>>>() {
             self.check_cut(plan, &promised);
         }
         for partition in self.partitions() {
             let kept = kept_log(plan, partition);
             let holds = |last| kept.as_ref().is_some_and(|kept| kept.holds(last));
-            let [promised, last] =
-                [safe_before, Time::MAX].map(|at| self.invariants.committed_before(partition, at));
+            let (promised, last) = (promised(partition), last(partition));
             check!(
                 promised.is_none_or(holds),
                 "p{}: a recovery from {survivors} would say {:?}, and lose the entry {promised:?}",

@@ -1,9 +1,9 @@
 //! What a new ledger inherits from the old one, and the promises that span the two.
 //!
 //! The new ledger's history begins as a copy of the old one's. If the plan says that nothing can be
-//! lost, every answer stays in that history. Otherwise the answers since the time that the plan
-//! states are recorded as never given. The usual checks then require the new ledger to honour all
-//! the other answers.
+//! lost, every answer stays in that history. Otherwise the answers since the ledger reached the
+//! settlement time that the plan states are recorded as never given. The usual checks then require the
+//! new ledger to honour all the other answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,11 +19,10 @@ use uuid::Uuid;
 use super::command::node_named;
 use super::ledgers::Records;
 use crate::clients::Sent;
-use crate::clock::WallClock;
 use crate::coverage::Seen;
 use crate::disk::Contents;
 use crate::failure::check;
-use crate::invariants::{Invariants, Reference, group};
+use crate::invariants::{Reference, group};
 use crate::nodes::{Nodes, W, name};
 use crate::trace::say;
 use crate::world::World;
@@ -78,7 +77,10 @@ impl World<'_> {
             let is_rolled_back =
                 sealed.any_is_rolled_back || survivors.iter().any(|it| self.is_rolled_back(it));
             let void_from = match plan.risk {
-                Some(Risk { since, .. }) => WallClock::when(since.unwrap_or(0)),
+                Some(Risk { since: None, .. }) => Time::ZERO,
+                Some(Risk { since: Some(since), .. }) => {
+                    self.within(plan.old_ledger, |world| world.invariants.reaching(since).1)
+                }
                 None if is_rolled_back || self.has_unknown_twin(plan) => Time::ZERO,
                 None => Time::MAX,
             };
@@ -254,7 +256,7 @@ impl World<'_> {
         let topology = Topology::clone(&plan.start.topology);
         let (references, kept): (Vec<_>, Vec<_>) =
             self.partitions().map(|partition| self.inherited_log(plan, sealed, partition)).unzip();
-        let mut invariants = Invariants::inheriting(&self.setup, references);
+        let mut invariants = self.invariants.successor(&self.setup, references, self.now);
         let is_open = |account| {
             invariants.reference(self.setup.placement.of_account(account)).opening(account)
         };

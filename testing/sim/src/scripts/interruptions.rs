@@ -14,7 +14,7 @@ use super::recoveries::{
     attempt, has_given_up_commits, recover, recover_every_commit, recover_without_risk,
 };
 use super::scripts;
-use crate::clock::{WallClock, ms};
+use crate::clock::ms;
 use crate::failure::{check, fail};
 use crate::faults::BadDisk;
 use crate::nodes::*;
@@ -104,9 +104,10 @@ fn site_and_witness_that_wake_after_the_plan_is_stored_serve_within_the_stated_r
         world.clients.calls[call.0 as usize].clone()
     });
     let plan = recover(world, A | W);
-    let is_stated = plan
-        .risk
-        .is_some_and(|risk| risk.since.is_none_or(|since| WallClock::when(since) <= call.at));
+    let Some((_, Reply::Decided { time, .. })) = call.reply else {
+        fail!(SetupFailed, "it has no outcome")
+    };
+    let is_stated = plan.risk.is_some_and(|risk| risk.since <= Some(time.0 / 1000));
     check!(is_stated, "the plan does not say that a transfer at {:?} may be lost", call.at);
     world.expect_service();
     let again = world.call(B1.id(), call.caller, call.call);

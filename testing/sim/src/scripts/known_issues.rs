@@ -19,9 +19,7 @@ use super::log_cuts::{
     decline_at, decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid,
     log_an_entry_that_only_site_b_gets,
 };
-use super::recoveries::{
-    expect_a_time_before, lose_site_a_while_all_clocks_are_ahead, recover, set_clocks,
-};
+use super::recoveries::recover;
 use super::rollbacks::{
     commit_in_both_sites_while_the_witness_is_down, start_site_a_on_its_backups,
 };
@@ -52,7 +50,6 @@ macro_rules! known_issues {
 known_issues![
     recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
     recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down => "has paid a declined transfer",
-    recovery_states_a_true_time_although_all_clocks_were_ahead_until_the_survivors_stopped => "told to resend only from",
     site_has_very_slow_disks_while_the_other_is_not_fast => "reads were not answered",
     only_copy_of_an_entry_comes_before_a_damaged_one => "partitions settle transfers",
     node_that_has_posted_a_corrupt_amount_does_not_report_the_balance => "b3 has reported a wrong balance",
@@ -166,18 +163,6 @@ fn recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down
     world.pay_until_settled(A2);
     decline_at(world, A2, transfers);
     expect_it_to_stay_unpaid(world, transfers[0], A | B1);
-}
-
-/// The disks and the clocks are as they would be if the clocks had been right all along, and the nodes
-/// had been down for twenty seconds before they restarted.
-fn recovery_states_a_true_time_although_all_clocks_were_ahead_until_the_survivors_stopped(
-    world: &mut World,
-) {
-    let settled_by = lose_site_a_while_all_clocks_are_ahead(world, 20_000);
-    world.kill(B);
-    set_clocks(world, 0);
-    world.wait(20_000..=20_100);
-    expect_a_time_before(world, settled_by);
 }
 
 /// a1 and a2 have every entry between them, but each store drops those before its damaged one.

@@ -3,16 +3,18 @@
 
 use ledger::{DeclineReason, Epoch, Outcome, PartitionId, Transfer};
 use node::CallId;
-use recovery::Plan;
+use recovery::{Folders, Plan};
 use replication::simulation::PacketKind;
 use replication::{LogCut, Site};
 use service::{Call, Caller};
+use uuid::Uuid;
 
 use super::degraded::cut_off_site_b;
 use super::helpers::{P0, P1, P2, append, raft};
 use super::recoveries::recover;
 use super::scripts;
-use crate::clock::{WallClock, ms};
+use crate::clock::ms;
+use crate::coverage::Seen;
 use crate::failure::check;
 use crate::faults::BadDisk;
 use crate::invariants::group;
@@ -541,7 +543,7 @@ fn cut_of(plan: &Plan) -> LogCut {
 }
 
 /// The leader allows a replica to lag by some hundreds of milliseconds on its own clock, which here
-/// are many seconds. A recovery would tell the members that nothing before the noted time is lost.
+/// are many seconds. The time that a recovery states must allow for that lag.
 fn replica_that_lags_behind_a_leader_with_a_slow_clock_states_a_true_time(world: &mut World) {
     world.quiesce();
     // The other nodes would otherwise replace a1, because its heartbeats become too rare.
@@ -553,12 +555,15 @@ fn replica_that_lags_behind_a_leader_with_a_slow_clock_states_a_true_time(world:
     for _ in 0..45 {
         world.pay_until_settled(B2);
         world.run(ms(100));
-        let noted = world.machine(B3.id()).disk.contents.metadata.up_to_date.as_ref();
-        let at = WallClock::when(noted.map_or(0, |note| note.at));
-        let (promised, last) =
-            (world.invariants.committed_before(P0, at), world.p0_replica(B3).last);
-        check!(promised <= Some(last), "b3 claims to have everything from before {at:?}");
+        // Only b3 survives, beside empty machines.
+        let mut folders: Folders =
+            (B | W).iter().map(|it| (name(it).into(), Default::default())).collect();
+        folders.insert("b3".into(), world.inspect_directory(B3.id()));
+        if let Ok(plan) = Plan::new(&world.cluster_file(), &folders, Uuid::max()) {
+            world.check_dry_run(&plan, B3);
+        }
     }
+    world.require("a dry run loses a commit", world.trace.coverage.of(Seen::DryRunStatedATime) > 0);
     world.set_clock_rate(A1.id(), 100);
     world.resume();
 }

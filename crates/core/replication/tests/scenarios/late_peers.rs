@@ -27,11 +27,11 @@ fn a_node_behind_a_long_queue_does_not_note_that_its_disk_is_up_to_date() {
     for nodes in CONGESTED {
         let mut world = congest_the_way_into(nodes);
         for &node in nodes {
-            assert!(world.node(node).up_to_date(0).is_none(), "{node} of {nodes:?}");
+            assert!(world.node(node).up_to_date().is_none(), "{node} of {nodes:?}");
         }
         world.queued.clear();
         world.run(10 * SECOND);
-        assert!(nodes.iter().all(|&node| world.node(node).up_to_date(0).is_some()), "{nodes:?}");
+        assert!(nodes.iter().all(|&node| world.node(node).up_to_date().is_some()), "{nodes:?}");
     }
 }
 

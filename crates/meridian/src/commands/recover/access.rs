@@ -66,14 +66,12 @@ impl Access {
         }
         let transport = &self.transport;
         let perform = |name: &String| {
-            let (node, asked) = (cluster.node(name)?, server::wall_clock());
+            let node = cluster.node(name)?;
             let directory = match transport {
                 Transport::Lab(lab) => in_lab(lab, cluster, node, step),
                 Transport::Shell(shell) => through_shell(shell, cluster, node, step),
             };
-            let mut directory = directory.with_context(|| format!("on {name}"))?;
-            directory.allow_for_clock(asked, server::wall_clock());
-            Ok((name.clone(), directory))
+            Ok((name.clone(), directory.with_context(|| format!("on {name}"))?))
         };
         thread::scope(|scope| {
             let workers: Vec<_> = names.iter().map(|name| scope.spawn(|| perform(name))).collect();

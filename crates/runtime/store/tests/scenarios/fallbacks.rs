@@ -4,7 +4,6 @@
 use meridian_store::offline::{self, Claim};
 use node::disk::{Job, LookupResult};
 use replication::disk::{Fallbacks, GroupWrite};
-use replication::offline::UpToDate;
 
 use crate::books::Books;
 use crate::machine::{Machine, PARTITION, entries, files_in, flip, len_of, wait_until};
@@ -104,65 +103,6 @@ fn each_renewal_adds_a_fallback_and_a_recovery_keeps_those_before_the_one_that_i
     drop(claim);
     assert_eq!(machine.start().checkpoints[0].applied.index, 100);
     assert_eq!(kept(&machine), [(5, 20)]);
-}
-
-#[test]
-fn the_notes_of_an_earlier_process_follow_a_clock_that_is_set_back() {
-    let (mut machine, mut books) = falling_behind();
-    let note = |at| UpToDate { at, stored: Default::default(), grant: Default::default() };
-    machine.store().note_up_to_date(&note(100)).unwrap();
-    machine.settle(&mut books, 1);
-    machine.checkpoint(&books, 30);
-    machine.store().note_up_to_date(&note(200)).unwrap();
-    machine.crash();
-    machine.start();
-    let dir = machine.path("");
-    let before = offline::read_fallbacks(&dir).unwrap().pop().unwrap();
-
-    machine.store().set_notes_back(20).unwrap();
-    let after = offline::read_fallbacks(&dir).unwrap().pop().unwrap();
-    assert_eq!(offline::read(&dir).unwrap().up_to_date, Some(note(180)));
-    assert_eq!(after.up_to_date, Some(note(80)));
-    assert!(after.log.entries == before.log.entries && after.log.state == before.log.state);
-
-    let log = machine.path("fallback/5/0/log");
-    flip(&log, len_of(&log) - 20);
-    machine.store().set_notes_back(20).unwrap();
-    assert_eq!(fallback_of(&machine), None, "the damage has got a new checksum");
-}
-
-/// A draft is as large as the fallback's log, and the failure may have been a full disk.
-#[test]
-fn a_fallback_whose_note_cannot_be_moved_leaves_no_draft() {
-    let (machine, mut books) = falling_behind();
-    let note = UpToDate { at: 100, stored: Default::default(), grant: Default::default() };
-    machine.store().note_up_to_date(&note).unwrap();
-    machine.settle(&mut books, 1);
-    machine.checkpoint(&books, 30);
-    let (draft, before) = (machine.path("fallback/5/0/log.draft"), fallback_of(&machine));
-    std::os::unix::fs::symlink("/dev/full", &draft).unwrap();
-
-    machine.store().set_notes_back(20).unwrap_err();
-    assert!(before.is_some() && fallback_of(&machine) == before);
-    assert!(!draft.exists(), "the draft keeps the disk full");
-}
-
-#[test]
-fn a_fallback_that_cannot_be_rewritten_follows_a_clock_that_is_set_back() {
-    let (mut machine, mut books) = falling_behind();
-    let note = |at| UpToDate { at, stored: Default::default(), grant: Default::default() };
-    machine.store().note_up_to_date(&note(100)).unwrap();
-    machine.settle(&mut books, 1);
-    machine.checkpoint(&books, 30);
-    for _ in 0..2 {
-        std::os::unix::fs::symlink("/dev/full", machine.path("fallback/5/0/log.draft")).unwrap();
-        machine.store().set_notes_back(20).unwrap_err();
-    }
-    machine.store().set_notes_back(5).unwrap();
-    machine.crash();
-
-    let fallback = offline::read_fallbacks(&machine.path("")).unwrap().pop().unwrap();
-    assert_eq!(fallback.up_to_date, Some(note(55)), "the fallback has missed a step");
 }
 
 #[test]
