@@ -350,6 +350,7 @@ fn seen(reply: &Reply) -> impl Iterator<Item = Seen> {
             DeclineReason::Overflow => Some(Seen::DeclinedForOverflow),
             DeclineReason::AccountBlocked => Some(Seen::DeclinedForBlock),
             DeclineReason::AccountClosed => Some(Seen::DeclinedForClosure),
+            DeclineReason::DeadlinePassed | DeclineReason::TooManyHolds => None,
         },
         Reply::Changed { replayed: true, .. } => Some(Seen::ChangeReplayed),
         Reply::Changed { refusal: None, .. } => Some(Seen::Changed),

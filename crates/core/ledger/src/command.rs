@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AdminOp, AdminOpId, ArchiveOffset, CutTag, Decision, Epoch, Opening, OpeningBatch,
-    OpeningResult, Receipt, Timestamp, Transfer, TransferId, Upgrade, VerifyId,
+    OpeningResult, Receipt, StepDecision, StepRequest, Timestamp, Transfer, TransferId, Upgrade,
+    VerifyId,
 };
 
 /// One entry of a partition's log.
@@ -40,6 +41,14 @@ pub enum Command {
     Cut(CutTag),
     /// Asks the admin partition to switch every partition to later [`Rules`](crate::Rules).
     Upgrade(Box<Upgrade>),
+    /// A step of a payment that debits an account of this partition. It is boxed, so that a plain
+    /// transfer's command stays small.
+    Step(Box<StepRequest>),
+    /// A step that must not overtake the transfer or step before it. A post or a void does all the
+    /// same, because holds are ended first.
+    ChainedStep(Box<StepRequest>),
+    /// Ends up to this many of the partition's overdue holds, the earliest first.
+    Expire(u8),
 }
 
 impl Command {
@@ -50,10 +59,19 @@ impl Command {
         }
     }
 
+    pub fn step(&self) -> Option<&StepRequest> {
+        match self {
+            Self::Step(request) | Self::ChainedStep(request) => Some(request),
+            _ => None,
+        }
+    }
+
     /// About how much work it is, in transfers.
     pub fn weight(&self) -> usize {
         match self {
             Self::Open(_, openings, _) => 1 + openings.len() / 2,
+            Self::Step(it) | Self::ChainedStep(it) => 1 + 2 * it.step.payment.legs.as_slice().len(),
+            Self::Expire(most) => 1 + 2 * usize::from(*most),
             _ => 1,
         }
     }
@@ -87,6 +105,7 @@ pub struct DecisionNotice {
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Event {
     Decided(CallRef, Decision),
+    StepDecided(CallRef, Box<StepDecision>),
     /// The request had no effect in this epoch. The gateway must look its ID up again, and log it
     /// again if the ID is still unused.
     Undecided(CallRef, TransferId, Epoch),

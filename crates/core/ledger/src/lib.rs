@@ -12,6 +12,7 @@
 //! | `partition`, `command` | A partition's state, with its inputs and outputs |
 //! | `model` | Money, accounts, transfers, the settlement time and the records of the archive |
 //! | `commit` | The atomic commit across partitions, and the deduplication of IDs. Start here |
+//! | `payments` | Holds, references, deadlines, linked legs and returns. No ledger has them switched on |
 //! | `admin` | Operators' changes, cut-offs and the audit log |
 //! | `rules` | The version of the rules, and the switch to a later one |
 //! | `query` | Feeds and statements |
@@ -27,6 +28,7 @@ mod commit;
 mod encoding;
 mod model;
 mod partition;
+mod payments;
 mod query;
 mod rules;
 #[cfg(feature = "simulation")]
@@ -57,8 +59,17 @@ pub use model::record::{
 pub use model::timestamp::Timestamp;
 pub use model::transfer::{Decision, DeclineReason, Invalid, Outcome, Transfer, TransferId};
 pub use partition::Partition;
-pub use query::feed::{FeedChecksum, FeedCursor, FeedRequest, FeedScan, FeedScanResult};
-pub use query::scan::{Movement, Scan, ScanResult};
+pub use payments::RecentStep;
+pub use payments::basis::{Basis, StepDigest};
+pub use payments::notice::{HoldEvent, HoldNews, Notice, PostingCause, PostingDetail};
+pub use payments::preparation::{FollowUp, Foregone, Preparation};
+pub use payments::step::{
+    Payment, PaymentStep, ReturnId, ReturnLabel, StepAction, StepDecision, StepKey, StepOutcome,
+    StepRequest,
+};
+pub use payments::terms::{BadStep, Deadline, HoldSeconds, Leg, LinkedLegs, ReasonCode, Reference};
+pub use query::feed::{FeedChecksum, FeedCursor, FeedItem, FeedRequest, FeedScan, FeedScanResult};
+pub use query::scan::{Line, Movement, Scan, ScanResult};
 pub use query::statement::{Period, Rest, StatementCursor, StatementRequest, StatementScanResult};
 pub use rules::{Rules, UnknownRules, Upgrade};
 pub use verify::evidence::{Discrepancy, Evidence, Legs, Milestones};

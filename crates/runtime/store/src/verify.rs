@@ -122,7 +122,8 @@ impl<'a, 'b> Reader<'a, 'b> {
                 self.check.damage.push(Damage { part: StoredPart::Archive, file, offset });
                 return Ok(Some(at));
             }
-            let reached = proof.wanted().map_or(range.end, |next| next.start);
+            let further = proof.wanted().filter(|next| next.start > range.start);
+            let reached = further.map_or(range.end, |next| next.start);
             (self.on_step)(StoredPart::Archive, (reached - range.start) as usize)?;
         }
         self.check.evidence = Some(proof.finish());

@@ -270,11 +270,12 @@ trait Numbered: Sized {
     fn of(number: i32) -> Option<Self>;
 }
 
+/// The variants after a semicolon occur only under [`ledger::Rules::PAYMENTS`], and have no number.
 macro_rules! numbered {
-    ($ours:ty, $wire:ty: $($variant:ident),+) => {
+    ($ours:ty, $wire:ty: $($variant:ident),+ $(; $($draft:ident),+)?) => {
         impl Numbered for $ours {
             fn number(self) -> i32 {
-                match self { $(Self::$variant => <$wire>::$variant.into()),+ }
+                match self { $(Self::$variant => <$wire>::$variant.into(),)+ $($(Self::$draft => 0,)+)? }
             }
 
             fn of(number: i32) -> Option<Self> {
@@ -285,7 +286,7 @@ macro_rules! numbered {
 }
 
 numbered!(AccountStatus, account::Status: Open, Blocked, Closed, Suspended);
-numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow);
+numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow; DeadlinePassed, TooManyHolds);
 numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict, MemberSuspended, TooManyMembers);
-numbered!(Refusal, changed::Refusal: UnknownAccount, AccountBlocked, AccountClosed, NotEmpty, LimitInUse, Overflow);
+numbered!(Refusal, changed::Refusal: UnknownAccount, AccountBlocked, AccountClosed, NotEmpty, LimitInUse, Overflow; FundsHeld);
 numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, RateLimited, Draining, NotStarted);

@@ -65,7 +65,7 @@ fn check_accounts(reference: &Reference, references: &[Reference]) {
                     accounts.insert(opening.account, (opening, position, opening.balance));
                 check!(earlier.is_none(), "account {} is opened twice", opening.account);
             }
-            Record::Posted(posting) => {
+            Record::Posted(posting) | Record::StepPosted(posting, _) => {
                 let (opening, last, balance) =
                     accounts.get_mut(&posting.account).expect("it was opened");
                 let follows =
@@ -77,7 +77,11 @@ fn check_accounts(reference: &Reference, references: &[Reference]) {
                 );
                 (*last, *balance) = (position, posting.balance);
             }
-            Record::Decided(_) | Record::Index(_) | Record::Amended { .. } => {}
+            Record::Decided(_)
+            | Record::StepDecided(_)
+            | Record::Notified(..)
+            | Record::Index(_)
+            | Record::Amended { .. } => {}
         }
     }
     for (id, (.., balance)) in accounts {

@@ -2,7 +2,8 @@
 //!
 //! A change takes effect between two epochs, when no transfer is half done.
 //!
-//! Invariant: no change leaves an account past its limit, or money in a closed account.
+//! Invariant: no change leaves an account past its limit, a hold without its funds, or money in a
+//! closed account.
 
 use std::fmt;
 
@@ -78,6 +79,8 @@ pub enum Refusal {
     LimitInUse,
     #[error("the balance would pass 9223372036854775807")]
     Overflow,
+    #[error("the account's open holds need these funds; wait until they have ended")]
+    FundsHeld,
 }
 
 impl Partition {
@@ -122,6 +125,7 @@ impl Partition {
     fn close(&mut self, id: AccountId) -> Result<(), Refusal> {
         let mut account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
         require(account.balance.0 == 0, Refusal::NotEmpty)?;
+        require(self.held_funds.get(id) == 0, Refusal::FundsHeld)?;
         account.status = AccountStatus::Closed;
         Ok(())
     }
@@ -130,6 +134,7 @@ impl Partition {
         let mut account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
         require(account.status != AccountStatus::Closed, Refusal::AccountClosed)?;
         require(account.balance.spendable(limit) >= 0, Refusal::LimitInUse)?;
+        require(account.balance.spendable(limit) >= self.held_funds.get(id), Refusal::FundsHeld)?;
         account.limit = limit;
         Ok(())
     }

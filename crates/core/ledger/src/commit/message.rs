@@ -2,12 +2,15 @@
 //!
 //! Each partition sends three to every partition, including itself, even if they are empty. Votes
 //! and verdicts name no transfer. They are lists in the order of the requests that they answer.
+//!
+//! The steps of payments travel in a second part of each message, which is left out if it is empty.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::admin::{Directive, Report};
 use crate::commit::epoch::{Phase, Step};
 use crate::commit::receipt::ReceiptChecksums;
+use crate::payments::message::{StepRequests, StepVerdicts, StepVotes};
 use crate::{DeclineReason, Epoch, Outcome, PartitionId, Request, Timestamp, Transfer};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -19,11 +22,58 @@ pub struct PassMessage {
     pub(crate) time: Timestamp,
 }
 
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Debug, Eq, PartialEq)]
 pub(crate) enum Body {
     Requests(Requests),
     Votes(Votes),
     Verdicts(Verdicts),
+}
+
+/// A [`Body`] as it is encoded. Its second part is no field, because even an absent one would take a
+/// byte, and so change the checksums in every receipt that has been logged.
+#[derive(Deserialize, Serialize)]
+enum Encoded<Requests, Votes, Verdicts, StepRequests, StepVotes, StepVerdicts> {
+    Requests(Requests),
+    Votes(Votes),
+    Verdicts(Verdicts),
+    WideRequests(Requests, StepRequests),
+    WideVotes(Votes, StepVotes),
+    WideVerdicts(Verdicts, StepVerdicts),
+}
+
+impl Serialize for Body {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let encoded = match self {
+            Self::Requests(it @ Requests { steps: Some(steps), .. }) => {
+                Encoded::WideRequests(it, steps)
+            }
+            Self::Votes(it @ Votes { steps: Some(steps), .. }) => Encoded::WideVotes(it, steps),
+            Self::Verdicts(it @ Verdicts { steps: Some(steps), .. }) => {
+                Encoded::WideVerdicts(it, steps)
+            }
+            Self::Requests(it) => Encoded::Requests(it),
+            Self::Votes(it) => Encoded::Votes(it),
+            Self::Verdicts(it) => Encoded::Verdicts(it),
+        };
+        encoded.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Body {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(match Encoded::deserialize(deserializer)? {
+            Encoded::Requests(it) => Self::Requests(it),
+            Encoded::Votes(it) => Self::Votes(it),
+            Encoded::Verdicts(it) => Self::Verdicts(it),
+            Encoded::WideRequests(it, steps) => {
+                Self::Requests(Requests { steps: Some(steps), ..it })
+            }
+            Encoded::WideVotes(it, steps) => Self::Votes(Votes { steps: Some(steps), ..it }),
+            Encoded::WideVerdicts(it, steps) => {
+                Self::Verdicts(Verdicts { steps: Some(steps), ..it })
+            }
+        })
+    }
 }
 
 /// The part of a log entry that concerns the receiver. It depends on no state.
@@ -35,6 +85,8 @@ pub(crate) struct Requests {
     pub credits: Vec<Transfer>,
     /// For the admin partition: the receipts that the entry holds.
     pub receipts: Option<Box<ReceiptChecksums>>,
+    #[serde(skip)]
+    pub steps: Option<Box<StepRequests>>,
 }
 
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -48,6 +100,8 @@ pub(crate) struct Votes {
     pub stable: Option<Epoch>,
     /// For the admin partition: what came of the previous epoch's directives and openings.
     pub reports: Vec<Report>,
+    #[serde(skip)]
+    pub steps: Option<Box<StepVotes>>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -64,6 +118,8 @@ pub(crate) struct Verdicts {
     pub ids: Vec<Option<Outcome>>,
     /// Whether each credit must be posted.
     pub credits: Vec<bool>,
+    #[serde(skip)]
+    pub steps: Option<Box<StepVerdicts>>,
 }
 
 impl Body {
@@ -114,6 +170,10 @@ impl Times {
 pub(crate) struct Checksum(pub u64);
 
 impl Checksum {
+    pub fn of(value: &impl Serialize) -> u64 {
+        postcard::serialize_with_flavor(value, Self::default()).expect("a checksum takes any value")
+    }
+
     pub fn with(self, word: u64) -> Self {
         Self((self.0 ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29).wrapping_add(1))
     }

@@ -10,7 +10,7 @@ use crate::model::account_table::{Row, RowMut};
 use crate::partition::State;
 use crate::{
     AccountId, AdminOpId, ArchiveBatch, Balance, FeedChecksum, Opening, OpeningResult, Partition,
-    Posting, Record, TransferId,
+    Posting, PostingDetail, Record, TransferId,
 };
 
 impl Partition {
@@ -40,9 +40,10 @@ impl Partition {
 }
 
 /// Why a balance changes.
-pub(crate) enum PostingSource {
+pub(crate) enum PostingSource<'a> {
     /// One leg of a transfer, with the account of its other leg.
     Transfer(TransferId, AccountId),
+    Step(TransferId, AccountId, &'a PostingDetail),
     Funding(AdminOpId),
 }
 
@@ -57,16 +58,15 @@ pub(crate) fn book(
 ) {
     let Row { id, member, last_record: previous, .. } = **account;
     let cutoff = positions.open_cutoff();
-    let (transfer, counterparty) = match source {
-        PostingSource::Transfer(transfer, counterparty) => {
-            positions.post(member, change);
-            (transfer, Some(counterparty))
-        }
-        PostingSource::Funding(op) => {
-            positions.issue(member, change);
-            (op, None)
-        }
+    let (transfer, counterparty, detail) = match source {
+        PostingSource::Transfer(id, counterparty) => (id, Some(counterparty), None),
+        PostingSource::Step(id, counterparty, detail) => (id, Some(counterparty), Some(detail)),
+        PostingSource::Funding(op) => (op, None, None),
     };
+    match counterparty {
+        Some(_) => positions.post(member, change),
+        None => positions.issue(member, change),
+    }
     let posting = Posting {
         transfer,
         account: id,
@@ -81,7 +81,7 @@ pub(crate) fn book(
         mark: FeedChecksum::default(),
     };
     row_checksum.remove(account);
-    account.last_record = feeds.write(posting, records);
+    account.last_record = feeds.write_posting(posting, detail, records);
     account.expect_change(change);
     account.balance = balance;
     row_checksum.add(account);

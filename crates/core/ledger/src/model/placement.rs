@@ -8,7 +8,7 @@ use std::num::NonZeroU16;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
-use crate::{AccountId, TransferId};
+use crate::{AccountId, Record, TransferId, append_encoded};
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct PartitionId(pub u16);
@@ -57,6 +57,12 @@ impl Placement {
 
     pub(crate) fn hash(&self, bytes: &[u8]) -> u64 {
         SipHasher13::new_with_key(&self.key).hash(bytes)
+    }
+
+    pub(crate) fn hash_encoded(&self, value: &impl Serialize) -> u64 {
+        let mut bytes = Vec::with_capacity(Record::LEN_MAX);
+        append_encoded(value, &mut bytes);
+        self.hash(&bytes)
     }
 
     fn place(&self, bytes: &[u8]) -> PartitionId {

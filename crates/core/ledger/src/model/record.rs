@@ -1,4 +1,4 @@
-//! The records that a partition keeps for ever: openings, postings, amendments and decisions.
+//! The records that a partition keeps for ever: openings, postings, amendments, decisions and notices.
 //!
 //! The archive is one append-only stream of bytes for each partition. It is derived from the log
 //! alone, so it is the same on every replica, and an offset in it means the same everywhere.
@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::query::feed::FAN_OUT;
 use crate::{
-    AccountId, AccountStatus, Balance, CutoffNumber, Decision, FeedChecksum, MemberId, Opening,
-    OverdraftLimit, Timestamp, TransferId, append_encoded,
+    AccountId, AccountStatus, Balance, CutoffNumber, Decision, FeedChecksum, MemberId, Notice,
+    Opening, OverdraftLimit, PostingDetail, StepDecision, Timestamp, TransferId, append_encoded,
 };
 
 /// An offset in bytes from the start of a partition's archive.
@@ -35,6 +35,11 @@ pub enum Record {
         status: AccountStatus,
         limit: OverdraftLimit,
     },
+    /// The final outcome of a step that is no plain transfer. Its home writes one for each key.
+    StepDecided(StepDecision),
+    StepPosted(Posting, PostingDetail),
+    /// A notice in this member's feed, and the checksum of that feed up to and including it.
+    Notified(MemberId, Notice, FeedChecksum),
 }
 
 /// One leg of a settled transfer, or a funding.
@@ -71,6 +76,22 @@ const CHECKSUM_LEN: usize = 4;
 impl Record {
     /// No framed record is longer.
     pub const LEN_MAX: usize = 168;
+
+    pub fn posting(&self) -> Option<(&Posting, Option<&PostingDetail>)> {
+        match self {
+            Self::Posted(posting) => Some((posting, None)),
+            Self::StepPosted(posting, detail) => Some((posting, Some(detail))),
+            _ => None,
+        }
+    }
+
+    pub fn decision(&self) -> Option<StepDecision> {
+        match *self {
+            Self::Decided(decision) => Some(decision.into()),
+            Self::StepDecided(decision) => Some(decision),
+            _ => None,
+        }
+    }
 
     /// Reads the record with which `bytes` begin, and returns it with its framed length.
     pub fn decode(bytes: &[u8], at: ArchiveOffset) -> Result<(Self, usize), DamagedRecord> {

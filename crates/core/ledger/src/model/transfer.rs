@@ -62,6 +62,9 @@ pub enum DeclineReason {
     AccountBlocked,
     AccountClosed,
     Overflow,
+    // A plain transfer is never declined for the remaining reasons.
+    DeadlinePassed,
+    TooManyHolds,
 }
 
 /// What an ID was used for and how that ended. It never changes, so any replica may repeat it.

@@ -1,4 +1,5 @@
-//! One partition's part of a member's feed: the member's postings, numbered in archive order.
+//! One partition's part of a member's feed: the member's postings, numbered in archive order. Its
+//! notices of holds are numbered among them, so one cursor serves for both.
 //!
 //! A reader must find posting number n in an append-only file, without scanning other members'
 //! records. So after every 16 postings of a member comes an index record that points to them, after
@@ -10,9 +11,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::commit::message::Checksum;
 use crate::{
-    ArchiveBatch, ArchiveOffset, CutoffNumber, Map, MemberId, Movement, Partition, PartitionId,
-    Posting, Record, ScanResult,
+    ArchiveBatch, ArchiveOffset, CutoffNumber, Line, Map, MemberId, Movement, Notice, Partition,
+    PartitionId, Posting, PostingDetail, Record, ScanResult,
 };
 
 pub(crate) const FAN_OUT: usize = 16;
@@ -44,9 +46,37 @@ pub struct FeedCursor {
     mark: FeedChecksum,
 }
 
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum FeedItem {
+    Posting(Line),
+    Notice(Box<Notice>),
+}
+
+impl FeedItem {
+    pub fn movement(&self) -> Option<Movement> {
+        match self {
+            Self::Posting(line) => Some(line.movement),
+            Self::Notice(_) => None,
+        }
+    }
+
+    /// The item that a record holds for this member, with its cut-off and the feed's checksum.
+    fn read(record: &Record, member: MemberId) -> Option<(Self, CutoffNumber, FeedChecksum)> {
+        if let &Record::Notified(reader, notice, mark) = record {
+            return (reader == member).then(|| (Self::Notice(notice.into()), notice.cutoff, mark));
+        }
+        let line @ (posting, _) = record.posting().filter(|(it, _)| it.member == member)?;
+        Some((Self::Posting(line.into()), posting.cutoff, posting.mark))
+    }
+}
+
 impl FeedCursor {
-    pub fn pass(&mut self, movement: &Movement) {
-        *self = Self { count: self.count + 1, mark: self.mark.after(movement) };
+    pub fn pass(&mut self, item: &FeedItem) {
+        let mark = match item {
+            FeedItem::Posting(line) => self.mark.after_posting(&line.movement),
+            FeedItem::Notice(notice) => self.mark.after_notice(notice),
+        };
+        *self = Self { count: self.count + 1, mark };
     }
 }
 
@@ -59,11 +89,19 @@ impl FeedCursor {
 pub struct FeedChecksum([u8; 4]);
 
 impl FeedChecksum {
-    fn after(self, Movement { transfer, balance, cutoff, time, .. }: &Movement) -> Self {
+    fn after_posting(self, Movement { transfer, balance, cutoff, time, .. }: &Movement) -> Self {
         let words =
             [transfer.0 as u64, (transfer.0 >> 64) as u64, balance.0 as u64, cutoff.0, time.0];
+        self.after(words.map(u64::to_le_bytes).as_flattened())
+    }
+
+    fn after_notice(self, notice: &Notice) -> Self {
+        self.after(&Checksum::of(notice).to_le_bytes())
+    }
+
+    fn after(self, bytes: &[u8]) -> Self {
         let mut hasher = crc32fast::Hasher::new_with_initial(u32::from_le_bytes(self.0));
-        hasher.update(words.map(u64::to_le_bytes).as_flattened());
+        hasher.update(bytes);
         Self(hasher.finalize().to_le_bytes())
     }
 }
@@ -84,7 +122,7 @@ pub struct FeedRequest {
 pub struct FeedScanResult {
     pub partition: PartitionId,
     pub after: FeedCursor,
-    pub movements: Vec<Movement>,
+    pub items: Vec<FeedItem>,
     /// If these are the newest postings, this is the latest cut-off that will get no more.
     pub complete_through: Option<CutoffNumber>,
 }
@@ -103,10 +141,31 @@ pub struct FeedScan {
 impl Feeds {
     /// Writes the posting with its feed checksum, and any index records that it completes. Returns
     /// the posting's offset.
-    pub fn write(&mut self, posting: Posting, records: &mut ArchiveBatch) -> ArchiveOffset {
-        let Index { count, mark, roots } = self.0.entry(posting.member).or_default();
-        *mark = mark.after(&posting.into());
-        let position = records.push(&Record::Posted(Posting { mark: *mark, ..posting }));
+    pub fn write_posting(
+        &mut self,
+        posting: Posting,
+        detail: Option<&PostingDetail>,
+        records: &mut ArchiveBatch,
+    ) -> ArchiveOffset {
+        let index = self.0.entry(posting.member).or_default();
+        index.mark = index.mark.after_posting(&posting.into());
+        let posting = Posting { mark: index.mark, ..posting };
+        match detail {
+            None => index.write(&Record::Posted(posting), records),
+            Some(&detail) => index.write(&Record::StepPosted(posting, detail), records),
+        }
+    }
+
+    pub fn write_notice(&mut self, member: MemberId, notice: Notice, records: &mut ArchiveBatch) {
+        let index = self.0.entry(member).or_default();
+        index.mark = index.mark.after_notice(&notice);
+        index.write(&Record::Notified(member, notice, index.mark), records);
+    }
+}
+
+impl Index {
+    fn write(&mut self, item: &Record, records: &mut ArchiveBatch) -> ArchiveOffset {
+        let (Self { count, roots, .. }, position) = (self, records.push(item));
         roots.push(position);
         *count += 1;
         for _ in 0..count.trailing_zeros() / FAN_OUT.ilog2() {
@@ -117,9 +176,7 @@ impl Feeds {
         }
         position
     }
-}
 
-impl Index {
     /// Newest first.
     fn trees(&self) -> impl Iterator<Item = Tree> {
         let mut end = self.count;
@@ -152,7 +209,7 @@ impl Partition {
         let excerpt = FeedScanResult {
             partition: self.id(),
             after,
-            movements: Vec::new(),
+            items: Vec::new(),
             complete_through: (taken == left).then(|| self.closed_cutoff()),
         };
         let end = after.count + taken;
@@ -190,15 +247,16 @@ impl FeedScan {
                         trees.push(Tree { first: first + child as u64 * len, len, root });
                     }
                 }
-                Record::Posted(posting) if len == 1 && posting.member == member => {
+                record if len == 1 => {
+                    let (item, cutoff, mark) = FeedItem::read(&record, member)?;
                     if first >= after.count {
                         // A recovery or a restore has lost that cut-off, and its number was reused.
                         // The reader would take the day for finished without this posting.
-                        if posting.cutoff <= completed {
+                        if cutoff <= completed {
                             return Some(ScanResult::CursorLost);
                         }
-                        excerpt.movements.push(posting.into());
-                    } else if posting.mark != after.mark {
+                        excerpt.items.push(item);
+                    } else if mark != after.mark {
                         return Some(ScanResult::CursorLost);
                     }
                 }

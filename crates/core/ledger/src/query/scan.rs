@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::query::feed::{FeedScan, FeedScanResult};
 use crate::query::statement::{StatementScan, StatementScanResult};
 use crate::{
-    AccountId, ArchiveOffset, Balance, CutoffNumber, MemberId, Posting, Record, Timestamp,
-    TransferId,
+    AccountId, ArchiveOffset, Balance, CutoffNumber, MemberId, Posting, PostingDetail, Record,
+    Timestamp, TransferId,
 };
 
 /// A posting as its member sees it.
@@ -35,6 +35,19 @@ impl From<Posting> for Movement {
         Posting { transfer, account, change, balance, cutoff, time, counterparty, .. }: Posting,
     ) -> Self {
         Self { transfer, account, change, balance, cutoff, time, counterparty }
+    }
+}
+
+/// A posting, with its detail unless it is a funding's or a plain transfer's.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Line {
+    pub movement: Movement,
+    pub detail: Option<Box<PostingDetail>>,
+}
+
+impl From<(&Posting, Option<&PostingDetail>)> for Line {
+    fn from((&posting, detail): (&Posting, Option<&PostingDetail>)) -> Self {
+        Self { movement: posting.into(), detail: detail.copied().map(Box::new) }
     }
 }
 

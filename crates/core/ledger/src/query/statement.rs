@@ -7,9 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::model::account_table::Row;
-use crate::{
-    AccountId, ArchiveOffset, Balance, CutoffNumber, MemberId, Movement, Partition, Record,
-};
+use crate::{AccountId, ArchiveOffset, Balance, CutoffNumber, Line, MemberId, Partition, Record};
 
 /// The most records that one page visits, which bounds how long it occupies the disk.
 const STEPS_MAX: usize = 4096;
@@ -37,7 +35,7 @@ pub struct StatementRequest {
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct StatementScanResult {
-    pub movements: Vec<Movement>,
+    pub lines: Vec<Line>,
     pub rest: Rest<StatementCursor>,
 }
 
@@ -94,31 +92,31 @@ impl StatementScan {
         record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
     ) -> Option<StatementScanResult> {
         let StatementRequest { account, period, limit, .. } = self.request;
-        let (StatementCursor(mut at), mut movements) = (self.place, Vec::new());
-        let end = |movements, balance| {
-            Some(StatementScanResult { movements, rest: Rest::OpeningBalance(balance) })
+        let (StatementCursor(mut at), mut lines) = (self.place, Vec::new());
+        let end = |lines, balance| {
+            Some(StatementScanResult { lines, rest: Rest::OpeningBalance(balance) })
         };
         for _ in 0..STEPS_MAX {
-            let posting = match record_at(at)? {
+            let record = record_at(at)?;
+            let line @ (posting, _) = match record {
                 Record::Opened(it) if it.account == account => {
                     // An account held nothing at a cut-off that was taken before it was opened.
                     let is_later = self.later_openings.is_some_and(|first| at >= first);
-                    return end(movements, if is_later { Balance(0) } else { it.balance });
+                    return end(lines, if is_later { Balance(0) } else { it.balance });
                 }
-                Record::Posted(posting) if posting.account == account => posting,
-                _ => return None,
+                _ => record.posting().filter(|(it, _)| it.account == account)?,
             };
             if period.through.is_some_and(|through| posting.cutoff > through) {
                 at = ArchiveOffset(posting.previous.0.saturating_sub(posting.skip_link));
             } else if posting.cutoff <= period.after {
-                return end(movements, posting.balance);
-            } else if movements.len() < usize::from(limit) {
-                movements.push(posting.into());
+                return end(lines, posting.balance);
+            } else if lines.len() < usize::from(limit) {
+                lines.push(line.into());
                 at = posting.previous;
             } else {
                 break;
             }
         }
-        Some(StatementScanResult { movements, rest: Rest::From(StatementCursor(at)) })
+        Some(StatementScanResult { lines, rest: Rest::From(StatementCursor(at)) })
     }
 }

@@ -97,6 +97,12 @@ pub enum Discrepancy {
     Position(MemberId),
     #[error("the issuer's balance is not the other side of the openings and fundings")]
     Issuer,
+    /// The first such account.
+    #[error("a hold on account {0} is not the one that was granted")]
+    Hold(AccountId),
+    /// The first such account.
+    #[error("a return from account {0} does not follow from the steps before it")]
+    Return(AccountId),
 }
 
 /// One partition's share of the transfers up to the end of some epoch. Double-entry
@@ -107,7 +113,8 @@ pub struct Legs {
     pub net: i128,
     /// Credit postings minus debit postings, filed under the debit account.
     pub unmatched: Sketch,
-    /// Credit postings minus the decisions that say `settled`, filed in the same way.
+    /// Credit postings minus the decisions that say `settled`, filed in the same way. Notices and open
+    /// holds are set against their decisions here too.
     pub undecided: Sketch,
 }
 

@@ -6,6 +6,7 @@
 //! member could see.
 
 pub(crate) mod evidence;
+mod payments;
 pub(crate) mod proof;
 pub(crate) mod sketch;
 

@@ -4,8 +4,8 @@
 use std::mem;
 
 use meridian_ledger::{
-    AccountId, AdminAction, AdminOp, ArchiveOffset, AuditAction, AuditLog, Balance, CallRef,
-    Change, CheckpointImage, Command, CutoffNumber, Divergence, Entry, Epoch, Event, Opening,
+    AccountId, AdminAction, AdminOp, AuditAction, AuditLog, Balance, CallRef, Change,
+    CheckpointImage, Command, CutoffNumber, Divergence, Entry, Epoch, Event, Opening,
     OpeningResult, Outcome, Partition, PartitionId, PassMessage, Placement, Posting, Record,
     Refusal, Request, Rules, Step, Timestamp, Transfer, TransferId, Upgrade, VerifyId, VerifyImage,
 };
@@ -257,11 +257,14 @@ impl Bank {
         assert!(self.replicas.iter().all(|replica| replica.executor.stable() >= epoch));
         assert_eq!(self.replicas.iter().map(|it| it.partition().net_position()).sum::<i128>(), 0);
         for event in self.replicas.iter().flat_map(|replica| &replica.events) {
-            if let Event::Decided(_, answer) = event {
-                let id = answer.transfer.id;
-                let stored = self.replica(self.placement.of_id(id)).decisions().map(|it| it.1);
-                assert_eq!(Vec::from_iter(stored.filter(|it| it.transfer.id == id)), [*answer]);
-            }
+            let answer = match event {
+                Event::Decided(_, answer) => (*answer).into(),
+                Event::StepDecided(_, answer) => **answer,
+                _ => continue,
+            };
+            let key = answer.step.key();
+            let stored = self.replica(self.placement.of_id(key.id)).steps().map(|it| it.1);
+            assert_eq!(Vec::from_iter(stored.filter(|it| it.step.key() == key)), [answer]);
         }
     }
 
@@ -286,6 +289,17 @@ impl Bank {
             self.replicas[place].restart(reload(checkpoint));
             while self.replicas[place].take_entry(&self.logs[place]).unwrap() {}
         }
+    }
+
+    /// Replays the logs up to this epoch, and executes the rest anew, as a disaster recovery does.
+    pub fn execute_again_after(&mut self, stable: Epoch) {
+        for (id, log) in self.placement.all().zip(&mut self.logs) {
+            log.iter_mut().for_each(|entry| entry.receipts.retain(|it| it.epoch <= stable));
+            let replica = &mut self.replicas[id.index()];
+            *replica = Replica::new(Partition::with_dedup_window(id, self.placement, DEDUP_WINDOW));
+            while replica.take_entry(log).unwrap() {}
+        }
+        self.exchange();
     }
 
     // What members and operators see
@@ -336,10 +350,8 @@ impl Bank {
 
     pub fn postings(&self, number: u64) -> impl Iterator<Item = Posting> {
         let archive = &self.replica(self.partition_of(number)).archive;
-        archive.iter().filter_map(move |(_, record): &(ArchiveOffset, _)| match *record {
-            Record::Posted(posting) if posting.account.get() == number => Some(posting),
-            _ => None,
-        })
+        let postings = archive.iter().filter_map(|(_, record)| Some(*record.posting()?.0));
+        postings.filter(move |posting| posting.account.get() == number)
     }
 
     /// `None` while the change is unfinished.

@@ -4,8 +4,8 @@ use std::mem;
 
 use meridian_ledger::{
     AdminAction, AdminOp, ArchiveOffset, Balance, CallRef, Command, CutTag, CutoffNumber,
-    FeedCursor, FeedRequest, Movement, Partition, PartitionId, Period, Placement, Rebuild, Record,
-    Request, Rest, Scan, ScanResult, StatementRequest, TransferId,
+    FeedCursor, FeedRequest, Line, Movement, Partition, PartitionId, Period, Placement, Rebuild,
+    Record, Request, Rest, Scan, ScanResult, StatementRequest, TransferId,
 };
 
 use crate::bank::{opening, transfer};
@@ -81,13 +81,17 @@ impl Ledger {
         let (ScanResult::Feed(excerpt), visits) = self.feed(member, *place, room) else {
             panic!("it is lost")
         };
-        excerpt.movements.iter().for_each(|movement| place.pass(movement));
-        (excerpt.movements, visits)
+        excerpt.items.iter().for_each(|item| place.pass(item));
+        (excerpt.items.iter().map(|item| item.movement().unwrap()).collect(), visits)
     }
 }
 
 fn ids(movements: &[Movement]) -> Vec<u128> {
     movements.iter().map(|movement| movement.transfer.0).collect()
+}
+
+fn line_ids(lines: &[Line]) -> Vec<u128> {
+    lines.iter().map(|line| line.movement.transfer.0).collect()
 }
 
 #[test]
@@ -176,7 +180,7 @@ fn any_place_at_all_gives_only_the_members_own_postings() {
         for (member, postings) in [(2, 40), (3, 0)] {
             match ledger.feed(member, place, 1_000).0 {
                 ScanResult::Feed(excerpt) => {
-                    assert_eq!((count, excerpt.movements.len()), (0, postings))
+                    assert_eq!((count, excerpt.items.len()), (0, postings))
                 }
                 _ => assert_ne!(count, 0),
             }
@@ -205,7 +209,7 @@ fn a_statement_of_an_old_cutoff_passes_over_a_busy_accounts_later_postings() {
         panic!("it is no statement")
     };
     assert_eq!(
-        (ids(&page.movements), page.rest),
+        (line_ids(&page.lines), page.rest),
         (vec![22, 21, 20], Rest::OpeningBalance(Balance((1 << 40) + 20)))
     );
     assert!(visits < 64, "it read {visits} records");
@@ -227,7 +231,7 @@ fn a_statement_runs_back_from_the_newest_posting_to_the_opening_balance() {
         let (ScanResult::Statement(page), _) = ledger.run(reading) else {
             panic!("it is no statement")
         };
-        pages.push(ids(&page.movements));
+        pages.push(line_ids(&page.lines));
         match page.rest {
             Rest::From(place) => from = Some(place),
             Rest::OpeningBalance(balance) => break balance,
@@ -258,7 +262,7 @@ fn a_statement_through_a_cutoff_shows_no_money_in_an_account_that_was_opened_lat
             let reading = Scan::Statement(ledger.partition.plan_statement(request).unwrap());
             let (ScanResult::Statement(page), _) = ledger.run(reading) else { panic!() };
             let Rest::OpeningBalance(Balance(opening)) = page.rest else { panic!() };
-            opening + page.movements.iter().map(|it| it.change).sum::<i64>()
+            opening + page.lines.iter().map(|it| it.movement.change).sum::<i64>()
         };
         let periods = [Some(1), Some(2), Some(3), None];
         assert_eq!(periods.map(|through| closing_balance(3, through)), [1 << 40; 4]);

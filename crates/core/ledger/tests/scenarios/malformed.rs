@@ -7,6 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::bank::{ADMIN, Bank, account, opening, transfer};
+use crate::payments::{give_back, hold, pay, post, void};
 use crate::receipts::replay;
 
 /// The bytes, with each one in turn changed, left out, or replaced by an extreme number.
@@ -23,14 +24,14 @@ fn corruptions(bytes: &[u8]) -> Vec<Vec<u8>> {
 }
 
 /// The corruptions of a value that can still be decoded.
-fn corrupted<T: DeserializeOwned + PartialEq + Serialize>(value: &T) -> Vec<T> {
+pub fn corrupted<T: DeserializeOwned + PartialEq + Serialize>(value: &T) -> Vec<T> {
     let corruptions = corruptions(&postcard::to_stdvec(value).unwrap());
     let decoded = corruptions.iter().filter_map(|bytes| postcard::from_bytes(bytes).ok());
     decoded.filter(|corrupted| corrupted != value).collect()
 }
 
 /// A bank whose last two epochs have not been executed. Their messages use every field.
-fn busy_bank() -> Bank {
+fn bank_busy_with_transfers() -> Bank {
     let mut bank = Bank::with(&[(50, 0), (i64::MAX - 10, 0), (5, 5)]);
     bank.send(&[transfer(1, 1, 2, 6), transfer(2, 3, 2, 6), transfer(3, 1, 9, 1)]);
     bank.send_chain(&[transfer(4, 3, 1, 7), transfer(5, 3, 1, 7)]);
@@ -45,44 +46,71 @@ fn busy_bank() -> Bank {
     bank
 }
 
+/// Likewise, with every kind of step.
+fn bank_busy_with_payments() -> Bank {
+    let mut bank = Bank::with_payments(&[(50, 0), (0, 0), (5, 5)]);
+    let overdue = crate::payments::before(1, hold(1, 1, &[(2, 6)]));
+    bank.race(
+        [overdue, hold(2, 1, &[(2, 6)]), hold(3, 3, &[(1, 1)]), pay(4, 1, &[(3, 2)])]
+            .map(|it| bank.first(it)),
+    );
+    bank.set_time(1);
+    bank.queue(bank.partition_of(1), Command::Expire(1));
+    for (id, follow_up) in [(2, post(5)), (3, void()), (4, give_back(1, 1))] {
+        bank.send_step(bank.prepare(id, follow_up).unwrap());
+    }
+    bank.send_step(bank.first(hold(5, 1, &[(2, 6), (3, 1)])));
+    bank.commit_epoch();
+    bank.commit_epoch();
+    bank
+}
+
+const BUSY_BANKS: [fn() -> Bank; 2] = [bank_busy_with_transfers, bank_busy_with_payments];
+
 #[test]
 fn a_corrupt_message_causes_no_panic_and_stops_a_replica_before_its_epoch_is_stable() {
-    let mut messages = Vec::new();
-    let record = |hop, message: PassMessage| {
-        // The first byte is the phase. A message of another phase is simply ignored.
-        let phase = |message: &PassMessage| postcard::to_stdvec(message).unwrap()[0];
-        let same_phase = corrupted(&message).into_iter().filter(|it| phase(it) == phase(&message));
-        messages.extend(same_phase.map(|corrupted| (hop, corrupted)));
-        Some(message)
-    };
-    busy_bank().try_exchange(record).unwrap();
-    assert!(messages.len() > 2_000, "{}", messages.len());
-    for (target, corrupted) in messages {
-        let mut bank = busy_bank();
-        let carry = |hop, message| Some(if hop == target { corrupted.clone() } else { message });
-        let result = bank.try_exchange(carry).and_then(|()| {
-            bank.commit_epoch();
-            bank.try_exchange(|_, message| Some(message))
-        });
-        assert!(result.is_err(), "{target:?} {corrupted:?}");
+    for busy_bank in BUSY_BANKS {
+        let mut messages = Vec::new();
+        let record = |hop, message: PassMessage| {
+            // The first byte gives the phase. A message of another phase is simply ignored.
+            let phase = |message: &PassMessage| postcard::to_stdvec(message).unwrap()[0] % 3;
+            let same_phase =
+                corrupted(&message).into_iter().filter(|it| phase(it) == phase(&message));
+            messages.extend(same_phase.map(|corrupted| (hop, corrupted)));
+            Some(message)
+        };
+        busy_bank().try_exchange(record).unwrap();
+        assert!(messages.len() > 2_000, "{}", messages.len());
+        for (target, corrupted) in messages {
+            let mut bank = busy_bank();
+            let carry =
+                |hop, message| Some(if hop == target { corrupted.clone() } else { message });
+            let result = bank.try_exchange(carry).and_then(|()| {
+                bank.commit_epoch();
+                bank.try_exchange(|_, message| Some(message))
+            });
+            assert!(result.is_err(), "{target:?} {corrupted:?}");
+        }
     }
 }
 
 #[test]
 fn a_corrupt_receipt_causes_no_panic_and_no_wrong_result() {
-    let mut bank = busy_bank();
-    bank.exchange();
-    bank.commit_epoch();
-    for partition in bank.placement.all() {
-        let mut log = bank.logs[partition.index()].clone();
-        let receipts = log.last().unwrap().receipts.clone();
-        assert_eq!(receipts.len(), 2);
-        for (place, receipt) in receipts.iter().enumerate() {
-            for corrupted in [corrupted(receipt), with_corrupt_messages(receipt)].concat() {
-                log.last_mut().unwrap().receipts.clone_from(&receipts);
-                log.last_mut().unwrap().receipts[place] = corrupted;
-                if let Ok(replica) = replay(&bank, partition, &log) {
-                    assert!(bank.replica(partition).archive.starts_with(&replica.archive));
+    for busy_bank in BUSY_BANKS {
+        let mut bank = busy_bank();
+        bank.exchange();
+        bank.commit_epoch();
+        for partition in bank.placement.all() {
+            let mut log = bank.logs[partition.index()].clone();
+            let receipts = log.last().unwrap().receipts.clone();
+            assert_eq!(receipts.len(), 2);
+            for (place, receipt) in receipts.iter().enumerate() {
+                for corrupted in [corrupted(receipt), with_corrupt_messages(receipt)].concat() {
+                    log.last_mut().unwrap().receipts.clone_from(&receipts);
+                    log.last_mut().unwrap().receipts[place] = corrupted;
+                    if let Ok(replica) = replay(&bank, partition, &log) {
+                        assert!(bank.replica(partition).archive.starts_with(&replica.archive));
+                    }
                 }
             }
         }
@@ -91,24 +119,26 @@ fn a_corrupt_receipt_causes_no_panic_and_no_wrong_result() {
 
 #[test]
 fn a_corrupt_receipt_is_not_logged_unless_it_still_replays_to_the_right_result() {
-    let mut bank = busy_bank();
-    bank.exchange();
-    let mut later = busy_bank();
-    later.exchange();
-    later.commit_epoch();
-    for partition in bank.placement.all() {
-        let (leader, mut log) =
-            (&bank.replica(partition).executor, later.logs[partition.index()].clone());
-        let receipts = log.last().unwrap().receipts.clone();
-        assert_eq!(receipts.len(), 2);
-        for (place, receipt) in receipts.iter().enumerate() {
-            assert_eq!(leader.check_receipt(receipt), Ok(()));
-            for corrupted in [corrupted(receipt), with_corrupt_messages(receipt)].concat() {
-                if leader.check_receipt(&corrupted).is_ok() {
-                    log.last_mut().unwrap().receipts.clone_from(&receipts);
-                    log.last_mut().unwrap().receipts[place] = corrupted;
-                    let replica = replay(&bank, partition, &log).unwrap();
-                    assert_eq!(replica.partition().digest(), leader.partition().digest());
+    for busy_bank in BUSY_BANKS {
+        let mut bank = busy_bank();
+        bank.exchange();
+        let mut later = busy_bank();
+        later.exchange();
+        later.commit_epoch();
+        for partition in bank.placement.all() {
+            let (leader, mut log) =
+                (&bank.replica(partition).executor, later.logs[partition.index()].clone());
+            let receipts = log.last().unwrap().receipts.clone();
+            assert_eq!(receipts.len(), 2);
+            for (place, receipt) in receipts.iter().enumerate() {
+                assert_eq!(leader.check_receipt(receipt), Ok(()));
+                for corrupted in [corrupted(receipt), with_corrupt_messages(receipt)].concat() {
+                    if leader.check_receipt(&corrupted).is_ok() {
+                        log.last_mut().unwrap().receipts.clone_from(&receipts);
+                        log.last_mut().unwrap().receipts[place] = corrupted;
+                        let replica = replay(&bank, partition, &log).unwrap();
+                        assert_eq!(replica.partition().digest(), leader.partition().digest());
+                    }
                 }
             }
         }
@@ -126,15 +156,17 @@ fn with_corrupt_messages(receipt: &Receipt) -> Vec<Receipt> {
 
 #[test]
 fn a_corrupt_entry_causes_no_panic() {
-    let mut bank = busy_bank();
-    bank.exchange();
-    bank.commit_epoch();
-    for partition in (0..4).map(PartitionId) {
-        let log = &bank.logs[partition.index()];
-        for (place, entry) in log.iter().enumerate() {
-            for corrupted in corrupted(entry) {
-                let log = [&log[..place], &[corrupted], &log[place + 1..]].concat();
-                drop(replay(&bank, partition, &log));
+    for busy_bank in BUSY_BANKS {
+        let mut bank = busy_bank();
+        bank.exchange();
+        bank.commit_epoch();
+        for partition in (0..4).map(PartitionId) {
+            let log = &bank.logs[partition.index()];
+            for (place, entry) in log.iter().enumerate() {
+                for corrupted in corrupted(entry) {
+                    let log = [&log[..place], &[corrupted], &log[place + 1..]].concat();
+                    drop(replay(&bank, partition, &log));
+                }
             }
         }
     }

@@ -7,7 +7,7 @@ use meridian_ledger::{
 
 use crate::bank::{Bank, Hop, Phase, account, transfer};
 
-fn prove(sample: VerifyImage, archive: &[u8]) -> Result<Evidence, DamagedRecord> {
+pub fn prove(sample: VerifyImage, archive: &[u8]) -> Result<Evidence, DamagedRecord> {
     let mut proof = Proof::begin(sample.image, || {});
     while let Some(range) = proof.wanted() {
         proof.read(&archive[range.start as usize..archive.len().min(range.end as usize)])?;
@@ -15,7 +15,7 @@ fn prove(sample: VerifyImage, archive: &[u8]) -> Result<Evidence, DamagedRecord>
     Ok(proof.finish())
 }
 
-fn encode(records: &[Record]) -> Vec<u8> {
+pub fn encode(records: &[Record]) -> Vec<u8> {
     let mut batch = ArchiveBatch::default();
     records.iter().for_each(|record| _ = batch.push(record));
     batch.bytes
@@ -23,7 +23,7 @@ fn encode(records: &[Record]) -> Vec<u8> {
 
 /// The discrepancies of all partitions and their legs added up, after `forge` has been at every
 /// record.
-fn judge(bank: &mut Bank, forge: impl Fn(&mut Record)) -> (Vec<Discrepancy>, Legs) {
+pub fn judge(bank: &mut Bank, forge: impl Fn(&mut Record)) -> (Vec<Discrepancy>, Legs) {
     let (samples, mut discrepancies, mut legs) =
         (bank.take_verify_images(), Vec::new(), Legs::default());
     assert_eq!(samples.len(), 4);
@@ -50,7 +50,7 @@ fn verified_bank() -> Bank {
     bank
 }
 
-fn only(number: u64) -> Suspects {
+pub fn only(number: u64) -> Suspects {
     Suspects { named: vec![account(number)], unnamed: 0 }
 }
 

@@ -1,14 +1,14 @@
 //! An executor with its archive, as a node holds one.
 
 use meridian_ledger::{
-    Advance, ArchiveOffset, CheckpointImage, Command, Decision, Divergence, Entry, Event, Executor,
+    Advance, ArchiveOffset, CheckpointImage, Command, Divergence, Entry, Event, Executor,
     Partition, Record, TransferId,
 };
 
 pub struct Replica {
     pub executor: Executor,
     pub archive: Vec<(ArchiveOffset, Record)>,
-    archived: ArchiveOffset,
+    pub archived: ArchiveOffset,
     /// The answers that it has given, in order.
     pub events: Vec<Event>,
 }
@@ -68,18 +68,10 @@ impl Replica {
         self.executor = Executor::new(partition);
     }
 
-    /// Every decision in the archive, with its offset.
-    pub fn decisions(&self) -> impl Iterator<Item = (ArchiveOffset, Decision)> {
-        self.archive.iter().filter_map(|&(offset, record)| match record {
-            Record::Decided(decision) => Some((offset, decision)),
-            _ => None,
-        })
-    }
-
     /// The result of the latest lookup that did not find the ID. A request that repeats a decided ID
     /// therefore still reaches the executor, as a delayed duplicate does.
     pub fn absent_below(&self, id: TransferId) -> ArchiveOffset {
-        let decided = self.decisions().find(|(_, decision)| decision.transfer.id == id);
+        let decided = self.steps().find(|(_, decision)| decision.step.payment.id == id);
         decided.map_or(self.archived, |(offset, _)| offset)
     }
 }

@@ -72,7 +72,9 @@ impl Finding {
         let finding = Self::new(Kind::Unproved, discrepancy.to_string(), advice);
         match discrepancy {
             Discrepancy::Unexplained(suspects) => finding.naming(suspects),
-            Discrepancy::PastLimit(account) => {
+            Discrepancy::PastLimit(account)
+            | Discrepancy::Hold(account)
+            | Discrepancy::Return(account) => {
                 Self { accounts: vec![account.to_string()], ..finding }
             }
             Discrepancy::Position(_) | Discrepancy::Issuer => finding,

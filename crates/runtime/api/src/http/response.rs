@@ -71,6 +71,8 @@ fn decline_reason(reason: DeclineReason) -> &'static str {
         DeclineReason::AccountBlocked => "account_blocked",
         DeclineReason::AccountClosed => "account_closed",
         DeclineReason::Overflow => "overflow",
+        DeclineReason::DeadlinePassed => "deadline_passed",
+        DeclineReason::TooManyHolds => "too_many_holds",
     }
 }
 

@@ -224,7 +224,7 @@ fn a_feed_stops_at_a_damaged_posting_until_a_peer_repairs_it() {
             Job::ReadArchive(vec![(read, Scan::Feed(books.ledger.plan_feed(request).unwrap()))]);
         let Done::ArchiveRead(mut done) = machine.run(job) else { panic!("another job was done") };
         let ScanResult::Feed(excerpt) = done.remove(0).1? else { panic!("it is no feed") };
-        Some(excerpt.movements.len())
+        Some(excerpt.items.len())
     };
     assert_eq!(postings_read(), Some(800));
     let (bytes, mut end, mut postings) = (machine.archive_bytes(), 0, 0);

@@ -5,6 +5,7 @@
 //! must finish every epoch alike, and as the `naive` ledger does.
 
 mod naive;
+mod recovery;
 mod workload;
 
 use std::collections::BTreeSet;
@@ -12,14 +13,15 @@ use std::mem;
 
 use meridian_ledger::{
     Account, Advance, ArchiveOffset, CheckpointImage, Command, Entry, Epoch, Event,
-    ExecutionDigest, Partition, PartitionId, PassMessage, Placement, Record, Step, Timestamp,
+    ExecutionDigest, Partition, PartitionId, PassMessage, Placement, Record, Step, StepDecision,
+    Timestamp,
 };
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use self::naive::NaiveLedger;
-use self::workload::{Workload, accounts};
+use self::naive::{Memory, NaiveLedger};
+use self::workload::{Traffic, Workload, accounts};
 use crate::replica::Replica;
 
 const REPLICAS: usize = 3;
@@ -29,7 +31,8 @@ const STEPS: usize = 1500;
 #[derive(Debug, PartialEq)]
 struct EpochEnd {
     digest: ExecutionDigest,
-    accounts: Vec<Account>,
+    /// Each with the sum of its holds.
+    accounts: Vec<(Account, i128)>,
     archive_end: ArchiveOffset,
     dedup_window_start: ArchiveOffset,
     events: Vec<Event>,
@@ -40,7 +43,9 @@ impl EpochEnd {
         let (events, partition) = (mem::take(&mut replica.events), replica.partition());
         Self {
             digest: partition.digest(),
-            accounts: accounts().filter_map(|account| partition.account(account)).collect(),
+            accounts: accounts()
+                .filter_map(|id| Some((partition.account(id)?, partition.held(id))))
+                .collect(),
             archive_end: partition.archive_end(),
             dedup_window_start: partition.dedup_window_start(),
             events,
@@ -54,6 +59,13 @@ struct Node {
     unstable: Option<CheckpointImage>,
     /// The stored checkpoint, which is read back from each set of changes as it is written.
     checkpoint: CheckpointImage,
+}
+
+impl Node {
+    fn empty(id: PartitionId, placement: Placement, dedup_window: usize) -> Self {
+        let empty = || Partition::with_dedup_window(id, placement, dedup_window);
+        Self { replica: Replica::new(empty()), unstable: None, checkpoint: empty().image() }
+    }
 }
 
 struct Group {
@@ -89,27 +101,31 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn run(seed: u64, is_hostile: bool) -> Self {
+    fn run(seed: u64, traffic: Traffic) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let partitions = rng.random_range(1..=4).try_into().unwrap();
         let placement = Placement { key: rng.random(), partitions };
         let dedup_window = *[1, 3, 50].choose(&mut rng).unwrap();
         let group = |id| {
-            let empty = || Partition::with_dedup_window(id, placement, dedup_window);
-            let node = |_| Node {
-                replica: Replica::new(empty()),
-                unstable: None,
-                checkpoint: empty().image(),
-            };
+            let node = |_| Node::empty(id, placement, dedup_window);
             let mut nodes: Vec<_> = (0..REPLICAS).map(node).collect();
             let history = vec![EpochEnd::take(&mut nodes[0].replica)];
             Group { log: Vec::new(), nodes, commands: Vec::new(), history }
         };
         let groups = placement.all().map(group).collect();
-        let workload = Workload::new(rng.random(), placement, is_hostile);
+        let workload = Workload::new(rng.random(), placement, traffic);
         let (echoes, seen) = Default::default();
         let mut cluster = Self { rng, placement, dedup_window, workload, groups, echoes, seen };
         (0..STEPS).for_each(|_| cluster.step());
+        // A step needs the answer to the one before it, so these runs are longer, and catch up often.
+        for round in 0..if traffic.has_payments { 30 } else { 0 } {
+            if round == 20 {
+                cluster.recover()
+            } else {
+                cluster.catch_up()
+            }
+            (0..STEPS / 20).for_each(|_| cluster.step());
+        }
         cluster.drain();
         cluster.replay_each_log_alone();
         cluster
@@ -149,8 +165,8 @@ impl Cluster {
     /// A gateway looks IDs up at the replicas with this number, which may be far behind.
     fn send_commands(&mut self, node: usize) {
         let Self { workload, groups, placement, .. } = self;
-        let (partition, commands) = workload
-            .next(|id| groups[placement.of_id(id).index()].nodes[node].replica.absent_below(id));
+        let (partition, commands) =
+            workload.next(|id| &groups[placement.of_id(id).index()].nodes[node].replica);
         groups[partition.index()].commands.extend(commands);
     }
 
@@ -164,7 +180,8 @@ impl Cluster {
             if rng.random_ratio(1, 6) { Vec::new() } else { mem::take(&mut group.commands) };
         group.commands.extend(commands.iter().filter(|_| rng.random_ratio(1, 10)).cloned());
         // The leaders' clocks disagree by several epochs, so the entries' times often go back.
-        let time = Timestamp(epoch.0 + (7 * epoch.0 + 5 * (partition + leader) as u64) % 11);
+        let ticks = epoch.0 + (7 * epoch.0 + 5 * (partition + leader) as u64) % 11;
+        let time = Timestamp(ticks * if self.workload.traffic.has_payments { 100 } else { 1 });
         group.log.push(Entry { epoch, time, commands, receipts });
     }
 
@@ -259,18 +276,23 @@ impl Cluster {
         self.groups.iter_mut().for_each(|group| group.commands.clear());
         let goal = self.latest().next();
         for _ in 0..100 {
-            let epoch = self.latest().next();
-            (0..self.groups.len()).for_each(|partition| self.append(partition, epoch, 0));
-            let nodes = 0..self.groups.len() * REPLICAS;
-            while nodes.clone().filter(|it| self.work(it / REPLICAS, it % REPLICAS, false)).count()
-                > 0
-            {}
+            self.catch_up();
             let mut nodes = self.groups.iter().flat_map(|group| &group.nodes);
             if nodes.all(|node| node.replica.executor.stable() >= goal) {
                 return;
             }
         }
         panic!("epoch {goal} never becomes stable");
+    }
+
+    /// Logs one more epoch everywhere, and has every replica execute all that it can.
+    fn catch_up(&mut self) {
+        let epoch = self.latest().next();
+        (0..self.groups.len()).for_each(|partition| self.append(partition, epoch, 0));
+        let nodes = 0..self.groups.len() * REPLICAS;
+        while nodes.clone().filter(|it| self.work(it / REPLICAS, it % REPLICAS, false)).count() > 0
+        {
+        }
     }
 
     fn replay_each_log_alone(&self) {
@@ -294,62 +316,65 @@ impl Cluster {
         for (replica, id) in replicas().flat_map(|it| accounts().map(move |id| (it, id))) {
             let changes = replica.archive.iter().filter_map(|(_, record)| match record {
                 Record::Opened(opening) if opening.account == id => Some(opening.balance.0),
-                Record::Posted(posting) if posting.account == id => Some(posting.change),
-                _ => None,
+                _ => record.posting().filter(|(it, _)| it.account == id).map(|(it, _)| it.change),
             });
             let balance = replica.partition().account(id).map_or(0, |it| it.balance.0);
             assert_eq!(changes.map(i128::from).sum::<i128>(), balance.into());
         }
     }
 
-    /// How far a lookup must have searched, for its ID to be new in this epoch. No lookup will do
-    /// while a decision that is not stable has left the dedup window.
-    fn lookup_needed(&self, group: &Group, epoch: usize) -> ArchiveOffset {
+    /// Works out from the archive what the dedup windows must hold when this epoch begins. No lookup
+    /// will do while a decision that is not stable has left its window.
+    fn memory(&self, group: &Group, epoch: usize) -> Memory {
         let receipted = |group: &Group| {
             let earlier = group.log.iter().filter(|entry| entry.epoch.0 < epoch as u64);
             earlier.flat_map(|entry| &entry.receipts).last().map_or(0, |it| it.epoch.0 as usize)
         };
         let stable = self.groups.iter().map(receipted).min().unwrap();
-        let start = group.history[epoch - 1].dedup_window_start;
-        let mut offsets = group.nodes[0].replica.decisions().map(|(offset, _)| offset);
-        let is_gap = offsets.any(|it| (group.history[stable].archive_end..start).contains(&it));
-        if is_gap { ArchiveOffset(u64::MAX) } else { start }
+        let (before, stable_end) = (&group.history[epoch - 1], group.history[stable].archive_end);
+        let mut recent = BTreeSet::new();
+        let [plain, steps] = [true, false].map(|is_plain| {
+            let all = group.nodes[0].replica.steps().take_while(|(at, _)| *at < before.archive_end);
+            let is_own = |(_, it): &(_, StepDecision)| it.step.as_transfer().is_some() == is_plain;
+            let own = Vec::from_iter(all.filter(is_own));
+            let generations = own.len().div_ceil(self.dedup_window);
+            let (gone, kept) = own.split_at(generations.saturating_sub(2) * self.dedup_window);
+            recent.extend(kept.iter().map(|(_, it)| it.step.key()));
+            let start = gone.last().map_or(ArchiveOffset(0), |_| kept[0].0);
+            let is_gap = gone.last().is_some_and(|(at, _)| *at >= stable_end);
+            (start, if is_gap { ArchiveOffset(u64::MAX) } else { start })
+        });
+        assert_eq!(before.dedup_window_start, plain.0.max(steps.0));
+        let stable = (Epoch(stable as u64), stable_end);
+        Memory { lookup_needed: [plain.1.max(steps.1), steps.1], recent, stable }
     }
 
     fn compare_with_naive_ledger(&mut self) {
-        let mut naive = NaiveLedger::new(self.placement);
+        let mut naive = NaiveLedger::new(self.placement, 16 * self.dedup_window);
         for epoch in 1..=self.latest().0 as usize {
             let commands = |group: &Group| {
                 let entry = group.log.iter().find(|entry| entry.epoch.0 == epoch as u64);
                 entry.map(|entry| entry.commands.clone()).unwrap_or_default()
             };
             let commands: Vec<_> = self.groups.iter().map(commands).collect();
-            let windows: Vec<_> =
-                self.groups.iter().map(|it| self.lookup_needed(it, epoch)).collect();
+            let memories: Vec<_> = self.groups.iter().map(|it| self.memory(it, epoch)).collect();
             let entries = self.groups.iter().flat_map(|group| &group.log);
             let times = entries.filter(|entry| entry.epoch.0 <= epoch as u64).map(|it| it.time);
             let time = times.max().unwrap_or_default();
-            let answers = naive.execute(Epoch(epoch as u64), time, &commands, &windows);
+            let answers = naive.execute(Epoch(epoch as u64), time, &commands, &memories);
             for ((id, group), answers) in self.placement.all().zip(&self.groups).zip(answers) {
                 let end = &group.history[epoch];
                 let events =
                     end.events.iter().filter(|it| !matches!(it, Event::AdminOpFinished(..)));
                 assert_eq!(Vec::from_iter(events.cloned()), answers, "in epoch {epoch}");
                 assert_eq!(end.accounts, naive.accounts_of(id), "after epoch {epoch}");
-                // The naive ledger is told where the window starts, so check that it is long enough.
-                let offsets = || group.nodes[0].replica.decisions().map(|(offset, _)| offset);
-                let count =
-                    |from| offsets().filter(|it| (from..end.archive_end).contains(it)).count();
-                assert!(
-                    count(end.dedup_window_start) >= count(ArchiveOffset(0)).min(self.dedup_window)
-                );
             }
         }
         let replicas = || self.groups.iter().map(|group| &group.nodes[0].replica);
-        let mut decisions: Vec<_> =
-            replicas().flat_map(Replica::decisions).map(|it| it.1).collect();
-        decisions.sort_by_key(|decision| decision.transfer.id);
+        let mut decisions: Vec<_> = replicas().flat_map(Replica::steps).map(|it| it.1).collect();
+        decisions.sort_by_key(|decision| decision.step.key());
         assert_eq!(decisions, Vec::from_iter(naive.decisions.values().copied()));
+        naive.check_later_steps();
         naive.check_audit_log(self.groups[0].nodes[0].replica.partition().audit_log());
         self.seen.extend(naive.seen);
     }
@@ -367,7 +392,7 @@ fn for_each_seed(run: impl Fn(u64) -> Cluster) -> BTreeSet<String> {
 #[test]
 fn p2_p3_p4_p6_every_replica_answers_as_a_naive_ledger_does() {
     let seen = for_each_seed(|seed| {
-        let mut cluster = Cluster::run(seed, false);
+        let mut cluster = Cluster::run(seed, Traffic { is_hostile: false, has_payments: false });
         cluster.check_double_entry();
         cluster.compare_with_naive_ledger();
         cluster
@@ -404,7 +429,49 @@ fn p2_p3_p4_p6_every_replica_answers_as_a_naive_ledger_does() {
 #[test]
 fn no_command_makes_a_replica_panic_diverge_or_create_money() {
     for_each_seed(|seed| {
-        let cluster = Cluster::run(seed, true);
+        let cluster = Cluster::run(seed, Traffic { is_hostile: true, has_payments: false });
+        cluster.check_double_entry();
+        cluster
+    });
+}
+
+#[test]
+fn p8_to_p13_every_replica_decides_payments_as_a_naive_ledger_does_also_after_a_recovery() {
+    let seen = for_each_seed(|seed| {
+        let mut cluster = Cluster::run(seed, Traffic { is_hostile: false, has_payments: true });
+        cluster.check_double_entry();
+        cluster.compare_with_naive_ledger();
+        cluster.verify();
+        cluster.check_backups();
+        cluster
+    });
+    let refused = ["Declined(AccountBlocked)", "Declined(AccountClosed)", "Declined(Overflow)"];
+    let used = ["decided ID", "decided ID with an old lookup", "rival in the epoch"];
+    let unfounded = ["lost basis", "lost archived basis", "unproved basis"];
+    let first = ["Declined(DeadlinePassed)", "Declined(UnknownAccount)", "broken chain"];
+    let expected: [(&[&str], &[&str]); 10] = [
+        (&["pay: ", "hold: ", "post: ", "return: "], &refused),
+        (&["pay: ", "hold: ", "post: ", "void: ", "return: "], &used),
+        (&["post: ", "void: ", "return: "], &unfounded),
+        (&["pay: ", "hold: "], &first),
+        (&["pay: ", "hold: ", "return: "], &["Declined(InsufficientFunds)", "before the switch"]),
+        (&["pay: ", "post: ", "return: "], &["Settled", "postponed credit"]),
+        (&["post: ", "void: "], &["overdue", "expired in its epoch"]),
+        (&["hold: "], &["Held", "Declined(TooManyHolds)"]),
+        (&[""], &["void: Voided", "expire: Expired", "Err(FundsHeld)", "archived basis"]),
+        (&[""], &["restored hold", "restart", "state transfer", "power loss"]),
+    ];
+    for (kinds, events) in expected {
+        for (kind, event) in kinds.iter().flat_map(|kind| events.iter().map(move |it| (kind, it))) {
+            assert!(seen.contains(&format!("{kind}{event}")), "no run reaches {kind}{event}");
+        }
+    }
+}
+
+#[test]
+fn no_step_makes_a_replica_panic_diverge_or_create_money() {
+    for_each_seed(|seed| {
+        let cluster = Cluster::run(seed, Traffic { is_hostile: true, has_payments: true });
         cluster.check_double_entry();
         cluster
     });

@@ -1,8 +1,9 @@
 //! The commands of a random run. Its few accounts lie near their limits or near an overflow.
 
 use meridian_ledger::{
-    AccountId, AdminAction, AdminOp, Amount, ArchiveOffset, AuditLog, Balance, CallRef, Change,
-    Command, CutTag, MemberId, Opening, OverdraftLimit, PartitionId, Placement, Request, Transfer,
+    AccountId, AdminAction, AdminOp, Amount, AuditLog, Balance, CallRef, Change, Command, CutTag,
+    Deadline, FollowUp, Leg, MemberId, Opening, OverdraftLimit, PartitionId, Payment, PaymentStep,
+    Placement, Request, StepAction, StepKey, StepOutcome, StepRequest, Timestamp, Transfer,
     TransferId, VerifyId,
 };
 use rand::seq::IndexedRandom;
@@ -12,6 +13,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::bank::account;
+use crate::malformed::corrupted;
+use crate::payments::{POST, give_back, switch, void};
+use crate::replica::Replica;
 
 const ACCOUNTS: u64 = 6;
 const MOST: u64 = i64::MAX as u64;
@@ -20,11 +24,17 @@ pub fn accounts() -> impl Iterator<Item = AccountId> {
     (1..=ACCOUNTS).map(account)
 }
 
+#[derive(Clone, Copy)]
+pub struct Traffic {
+    /// Whether it also has commands that no gateway would make, which are sent to any log.
+    pub is_hostile: bool,
+    pub has_payments: bool,
+}
+
 pub struct Workload {
     rng: ChaCha8Rng,
     placement: Placement,
-    /// Whether it also makes commands that no gateway would, and sends them to any log.
-    is_hostile: bool,
+    pub traffic: Traffic,
     calls: u64,
     transfers: Vec<Transfer>,
 }
@@ -35,20 +45,21 @@ fn unchecked<T: DeserializeOwned>(fields: impl Serialize) -> T {
 }
 
 impl Workload {
-    pub fn new(seed: u64, placement: Placement, is_hostile: bool) -> Self {
+    pub fn new(seed: u64, placement: Placement, traffic: Traffic) -> Self {
         let rng = ChaCha8Rng::seed_from_u64(seed);
-        Self { rng, placement, is_hostile, calls: 0, transfers: Vec::new() }
+        Self { rng, placement, traffic, calls: 0, transfers: Vec::new() }
     }
 
     /// The commands of the next call, and the log that they are sent to.
-    pub fn next(
+    pub fn next<'a>(
         &mut self,
-        look_up: impl Fn(TransferId) -> ArchiveOffset,
+        home: impl Fn(TransferId) -> &'a Replica,
     ) -> (PartitionId, Vec<Command>) {
         self.calls += 1;
         let (origin, account) = (CallRef(self.calls), self.account());
         let (own, admin) = (self.placement.of_account(account), AuditLog::ADMIN_PARTITION);
-        let kind = if self.calls <= 2 * ACCOUNTS { 0 } else { self.rng.random_range(0..40) };
+        let kinds = if self.traffic.has_payments { 70 } else { 40 };
+        let kind = if self.calls <= 2 * ACCOUNTS { 0 } else { self.rng.random_range(0..kinds) };
         let (partition, commands) = match kind {
             0 => {
                 (own, vec![Command::Open(origin, vec![self.opening(account)], Default::default())])
@@ -70,15 +81,23 @@ impl Workload {
                 let id = TransferId(self.rng.random_range(0..self.calls).into());
                 (admin, vec![Command::AdminOp(origin, AdminOp::new(id, self.action()).into())])
             }
-            _ => return self.transfers(origin, look_up),
+            10..40 => return self.transfers(origin, home),
+            40..42 => (admin, vec![switch()]),
+            42..48 => (own, vec![Command::Expire(self.pick([0, 1, 2, 255]))]),
+            _ => {
+                let requests = self.follow_ups(origin, home);
+                let debit = requests.first().map_or(account, |it| it.step.payment.debit);
+                let commands = requests.into_iter().map(|it| self.command(it, false)).collect();
+                (self.placement.of_account(debit), commands)
+            }
         };
         (self.misdirect(partition), commands)
     }
 
-    fn transfers(
+    fn transfers<'a>(
         &mut self,
         origin: CallRef,
-        look_up: impl Fn(TransferId) -> ArchiveOffset,
+        home: impl Fn(TransferId) -> &'a Replica,
     ) -> (PartitionId, Vec<Command>) {
         let recent = &self.transfers[self.transfers.len().saturating_sub(20)..];
         let repeated =
@@ -87,11 +106,19 @@ impl Workload {
         let len = self.pick([1, 1, 1, 2, 4]);
         let command = |place| {
             let transfer = repeated.filter(|_| place == 0).unwrap_or_else(|| self.transfer(debit));
-            let mut request = Request { transfer, origin, absent_below: look_up(transfer.id) };
-            if self.is_hostile {
+            let home = home(transfer.id);
+            let mut request =
+                Request { transfer, origin, absent_below: home.absent_below(transfer.id) };
+            if self.traffic.is_hostile {
                 request.absent_below.0 = self.pick([request.absent_below.0, 0, u64::MAX]);
             }
-            let is_chained = place > 0 || self.is_hostile && self.rng.random();
+            let is_chained = place > 0 || self.traffic.is_hostile && self.rng.random();
+            if self.traffic.has_payments && self.rng.random_ratio(3, 4) {
+                let (step, absent_below) =
+                    (self.first_step(transfer, home.partition().time()), request.absent_below);
+                return self
+                    .command(StepRequest { step, origin, absent_below, basis: None }, is_chained);
+            }
             if is_chained { Command::Chained(request) } else { Command::Transfer(request) }
         };
         let commands = (0..len).map(command).collect();
@@ -105,7 +132,7 @@ impl Workload {
         let id = self.pick([last, any, fresh, fresh, fresh, fresh, fresh, fresh]);
         let credit = loop {
             let credit = self.account();
-            if credit != debit || self.is_hostile {
+            if credit != debit || self.traffic.is_hostile {
                 break credit;
             }
         };
@@ -114,9 +141,63 @@ impl Workload {
         transfer
     }
 
+    /// Gives a transfer some of the terms of a payment.
+    fn first_step(&mut self, transfer: Transfer, now: Timestamp) -> PaymentStep {
+        let plain = PaymentStep::from(transfer);
+        let mut legs = vec![plain.payment.legs.first()];
+        for _ in 0..self.pick([0, 0, 0, 1, 1, 3]) {
+            legs.push(Leg { credit: self.account(), amount: self.amount() });
+        }
+        legs.retain(|leg| leg.credit != transfer.debit);
+        let legs = legs.try_into().unwrap_or(plain.payment.legs);
+        let reference = self.pick(["", "a", &"b".repeat(35)]).parse().unwrap_or_default();
+        let soon = Deadline::at(Timestamp(now.0 + 100 * self.rng.random_range(1..12))).unwrap();
+        let deadline = self.pick([Deadline::default(), Deadline::default(), soon]);
+        let hold = self.pick([0, 0, 1, 1, 600]).try_into().ok();
+        PaymentStep::first(Payment { legs, reference, ..plain.payment }, deadline, hold)
+            .unwrap_or(plain)
+    }
+
+    /// Rival posts and voids of a recent hold, or rival returns of a recent payment.
+    fn follow_ups<'a>(
+        &mut self,
+        origin: CallRef,
+        home: impl Fn(TransferId) -> &'a Replica,
+    ) -> Vec<StepRequest> {
+        let (home, wanted) = (
+            home(TransferId(self.rng.random())),
+            self.pick([StepOutcome::Held, StepOutcome::Settled]),
+        );
+        let found = Vec::from_iter(home.steps().filter(|(_, it)| it.outcome == wanted));
+        let Some((_, found)) = found[found.len().saturating_sub(4)..].choose(&mut self.rng) else {
+            return Vec::new();
+        };
+        let StepKey { id, .. } = found.step.key();
+        let rivals = 0..self.pick([1, 1, 2, 3]);
+        let request = |_| {
+            let amount = self.amount();
+            let follow_up = match wanted {
+                StepOutcome::Held => self.pick([POST, POST, FollowUp::Post(Some(amount)), void()]),
+                _ => give_back(self.rng.random_range(0..9), self.pick([1, amount.get()])),
+            };
+            Some(StepRequest { origin, ..home.prepare(id, follow_up, &self.placement).ok()? })
+        };
+        rivals.filter_map(request).collect()
+    }
+
+    fn command(&mut self, request: StepRequest, is_chained: bool) -> Command {
+        if !self.traffic.is_hostile || self.rng.random_ratio(7, 8) {
+            return request.into_command(is_chained);
+        }
+        let (mut expiry, mut baseless) = (request, request);
+        (expiry.step.action, baseless.basis) = (StepAction::Expire, None);
+        let mutant = *corrupted(&request).choose(&mut self.rng).unwrap();
+        Command::ChainedStep(self.pick([expiry, baseless, mutant, mutant, mutant]).into())
+    }
+
     fn opening(&mut self, account: AccountId) -> Opening {
         let (member, limit) = (self.member(), self.limit());
-        let lowest = if self.is_hostile { i64::MIN } else { -(limit.get() as i64) };
+        let lowest = if self.traffic.is_hostile { i64::MIN } else { -(limit.get() as i64) };
         let balance = self.pick([lowest, 0, 0, 10, i64::MAX - 10, i64::MAX - 10, i64::MAX]);
         unchecked((account, member, Balance(balance), limit))
     }
@@ -137,7 +218,7 @@ impl Workload {
 
     fn misdirect(&mut self, partition: PartitionId) -> PartitionId {
         let any = PartitionId(self.rng.random_range(0..self.placement.partitions.get()));
-        if self.is_hostile { self.pick([any, partition]) } else { partition }
+        if self.traffic.is_hostile { self.pick([any, partition]) } else { partition }
     }
 
     fn account(&mut self) -> AccountId {

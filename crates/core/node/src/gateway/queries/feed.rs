@@ -7,7 +7,7 @@
 use std::mem;
 
 use ledger::{
-    CallRef, CutoffNumber, FeedCursor, FeedRequest, FeedScanResult, MemberId, Movement,
+    CallRef, CutoffNumber, FeedCursor, FeedItem, FeedRequest, FeedScanResult, MemberId, Movement,
     PartitionId, Placement, ScanResult,
 };
 use service::{BadCursor, Caller, FeedPage, FeedQuery, Reply};
@@ -77,7 +77,7 @@ impl Feed {
 
     fn take(
         &mut self,
-        FeedScanResult { partition, after, movements, complete_through }: FeedScanResult,
+        FeedScanResult { partition, after, items, complete_through }: FeedScanResult,
     ) {
         let (place, stage) =
             (&mut self.places[partition.index()], &mut self.stages[partition.index()]);
@@ -85,11 +85,11 @@ impl Feed {
         if (*place, *stage) != (after, Stage::Asked) {
             return;
         }
-        let taken = &movements[..movements.len().min(self.room.into())];
-        taken.iter().for_each(|movement| place.pass(movement));
-        self.postings.extend_from_slice(taken);
+        let taken = &items[..items.len().min(self.room.into())];
+        taken.iter().for_each(|item| place.pass(item));
+        self.postings.extend(taken.iter().filter_map(FeedItem::movement));
         self.room -= taken.len() as u16;
-        let complete_through = complete_through.filter(|_| taken.len() == movements.len());
+        let complete_through = complete_through.filter(|_| taken.len() == items.len());
         *stage = complete_through.map_or(Stage::HasMore, Stage::CompleteThrough);
     }
 
@@ -182,7 +182,7 @@ mod tests {
             let scanned = ScanResult::Feed(FeedScanResult {
                 partition: PartitionId(0),
                 after: FeedCursor::default(),
-                movements: vec![movement],
+                items: vec![FeedItem::Posting(ledger::Line { movement, detail: None })],
                 complete_through: None,
             });
             feed.on_response(Response::Scanned(scanned.into()), CallRef(0), &mut outbox)
@@ -214,7 +214,7 @@ mod tests {
             let scanned = FeedScanResult {
                 partition,
                 after: request.after,
-                movements: Vec::new(),
+                items: Vec::new(),
                 complete_through: complete_through.map(CutoffNumber),
             };
             let response = Response::Scanned(ScanResult::Feed(scanned).into());

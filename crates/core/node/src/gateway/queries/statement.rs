@@ -57,12 +57,13 @@ impl Statement {
         outbox.read_from(Source::of_scan(self.starts), self.partition, origin, query);
     }
 
-    fn page(&self, StatementScanResult { movements, rest }: StatementScanResult) -> Reply {
+    fn page(&self, StatementScanResult { lines, rest }: StatementScanResult) -> Reply {
         let rest = match rest {
             Rest::From(place) => Rest::From(self.codec.encode(&(self.ledger, place))),
             Rest::OpeningBalance(balance) => Rest::OpeningBalance(balance),
         };
-        Reply::Statement(Box::new(StatementPage { postings: movements, rest }))
+        let postings = lines.iter().map(|line| line.movement).collect();
+        Reply::Statement(Box::new(StatementPage { postings, rest }))
     }
 }
 
@@ -132,7 +133,7 @@ mod tests {
         };
         let from_zero = postcard::to_stdvec(&ArchiveOffset(0)).unwrap();
         let place: StatementCursor = postcard::from_bytes(&from_zero).unwrap();
-        let scanned = StatementScanResult { movements: Vec::new(), rest: Rest::From(place) };
+        let scanned = StatementScanResult { lines: Vec::new(), rest: Rest::From(place) };
         let Reply::Statement(page) = begin(1, Cursor::default()).unwrap().page(scanned) else {
             panic!()
         };

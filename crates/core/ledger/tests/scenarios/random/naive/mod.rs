@@ -1,27 +1,35 @@
 //! A ledger on one thread, with every account and every ID in one place. It has no partitions,
 //! messages or dedup window, and it uses none of the product's arithmetic.
 
+mod steps;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_ledger::AccountStatus::{Blocked, Closed, Open, Suspended};
-use meridian_ledger::DeclineReason::{
-    AccountBlocked, AccountClosed, InsufficientFunds, Overflow, UnknownAccount,
-};
+use meridian_ledger::DeclineReason::{AccountBlocked, AccountClosed, UnknownAccount};
 use meridian_ledger::{
-    Account, AccountId, AdminAction, AdminOp, AdminOpId, ArchiveOffset, AuditAction, AuditLog,
-    Balance, Change, Command, Decision, DeclineReason, Epoch, Event, MemberId, Opening,
-    OpeningResult, Outcome, PartitionId, Placement, Refusal, Request, Timestamp, Transfer,
-    TransferId,
+    Account, AccountId, AdminAction, AdminOp, AdminOpId, AuditAction, AuditLog, Balance, Change,
+    Command, DeclineReason, Epoch, Event, Leg, MemberId, Opening, OpeningResult, PartitionId,
+    Placement, Refusal, Rules, StepDecision, StepKey, Timestamp,
 };
+
+pub use self::steps::Memory;
 
 const BALANCE_MAX: i128 = i64::MAX as i128;
 
 pub struct NaiveLedger {
     placement: Placement,
+    hold_slots: usize,
+    time: Timestamp,
+    /// The epoch at whose end payments were switched on.
+    switched: Option<Epoch>,
     accounts: BTreeMap<AccountId, Account>,
     openings: BTreeMap<AccountId, Opening>,
     suspended: BTreeSet<MemberId>,
-    pub decisions: BTreeMap<TransferId, Decision>,
+    holds: Vec<StepDecision>,
+    /// What this epoch has debited, and will credit at its end.
+    credits: Vec<Leg>,
+    pub decisions: BTreeMap<StepKey, StepDecision>,
     operations: Vec<(AdminOpId, Done)>,
     /// The rules that have come into play.
     pub seen: BTreeSet<String>,
@@ -34,23 +42,34 @@ enum Done {
     CutOff(BTreeMap<MemberId, i128>),
 }
 
-fn amount(transfer: &Transfer) -> i128 {
-    transfer.amount.get().into()
-}
-
 fn balance(account: &Account) -> i128 {
     account.balance.0.into()
 }
 
 impl NaiveLedger {
-    pub fn new(placement: Placement) -> Self {
+    pub fn new(placement: Placement, hold_slots: usize) -> Self {
         let (accounts, openings, suspended, decisions, operations, seen) = Default::default();
-        Self { placement, accounts, openings, suspended, decisions, operations, seen }
+        let (time, switched, holds, credits) = Default::default();
+        Self {
+            placement,
+            hold_slots,
+            time,
+            switched,
+            accounts,
+            openings,
+            suspended,
+            holds,
+            credits,
+            decisions,
+            operations,
+            seen,
+        }
     }
 
-    pub fn accounts_of(&self, partition: PartitionId) -> Vec<Account> {
+    /// Each account, with the sum of its holds.
+    pub fn accounts_of(&self, partition: PartitionId) -> Vec<(Account, i128)> {
         let ids = self.accounts.keys().filter(|&&id| self.placement.of_account(id) == partition);
-        ids.filter_map(|&id| self.account(id)).collect()
+        ids.filter_map(|&id| Some((self.account(id)?, self.held(id)))).collect()
     }
 
     fn account(&self, id: AccountId) -> Option<Account> {
@@ -59,60 +78,16 @@ impl NaiveLedger {
         Some(if is_suspended { Account { status: Suspended, ..account } } else { account })
     }
 
-    /// Executes each log's commands for one epoch, and returns each log's answers. A lookup is too
-    /// old if it ends before the offset in `window_starts` for the ID's partition.
+    /// Executes each log's commands for one epoch, and returns each log's answers.
     pub fn execute(
         &mut self,
         epoch: Epoch,
         time: Timestamp,
         logs: &[Vec<Command>],
-        window_starts: &[ArchiveOffset],
+        memories: &[Memory],
     ) -> Vec<Vec<Event>> {
-        let mut answers = vec![Vec::new(); logs.len()];
-        let requests = logs.iter().flatten().filter_map(Command::request);
-        let transfers: Vec<_> = requests.map(|request| request.transfer).collect();
-        let credits =
-            Vec::from_iter((0..transfers.len()).map(|it| self.credit_fits(&transfers, it)));
-        let (mut credits, mut taken, mut settled) =
-            (credits.into_iter(), BTreeSet::new(), Vec::new());
-
-        for (commands, answers) in logs.iter().zip(&mut answers) {
-            for command in commands {
-                let Some(&Request { transfer, origin, absent_below }) = command.request() else {
-                    continue;
-                };
-                let (id, credit_fits) = (transfer.id, credits.next().unwrap());
-                let is_old = absent_below < window_starts[self.placement.of_id(id).index()];
-                let follows_undecided = matches!(answers.last(), Some(Event::Undecided(..)));
-                let outcome = match (self.decisions.contains_key(&id), is_old) {
-                    (true, true) => Err("decided ID with an old lookup"),
-                    (true, false) => Err("decided ID"),
-                    (false, true) => Err("unused ID with an old lookup"),
-                    _ if !taken.insert(id) => Err("rival in the epoch"),
-                    _ if matches!(command, Command::Chained(_)) && follows_undecided => {
-                        Err("broken chain")
-                    }
-                    _ => match self.debit_fits(&transfer).and(credit_fits) {
-                        Ok(true) => Ok(Outcome::Settled),
-                        Ok(false) => Err("postponed credit"),
-                        Err(reason) => Ok(Outcome::Declined(reason)),
-                    },
-                };
-                self.seen.insert(outcome.map_or_else(str::to_owned, |it| format!("{it:?}")));
-                let Ok(outcome) = outcome else {
-                    answers.push(Event::Undecided(origin, id, epoch));
-                    continue;
-                };
-                if outcome == Outcome::Settled {
-                    self.post(transfer.debit, -amount(&transfer));
-                    settled.push(transfer);
-                }
-                self.decisions.insert(id, Decision { transfer, outcome, time });
-                answers.push(Event::Decided(origin, Decision { transfer, outcome, time }));
-            }
-        }
-        settled.iter().for_each(|transfer| self.post(transfer.credit, amount(transfer)));
-
+        self.time = time;
+        let mut answers = self.decide(epoch, logs, memories);
         for (commands, answers) in logs.iter().zip(&mut answers) {
             for command in commands {
                 if let Command::Open(origin, openings, _) = command {
@@ -128,6 +103,11 @@ impl NaiveLedger {
                 self.operate(op);
             }
         }
+        for command in &logs[AuditLog::ADMIN_PARTITION.index()] {
+            if matches!(command, Command::Upgrade(it) if it.rules == Rules::PAYMENTS) {
+                self.switched.get_or_insert(epoch);
+            }
+        }
         answers
     }
 
@@ -140,29 +120,16 @@ impl NaiveLedger {
         }
     }
 
-    fn debit_fits(&self, transfer: &Transfer) -> Result<(), DeclineReason> {
-        let account = self.usable(transfer.debit)?;
-        let funds = balance(&account) + i128::from(account.limit.get());
-        if amount(transfer) <= funds { Ok(()) } else { Err(InsufficientFunds) }
-    }
-
-    /// Whether a credit fits together with every credit to its account that is smaller, or equal and
-    /// earlier. It is declined only if it does not fit alone.
-    fn credit_fits(&self, transfers: &[Transfer], place: usize) -> Result<bool, DeclineReason> {
-        let own = &transfers[place];
-        let room = BALANCE_MAX - balance(&self.usable(own.credit)?);
-        let ahead = transfers.iter().enumerate().filter(|&(other_place, other)| {
-            other.credit == own.credit && (amount(other), other_place) <= (amount(own), place)
-        });
-        let sum: i128 = ahead.map(|(_, other)| amount(other)).sum();
-        if amount(own) <= room { Ok(sum <= room) } else { Err(Overflow) }
+    fn available(&self, account: &Account) -> i128 {
+        balance(account) + i128::from(account.limit.get()) - self.held(account.id)
     }
 
     /// Checks P3 for every posting.
     fn post(&mut self, id: AccountId, change: i128) {
         let account = self.accounts.get_mut(&id).unwrap();
         account.balance = Balance((balance(account) + change).try_into().unwrap());
-        assert!(balance(account) >= -i128::from(account.limit.get()) && account.status == Open);
+        let account = *account;
+        assert!(self.available(&account) >= 0 && account.status == Open);
     }
 
     fn open(&mut self, opening: Opening) -> OpeningResult {
@@ -211,15 +178,20 @@ impl NaiveLedger {
             _ => change.account().unwrap(),
         };
         let status = self.account(id).ok_or(Refusal::UnknownAccount)?.status;
+        let held = self.held(id);
         let account = self.accounts.get_mut(&id).unwrap();
         match change {
             Change::Close(_) if balance(account) != 0 => return Err(Refusal::NotEmpty),
+            Change::Close(_) if held > 0 => return Err(Refusal::FundsHeld),
             Change::Close(_) => account.status = Closed,
             _ if status == Closed => return Err(Refusal::AccountClosed),
             Change::Block(_) => account.status = Blocked,
             Change::Unblock(_) => account.status = Open,
             Change::SetLimit(_, limit) if balance(account) < -i128::from(limit.get()) => {
                 return Err(Refusal::LimitInUse);
+            }
+            Change::SetLimit(_, limit) if balance(account) - held < -i128::from(limit.get()) => {
+                return Err(Refusal::FundsHeld);
             }
             Change::SetLimit(_, limit) => account.limit = limit,
             Change::Fund(..) if status != Open => return Err(Refusal::AccountBlocked),

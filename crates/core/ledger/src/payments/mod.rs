@@ -1,0 +1,144 @@
+//! Payments: holds, references, deadlines, linked legs and returns.
+//!
+//! A payment is a series of *steps* under one ID. Each step is decided once, under the key
+//! (ID, step number), by the same three passes that decide a plain transfer. Placement hashes the ID
+//! alone, so one partition, the *home*, stores every step of a payment.
+//!
+//! | Number | Step | Outcomes |
+//! |---|---|---|
+//! | 0 | pay | settled, declined |
+//! | 0 | hold | held, declined |
+//! | 1 | post | settled, declined |
+//! | 1 | void | voided |
+//! | 1 | expire | expired |
+//! | 2 to 65 | return | settled, declined |
+//!
+//! Like a transfer, a step is logged in the partition of the account that it debits. A plain transfer
+//! counts as step 0, but keeps its own smaller command, messages and records.
+//!
+//! | Module | Subject |
+//! |---|---|
+//! | `terms`, `step` | What a member may ask for, and how that can end |
+//! | `preparation` | How a gateway derives a post, a void or a return from the earlier steps |
+//! | `basis` | How the home knows that those earlier steps still stand |
+//! | `passes`, `message` | The rules that decide a step. Start here |
+//! | `holds` | The open holds of a partition's accounts |
+//! | `notice` | What a step leaves in the members' feeds |
+//!
+//! None of this happens before [`Rules::PAYMENTS`](crate::Rules::PAYMENTS).
+
+pub(crate) mod basis;
+pub(crate) mod holds;
+pub(crate) mod message;
+pub(crate) mod notice;
+pub(crate) mod passes;
+pub(crate) mod preparation;
+pub(crate) mod step;
+pub(crate) mod terms;
+
+use serde::{Deserialize, Serialize};
+
+use crate::commit::dedup_window::{DedupWindow, Remembered};
+use crate::commit::message::Checksum;
+use crate::payments::basis::StableArchive;
+use crate::payments::holds::Holds;
+use crate::{
+    ArchiveOffset, CallRef, DecisionNotice, Epoch, Partition, Rules, StepDecision, StepKey,
+};
+
+/// A partition has this many slots for holds for each decision of its dedup window, which makes 2^19.
+/// A test that shrinks the window so reaches this bound too.
+const HOLD_SLOTS_PER_DECISION: usize = 16;
+
+/// The replicated state that payments add to a partition. It is stored only once they are on.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct Payments {
+    is_on: bool,
+    /// The latest steps. They are three times the size of plain decisions, so they lie apart.
+    window: DedupWindow<RecentStep>,
+    stable_archive: StableArchive,
+    pub holds: Holds,
+}
+
+/// A step's decision, and the call that caused it. Any other call gets it as a replay.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct RecentStep {
+    pub decision: StepDecision,
+    /// No call causes an expiry.
+    pub origin: Option<CallRef>,
+}
+
+impl Remembered for RecentStep {
+    type Key = StepKey;
+
+    fn key(&self) -> StepKey {
+        self.decision.step.key()
+    }
+
+    fn check_value(&self) -> u64 {
+        Checksum::of(self)
+    }
+}
+
+impl Payments {
+    pub fn is_off(&self) -> bool {
+        !self.is_on
+    }
+
+    /// Whether no step has this key, given a lookup that found none below `absent_below`.
+    pub fn is_unused(&self, key: StepKey, absent_below: ArchiveOffset) -> bool {
+        self.is_off() || self.window.continues(absent_below) && self.window.get(key).is_none()
+    }
+
+    pub fn window_start(&self) -> ArchiveOffset {
+        self.window.since()
+    }
+
+    pub fn note_stable(&mut self, stable: Epoch) {
+        self.window.note_stable(stable);
+        self.stable_archive.note_stable(stable);
+    }
+
+    pub fn is_corrupt(&self) -> bool {
+        self.window.is_corrupt()
+    }
+
+    /// Whether every step and every hold matches its check value. It visits them all.
+    pub fn is_intact(&self) -> bool {
+        self.window.is_intact() && self.holds.is_intact()
+    }
+
+    /// Leaves every step to the archive, which ends here. A restored ledger has all of it.
+    pub fn cut_for_backup(&mut self, archive_end: ArchiveOffset) {
+        self.window = self.window.emptied_at(archive_end);
+        self.stable_archive = StableArchive::through(archive_end);
+    }
+}
+
+impl Partition {
+    /// The step's decision, if that lies at or after [`Self::dedup_window_start`] in the archive.
+    pub fn recent_step(&self, key: StepKey) -> Option<RecentStep> {
+        let plain = (key.number == 0).then(|| self.recent_decision(key.id)).flatten();
+        let widen =
+            |DecisionNotice { decision, origin }| RecentStep { decision: decision.into(), origin };
+        plain.map(widen).or_else(|| self.state.payments.window.get(key))
+    }
+
+    /// Runs once an epoch has written its last record, and has switched the rules if it does.
+    pub(crate) fn end_epoch_of_payments(&mut self) {
+        if self.rules() < Rules::PAYMENTS {
+            return;
+        }
+        let (archive_end, state) = (self.archive_end(), &mut self.state);
+        if state.payments.is_off() {
+            let window_len = state.dedup_window.least_len();
+            state.payments = Payments {
+                is_on: true,
+                window: DedupWindow::new(window_len),
+                stable_archive: StableArchive::default(),
+                holds: Holds::new(window_len * HOLD_SLOTS_PER_DECISION),
+            };
+        }
+        state.payments.stable_archive.note_end(state.epoch, archive_end);
+    }
+}

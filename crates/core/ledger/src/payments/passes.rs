@@ -1,0 +1,327 @@
+//! What each of an epoch's three passes does for the steps of payments. `commit::passes` calls these,
+//! so steps and plain transfers share one order, and one allotment of the room in an account.
+//!
+//! 1. The home votes on a step's key and its basis. Each leg's partition votes on its account.
+//! 2. The debit's partition ends holds first, so that their funds count in this epoch. It then decides
+//!    the other steps among the plain transfers, in log order.
+//! 3. The legs' partitions post the credits or tell the payee, and the home stores the decision.
+//!
+//! Invariant: a step has one outcome for all its legs, which are posted in one epoch (P12).
+
+use crate::commit::message::{CreditVote, Requests, Verdicts, Votes};
+use crate::commit::passes::{Claim, Claimant};
+use crate::model::account_table::Row;
+use crate::model::booking::{PostingSource, book};
+use crate::payments::holds::HoldKey;
+use crate::payments::message::{LegRequest, StepRequests, StepVerdicts};
+use crate::{
+    AccountId, CallRef, Command, DeclineReason, Divergence, Entry, Event, Notice, Partition,
+    Payment, PaymentStep, RecentStep, Record, StepAction, StepDecision, StepOutcome, StepRequest,
+};
+
+/// A step of this partition's entry, with the votes on it.
+pub(crate) struct Ballot<'a> {
+    request: &'a StepRequest,
+    is_new: bool,
+    /// The first decline among its legs, or else any postponement.
+    legs: CreditVote,
+    /// The outcome of a post or a void, once the holds have been ended.
+    ending: Option<StepOutcome>,
+}
+
+// The first pass.
+impl Partition {
+    /// Whether the step may be decided, provided that its key is new.
+    pub(crate) fn admits_step(&self, request: &StepRequest) -> bool {
+        !self.state.payments.is_off()
+            && request.step.is_well_formed()
+            && self.has_sound_basis(request)
+    }
+
+    /// Votes on each leg as if no other step credited its account. Returns the room that they claim.
+    pub(crate) fn vote_on_legs(
+        &self,
+        requests: &[Requests],
+        votes: &mut [Votes],
+    ) -> Result<Vec<Claim>, Divergence> {
+        let mut claims = Vec::new();
+        for (sender, (requests, votes)) in requests.iter().zip(votes).enumerate() {
+            for (place, request) in requests.steps.iter().flat_map(|it| &it.legs).enumerate() {
+                let PaymentStep { payment: Payment { legs, .. }, action } = &request.step;
+                let leg = request.leg().ok_or(Divergence::Message)?;
+                // Legs to one account that fit only one at a time would be postponed for ever.
+                let together = legs.total_to(leg.credit).unwrap_or(leg.amount);
+                let room = self.room_for(together, self.accounts.find(leg.credit));
+                let vote = room.map_or_else(CreditVote::Decline, |_| CreditVote::Accept);
+                votes.steps.get_or_insert_default().legs.push(vote);
+                if let Ok(room) = room
+                    && !matches!(action, StepAction::Hold(..) | StepAction::Void(_))
+                {
+                    let (account, amount, total) = (leg.credit, leg.amount, legs.total());
+                    let claimant = Claimant::Leg(place);
+                    claims.push(Claim { account, total, sender, claimant, amount, room });
+                }
+            }
+        }
+        Ok(claims)
+    }
+}
+
+// The second pass.
+impl Partition {
+    /// Carries out the entry's expiries, and then its posts and voids. Returns all its steps, for
+    /// [`Self::decide_step`].
+    pub(crate) fn end_holds<'a>(
+        &mut self,
+        entry: &'a Entry,
+        votes: &[Votes],
+        verdicts: &mut [Verdicts],
+    ) -> Result<Vec<Ballot<'a>>, Divergence> {
+        let (mut ballots, mut counted) = (Vec::new(), Vec::new());
+        for command in &entry.commands {
+            if let Some(request) = command.step() {
+                counted.resize(votes.len(), (0, 0));
+                ballots.push(self.count(request, votes, &mut counted).ok_or(Divergence::Message)?);
+            } else if let &Command::Expire(most) = command {
+                for _ in 0..most {
+                    match self.state.payments.holds.earliest() {
+                        Some(key) if self.is_overdue(key) => self.expire(key, verdicts)?,
+                        _ => break,
+                    }
+                }
+            }
+        }
+        for ballot in ballots.iter_mut().filter(|it| it.is_new && it.request.step.ends_a_hold()) {
+            ballot.ending = self.post_or_void(ballot, verdicts)?;
+        }
+        Ok(ballots)
+    }
+
+    /// Gathers the votes on the next step. `counted` says how many of each partition's votes on keys
+    /// and on legs belong to earlier ones.
+    fn count<'a>(
+        &self,
+        request: &'a StepRequest,
+        votes: &[Votes],
+        counted: &mut [(usize, usize)],
+    ) -> Option<Ballot<'a>> {
+        let (payment, mut legs) = (&request.step.payment, CreditVote::Accept);
+        let home = self.placement().of_id(payment.id).index();
+        let is_new = *votes[home].steps.as_ref()?.keys.get(counted[home].0)?;
+        counted[home].0 += 1;
+        for voter in payment.credit_partitions(self.placement()).map(|it| it.index()) {
+            let vote = *votes[voter].steps.as_ref()?.legs.get(counted[voter].1)?;
+            counted[voter].1 += 1;
+            if vote != CreditVote::Accept && !matches!(legs, CreditVote::Decline(_)) {
+                legs = vote;
+            }
+        }
+        Some(Ballot { request, is_new, legs, ending: None })
+    }
+
+    fn is_overdue(&self, (expires, _): HoldKey) -> bool {
+        expires <= self.time()
+    }
+
+    fn expire(&mut self, key: HoldKey, verdicts: &mut [Verdicts]) -> Result<(), Divergence> {
+        let payment = self.release_hold(key)?;
+        self.notify(payment.debit, &self.expiry_of(payment))?;
+        let home = self.placement().of_id(payment.id);
+        let payee = self.placement().of_account(payment.legs.first().credit);
+        for receiver in [home].into_iter().chain((payee != home).then_some(payee)) {
+            verdicts[receiver.index()].steps.get_or_insert_default().expired.push(payment);
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the hold is gone, and the gateway then finds out how it ended. A hold that is
+    /// overdue expires now, so that the outcome does not depend on how soon a leader noticed.
+    fn post_or_void(
+        &mut self,
+        &Ballot { request: &StepRequest { step, basis, .. }, legs, .. }: &Ballot,
+        verdicts: &mut [Verdicts],
+    ) -> Result<Option<StepOutcome>, Divergence> {
+        let Some(expires) = basis.and_then(|basis| basis.expires) else { return Ok(None) };
+        let (key, amount) = ((expires, step.payment.id), step.payment.legs.first().amount);
+        let held = self.state.payments.holds.get(key)?;
+        // A post tests no funds, so it must not be taken on trust that it moves what was held.
+        if held.is_none_or(|held| held.posted(amount) != Ok(step.payment)) {
+            return Ok(None);
+        }
+        if self.is_overdue(key) {
+            return self.expire(key, verdicts).map(|()| None);
+        }
+        let payer = self.account(step.payment.debit).ok_or(Divergence::CheckValue)?;
+        let outcome = match payer.status.refusal().map_or(legs, CreditVote::Decline) {
+            _ if step.action != StepAction::Post => StepOutcome::Voided,
+            CreditVote::Accept => StepOutcome::Settled,
+            CreditVote::Decline(reason) => StepOutcome::Declined(reason),
+            CreditVote::Postpone => return Ok(None),
+        };
+        self.release_hold(key)?;
+        self.debit_payer(&self.decision(step, outcome))?;
+        Ok(Some(outcome))
+    }
+
+    /// Decides a step unless that has been done, and passes its outcome on. Returns whether it has one.
+    pub(crate) fn decide_step(
+        &mut self,
+        Ballot { request, is_new, legs, ending }: Ballot,
+        is_in_turn: bool,
+        verdicts: &mut [Verdicts],
+        events: &mut Vec<Event>,
+    ) -> Result<bool, Divergence> {
+        let StepRequest { step, origin, .. } = *request;
+        let may_run = is_new && is_in_turn && !step.ends_a_hold();
+        let outcome = if may_run { self.draw_funds(step, legs)? } else { ending };
+        let home = self.placement().of_id(step.payment.id);
+        verdicts[home.index()].steps.get_or_insert_default().keys.push(outcome);
+        for receiver in step.payment.credit_partitions(self.placement()) {
+            verdicts[receiver.index()].steps.get_or_insert_default().legs.push(outcome);
+        }
+        events.push(match outcome {
+            Some(outcome) => Event::StepDecided(origin, self.decision(step, outcome).into()),
+            None => Event::Undecided(origin, step.payment.id, self.epoch().next()),
+        });
+        Ok(outcome.is_some())
+    }
+
+    /// Decides a pay, a hold or a return. Returns `None` if a leg is postponed.
+    fn draw_funds(
+        &mut self,
+        step: PaymentStep,
+        legs: CreditVote,
+    ) -> Result<Option<StepOutcome>, Divergence> {
+        let decline = |reason| Ok(Some(StepOutcome::Declined(reason)));
+        let payer = match (self.able_payer(&step), legs) {
+            (Err(reason), _) | (_, CreditVote::Decline(reason)) => return decline(reason),
+            (_, CreditVote::Postpone) => return Ok(None),
+            (Ok(row), CreditVote::Accept) => row.member,
+        };
+        let is_hold = matches!(step.action, StepAction::Hold(..));
+        let decision =
+            self.decision(step, if is_hold { StepOutcome::Held } else { StepOutcome::Settled });
+        if let Some(expires) = decision.expires() {
+            let (holds, key) = (&self.state.payments.holds, (expires, step.payment.id));
+            // Only a false lookup can make the ID of an open hold seem new.
+            if holds.get(key)?.is_some() {
+                return Ok(None);
+            }
+            if !holds.has_slot_for(payer) {
+                return decline(DeclineReason::TooManyHolds);
+            }
+            self.open_hold(key, step.payment, payer);
+        }
+        self.debit_payer(&decision)?;
+        Ok(Some(decision.outcome))
+    }
+
+    /// Only this pass tests the deadline, so a late retry still gets the first outcome.
+    fn able_payer(&self, step: &PaymentStep) -> Result<&Row, DeclineReason> {
+        if step.deadline().is_some_and(|deadline| self.time() >= deadline) {
+            return Err(DeclineReason::DeadlinePassed);
+        }
+        let row = self.accounts.get(step.payment.debit).ok_or(DeclineReason::UnknownAccount)?;
+        row.after_debit(step.payment.legs.total(), self.held(row.id), &self.state.suspended)?;
+        Ok(row)
+    }
+
+    /// Posts the debits if the step has settled, and otherwise writes the payer's notice if it has one.
+    fn debit_payer(&mut self, decision: &StepDecision) -> Result<(), Divergence> {
+        let Payment { id, debit, legs, .. } = decision.step.payment;
+        if decision.outcome != StepOutcome::Settled {
+            return self.notify(debit, decision);
+        }
+        let mut row = self.accounts.get_mut(debit).ok_or(Divergence::CheckValue)?;
+        for (place, leg) in (0..).zip(legs.as_slice()) {
+            let balance = row.balance.debit(leg.amount, row.limit).ok_or(Divergence::CheckValue)?;
+            let source = PostingSource::Step(id, leg.credit, &decision.step.detail(place));
+            let change = (-leg.amount.signed(), balance);
+            book(&mut row, source, change, &mut self.state, &mut self.records);
+        }
+        Ok(())
+    }
+}
+
+// The third pass.
+impl Partition {
+    /// Completes the steps that one partition has decided, and the holds that have expired there.
+    pub(crate) fn finish_steps(
+        &mut self,
+        requests: &Requests,
+        verdicts: &Verdicts,
+    ) -> Result<(), Divergence> {
+        let (no_requests, no_verdicts) = (StepRequests::default(), StepVerdicts::default());
+        let requests = requests.steps.as_deref().unwrap_or(&no_requests);
+        let verdicts = verdicts.steps.as_deref().unwrap_or(&no_verdicts);
+        if (requests.keys.len(), requests.legs.len()) != (verdicts.keys.len(), verdicts.legs.len())
+        {
+            return Err(Divergence::Message);
+        }
+        for (request, &outcome) in requests.legs.iter().zip(&verdicts.legs) {
+            match outcome {
+                Some(StepOutcome::Settled) => {
+                    self.credit_leg(request).ok_or(Divergence::Message)?
+                }
+                Some(outcome) if request.place == 0 => {
+                    let payee = request.step.payment.legs.first().credit;
+                    self.notify(payee, &self.decision(request.step, outcome))?;
+                }
+                _ => {}
+            }
+        }
+        for (request, &outcome) in requests.keys.iter().zip(&verdicts.keys) {
+            match outcome {
+                // Its record might not fit in a frame.
+                Some(_) if !request.step.is_well_formed() => return Err(Divergence::Message),
+                Some(it) => self.store_step(self.decision(request.step, it), Some(request.origin)),
+                None => {}
+            }
+        }
+        for &payment in &verdicts.expired {
+            let (expiry, payee) = (self.expiry_of(payment), payment.legs.first().credit);
+            if self.placement().of_account(payee) == self.id() {
+                self.notify(payee, &expiry)?;
+            }
+            if self.placement().of_id(payment.id) == self.id() {
+                self.store_step(expiry, None);
+            }
+        }
+        Ok(())
+    }
+
+    fn credit_leg(&mut self, request: &LegRequest) -> Option<()> {
+        let (leg, Payment { id, debit, .. }) = (request.leg()?, request.step.payment);
+        let mut row = self.accounts.get_mut(leg.credit)?;
+        let change = (leg.amount.signed(), row.balance.credit(leg.amount)?);
+        let source = PostingSource::Step(id, debit, &request.step.detail(request.place));
+        book(&mut row, source, change, &mut self.state, &mut self.records);
+        Some(())
+    }
+
+    fn store_step(&mut self, decision: StepDecision, origin: Option<CallRef>) {
+        let (epoch, offset) =
+            (self.epoch().next(), self.records.push(&Record::StepDecided(decision)));
+        self.state.payments.window.push(RecentStep { decision, origin }, epoch, offset);
+    }
+}
+
+// What the second and the third pass share.
+impl Partition {
+    fn decision(&self, step: PaymentStep, outcome: StepOutcome) -> StepDecision {
+        StepDecision { step, outcome, time: self.time() }
+    }
+
+    fn expiry_of(&self, payment: Payment) -> StepDecision {
+        self.decision(PaymentStep { payment, action: StepAction::Expire }, StepOutcome::Expired)
+    }
+
+    /// Writes the decision's notice, if it has one, to the feed of this account's member.
+    fn notify(&mut self, account: AccountId, decision: &StepDecision) -> Result<(), Divergence> {
+        let Some(hold) = decision.news() else { return Ok(()) };
+        let member = self.accounts.get(account).ok_or(Divergence::Message)?.member;
+        let notice = Notice { account, hold, cutoff: self.state.positions.open_cutoff() };
+        self.state.feeds.write_notice(member, notice, &mut self.records);
+        Ok(())
+    }
+}

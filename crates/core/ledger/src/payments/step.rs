@@ -1,0 +1,248 @@
+//! A step of a payment, and how it can end.
+//!
+//! A step holds everything that its execution needs, because execution reads no disk. So a later step
+//! repeats the accounts and the reference of the first.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Amount, ArchiveOffset, BadStep, Basis, CallRef, Command, Deadline, Decision,
+    DeclineReason, HoldSeconds, Leg, LinkedLegs, Outcome, ReasonCode, Reference, Request,
+    StepDigest, Timestamp, Transfer, TransferId,
+};
+
+/// The idempotency key of a step.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct StepKey {
+    pub id: TransferId,
+    pub number: u8,
+}
+
+impl StepKey {
+    /// The number of the step that ends a hold.
+    pub const ENDING: u8 = 1;
+    pub const RETURNS: RangeInclusive<u8> = 2..=65;
+
+    /// The key of a plain transfer, a pay or a hold.
+    pub fn first(id: TransferId) -> Self {
+        Self { id, number: 0 }
+    }
+}
+
+/// The money that a step moves, holds or releases.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Payment {
+    #[serde(with = "bare_id")]
+    pub id: TransferId,
+    pub debit: AccountId,
+    pub legs: LinkedLegs,
+    pub reference: Reference,
+}
+
+/// Leaves out the length that a [`TransferId`] is stored with. The longest record has no room for it.
+mod bare_id {
+    use serde::{Deserializer, Serializer};
+
+    use crate::TransferId;
+
+    pub fn serialize<S: Serializer>(id: &TransferId, serializer: S) -> Result<S::Ok, S::Error> {
+        postcard::fixint::le::serialize(&id.0, serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<TransferId, D::Error> {
+        postcard::fixint::le::deserialize(deserializer).map(TransferId)
+    }
+}
+
+impl Payment {
+    /// What a post of this amount moves, if this payment is held.
+    pub(crate) fn posted(self, amount: Amount) -> Result<Self, BadStep> {
+        let held = self.legs.first();
+        if amount == held.amount {
+            Ok(self)
+        } else if amount > held.amount {
+            Err(BadStep::ExceedsHold)
+        } else if self.is_linked() {
+            Err(BadStep::Legs)
+        } else {
+            Ok(Self { legs: Leg { amount, ..held }.into(), ..self })
+        }
+    }
+
+    fn is_linked(&self) -> bool {
+        self.legs.as_slice().len() > 1
+    }
+
+    fn credits_its_payer(&self) -> bool {
+        self.legs.total_to(self.debit).is_some()
+    }
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct PaymentStep {
+    pub payment: Payment,
+    pub action: StepAction,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum StepAction {
+    Pay(Deadline),
+    /// Lowers what the payer can spend, and leaves its balance alone.
+    Hold(Deadline, HoldSeconds),
+    /// Settles all or a part of what was held, and releases the rest.
+    Post,
+    Void(ReasonCode),
+    /// Only the ledger takes this step.
+    Expire,
+    /// Reverses all or a part of the first leg, so it debits the original's payee.
+    Return {
+        label: ReturnLabel,
+        /// How much of the original had not been returned before this step.
+        left: Amount,
+        /// The step from which that follows.
+        previous: StepDigest,
+    },
+}
+
+/// What tells a return from the others of its payment.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ReturnLabel {
+    /// The step's number.
+    pub number: u8,
+    pub return_id: ReturnId,
+    pub code: ReasonCode,
+}
+
+/// The idempotency key of a return, chosen by the payee. It need be unique only within its payment.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ReturnId(pub [u8; 16]);
+
+impl PaymentStep {
+    /// The step that begins a payment: a hold if it is given a duration, and otherwise a pay.
+    pub fn first(
+        payment: Payment,
+        deadline: Deadline,
+        hold: Option<HoldSeconds>,
+    ) -> Result<Self, BadStep> {
+        let action = hold.map_or(StepAction::Pay(deadline), |it| StepAction::Hold(deadline, it));
+        if payment.credits_its_payer() { Err(BadStep::Legs) } else { Ok(Self { payment, action }) }
+    }
+
+    pub fn key(&self) -> StepKey {
+        let number = match self.action {
+            StepAction::Pay(_) | StepAction::Hold(..) => 0,
+            StepAction::Post | StepAction::Void(_) | StepAction::Expire => StepKey::ENDING,
+            StepAction::Return { label, .. } => label.number,
+        };
+        StepKey { id: self.payment.id, number }
+    }
+
+    /// A pay with one leg and nothing else is a plain transfer.
+    pub fn as_transfer(&self) -> Option<Transfer> {
+        let (Payment { id, debit, .. }, leg) = (self.payment, self.payment.legs.first());
+        Transfer::new(id, debit, leg.credit, leg.amount).ok().filter(|&it| Self::from(it) == *self)
+    }
+
+    pub(crate) fn ends_a_hold(&self) -> bool {
+        matches!(self.action, StepAction::Post | StepAction::Void(_) | StepAction::Expire)
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Timestamp> {
+        match self.action {
+            StepAction::Pay(deadline) | StepAction::Hold(deadline, _) => deadline.get(),
+            _ => None,
+        }
+    }
+
+    /// Whether a gateway could have made this step. No other is ever decided.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let is_allowed = match self.action {
+            StepAction::Pay(_) => self.as_transfer().is_none(),
+            StepAction::Hold(..) | StepAction::Post | StepAction::Void(_) => true,
+            StepAction::Expire => false,
+            StepAction::Return { label, left, .. } => {
+                StepKey::RETURNS.contains(&label.number)
+                    && !self.payment.is_linked()
+                    && self.payment.legs.total() <= left
+            }
+        };
+        is_allowed && !self.payment.credits_its_payer()
+    }
+}
+
+impl From<Transfer> for PaymentStep {
+    fn from(Transfer { id, debit, credit, amount }: Transfer) -> Self {
+        let (legs, reference) = (Leg { credit, amount }.into(), Reference::default());
+        let payment = Payment { id, debit, legs, reference };
+        Self { payment, action: StepAction::Pay(Deadline::default()) }
+    }
+}
+
+/// A step whose caller has already been authorized to take it.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct StepRequest {
+    pub step: PaymentStep,
+    pub origin: CallRef,
+    /// As [`Request::absent_below`], for the step's own key.
+    pub absent_below: ArchiveOffset,
+    /// Every step but the first has one.
+    pub basis: Option<Basis>,
+}
+
+impl StepRequest {
+    /// The command that logs it in the partition of its debit account. A chained one does not overtake
+    /// the request before it: see [`Command::Chained`].
+    pub fn into_command(self, is_chained: bool) -> Command {
+        let Self { step, origin, absent_below, .. } = self;
+        let plain = step.as_transfer().map(|transfer| Request { transfer, origin, absent_below });
+        match (plain, is_chained) {
+            (Some(request), false) => Command::Transfer(request),
+            (Some(request), true) => Command::Chained(request),
+            (None, false) => Command::Step(self.into()),
+            (None, true) => Command::ChainedStep(self.into()),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum StepOutcome {
+    Settled,
+    /// A post that is declined ends its hold too, and releases all of it.
+    Declined(DeclineReason),
+    Held,
+    Voided,
+    Expired,
+}
+
+/// What a step's key was used for and how that ended. It never changes, so any replica may repeat it.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct StepDecision {
+    pub step: PaymentStep,
+    pub outcome: StepOutcome,
+    pub time: Timestamp,
+}
+
+impl StepDecision {
+    /// If this granted a hold, the settlement time from which it cannot be posted.
+    pub fn expires(&self) -> Option<Timestamp> {
+        let (StepAction::Hold(deadline, seconds), StepOutcome::Held) =
+            (self.step.action, self.outcome)
+        else {
+            return None;
+        };
+        let lapses = Timestamp(self.time.0.saturating_add(1000 * u64::from(seconds.get())));
+        Some(deadline.get().map_or(lapses, |deadline| deadline.min(lapses)))
+    }
+}
+
+impl From<Decision> for StepDecision {
+    fn from(Decision { transfer, outcome, time }: Decision) -> Self {
+        let outcome = match outcome {
+            Outcome::Settled => StepOutcome::Settled,
+            Outcome::Declined(reason) => StepOutcome::Declined(reason),
+        };
+        Self { step: transfer.into(), outcome, time }
+    }
+}

@@ -1,0 +1,296 @@
+//! How the naive ledger decides an epoch's requests. To it, a plain transfer is a step like any other.
+
+use std::collections::BTreeSet;
+
+use meridian_ledger::DeclineReason::{DeadlinePassed, InsufficientFunds, Overflow, TooManyHolds};
+use meridian_ledger::StepAction::{Expire, Hold, Pay, Post, Return, Void};
+use meridian_ledger::StepOutcome::{Declined, Expired, Held, Settled, Voided};
+use meridian_ledger::{
+    AccountId, ArchiveOffset, Command, Decision, DeclineReason, Epoch, Event, Leg, Outcome,
+    PaymentStep, Request, StepDecision, StepKey, StepOutcome, StepRequest,
+};
+
+use super::{BALANCE_MAX, NaiveLedger, balance};
+
+/// What a partition remembers without its archive when an epoch begins.
+pub struct Memory {
+    /// How far the lookup of a first step, and that of a later one, must have searched.
+    pub lookup_needed: [ArchiveOffset; 2],
+    pub recent: BTreeSet<StepKey>,
+    /// The latest stable epoch, and the end of its records.
+    pub stable: (Epoch, ArchiveOffset),
+}
+
+/// An outcome, or the reason why the request stays undecided.
+type Verdict = Result<StepOutcome, &'static str>;
+
+pub fn request_of(command: &Command) -> Option<StepRequest> {
+    let widen = |&Request { transfer, origin, absent_below }: &Request| StepRequest {
+        step: transfer.into(),
+        origin,
+        absent_below,
+        basis: None,
+    };
+    command.request().map(widen).or(command.step().copied())
+}
+
+fn sum(step: &PaymentStep, counts: impl Fn(&&Leg) -> bool) -> i128 {
+    step.payment.legs.as_slice().iter().filter(counts).map(|it| i128::from(it.amount.get())).sum()
+}
+
+fn total(step: &PaymentStep) -> i128 {
+    sum(step, |_| true)
+}
+
+fn expires(hold: &StepDecision) -> u64 {
+    let Hold(deadline, seconds) = hold.step.action else { panic!("{hold:?}") };
+    (hold.time.0 + u64::from(seconds.get()) * 1000).min(deadline.get().map_or(u64::MAX, |it| it.0))
+}
+
+fn name(step: &PaymentStep) -> &'static str {
+    match step.action {
+        Pay(_) if step.as_transfer().is_some() => "",
+        Pay(_) => "pay: ",
+        Hold(..) => "hold: ",
+        Post => "post: ",
+        Void(_) => "void: ",
+        Expire => "expire: ",
+        Return { .. } => "return: ",
+    }
+}
+
+impl NaiveLedger {
+    pub fn held(&self, account: AccountId) -> i128 {
+        let own = self.holds.iter().filter(|it| it.step.payment.debit == account);
+        own.map(|it| total(&it.step)).sum()
+    }
+
+    /// Decides and posts every log's requests, and returns each log's answers.
+    pub(super) fn decide(
+        &mut self,
+        epoch: Epoch,
+        logs: &[Vec<Command>],
+        memories: &[Memory],
+    ) -> Vec<Vec<Event>> {
+        // Each request has its log, and its rank among rivals: a log's plain transfers come first.
+        let mut requests = Vec::new();
+        for (log, command) in
+            (0..).zip(logs).flat_map(|(log, it)| it.iter().map(move |it| (log, it)))
+        {
+            let rank = (log, command.step().is_some(), requests.len());
+            requests.extend(request_of(command).map(|request| (rank, command, request)));
+        }
+        let mut ranked = Vec::from_iter(requests.iter().map(|&(rank, _, request)| (rank, request)));
+        ranked.sort_by_key(|&(rank, _)| rank);
+        let (mut taken, mut votes) = (BTreeSet::new(), vec![Err(""); requests.len()]);
+        let steps = Vec::from_iter(ranked.iter().map(|(_, request)| request.step));
+        for (place, ((.., number), request)) in ranked.iter().enumerate() {
+            let home = &memories[self.placement.of_id(request.step.payment.id).index()];
+            let is_new = self.is_new(request, home, &mut taken);
+            votes[*number] = is_new.map(|()| self.credits_fit(&steps, place));
+        }
+
+        for (partition, commands) in self.placement.all().zip(logs) {
+            let most =
+                |it: &Command| if let Command::Expire(most) = it { usize::from(*most) } else { 0 };
+            let mut overdue = self.holds.clone();
+            overdue.retain(|it| self.placement.of_account(it.step.payment.debit) == partition);
+            overdue.retain(|it| expires(it) <= self.time.0);
+            overdue.sort_by_key(|it| (expires(it), it.step.payment.id));
+            overdue.iter().take(commands.iter().map(most).sum()).for_each(|it| self.expire(it));
+        }
+        let mut endings = vec![None; requests.len()];
+        for (number, (.., StepRequest { step, .. })) in requests.iter().enumerate() {
+            if matches!(step.action, Post | Void(_)) {
+                endings[number] = Some(votes[number].and_then(|fit| self.end_hold(*step, fit)));
+            }
+        }
+        let mut answers = vec![Vec::new(); logs.len()];
+        for &((log, _, number), command, StepRequest { step, origin, .. }) in &requests {
+            let answers: &mut Vec<_> = &mut answers[log];
+            let is_chained = matches!(command, Command::Chained(_) | Command::ChainedStep(_));
+            let is_broken = is_chained && matches!(answers.last(), Some(Event::Undecided(..)));
+            let verdict = endings[number].unwrap_or_else(|| {
+                let fit = votes[number]?;
+                if is_broken { Err("broken chain") } else { self.draw(step, fit) }
+            });
+            self.seen.extend(verdict.err().map(|why| format!("{}{why}", name(&step))));
+            answers.push(match (verdict, command.request()) {
+                (Err(_), _) => Event::Undecided(origin, step.payment.id, epoch),
+                (Ok(outcome), None) => Event::StepDecided(
+                    origin,
+                    StepDecision { step, outcome, time: self.time }.into(),
+                ),
+                (Ok(outcome), Some(&Request { transfer, .. })) => {
+                    let outcome = if let Declined(why) = outcome {
+                        Outcome::Declined(why)
+                    } else {
+                        Outcome::Settled
+                    };
+                    Event::Decided(origin, Decision { transfer, outcome, time: self.time })
+                }
+            });
+        }
+        for Leg { credit, amount } in std::mem::take(&mut self.credits) {
+            self.post(credit, amount.get().into());
+        }
+        answers
+    }
+
+    fn is_new(
+        &mut self,
+        StepRequest { step, absent_below, basis, .. }: &StepRequest,
+        home: &Memory,
+        taken: &mut BTreeSet<StepKey>,
+    ) -> Result<(), &'static str> {
+        let key = step.key();
+        if self.switched.is_none() && step.as_transfer().is_none() {
+            return Err("before the switch");
+        }
+        if let Some(basis) = basis {
+            let earlier = StepKey { number: basis.number, ..key };
+            let digest = self.decisions.get(&earlier).map(|it| it.digest(&self.placement));
+            if digest != Some(basis.digest) {
+                return Err(if basis.at.is_some() { "lost archived basis" } else { "lost basis" });
+            }
+            if !home.recent.contains(&earlier) {
+                let (stable, end) = home.stable;
+                if Some(stable) < self.switched || basis.at.is_none_or(|at| at >= end) {
+                    return Err("unproved basis");
+                }
+                self.seen.insert("archived basis".into());
+            }
+        }
+        let is_old = *absent_below < home.lookup_needed[usize::from(key.number > 0)];
+        match (self.decisions.contains_key(&key), is_old) {
+            (true, true) => Err("decided ID with an old lookup"),
+            (true, false) => Err("decided ID"),
+            (false, true) => Err("unused ID with an old lookup"),
+            _ if !taken.insert(key) => Err("rival in the epoch"),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether each account has room for a step's legs, together with those of every step that is
+    /// smaller, or equal and earlier. One that does not fit alone is declined, and takes no room.
+    fn credits_fit(&self, steps: &[PaymentStep], place: usize) -> Result<bool, DeclineReason> {
+        let (own, mut all_fit) = (&steps[place], true);
+        let takes_room = |step: &PaymentStep| !matches!(step.action, Hold(..) | Void(_));
+        for &Leg { credit, .. } in own.payment.legs.as_slice() {
+            let room = BALANCE_MAX - balance(&self.usable(credit)?);
+            let share = |step| sum(step, |leg| leg.credit == credit);
+            if share(own) > room {
+                return Err(Overflow);
+            }
+            let ahead = steps.iter().enumerate().filter(|&(other_place, other)| {
+                takes_room(other)
+                    && share(other) <= room
+                    && (total(other), other_place) <= (total(own), place)
+            });
+            all_fit &= ahead.map(|(_, other)| share(other)).sum::<i128>() <= room;
+        }
+        Ok(all_fit || !takes_room(own))
+    }
+
+    fn expire(&mut self, hold: &StepDecision) {
+        self.conclude(PaymentStep { action: Expire, ..hold.step }, Expired);
+    }
+
+    fn end_hold(&mut self, step: PaymentStep, fit: Result<bool, DeclineReason>) -> Verdict {
+        let hold = self.holds.iter().find(|it| it.step.payment.id == step.payment.id);
+        let hold = *hold.ok_or("expired in its epoch")?;
+        if expires(&hold) <= self.time.0 {
+            self.expire(&hold);
+            return Err("overdue");
+        }
+        let outcome = match self.usable(step.payment.debit).and(fit) {
+            _ if step.action != Post => Voided,
+            Ok(true) => Settled,
+            Ok(false) => return Err("postponed credit"),
+            Err(reason) => Declined(reason),
+        };
+        Ok(self.conclude(step, outcome))
+    }
+
+    fn draw(&mut self, step: PaymentStep, fit: Result<bool, DeclineReason>) -> Verdict {
+        let outcome = match (self.debit_fits(&step).and(fit), step.action) {
+            (Ok(true), Hold(..)) if self.is_out_of_slots(step.payment.debit) => {
+                Declined(TooManyHolds)
+            }
+            (Ok(true), Hold(..)) => Held,
+            (Ok(true), _) => Settled,
+            (Ok(false), _) => return Err("postponed credit"),
+            (Err(reason), _) => Declined(reason),
+        };
+        Ok(self.conclude(step, outcome))
+    }
+
+    fn debit_fits(&self, step: &PaymentStep) -> Result<(), DeclineReason> {
+        if let Pay(deadline) | Hold(deadline, _) = step.action
+            && deadline.get().is_some_and(|it| it <= self.time)
+        {
+            return Err(DeadlinePassed);
+        }
+        let account = self.usable(step.payment.debit)?;
+        if total(step) <= self.available(&account) { Ok(()) } else { Err(InsufficientFunds) }
+    }
+
+    fn is_out_of_slots(&self, payer: AccountId) -> bool {
+        let debits = self.holds.iter().map(|it| it.step.payment.debit);
+        let here =
+            debits.filter(|&it| self.placement.of_account(it) == self.placement.of_account(payer));
+        let own =
+            here.clone().filter(|it| self.accounts[it].member == self.accounts[&payer].member);
+        own.count() >= self.hold_slots - here.count()
+    }
+
+    fn conclude(&mut self, step: PaymentStep, outcome: StepOutcome) -> StepOutcome {
+        let decision = StepDecision { step, outcome, time: self.time };
+        self.seen.insert(format!("{}{outcome:?}", name(&step)));
+        assert_eq!(self.decisions.insert(step.key(), decision), None, "P2: {step:?}");
+        if step.key().number == 1 {
+            self.holds.retain(|it| it.step.payment.id != step.payment.id);
+        }
+        if outcome == Held {
+            self.holds.push(decision);
+        } else if outcome == Settled {
+            self.post(step.payment.debit, -total(&step));
+            self.credits.extend(step.payment.legs.as_slice());
+        }
+        outcome
+    }
+
+    /// Judges the later steps by the promises alone, whatever their gateways copied into them.
+    pub fn check_later_steps(&self) {
+        let moved = |it: &StepDecision| {
+            if it.outcome == Settled {
+                i128::from(it.step.payment.legs.first().amount.get())
+            } else {
+                0
+            }
+        };
+        let decisions = Vec::from_iter(self.decisions.values());
+        for history in decisions.chunk_by(|one, other| one.step.payment.id == other.step.payment.id)
+        {
+            let (first, original) = (history[0], history[0].step.payment);
+            assert_eq!(first.step.key().number, 0, "a step has no original");
+            let mut returnable = moved(first);
+            for pair in history.windows(2) {
+                let &StepDecision { step, outcome, time } = pair[1];
+                assert!(time >= pair[0].time, "P8");
+                assert_eq!(step.payment.reference, original.reference, "P9");
+                let parties = (step.payment.debit, step.payment.legs.first().credit);
+                if step.key().number == 1 {
+                    assert!(first.outcome == Held && total(&step) <= total(&first.step), "P10");
+                    assert_eq!(outcome == Expired, time.0 >= expires(first), "P10, P13");
+                    assert_eq!(parties, (original.debit, original.legs.first().credit));
+                    returnable = moved(pair[1]);
+                } else {
+                    assert!(total(&step) <= returnable, "P11");
+                    assert_eq!(parties, (original.legs.first().credit, original.debit));
+                    returnable -= moved(pair[1]);
+                }
+            }
+        }
+    }
+}

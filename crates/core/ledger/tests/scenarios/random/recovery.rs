@@ -1,0 +1,62 @@
+//! What a disaster recovery, a backup and a verification do with a random run.
+
+use meridian_ledger::{ArchiveOffset, BackupCut, Epoch, Legs, Rebuild, VerifyImage};
+use rand::Rng;
+
+use super::{Cluster, EpochEnd, Node, REPLICAS};
+use crate::proofs::{encode, prove};
+use crate::replica::Replica;
+
+impl Cluster {
+    /// Has the last epochs executed again. One log loses some of their commands, as if a deposed
+    /// leader's entries had survived. The others keep requests that were prepared in the lost history.
+    pub(super) fn recover(&mut self) {
+        let stable = Epoch(self.stable().0.saturating_sub(self.rng.random_range(0..20)));
+        let odd = self.rng.random_range(0..self.groups.len());
+        for (id, group) in self.placement.all().zip(&mut self.groups) {
+            for entry in group.log.iter_mut().filter(|entry| entry.epoch > stable) {
+                entry.receipts.retain(|receipt| receipt.epoch <= stable);
+                if id.index() == odd {
+                    entry.commands.retain(|_| self.rng.random_ratio(2, 3));
+                }
+            }
+            group.commands.clear();
+            group.history.truncate(stable.0 as usize + 1);
+            let empty = |_| Node::empty(id, self.placement, self.dedup_window);
+            group.nodes = (0..REPLICAS).map(empty).collect();
+        }
+        self.echoes.clear();
+        self.drain();
+    }
+
+    pub(super) fn verify(&self) {
+        let mut legs = Legs::default();
+        for replica in self.groups.iter().map(|group| &group.nodes[0].replica) {
+            let image = VerifyImage { id: Default::default(), image: replica.partition().image() };
+            let evidence = prove(image, &archive_below(replica, replica.archived)).unwrap();
+            assert_eq!(evidence.discrepancies, []);
+            legs.merge(&evidence.legs);
+        }
+        assert_eq!(legs, Legs::default());
+    }
+
+    /// The latest backup cut must give the accounts as they were at its epoch.
+    pub(super) fn check_backups(&mut self) {
+        for group in &mut self.groups {
+            let replica = &mut group.nodes[0].replica;
+            let Some(cut) = replica.executor.partition_mut().take_backup_cut() else { continue };
+            let mut rebuild = Rebuild::new(BackupCut::from_bytes(&cut.to_bytes()).unwrap());
+            rebuild.read(&archive_below(replica, cut.archive_end())).unwrap();
+            let restored = EpochEnd::take(&mut Replica::new(rebuild.finish().unwrap()));
+            assert_eq!(restored.accounts, group.history[cut.epoch().0 as usize].accounts);
+            if restored.accounts.iter().any(|&(_, held)| held > 0) {
+                self.seen.insert("restored hold".into());
+            }
+        }
+    }
+}
+
+fn archive_below(replica: &Replica, end: ArchiveOffset) -> Vec<u8> {
+    let records = replica.archive.iter().take_while(|(at, _)| *at < end);
+    encode(&Vec::from_iter(records.map(|&(_, record)| record)))
+}
