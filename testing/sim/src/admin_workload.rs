@@ -34,10 +34,12 @@ impl AdminWorkload {
     }
 
     /// Returns a call for a new operation. The IDs deliberately overlap with the transfers' IDs,
-    /// which must do no harm.
+    /// which must do no harm. Two fundings in three avoid them, or nearly all would be conflicts.
     pub fn new_operation(&mut self, action: AdminAction) -> Call {
         self.cutoffs += u64::from(action == AdminAction::CutOff);
-        self.operation_with_id(TransferId(self.operations.len() as u128 + 1), action)
+        let number = self.operations.len() as u128 + 1;
+        let is_apart = action.is_funding() && !number.is_multiple_of(3);
+        self.operation_with_id(TransferId(u128::from(is_apart) << 100 | number), action)
     }
 
     pub fn next(

@@ -77,6 +77,27 @@ fn changes_and_cutoffs_take_effect_once_and_are_remembered_after_a_power_cut() {
 }
 
 #[test]
+fn a_funding_and_a_transfer_cannot_share_an_id() {
+    let dir = two_banks();
+    let run = |words: &str, id: u8| {
+        let id = format!("0c0ffee0-0000-4000-8000-00000000000{id}");
+        dir.spawn(&format!("{words} {id} --cluster lab.json --timeout 60")).finish().1
+    };
+    let (fund, pay) =
+        ("accounts fund 2 --amount 5 --id", "transfer --debit 1 --credit 2 --amount 1 --id");
+    assert_eq!(run(fund, 1)["outcome"], "done");
+    assert_eq!(run(pay, 1)["outcome"], "conflict");
+    assert_eq!(run(fund, 1)["replayed"], true);
+    assert_eq!(run("lookup", 1)["reason"], "unknown_transfer");
+    assert_eq!(run(pay, 2)["outcome"], "settled");
+    assert_eq!(run(fund, 2)["reason"], "id_already_used");
+    assert_eq!(dir.succeed("balance 2 --cluster lab.json")["balance"], "6");
+    assert_eq!(dir.succeed("verify --cluster lab.json")["verdict"], "sound");
+    dir.succeed("backup take --to backups --cluster lab.json");
+    assert_eq!(dir.succeed("backup check backups --cluster lab.json")["contents"]["transfers"], 1);
+}
+
+#[test]
 fn over_http_a_member_sees_its_own_position_and_cannot_send_admin_operations() {
     let dir = two_banks();
     let cluster = dir.cluster();

@@ -13,6 +13,7 @@ use service::Caller;
 use uuid::Uuid;
 
 use super::cutoffs::Cutoffs;
+use super::fundings::FundingIds;
 use super::settings::Span;
 use crate::{AdminAnswer, AdminAttempt, AdminRequest, Promise, Time, Verdict};
 
@@ -40,6 +41,7 @@ struct AdminSubmission<'a> {
 
 pub(super) fn judge(
     attempts: &[AdminAttempt],
+    fundings: &FundingIds,
     cutoffs: &mut Cutoffs,
     verdict: &mut Verdict,
 ) -> Vec<ChangeOutcome> {
@@ -59,7 +61,7 @@ pub(super) fn judge(
     }
     let mut change_outcomes = Vec::new();
     for (id, same_id) in by_id {
-        for (action, span, answer) in outcomes(id, &same_id, verdict) {
+        for (action, span, answer) in outcomes(id, &same_id, fundings, verdict) {
             match (action, answer) {
                 (AdminAction::CutOff, Some(AdminAnswer::Cutoff(cutoff))) => {
                     cutoffs.taken(cutoff, span, verdict)
@@ -112,6 +114,7 @@ fn fits(attempt: &AdminAttempt, at: Time, answer: &AdminAnswer, verdict: &mut Ve
 fn outcomes<'a>(
     id: AdminOpId,
     same_id: &[AdminSubmission<'a>],
+    fundings: &FundingIds,
     verdict: &mut Verdict,
 ) -> Vec<(AdminAction, Span, Option<&'a AdminAnswer>)> {
     let mut report = |what: &str| {
@@ -130,7 +133,12 @@ fn outcomes<'a>(
         let may_hold_id = |it: &AdminSubmission| {
             it.sent <= *at && first.is_none_or(|(first, _)| first.action == it.action)
         };
-        if !same_id.iter().any(|it| it.action != conflict.action && may_hold_id(it)) {
+        let met_a_transfer = conflict.action.is_funding()
+            && first.is_none_or(|(first, _)| first.action != conflict.action)
+            && fundings.transfer_may_hold(id, *at);
+        if !met_a_transfer
+            && !same_id.iter().any(|it| it.action != conflict.action && may_hold_id(it))
+        {
             report(&format!("was told at {at} of a conflict, with nothing to conflict with"));
         }
     }

@@ -17,6 +17,7 @@ mod changes;
 mod cutoffs;
 mod cuts;
 mod feeds;
+mod fundings;
 mod ids;
 mod lookups;
 mod queries;
@@ -29,6 +30,7 @@ mod times;
 use self::accounts::Accounts;
 use self::cutoffs::{Cutoffs, FeedSums};
 use self::cuts::{Cuts, LinkChange};
+use self::fundings::FundingIds;
 use self::ids::Submission;
 use self::queries::Queries;
 use self::reads::Read;
@@ -79,7 +81,8 @@ impl Checker {
             mut verdict,
         } = self;
         let mut cutoffs = Cutoffs::default();
-        admin::judge(&admin_attempts, &mut cutoffs, &mut verdict)
+        let fundings = FundingIds::new(&admin_attempts, by_debit.iter().flatten());
+        admin::judge(&admin_attempts, &fundings, &mut cutoffs, &mut verdict)
             .into_iter()
             .for_each(|it| accounts.enter_change(it));
         admin_attempts.iter().for_each(|attempt| cutoffs.judge_fetch(attempt, &mut verdict));
@@ -91,6 +94,7 @@ impl Checker {
             look_up_accounts(by_debit, &accounts).into_iter().zip(judges)
         {
             shard.sort_unstable_by_key(|submission| (submission.transfer.id, submission.sent));
+            fundings.drop_refused(&mut shard);
             judge_queries(&shard, &mut times, &mut verdict);
             for same_id in shard.chunk_by(|one, next| one.transfer.id == next.transfer.id) {
                 ids::judge(same_id, &mut accounts, &mut verdict);

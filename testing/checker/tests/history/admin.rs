@@ -2,7 +2,7 @@
 //! similar legal history.
 
 use ledger::{AdminAction, Change, Cutoff, CutoffNumber, Position, TransferId};
-use meridian_checker::Promise::{Answers, Changes, Cutoffs, P3, P4, P6};
+use meridian_checker::Promise::{Answers, Changes, Cutoffs, P2, P3, P4, P6};
 use meridian_checker::{Event, AdminAnswer, AdminAttempt, AdminRequest, Time, read_lines, write_line};
 use service::Caller;
 
@@ -185,4 +185,17 @@ fn admin_operations_and_cutoffs_are_read_back_from_json_lines() {
     let mut text = Vec::new();
     written.iter().for_each(|event| write_line(event, &mut text).unwrap());
     assert_eq!(read_lines(&text[..]).collect::<Result<Vec<_>, _>>().unwrap(), written);
+}
+
+#[test]
+fn a_funding_and_a_transfer_explain_each_others_conflict_and_nothing_else_does() {
+    let conflict = "30-40 7@a t1 1>2 5 => conflict";
+    passes(&format!("10-20 op o1 fund 1 5 => done \n {conflict} \n 50-60 7 finds t1 nothing"));
+    breaks(&[P2], &format!("10-20 op o1 block 3 => done \n {conflict}"));
+    breaks(&[P2], &format!("41-50 op o1 fund 1 5 => done \n {conflict}"));
+    let paid = "10-20 7@a t1 1>2 5 => settled";
+    passes(&format!("{paid} \n 30-40 op o1 fund 1 5 => conflict"));
+    breaks(&[Changes], &format!("{paid} \n 30-40 op o1 block 3 => conflict"));
+    breaks(&[Changes], &format!("{paid} \n 1-9 op o1 fund 1 5 => conflict"));
+    breaks(&[Changes], &format!("{paid} \n 1-9 op o1 fund 1 5 => done \n 30-40 op o1 fund 1 5 => conflict"));
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use ledger::{
     AccountId, AdminAction, AdminOp, AuditAction, AuditEntry, AuditLog, Change, Cutoff,
-    CutoffNumber, MemberId, OverdraftLimit, Position, Posting, Record, TransferId,
+    CutoffNumber, MemberId, OverdraftLimit, Position, Posting, Record, Rules, TransferId,
 };
 use node::Time;
 use service::{Call, Caller, Reply};
@@ -95,6 +95,11 @@ impl World<'_> {
                 epoch == leg.cutoff,
                 "a cut-off separates {leg:?} from its other leg, which is in cut-off {epoch}"
             );
+        }
+        if self.setup.first_rules >= Rules::V2 {
+            let mut fundings = postings.iter().filter(|posting| posting.counterparty.is_none());
+            let shared = fundings.find(|funding| cutoff_of.contains_key(&funding.transfer));
+            check!(shared.is_none(), "a transfer has the ID of the funding {shared:?}");
         }
         for entry in entries {
             let AuditAction::CutOff { id, cutoff } = entry.action else { continue };

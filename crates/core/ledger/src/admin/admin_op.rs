@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{AccountId, Change, CutoffNumber, OperatorName, Refusal, Rules, TransferId};
 
 /// The idempotency key of an admin operation, chosen by the operator and remembered for ever. It
-/// has the form of a transfer ID, but does not use one up.
+/// has the form of a transfer ID, but only a funding uses one up: see [`crate::Transfer::reservation`].
 pub type AdminOpId = TransferId;
 
 /// An admin operation. It is idempotent: it takes effect at most once, however often or late it is
@@ -28,6 +28,12 @@ impl AdminOp {
 pub enum AdminAction {
     CutOff,
     Change(Change),
+}
+
+impl AdminAction {
+    pub fn is_funding(self) -> bool {
+        matches!(self, Self::Change(Change::Fund(..)))
+    }
 }
 
 /// Who asked, and when. The node that takes the call fills it in from the caller's certificate and

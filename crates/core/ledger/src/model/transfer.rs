@@ -46,6 +46,19 @@ impl Transfer {
             Ok(Self { id, debit, credit, amount })
         }
     }
+
+    /// A transfer that only uses its ID up, and is always declined. A funding logs one first, so that
+    /// no transfer can put a second posting with its ID into a feed.
+    ///
+    /// It names one account twice, which no client's transfer can.
+    pub fn reservation(id: TransferId) -> Self {
+        let account = 1.try_into().expect("1 is an account number");
+        Self { id, debit: account, credit: account, amount: 1.try_into().expect("1 is an amount") }
+    }
+
+    pub fn is_reservation(&self) -> bool {
+        self.debit == self.credit
+    }
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]

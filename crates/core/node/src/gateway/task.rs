@@ -6,6 +6,7 @@ use ledger::{
 use service::{Call, Caller, Reply, RetryReason};
 
 use super::admin::AdminTask;
+use super::funding::FundingTask;
 use super::queries::{Feed, HistoryQuery, Lookup, Statement};
 use super::transfer::TransferTask;
 use crate::Config;
@@ -30,6 +31,7 @@ pub(super) enum Task {
         batch: Box<OpeningBatch>,
     },
     Admin(AdminTask),
+    Funding(Box<FundingTask>),
 }
 
 /// One partition's openings, and their indexes in the call.
@@ -80,6 +82,9 @@ impl Task {
                     batch: batch.into(),
                 })
             }
+            Call::AdminOp(op) if op.action.is_funding() => {
+                Ok(Self::Funding(FundingTask::new(op, placement).into()))
+            }
             Call::AdminOp(op) => Ok(Self::Admin(AdminTask::Op(op))),
             Call::Cutoff(number) => Ok(Self::Admin(AdminTask::cutoff(number, caller))),
             Call::Audit { after, limit } => Ok(Self::Admin(AdminTask::audit(after, limit))),
@@ -100,7 +105,13 @@ impl Task {
 
     /// Whether the task may move money or change an account.
     pub fn writes(&self) -> bool {
-        matches!(self, Self::Transfer(_) | Self::Open { .. } | Self::Admin(AdminTask::Op(_)))
+        matches!(
+            self,
+            Self::Transfer(_)
+                | Self::Open { .. }
+                | Self::Admin(AdminTask::Op(_))
+                | Self::Funding(_)
+        )
     }
 
     /// Whether the task is retried when it has had no response. A large batch of openings is not,
@@ -117,6 +128,7 @@ impl Task {
             Self::Query(query) => query.involves(&test),
             Self::Open { shares, .. } => shares.iter().any(|share| test(share.partition)),
             Self::Admin(_) => test(AuditLog::ADMIN_PARTITION),
+            Self::Funding(task) => task.involves(test),
         }
     }
 
@@ -134,6 +146,7 @@ impl Task {
                 }
             }
             Self::Admin(task) => task.start(origin, outbox),
+            Self::Funding(task) => task.start(origin, outbox),
         }
     }
 
@@ -169,6 +182,7 @@ impl Task {
                 }
                 shares.is_empty().then(|| Reply::Opened(std::mem::take(results)))
             }
+            (Self::Funding(task), response) => task.on_response(response, origin, outbox),
             (Self::Admin(task), response) => task.on_response(response, origin),
             _ => None,
         }

@@ -53,6 +53,9 @@ impl HistoryQuery for Lookup {
         let tell = |decision| Some(Reply::Decision(Box::new(decision)));
         match (response, self.decision) {
             (Response::Unused(..), None) => Some(Reply::UnknownTransfer),
+            (Response::Decided(notice), None) if notice.decision.transfer.is_reservation() => {
+                Some(Reply::UnknownTransfer)
+            }
             (Response::Decided(DecisionNotice { decision, .. }), None)
                 if self.caller == Caller::Operator =>
             {

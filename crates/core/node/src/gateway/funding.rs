@@ -1,0 +1,70 @@
+//! The gateway's steps for a funding.
+//!
+//! A member knows a posting by its ID and its account, so a funding and a transfer must never share an
+//! ID. Only the ID's own partition can promise that. A funding therefore takes three rounds:
+//!
+//! 1. If the audit log has the ID, that is the answer. Rules 1 let a transfer use the ID of a funding, and
+//!    a retry of that funding must not get a conflict, or the operator would fund the account again.
+//! 2. From rules 2, the gateway logs a reservation of the ID. If a transfer has it, that is a conflict.
+//! 3. It logs the funding like any other admin operation.
+
+use ledger::{AdminOp, AuditLog, CallRef, PartitionId, Placement, Rules, Transfer};
+use service::{Caller, Reply};
+
+use super::admin::AdminTask;
+use super::transfer::TransferTask;
+use crate::message::{Query, Response};
+use crate::outbox::Outbox;
+
+pub(super) struct FundingTask {
+    /// Each of the first two steps is `None` once it is done.
+    question: Option<Query>,
+    reservation: Option<TransferTask>,
+    funding: AdminTask,
+}
+
+impl FundingTask {
+    pub fn new(op: Box<AdminOp>, placement: &Placement) -> Self {
+        let reservation = [Transfer::reservation(op.id)];
+        Self {
+            question: Some(Query::AdminOp(op.id)),
+            reservation: Some(TransferTask::new(&reservation, Caller::Operator, placement)),
+            funding: AdminTask::Op(op),
+        }
+    }
+
+    pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
+        test(AuditLog::ADMIN_PARTITION)
+            || self.reservation.as_ref().is_some_and(|it| it.involves(test))
+    }
+
+    pub fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
+        match (&self.question, &mut self.reservation) {
+            (Some(question), _) => outbox.read(AuditLog::ADMIN_PARTITION, origin, question.clone()),
+            (None, Some(reservation)) => reservation.start(origin, outbox),
+            (None, None) => self.funding.start(origin, outbox),
+        }
+    }
+
+    /// Returns the reply to the caller, if this response completes the call.
+    pub fn on_response(
+        &mut self,
+        response: Response,
+        origin: CallRef,
+        outbox: &mut Outbox,
+    ) -> Option<Reply> {
+        match response {
+            Response::AdminOpFinished(..) => return self.funding.on_response(response, origin),
+            Response::AdminOpUnknown(rules) => {
+                self.question.take()?;
+                self.reservation.take_if(|_| rules < Rules::V2);
+            }
+            response => match self.reservation.as_mut()?.on_response(response, origin, outbox)? {
+                Reply::Decided { .. } => self.reservation = None,
+                conflict => return Some(conflict),
+            },
+        }
+        self.start(origin, outbox);
+        None
+    }
+}
