@@ -1,6 +1,7 @@
 # clients-36: An ordered batch went on past a row whose outcome was unknown, and that row then settled after the later ones
 
-**Status:** Partly fixed. The order holds within a call of our clients. It can still break for a caller that resends a batch whose answer it has not seen.
+**Status:** Fixed. The node stops an ordered batch at a debit account that is not open ([decision 151](../decisions/151-an-ordered-batch-stops-at-an-unopened-account.md)).
+That replaced the first fix, which is described below, and `a_resent_batch_keeps_its_order_although_a_debit_account_was_opened_in_between` passes.
 
 **Found by:** A tester of the clients, on real processes.
 

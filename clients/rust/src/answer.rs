@@ -25,6 +25,9 @@ pub enum TransferAnswer {
     /// earlier attempt by this client could still settle, the result is [`NoAnswer`] instead. Keep
     /// the ID when you correct the transfer.
     Forbidden,
+    /// This call did not start the transfer, because an earlier one of its ordered batch debits an
+    /// account that is not open. What holds for `Forbidden` holds here too.
+    BatchStopped,
 }
 
 /// The final answer to a balance read.
@@ -86,6 +89,7 @@ impl TransferAnswer {
                 Some(Self::Declined { reason, time, replayed })
             }
             Reply::Conflict => Some(Self::Conflict),
+            Reply::BatchStopped => Some(Self::BatchStopped),
             Reply::Forbidden => Some(Self::Forbidden),
             _ => None,
         }
@@ -103,6 +107,7 @@ impl From<TransferAnswer> for Reply {
             }
             TransferAnswer::Conflict => Self::Conflict,
             TransferAnswer::Forbidden => Self::Forbidden,
+            TransferAnswer::BatchStopped => Self::BatchStopped,
         }
     }
 }

@@ -3,9 +3,11 @@
 //! What is resent keeps its order. A node never lets a transfer of an ordered batch overtake an
 //! earlier one, so the order holds even while earlier attempts are still in flight.
 //!
-//! A node does go on past a `forbidden` transfer, and only the client knows whether another attempt
-//! could still settle that one, once its debit account has been opened. So each call of an ordered
-//! batch debits one account, and the batch stops at a transfer whose outcome is unknown.
+//! A node stops an ordered batch at a debit account that is not open, since another attempt could
+//! settle that transfer later. It sees only 1,000 transfers at a time, so the client holds back the
+//! rest.
+
+use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
 use ledger::Transfer;
@@ -13,7 +15,7 @@ use service::{Batch, Call, RETRY_AFTER, Reply, RetryReason};
 use tokio::time::sleep;
 use wire::BATCH_MAX;
 
-use crate::{CallError, Client, LedgerChanged, NoAnswer, TransferAnswer};
+use crate::{BalanceAnswer, CallError, Client, LedgerChanged, NoAnswer, TransferAnswer};
 
 const HELD_BACK: &str =
     "it is held back, because an earlier transfer of its ordered batch has an unknown outcome";
@@ -24,7 +26,7 @@ impl Client {
     /// The transfers are sent 1,000 at a time, and retried under the same IDs until they have final
     /// answers. The client's deadline runs from the last time that any of them got one. After a
     /// [`NoAnswer`], send those transfers again in the same order. An ordered batch stops at the
-    /// first of them.
+    /// first of them, and at a debit account that is not open.
     pub async fn transfer_batch(
         &self,
         batch: &Batch,
@@ -32,39 +34,75 @@ impl Client {
         let client = self.pinned();
         let mut answers = vec![None; batch.transfers.len()];
         let mut first = 0;
-        let unknown = loop {
-            let mut open = (first..answers.len()).filter(|&it| answers[it].is_none()).peekable();
-            let Some(&next) = open.peek() else {
+        let rest = loop {
+            let open = (first..answers.len()).filter(|&it| answers[it].is_none());
+            let open: Vec<_> = open.take(BATCH_MAX).collect();
+            let Some(&next) = open.first() else {
                 return Ok(answers.into_iter().flatten().collect());
             };
             first = next;
-            let debit = |index: usize| batch.transfers[index].debit;
-            let open = open.take_while(|&index| !batch.ordered || debit(index) == debit(first));
-            let open: Vec<_> = open.take(BATCH_MAX).collect();
             let transfers = open.iter().map(|&index| batch.transfers[index]).collect();
             let call = Call::Batch(Batch { transfers, ordered: batch.ordered });
             let replies = match client.retry_until_final(call, |it| progress(it, open.len())).await
             {
                 Ok(replies) => replies,
                 Err(CallError::LedgerChanged(change)) => return Err(change),
-                Err(CallError::NoAnswer(error)) => break error,
+                Err(CallError::NoAnswer(error)) => break Err(error),
             };
             let is_limited = replies.contains(&Reply::Retry(RetryReason::RateLimited));
             let conclude = |(&index, reply)| client.conclude(batch.transfers[index], reply);
             let concluded = try_join_all(open.iter().zip(replies).map(conclude)).await?;
-            let is_any_unknown = concluded.iter().flatten().any(Result::is_err);
-            for (index, answer) in open.into_iter().zip(concluded) {
+            for (&index, answer) in open.iter().zip(concluded) {
                 answers[index] = answer;
             }
-            if batch.ordered && is_any_unknown {
-                break NoAnswer { deadline: self.deadline, last: HELD_BACK.into() };
+            if batch.ordered && answers[first..].iter().any(Option::is_none) {
+                let answered = |&at: &usize| Some((&batch.transfers[at], answers[at].as_ref()?));
+                let part: Vec<_> = open.iter().filter_map(answered).collect();
+                if let Some(rest) = client.obstacle(part).await? {
+                    break rest;
+                }
             }
             if is_limited {
                 sleep(RETRY_AFTER).await;
             }
         };
-        let result = |answer: Option<_>| answer.unwrap_or_else(|| Err(unknown.clone()));
-        Ok(answers.into_iter().map(result).collect())
+        for (&transfer, answer) in batch.transfers.iter().zip(&mut answers) {
+            if answer.is_none() {
+                *answer = match rest {
+                    Ok(stopped) => client.conclude(transfer, stopped.into()).await?,
+                    Err(_) => Some(rest.clone()),
+                };
+            }
+        }
+        Ok(answers.into_iter().flatten().collect())
+    }
+
+    /// Takes the results of one part of an ordered batch. If the later transfers must not be sent,
+    /// returns the result for them. A caller needs this only if it splits a batch itself.
+    pub async fn obstacle(
+        &self,
+        part: impl IntoIterator<Item = (&Transfer, &Result<TransferAnswer, NoAnswer>)>,
+    ) -> Result<Option<Result<TransferAnswer, NoAnswer>>, LedgerChanged> {
+        let (mut forbidden, mut is_stopped) = (BTreeSet::new(), false);
+        for (transfer, answer) in part {
+            match answer {
+                Ok(TransferAnswer::Forbidden) => _ = forbidden.insert(transfer.debit),
+                Ok(answer) => is_stopped |= *answer == TransferAnswer::BatchStopped,
+                Err(_) => {
+                    let last = HELD_BACK.into();
+                    return Ok(Some(Err(NoAnswer { deadline: self.deadline, last })));
+                }
+            }
+        }
+        // If no new transfer followed a forbidden one, the node has not shown whether it would stop.
+        while !is_stopped && let Some(debit) = forbidden.pop_first() {
+            match self.balance(debit).await {
+                Ok(answer) => is_stopped = answer != BalanceAnswer::Forbidden,
+                Err(CallError::NoAnswer(error)) => return Ok(Some(Err(error))),
+                Err(CallError::LedgerChanged(change)) => return Err(change),
+            }
+        }
+        Ok(is_stopped.then_some(Ok(TransferAnswer::BatchStopped)))
     }
 
     /// Returns the result of one transfer of a batch, or `None` if it must be sent again.
@@ -75,6 +113,7 @@ impl Client {
     ) -> Result<Option<Result<TransferAnswer, NoAnswer>>, LedgerChanged> {
         if reply == Reply::Retry(RetryReason::OutcomeUnknown) {
             self.doubts.open(&[transfer]);
+            self.note_lost_answers(&[transfer]);
         }
         let Some(answer) = TransferAnswer::of(reply) else { return Ok(None) };
         match self.confirm(transfer, answer).await {

@@ -68,7 +68,7 @@ impl Client {
         transfer: Transfer,
         answer: TransferAnswer,
     ) -> Result<TransferAnswer, CallError> {
-        if answer != TransferAnswer::Forbidden {
+        if !matches!(answer, TransferAnswer::Forbidden | TransferAnswer::BatchStopped) {
             self.doubts.ids().remove(&transfer.id);
             return Ok(answer);
         }

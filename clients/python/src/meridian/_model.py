@@ -73,6 +73,8 @@ class Conflict:
 class Rejected:
     """The transfer is malformed (`invalid`), or the debit account is not the caller's (`forbidden`).
 
+    With the reason `batch_stopped`, an earlier transfer of its ordered batch debits an unopened account.
+
     This call did not use up the ID. If an earlier attempt by this client could still settle, the outcome is
     `Unknown` instead. Keep the ID when you correct the transfer.
     """

@@ -166,6 +166,9 @@ pub enum Reply {
     /// The caller does not own the account, or the call is for operators only. A forbidden transfer
     /// does not use up its ID.
     Forbidden,
+    /// The transfer was not started, because an earlier one of its ordered batch debits an account
+    /// that is not open. Members see it as `forbidden` with a reason of its own.
+    BatchStopped,
     /// This is not a final outcome: the call was refused, or its outcome is not known here. Send
     /// the same call again, to either site.
     Retry(RetryReason),

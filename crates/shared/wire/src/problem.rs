@@ -53,6 +53,13 @@ impl Problem {
         Self::new(Class::Forbidden, "forbidden", message)
     }
 
+    pub fn batch_stopped() -> Self {
+        let message = "this transfer was not started, because an earlier one in its ordered batch \
+            debits an account that is not open; correct that one, and send the batch again with the \
+            same IDs";
+        Self::new(Class::Forbidden, "batch_stopped", message)
+    }
+
     pub fn unknown_account() -> Self {
         Self::new(Class::NotFound, "unknown_account", "there is no such account")
     }

@@ -194,6 +194,7 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
             entries: entries.into_iter().map(admin::encode_entry).collect(),
         }),
         Reply::Forbidden => reply::Kind::Forbidden(Problem::forbidden().into()),
+        Reply::BatchStopped => reply::Kind::Forbidden(Problem::batch_stopped().into()),
         Reply::Retry(reason) => reply::Kind::Retry(proto::Retry {
             reason: reason.number(),
             retry_after_ms: if reason == RetryReason::RateLimited {
@@ -243,6 +244,9 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
         reply::Kind::UnknownCutoff(_) => Reply::UnknownCutoff,
         reply::Kind::Audit(page) => {
             Reply::Audit(page.entries.into_iter().map(admin::decode_entry).collect::<Option<_>>()?)
+        }
+        reply::Kind::Forbidden(it) if it.reason == Problem::batch_stopped().reason => {
+            Reply::BatchStopped
         }
         reply::Kind::Forbidden(_) => Reply::Forbidden,
         // A reason from a newer version still means "send it again".

@@ -121,6 +121,7 @@ pub(super) fn refusal(reply: Reply) -> Problem {
     match reply {
         Reply::Conflict => Problem::conflict(),
         Reply::Forbidden => Problem::forbidden(),
+        Reply::BatchStopped => Problem::batch_stopped(),
         Reply::UnknownAccount => Problem::unknown_account(),
         Reply::Retry(reason) => reason.into(),
         Reply::UnknownTransfer => Problem::unknown_transfer(),

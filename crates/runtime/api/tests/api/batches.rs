@@ -1,7 +1,7 @@
 use serde_json::{Value, json};
 use service::{Caller, RetryReason};
 
-use crate::fake::{Behaviour, World, member, until};
+use crate::fake::{Behaviour, World, member, opening, until};
 use crate::{Connection, order};
 
 /// Sends an ordered batch, and returns each result's reason, or else its outcome.
@@ -193,25 +193,37 @@ async fn a_batch_holds_from_none_to_a_thousand() {
     assert!(submit(&world, &[]).await.is_empty());
 }
 
-mod known_issues {
-    use super::*;
-    use crate::fake::opening;
+/// The caller sends the batch again because it did not get the first answer.
+#[tokio::test]
+async fn a_resent_batch_keeps_its_order_although_a_debit_account_was_opened_in_between() {
+    let world = World::start();
+    let bank = Connection::open(&world, member(7)).await;
+    let transfers = [order(1, 50, 2, 5), order(2, 1, 2, 7)];
+    let batch = json!({ "transfers": transfers, "ordered": true });
+    bank.post("/v1/transfers/batch", batch.clone()).await;
+    let paid_before = world.balance(2);
+    world.book.lock().unwrap().open(opening(50, 7, 100));
+    bank.post("/v1/transfers/batch", batch).await;
+    assert!(
+        (paid_before, world.balance(2)) != (7, 12),
+        "the first transfer settled after the second"
+    );
+}
 
-    /// The caller sends the batch again because it did not get the first answer.
-    #[tokio::test]
-    #[should_panic(expected = "the first transfer settled after the second")]
-    async fn a_resent_batch_keeps_its_order_although_a_debit_account_was_opened_in_between() {
+#[tokio::test]
+async fn an_unopened_debit_account_stops_an_ordered_batch_and_a_foreign_one_does_not() {
+    for (ordered, later, paid) in [(true, ["batch_stopped"; 2], 1), (false, ["", "forbidden"], 2)] {
         let world = World::start();
+        world.book.lock().unwrap().open(opening(60, 8, 100));
         let bank = Connection::open(&world, member(7)).await;
-        let transfers = [order(1, 50, 2, 5), order(2, 1, 2, 7)];
-        let batch = json!({ "transfers": transfers, "ordered": true });
-        bank.post("/v1/transfers/batch", batch.clone()).await;
-        let paid_before = world.balance(2);
-        world.book.lock().unwrap().open(opening(50, 7, 100));
-        bank.post("/v1/transfers/batch", batch).await;
-        assert!(
-            (paid_before, world.balance(2)) != (7, 12),
-            "the first transfer settled after the second"
-        );
+        let debits = (1..).zip([60, 1, 50, 50, 1, 60]);
+        let transfers: Vec<_> = debits.map(|(id, debit)| order(id, debit, 2, 1)).collect();
+        let batch = json!({ "transfers": transfers, "ordered": ordered });
+        let (status, body) = bank.post("/v1/transfers/batch", batch).await;
+        let results = body["results"].as_array().unwrap();
+        let reasons = Vec::from_iter(results.iter().map(|it| it["reason"].as_str().unwrap_or("")));
+        assert_eq!(reasons, [&["forbidden", "", "forbidden", "forbidden"], &later[..]].concat());
+        assert!(results.iter().all(|it| it["outcome"] != "retry"));
+        assert_eq!((status, world.balance(2)), (200, paid));
     }
 }

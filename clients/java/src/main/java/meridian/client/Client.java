@@ -59,6 +59,17 @@ public final class Client implements AutoCloseable {
   private static final String HELD_BACK =
       "it is held back, because an earlier transfer of its ordered batch has an unknown outcome";
 
+  private static final Wire.Reply BATCH_STOPPED =
+      Wire.Reply.newBuilder()
+          .setForbidden(
+              Wire.Problem.newBuilder()
+                  .setReason("batch_stopped")
+                  .setMessage(
+                      "this transfer was not started, because an earlier one in its ordered batch"
+                          + " debits an account that is not open; correct that one, and send the"
+                          + " batch again with the same IDs"))
+          .build();
+
   /** Completes the callers' futures, so that a slow callback cannot block the connections. */
   private static final Executor CALLBACKS = Executors.newWorkStealingPool();
 
@@ -156,8 +167,8 @@ public final class Client implements AutoCloseable {
    * {@link LedgerChanged}.
    *
    * @param ordered if true, the transfers take effect as if they had been sent one after another,
-   *     even across retries, and the batch stops at an unknown outcome; otherwise they are
-   *     independent
+   *     even across retries, and the batch stops at an unknown outcome or at a debit account that
+   *     is not open; otherwise they are independent
    */
   public List<Outcome> transferBatch(List<Transfer> transfers, boolean ordered) {
     List<Transfer> all = List.copyOf(transfers);
@@ -167,16 +178,11 @@ public final class Client implements AutoCloseable {
       for (int first = 0; first < outcomes.length; first++) {
         while (outcomes[first] == null) {
           var unanswered = IntStream.range(first, all.size()).filter(at -> outcomes[at] == null);
-          // A node goes on past a forbidden transfer. Only the client knows whether another attempt
-          // could still settle that transfer, after the later ones, once its debit account has been
-          // opened. So the transfers of an ordered part all debit one account.
-          long debit = all.get(first).debit();
-          var part = unanswered.takeWhile(at -> !ordered || all.get(at).debit() == debit);
-          int[] places = part.limit(Link.BATCH_MAX).toArray();
-          pinned.sendPart(all, places, ordered, outcomes);
-          if (ordered
-              && Arrays.stream(places).anyMatch(at -> outcomes[at] instanceof Outcome.Unknown)) {
-            throw new MeridianException.NoAnswer(HELD_BACK);
+          int[] places = unanswered.limit(Link.BATCH_MAX).toArray();
+          var replies = pinned.sendPart(all, places, ordered, outcomes);
+          boolean hasRest = Arrays.asList(outcomes).lastIndexOf(null) >= 0;
+          if (ordered && hasRest && pinned.stopsAfter(all, places, replies, outcomes)) {
+            pinned.stopRest(all, outcomes);
           }
         }
       }
@@ -296,7 +302,8 @@ public final class Client implements AutoCloseable {
   }
 
   /** Sends the transfers at these places as one batch, and stores the outcomes that are final. */
-  private void sendPart(List<Transfer> all, int[] places, boolean ordered, Outcome[] outcomes) {
+  private List<Wire.Reply> sendPart(
+      List<Transfer> all, int[] places, boolean ordered, Outcome[] outcomes) {
     var batch = Wire.Batch.newBuilder().setOrdered(ordered);
     Arrays.stream(places).forEach(at -> batch.addTransfers(Codec.encode(all.get(at))));
     var replies = Codec.batch(await(call(Wire.Call.newBuilder().setBatch(batch))), places.length);
@@ -312,6 +319,41 @@ public final class Client implements AutoCloseable {
     }
     finals.forEach((at, outcome) -> outcomes[at] = await(outcome));
     await(new CompletableFuture<>().completeOnTimeout(null, pauseMillis, MILLISECONDS));
+    return replies;
+  }
+
+  /**
+   * Whether this part of an ordered batch debits an account that is not open. The node has seen
+   * only the part, so the client must hold back the rest.
+   *
+   * @throws MeridianException.NoAnswer if that, or an outcome in the part, is unknown
+   */
+  private boolean stopsAfter(
+      List<Transfer> all, int[] places, List<Wire.Reply> replies, Outcome[] outcomes) {
+    if (Arrays.stream(places).anyMatch(at -> outcomes[at] instanceof Outcome.Unknown)) {
+      throw new MeridianException.NoAnswer(HELD_BACK);
+    }
+    String stopped = BATCH_STOPPED.getForbidden().getReason();
+    return replies.stream().anyMatch(reply -> reply.getForbidden().getReason().equals(stopped))
+        || IntStream.range(0, places.length)
+            .filter(i -> replies.get(i).hasForbidden())
+            .mapToLong(i -> all.get(places[i]).debit())
+            .distinct()
+            .anyMatch(debit -> !await(isForeign(debit)));
+  }
+
+  /** Gives the transfers that have no outcome the one that a node gives to a stopped batch. */
+  private void stopRest(List<Transfer> all, Outcome[] outcomes) {
+    for (int at = 0; at < outcomes.length; at++) {
+      if (outcomes[at] == null) {
+        outcomes[at] = await(outcome(Codec.encode(all.get(at)).build(), BATCH_STOPPED));
+      }
+    }
+  }
+
+  private CompletableFuture<Boolean> isForeign(long account) {
+    var query = Wire.AccountQuery.newBuilder().setAccount(account);
+    return call(Wire.Call.newBuilder().setAccount(query)).thenApply(Wire.Reply::hasForbidden);
   }
 
   /**
@@ -326,9 +368,7 @@ public final class Client implements AutoCloseable {
     if (reply.hasForbidden() || reply.hasInvalid()) {
       Outcome inDoubt = reply.hasForbidden() ? IN_DOUBT : MALFORMED_IN_DOUBT;
       for (long debit : pinnedTo.doubts.debits(sent.getId())) {
-        var query = Wire.AccountQuery.newBuilder().setAccount(debit);
-        var read = call(Wire.Call.newBuilder().setAccount(query));
-        outcome = outcome.thenCombine(read, (soFar, it) -> it.hasForbidden() ? soFar : inDoubt);
+        outcome = outcome.thenCombine(isForeign(debit), (soFar, yes) -> yes ? soFar : inDoubt);
       }
     }
     return outcome;

@@ -21,6 +21,9 @@ public sealed interface Outcome {
    * The transfer is malformed, or the debit account does not belong to the caller. This call did
    * not use up the ID. If an earlier attempt by this client could still settle, the outcome is
    * {@link Unknown} instead. Keep the ID when you correct the transfer.
+   *
+   * <p>With the reason {@code batch_stopped}, an earlier transfer of its ordered batch debits an
+   * account that is not open.
    */
   record Rejected(String reason, String message) implements Outcome {}
 

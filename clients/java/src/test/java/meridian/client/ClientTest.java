@@ -201,33 +201,53 @@ class ClientTest {
         second.getTransfersList().stream().map(Wire.Transfer::getAmount).toList());
   }
 
-  /** The first attempt has no answer, and account 99 is not open yet. */
+  /** Answers as a node does if account 98 is another member's, and 99 is not open yet. */
+  static Wire.Reply orderedNode(Wire.Call call) {
+    var forbidden = reply("forbidden {reason: 'forbidden'}");
+    if (call.hasAccount()) {
+      long account = call.getAccount().getAccount();
+      return account == 98 ? forbidden : reply(account == 99 ? "unknown_account {}" : "account {}");
+    }
+    var replies = Wire.Replies.newBuilder();
+    Wire.Reply forOthers = SETTLED;
+    for (Wire.Transfer transfer : call.getBatch().getTransfersList()) {
+      replies.addReplies(transfer.getDebit() >= 98 ? forbidden : forOthers);
+      if (transfer.getDebit() == 99) {
+        forOthers = reply("forbidden {reason: 'batch_stopped'}");
+      }
+    }
+    return Wire.Reply.newBuilder().setBatch(replies).build();
+  }
+
+  static List<Transfer> debitsOf(LongStream accounts) {
+    return accounts.mapToObj(debit -> new Transfer(UUID.randomUUID(), debit, 2, 1)).toList();
+  }
+
+  /** The first attempt has no answer. */
   @Test
   void anOrderedBatchStopsAtATransferThatCanStillSettle() {
-    var sent = new ArrayList<Long>();
-    home.script =
-        other.script =
-            call -> {
-              if (call.hasAccount()) {
-                return reply("unknown_account {}");
-              }
-              boolean isFirst = sent.isEmpty();
-              var replies = Wire.Replies.newBuilder();
-              for (Wire.Transfer transfer : call.getBatch().getTransfersList()) {
-                sent.add(transfer.getDebit());
-                replies.addReplies(
-                    transfer.getDebit() == 99 ? reply("forbidden {reason: 'forbidden'}") : SETTLED);
-              }
-              return isFirst
-                  ? reply("retry {reason: REASON_OUTCOME_UNKNOWN}")
-                  : Wire.Reply.newBuilder().setBatch(replies).build();
-            };
-    var transfers =
-        List.of(new Transfer(new UUID(0, 1), 99, 2, 1), new Transfer(new UUID(0, 2), 1, 2, 1));
+    var unknown = reply("retry {reason: REASON_OUTCOME_UNKNOWN}");
+    home.script = call -> home.calls.size() == 1 ? unknown : orderedNode(call);
+    other.script = ClientTest::orderedNode;
+    var transfers = debitsOf(LongStream.rangeClosed(0, 1000).map(n -> n == 0 ? 99 : 1));
     for (Outcome outcome : client.transferBatch(transfers, true)) {
       assertInstanceOf(Outcome.Unknown.class, outcome);
     }
-    assertEquals(List.of(99L, 99L), sent);
+    var calls = Stream.concat(home.calls.stream(), other.calls.stream());
+    var sent = calls.flatMap(call -> call.getBatch().getTransfersList().stream());
+    assertEquals(1000, sent.distinct().count());
+  }
+
+  @Test
+  void anUnopenedDebitAccountStopsTheLaterPartsOfAnOrderedBatch() {
+    home.script = other.script = ClientTest::orderedNode;
+    for (long[] end : new long[][] {{99, 1, 1}, {1, 99, 1}, {1, 98, 1}}) {
+      var debits = LongStream.concat(LongStream.generate(() -> 1).limit(998), LongStream.of(end));
+      Outcome last = client.transferBatch(debitsOf(debits), true).get(1000);
+      assertEquals(
+          end[1] == 98 ? FRESHLY_SETTLED : "batch_stopped",
+          last instanceof Outcome.Rejected rejected ? rejected.reason() : last);
+    }
   }
 
   @Test
