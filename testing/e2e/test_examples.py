@@ -79,16 +79,18 @@ def open_for_business(lab, folder, count):
 
 
 @pytest.fixture(params=EXAMPLES)
-def start(request, lab):
-    """Starts the example as a member whose home is site A."""
+def start(request, lab, tmp_path):
+    """Starts the example as a member whose home is site A. The first start stores the ledger ID."""
     started = []
 
     def start(member, *words, stdout=subprocess.PIPE):
+        if not started and words != ("join",):
+            finish(start(member, "join"))
         values = [",".join(lab.addresses("a")), ",".join(lab.addresses("b")), *lab.files(member)]
         names = [f"MERIDIAN_{name}" for name in ["HOME", "OTHER", "CA", "CERT", "KEY"]]
         env = os.environ | dict(zip(names, values, strict=True))
         process = subprocess.Popen(
-            [*EXAMPLES[request.param], *map(str, words)], env=env, stdout=stdout, text=True
+            [*EXAMPLES[request.param], *map(str, words)], cwd=tmp_path, env=env, stdout=stdout, text=True
         )
         watchdog = threading.Timer(HANG_SECONDS, process.kill)
         watchdog.start()
@@ -166,22 +168,23 @@ def test_a_rate_limit_and_a_change_of_certificate_cost_only_time(lab, start, tmp
     assert outcomes + finish(payer) == [f"{payment.id} {payment.outcome}" for payment in payments]
 
 
-def test_a_bank_that_stored_the_old_ledger_id_is_told_of_a_restore(lab, start, tmp_path, monkeypatch, capfd):
+def test_a_bank_that_stored_the_old_ledger_id_is_told_of_a_restore(lab, start, tmp_path, capfd):
     payments, file = open_for_business(lab, tmp_path, 10)
     old = lab.cluster["id"]
     lab.operate("backup", "take", "--to", tmp_path / "backups")
+    finish(start(PAYER, "pay", file))
     lab.run("restore", "--from", tmp_path / "backups")
     new, day = lab.cluster["id"], lab.cluster["predecessor"]["loss"]["since"][:10]
     capfd.readouterr()
 
-    monkeypatch.setenv("MERIDIAN_LEDGER", old)
+    assert start(PAYER, "join").wait() == 1, "a second first contact would hide the restore"
     payer = start(PAYER, "pay", file)
     assert (payer.stdout.read(), payer.wait()) == ("", 1)
     report = f"{old} has been recovered or restored as ledger {new}, and transfers acknowledged since {day}"
     assert report in capfd.readouterr().err
     assert all(lab.ask("a", "GET", f"/v1/accounts/{account}")["balance"] == "7" for account in PAID)
 
-    monkeypatch.setenv("MERIDIAN_LEDGER", new)
+    (tmp_path / "ledger-id").write_text(new)
     assert finish(start(PAYER, "pay", file)) == [f"{payment.id} {payment.outcome}" for payment in payments]
 
 

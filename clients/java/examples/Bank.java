@@ -2,6 +2,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -20,17 +21,32 @@ public class Bank {
   static final String HEADER = "id,debit,credit,amount";
   static final String USAGE =
       """
-      An example of a member bank's program, with four commands.
+      An example of a member bank's program, with five commands.
 
+          join                  stores the ledger ID; run this once, before any other command
           pay FILE.csv          submits transfers (id,debit,credit,amount); safe to run again
           lookup ID             shows a transfer's outcome
           statement ACCOUNT     shows an account's balance and postings
           reconcile MEMBER N    follows the feed until cut-off N, and checks the position
 
       All read MERIDIAN_HOME and MERIDIAN_OTHER (each site's host:port, with commas between), and
-      MERIDIAN_CA, MERIDIAN_CERT and MERIDIAN_KEY (PEM files). With MERIDIAN_LEDGER, the ledger ID
-      that the bank has stored, they fail if the ledger has been recovered or restored since.\
+      MERIDIAN_CA, MERIDIAN_CERT and MERIDIAN_KEY (PEM files). The ledger ID is kept in the file
+      ledger-id, so they fail if the ledger has been recovered or restored since it was stored.\
       """;
+
+  /** A real bank keeps the ID in the same database as its books. */
+  static final Path LEDGER_FILE = Path.of("ledger-id");
+
+  /** This fails if an ID is stored already. */
+  static boolean join(Client client) throws IOException {
+    String line = client.learnLedger() + "\n";
+    Files.writeString(LEDGER_FILE, line, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+    return true;
+  }
+
+  static UUID storedLedger() throws IOException {
+    return UUID.fromString(Files.readString(LEDGER_FILE).strip());
+  }
 
   static boolean pay(Client client, Path file) throws IOException {
     var allFinal = new AtomicBoolean(true);
@@ -145,6 +161,7 @@ public class Bank {
 
   static boolean run(Client client, String[] words) throws IOException, InterruptedException {
     return switch (words.length == 0 ? "" : words[0] + "/" + (words.length - 1)) {
+      case "join/0" -> join(client);
       case "pay/1" -> pay(client, Path.of(words[1]));
       case "lookup/1" -> lookup(client, UUID.fromString(words[1]));
       case "statement/1" -> statement(client, Long.parseUnsignedLong(words[1]));
@@ -161,9 +178,10 @@ public class Bank {
         new Credentials(Path.of(setting("CA")), Path.of(setting("CERT")), Path.of(setting("KEY")));
     var home = List.of(setting("HOME").split(","));
     var other = List.of(setting("OTHER").split(","));
-    String stored = System.getenv("MERIDIAN_LEDGER");
-    UUID ledger = stored == null ? null : UUID.fromString(stored);
-    try (var client = Client.create(home, other, credentials, ledger)) {
+    try (var client =
+        words.length == 0 || words[0].equals("join")
+            ? Client.firstContact(home, other, credentials)
+            : Client.create(home, other, credentials, storedLedger())) {
       System.exit(run(client.withTimeout(Duration.ofMinutes(1)), words) ? 0 : 1);
     }
   }

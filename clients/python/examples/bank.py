@@ -1,24 +1,27 @@
-"""An example of a member bank's program, with four commands.
+"""An example of a member bank's program, with five commands.
 
+    join                  stores the ledger ID; run this once, before any other command
     pay FILE.csv          submits transfers (id,debit,credit,amount); safe to run again
     lookup ID             shows a transfer's outcome
     statement ACCOUNT     shows an account's balance and postings
     reconcile MEMBER N    follows the feed until cut-off N, and checks the position
 
 All read MERIDIAN_HOME and MERIDIAN_OTHER (each site's host:port, with commas between), and
-MERIDIAN_CA, MERIDIAN_CERT and MERIDIAN_KEY (PEM files). With MERIDIAN_LEDGER, the ledger ID that the
-bank has stored, they fail if the ledger has been recovered or restored since.
+MERIDIAN_CA, MERIDIAN_CERT and MERIDIAN_KEY (PEM files). The ledger ID is kept in the file ledger-id, so
+they fail if the ledger has been recovered or restored since it was stored.
 """
 
 import asyncio
 import csv
 import sys
-from os import environ
+from os import environ, fsync
+from pathlib import Path
 from uuid import UUID
 
-from meridian import Client, Conflict, Declined, Outcome, Rejected, Settled, Transfer, Unknown
+from meridian import FIRST_CONTACT, Client, Conflict, Declined, Outcome, Rejected, Settled, Transfer, Unknown
 
 HEADER = "id,debit,credit,amount"
+LEDGER_FILE = Path("ledger-id")  # A real bank keeps the ID in the same database as its books.
 
 
 def describe(outcome: Outcome) -> str:
@@ -45,6 +48,14 @@ def read_transfers(path: str) -> list[Transfer]:
         Transfer(id=UUID(id), debit=int(debit), credit=int(credit), amount=int(amount))
         for id, debit, credit, amount in rows[1:]
     ]
+
+
+async def join(client: Client) -> bool:
+    ledger = await client.learn_ledger()
+    with LEDGER_FILE.open("x") as file:  # This fails if an ID is stored already.
+        print(ledger, file=file, flush=True)
+        fsync(file)
+    return True
 
 
 async def pay(client: Client, path: str) -> bool:
@@ -96,9 +107,11 @@ async def main() -> bool:
         cert=environ["MERIDIAN_CERT"],
         key=environ["MERIDIAN_KEY"],
         timeout=60,
-        ledger=UUID(environ["MERIDIAN_LEDGER"]) if "MERIDIAN_LEDGER" in environ else None,
+        ledger=FIRST_CONTACT if sys.argv[1:] in ([], ["join"]) else UUID(LEDGER_FILE.read_text().strip()),
     ) as client:
         match sys.argv[1:]:
+            case ["join"]:
+                return await join(client)
             case ["pay", path]:
                 return await pay(client, path)
             case ["lookup", id]:

@@ -7,12 +7,18 @@
 //! ```no_run
 //! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
 //! # use meridian_client as client;
-//! use client::{Client, Options, TransferAnswer};
+//! # let (stored_ledger_id, store_ledger_id) = (|| None, drop);
+//! use client::{Client, KnownLedger, Options, TransferAnswer};
 //! use ledger::{Transfer, TransferId};
 //! use service::Caller;
 //!
 //! let cluster = config::Cluster::load("cluster.json".as_ref())?;
-//! let client = Client::new(&cluster, Caller::Member(7.try_into()?), Options::default())?;
+//! let (caller, options) = (Caller::Member(7.try_into()?), Options::default());
+//! let client = match stored_ledger_id() {
+//!     Some(id) => Client::with_ledger(&cluster, caller, options, KnownLedger::new(id))?,
+//!     None => Client::first_contact(&cluster, caller, options)?,
+//! };
+//! store_ledger_id(client.ledger().id());
 //! // Store the ID before sending. After a crash or an error, send the same transfer again.
 //! let id = TransferId(rand::random());
 //! let transfer = Transfer::new(id, 12.try_into()?, 34.try_into()?, 500.try_into()?)?;

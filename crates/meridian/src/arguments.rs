@@ -66,6 +66,6 @@ impl ClientArgs {
     pub fn client(&self) -> Result<Client, config::Error> {
         let options =
             Options { site: self.site, deadline: Duration::from_secs(self.timeout.into()) };
-        Client::new(&self.cluster.load()?, self.caller.caller(), options)
+        Client::first_contact(&self.cluster.load()?, self.caller.caller(), options)
     }
 }

@@ -195,7 +195,7 @@ pub fn open_accounts(
     len: u64,
     progress: &dyn Fn(&str),
 ) -> Result<()> {
-    let client = Client::new(cluster, Caller::Operator, client::Options::default())?;
+    let client = Client::first_contact(cluster, Caller::Operator, client::Options::default())?;
     let show = |summary: &ImportSummary| {
         progress(&format!("opening accounts: {} of {len}", summary.done()))
     };

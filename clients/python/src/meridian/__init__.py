@@ -2,6 +2,7 @@
 
 from meridian._client import Client
 from meridian._model import (
+    FIRST_CONTACT,
     Account,
     AccountStatus,
     Conflict,
@@ -26,6 +27,7 @@ from meridian._model import (
 )
 
 __all__ = [
+    "FIRST_CONTACT",
     "Account",
     "AccountStatus",
     "Client",

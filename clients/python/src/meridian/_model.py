@@ -169,6 +169,15 @@ class MeridianError(Exception):
     """
 
 
+class FirstContact(Enum):
+    """Stands for the ledger ID in a program that has never reached the ledger, and so has none stored."""
+
+    FIRST_CONTACT = "first contact"
+
+
+FIRST_CONTACT = FirstContact.FIRST_CONTACT
+
+
 class Loss(Enum):
     """Which of the transfers that the old ledger acknowledged may be missing from the new one."""
 

@@ -107,7 +107,11 @@ async fn forbidden_is_not_final_while_an_earlier_attempt_can_settle() {
 
     let opened = Call::open_accounts(vec![opening(50, 7, 100)]);
     let options = Options { site: Some(config::Site::B), ..Options::default() };
-    Client::new(&world.cluster, Caller::Operator, options).unwrap().call(opened).await.unwrap();
+    Client::first_contact(&world.cluster, Caller::Operator, options)
+        .unwrap()
+        .call(opened)
+        .await
+        .unwrap();
     behave(&world.nodes[..3], Behaviour::Serve);
     assert!(matches!(bank.transfer(single).await, Ok(TransferAnswer::Settled { .. })));
 }
@@ -258,7 +262,7 @@ async fn past_the_deadline_it_says_that_the_outcome_is_unknown() {
     let world = World::start();
     behave(&world.nodes, Behaviour::LoseReplies);
     let options = Options { site: None, deadline: Duration::from_millis(300) };
-    let bank = Client::new(&world.cluster, member(7), options).unwrap();
+    let bank = Client::first_contact(&world.cluster, member(7), options).unwrap();
     let error = bank.transfer(transfer(1, 1, 2, 600)).await.unwrap_err();
     assert!(error.to_string().contains("the outcome is unknown"), "{error}");
 }
@@ -316,7 +320,7 @@ async fn a_client_that_is_told_to_wait_does_so_and_does_not_spread_its_flood() {
     let world = World::start();
     behave(&world.nodes, Behaviour::Refuse(RetryReason::RateLimited));
     let options = Options { site: None, deadline: Duration::from_secs(1) };
-    let bank = Client::new(&world.cluster, member(7), options).unwrap();
+    let bank = Client::first_contact(&world.cluster, member(7), options).unwrap();
     bank.transfer(transfer(1, 1, 2, 5)).await.unwrap_err();
     // On a slow machine a node may also be left for its silence, but five in a second cannot be.
     assert!(world.nodes.iter().any(|node| node.received() == 0));

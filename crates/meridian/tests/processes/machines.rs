@@ -101,7 +101,7 @@ fn old_cluster_files_and_running_clients_learn_the_new_address() {
     let dir = TestDir::with_lab();
     copy_of_the_file(&dir, "old.json");
     let options = Options { site: Some(Site::A), ..Options::default() };
-    let client = Client::new(&dir.cluster(), Caller::Operator, options).unwrap();
+    let client = Client::first_contact(&dir.cluster(), Caller::Operator, options).unwrap();
     dir.succeed("lab replace a2 --dir .");
     let address = dir.cluster().node("a2").unwrap().api.clone();
     assert!(!client.addresses().contains(&address));

@@ -144,7 +144,8 @@ fn a_live_feed_misses_nothing_when_its_site_is_lost() {
     let banks = Banks::open();
     let options = Options { site: Some(Site::A), deadline: crate::harness::TIMEOUT };
     let query = FeedQuery { member: 8.try_into().unwrap(), after: Cursor::default(), limit: 100 };
-    let mut follower = Client::new(&banks.cluster, member(8), options).unwrap().follow(query);
+    let mut follower =
+        Client::first_contact(&banks.cluster, member(8), options).unwrap().follow(query);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let mut next_balances = || loop {
         let page = runtime.block_on(follower.next()).unwrap();
@@ -182,7 +183,7 @@ fn a_live_feed_misses_nothing_when_its_site_is_lost() {
 #[test]
 fn a_transfer_has_one_settlement_time_wherever_it_is_shown_even_after_a_power_loss() {
     let banks = Banks::open();
-    let bank = || Client::new(&banks.cluster, member(7), Options::default()).unwrap();
+    let bank = || Client::first_contact(&banks.cluster, member(7), Options::default()).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let submit = |amount: u64| {
         let [debit, credit] = [1, 4].map(|account: u64| account.try_into().unwrap());

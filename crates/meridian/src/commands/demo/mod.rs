@@ -76,7 +76,7 @@ pub fn run(Args { rate, seconds }: Args) -> Result<Report> {
     let workload = Workload::new(population.clone(), rand::random(), rate);
     let stream = Load::new(&cluster, population, Protocol::Grpc, Recording::Off)?
         .offer(workload, Pace::open_loop(rate).for_ever())?;
-    take_cutoffs(Client::new(&cluster, Caller::Operator, client::Options::default())?);
+    take_cutoffs(Client::first_contact(&cluster, Caller::Operator, client::Options::default())?);
     drop(progress);
 
     let end = seconds.map_or(Duration::MAX, Duration::from_secs);

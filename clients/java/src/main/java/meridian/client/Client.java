@@ -95,19 +95,28 @@ public final class Client implements AutoCloseable {
    *
    * @param home the {@code host:port} of each node in the preferred site
    * @param other the {@code host:port} of each node in the other site
+   * @param ledger the ledger ID that you stored. Only with it can the client tell you of a recovery
+   *     that lost payments while your program was down
    * @throws IOException if the credentials cannot be read
    */
-  public static Client create(List<String> home, List<String> other, Credentials credentials)
+  public static Client create(
+      List<String> home, List<String> other, Credentials credentials, UUID ledger)
       throws IOException {
-    return create(home, other, credentials, null);
+    Objects.requireNonNull(ledger, "pass the stored ledger ID, or use Client.firstContact");
+    return open(home, other, credentials, ledger);
   }
 
   /**
-   * Creates a client for a program that has stored the ledger ID from {@link #ledger}.
-   *
-   * @param ledger the stored ledger ID, or null to use the first one that a node reports
+   * Creates a client for a program that has never reached the ledger. It accepts the first ledger
+   * that a node reports. Store the result of {@link #learnLedger} before you pay, and use {@link
+   * #create} from then on.
    */
-  public static Client create(
+  public static Client firstContact(List<String> home, List<String> other, Credentials credentials)
+      throws IOException {
+    return open(home, other, credentials, null);
+  }
+
+  private static Client open(
       List<String> home, List<String> other, Credentials credentials, UUID ledger)
       throws IOException {
     if (home.isEmpty()) {
@@ -135,6 +144,14 @@ public final class Client implements AutoCloseable {
    */
   public Optional<UUID> ledger() {
     return router.ledger().id();
+  }
+
+  /** Returns the ID of the ledger in use. If none is known, this blocks while it asks a node. */
+  public UUID learnLedger() {
+    if (ledger().isEmpty()) {
+      await(call(Wire.Call.newBuilder().setStatus(Wire.StatusQuery.getDefaultInstance())));
+    }
+    return ledger().orElseThrow();
   }
 
   /**

@@ -251,6 +251,14 @@ class ClientTest {
   }
 
   @Test
+  void aProgramCannotForgetTheLedgerId() {
+    var error =
+        assertThrows(
+            NullPointerException.class, () -> Client.create(List.of("home"), List.of(), null, null));
+    assertTrue(error.getMessage().contains("firstContact"));
+  }
+
+  @Test
   void eachOfManyCallsOnOneStreamGetsItsOwnAnswer() {
     var allSent = new CompletableFuture<Void>();
     home.script =
