@@ -81,11 +81,11 @@ fn a_bad_row_is_named_by_its_line() {
         (b"2,1,1.50,0", "opening_balance \"1.50\""),
         (b"2,1,0,-1", "overdraft_limit \"-1\""),
         (b"2,1,-6,5", "further below zero"),
-        (b"2,1,0", "four fields"),
-        (b"2,1,1,000,0", "four fields"),
-        (b"1,2,0,0", "also on line 2"),
-        (b"2,1,\xff,0", "UTF-8"),
-        (&[b'1'; 5_000], "too long"),
+        (b"2,1,0", "has 3 cells"),
+        (b"2,1,1,000,0", "has 5 cells"),
+        (b"2,1,0,\"0", "quote is not closed"),
+        (b"2,1,\xff,0", "opening_balance \"\u{fffd}\""),
+        (&[b'1'; 100_000], "too long"),
     ] {
         let error = check([HEADER.as_bytes(), b"1,1,0,0\r\n\r\n", row, b"\n3,1,0,0\n"].concat())
             .1
@@ -93,8 +93,10 @@ fn a_bad_row_is_named_by_its_line() {
             .to_string();
         assert!(error.contains(", line 4: ") && error.contains(complaint), "{error}");
     }
-    for headless in ["", "1,1,0,0\n", "member,account,opening_balance,overdraft_limit\n"] {
-        assert!(check(headless).1.unwrap_err().to_string().contains("line 1: the header must be"));
+    for headless in ["", "1,1,0,0\n", &format!("member,{HEADER}")] {
+        assert!(
+            check(headless).1.unwrap_err().to_string().contains("line 1: the header must name")
+        );
     }
 }
 
@@ -110,4 +112,48 @@ async fn an_import_that_is_resent_counts_its_accounts_as_opened() {
     };
     let (summary, ()) = tokio::join!(import(&operator, [opening(50, 7, 0)], |_| {}), recover);
     assert_eq!(summary.unwrap().opened, 1, "a new account was counted as already open");
+}
+
+#[test]
+fn a_repeated_account_is_named_with_its_lines() {
+    let error = check(format!("{HEADER}1,1,0,0\r\n\r\n1,2,0,0\n3,1,0,0")).1.unwrap_err();
+    assert_eq!(error.problem, "account 1 is on lines 2, 4");
+}
+
+#[test]
+fn a_file_gives_the_same_accounts_however_it_was_saved() {
+    let clean = format!("{HEADER}51,3,70,0\n52,9,5,0\n");
+    let texts = [
+        clean.replace(',', ";"),
+        clean.replace(',', "\t"),
+        clean.replace('\n', "\r"),
+        clean.replace('\n', ",\n"),
+        clean.replace("0\n", "0,\n"),
+        clean.to_uppercase().replace('_', " "),
+        format!("January,,,\n,,,\n{clean},,,\n"),
+        format!("sep=;\n{}", clean.replace(',', ";")),
+    ];
+    let utf_16 = format!("\u{feff}{clean}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let named = b"Member,name,account,overdraft_limit,opening_balance\n\
+        3,\"M\xfcller, A.\",51,0,70\n9,,52,0,5";
+    for bytes in texts.map(String::into_bytes).into_iter().chain([utf_16, named.to_vec()]) {
+        let (_file, checked) = check(&bytes);
+        let read: Vec<_> = checked.unwrap().openings().unwrap().map(Result::unwrap).collect();
+        assert_eq!(read, [opening(51, 3, 70), opening(52, 9, 5)], "{}", bytes.escape_ascii());
+    }
+}
+
+#[test]
+fn neither_a_title_nor_an_ignored_column_can_hide_a_row_or_part_of_a_number() {
+    let named = HEADER.replace('\n', ",name\n");
+    for (text, line, complaint) in [
+        (format!("1,1,0,0\n{HEADER}2,1,0,0\n"), 1, "above the header on line 2"),
+        (format!("{named}1,1,0,0,\"Ann\n2,1,0,0,Bob\n"), 2, "quote is not closed"),
+        (format!("{named}1,1,0,0,\"Ann\n2,1,0,0,Bob\"\n"), 2, "quote is not closed"),
+        (format!("{named}1,1,0,2,500,\n"), 2, "has 6 cells"),
+        (format!("{}1,1,0,2,500\n", HEADER.replace('\n', ",\n")), 2, "has 5 cells"),
+    ] {
+        let error = check(&text).1.unwrap_err();
+        assert!(error.line == Some(line) && error.problem.contains(complaint), "{text}: {error}");
+    }
 }

@@ -13,7 +13,7 @@ use wire::text;
 use crate::admin_op::AdminOpArgs;
 use crate::arguments::ClientArgs;
 use crate::progress::Progress;
-use crate::report::Report;
+use crate::report::{Report, remark_on_ignored_columns};
 use crate::runtime::block_on;
 
 const EXAMPLE: &str = "\
@@ -135,6 +135,7 @@ pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
 fn import(file: &Path, client: &Client) -> anyhow::Result<Report> {
     let progress = Progress::start();
     let file = AccountsFile::check(file, |rows| progress.show(&format!("checked {rows} rows")))?;
+    remark_on_ignored_columns(file.ignored_columns());
 
     let started = Instant::now();
     let show = |summary: &ImportSummary| {

@@ -125,6 +125,85 @@ fn a_row_with_an_unclosed_quote_is_malformed_and_nothing_is_sent() {
     assert_eq!((spawn(&world, "batch payments.csv").finish().0, world.balance(2)), (Some(0), 500));
 }
 
+#[test]
+fn a_file_that_could_pay_wrongly_is_refused_with_the_line_and_the_reason() {
+    let world = World::start();
+    for (last, complaint) in [
+        (row(1, 100), format!("ID {} is on lines 2, 4", id(1))),
+        (format!("{ID},1,2,\"2,500.00\""), "line 4: amount \"2,500.00\"".into()),
+        (format!("{ID},1,2,2.50"), "how many decimal places".into()),
+        ("INV-17,1,2,5".into(), "share one space of IDs".into()),
+    ] {
+        write_payments(&world, &[row(1, 100), row(2, 100), last].concat());
+        let (status, report) = spawn(&world, "batch payments.csv").finish();
+        assert_eq!((status, received(&world.nodes)), (Some(2), 0), "{report}");
+        assert!(report["message"].as_str().unwrap().contains(&complaint), "{report}");
+    }
+}
+
+#[test]
+fn a_batch_adds_up_what_it_paid_apart_from_what_was_paid_before_and_a_dry_run_pays_nothing() {
+    let world = World::start();
+    write_payments(&world, &[row(1, 100), row(2, 200)].concat());
+    assert_eq!(spawn(&world, "batch payments.csv").finish().0, Some(0));
+    write_payments(&world, &[row(1, 100), row(2, 201), row(3, 30), row(4, 5_000)].concat());
+    let sums = |words| {
+        let (status, report) = spawn(&world, words).finish();
+        assert_eq!(status, Some(1), "{report}");
+        let sum = |name| report["summary"][name]["sum"].as_str().unwrap().parse::<u64>().unwrap();
+        (["new", "replayed", "resent", "declined", "conflict", "total"].map(sum), world.balance(2))
+    };
+    assert_eq!(sums("batch payments.csv --dry-run"), ([5_030, 100, 0, 0, 201, 5_331], 300));
+    let ([new, replayed, resent, rest @ ..], paid) = sums("batch payments.csv");
+    assert_eq!((rest, paid), ([5_000, 201, 5_331], 330));
+    // On a busy machine the command may send its call twice.
+    assert!([(30, 100, 0), (30, 0, 100), (0, 0, 130)].contains(&(new, replayed, resent)));
+}
+
+/// Whoever is told that a new payroll was paid before may give it new IDs, and pay it twice.
+#[test]
+fn a_row_whose_answer_was_lost_is_not_said_to_have_been_paid_before() {
+    let world = World::start();
+    world.nodes.iter().for_each(|node| node.behave(Behaviour::LoseReplies));
+    write_payments(&world, &row(1, 100));
+    let running = spawn(&world, "batch payments.csv");
+    until(|| world.balance(2) == 100);
+    world.nodes.iter().for_each(|node| node.behave(Behaviour::Serve));
+    let (status, report) = running.finish();
+    let rows = ["replayed", "resent"].map(|name| &report["summary"][name]["rows"]);
+    assert!(status == Some(0) && rows == [0, 1], "{report}");
+}
+
+#[test]
+fn an_unopened_debit_account_stops_the_later_parts_of_an_ordered_file() {
+    let world = World::start();
+    let rows: String = (0..999).map(|number| row(number, 1)).collect();
+    write_payments(&world, &format!("{rows}{ID},50,2,1\n{}", row(999, 1)));
+    let (status, report) = spawn(&world, "batch payments.csv --ordered --member 7").finish();
+    assert_eq!((status, world.balance(2)), (Some(1), 999));
+    assert_eq!(report["results"][1_000]["outcome"], "forbidden");
+}
+
+#[test]
+fn a_long_file_takes_little_memory() {
+    let world = World::start();
+    world.nodes.iter().for_each(|node| node.behave(Behaviour::Hold));
+    write_payments(&world, &String::from_iter((0..1_000_000).map(|number| row(number, 1))));
+    let running = spawn(&world, "batch payments.csv");
+    until(|| received(&world.nodes) > 0);
+    let status = fs::read_to_string(format!("/proc/{}/status", running.0.id())).unwrap();
+    let peak_kb = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
+    assert!(peak_kb.parse::<u64>().unwrap() < 100_000, "{peak_kb} KB");
+}
+
+fn id(number: u64) -> String {
+    format!("975835de-1c97-46ce-8000-{number:012}")
+}
+
+fn row(number: u64, amount: u64) -> String {
+    format!("{},1,2,{amount}\n", id(number))
+}
+
 fn write_payments(world: &World, rows: &str) {
     let path = world.cluster.file.with_file_name("payments.csv");
     fs::write(path, format!("id,debit,credit,amount\n{rows}")).unwrap();

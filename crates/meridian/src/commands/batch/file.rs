@@ -1,0 +1,73 @@
+//! Checks a whole file of transfers before any of them is sent.
+//!
+//! The checked rows go to a temporary file. What is sent is therefore what was checked, even if the
+//! user's file changes meanwhile or is a pipe, and memory holds only the IDs.
+
+use std::io::{self, BufReader, BufWriter, Seek, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use client::{Cell, CsvFile, Repeats};
+use ledger::Transfer;
+use tempfile::SpooledTempFile;
+use wire::{Problem, text};
+
+use super::{SPOOL_FAILED, spool};
+use crate::progress::Progress;
+use crate::report::remark_on_ignored_columns;
+
+const ROWS_PER_PROGRESS: u64 = 100_000;
+
+/// A transfer, after the number of its line.
+pub type Row = (u64, Transfer);
+
+/// Well-formed transfers, each with an ID of its own.
+pub struct CheckedFile {
+    spool: SpooledTempFile,
+    pub len: u64,
+}
+
+impl CheckedFile {
+    pub fn read(path: &Path, progress: &Progress) -> Result<Self> {
+        let csv = CsvFile::open(path, ["id", "debit", "credit", "amount"])?;
+        remark_on_ignored_columns(csv.ignored_columns());
+        let (mut spool, mut ids, mut len) = (BufWriter::new(spool()), Repeats::default(), 0);
+        for row in csv.rows(transfer) {
+            let row: Row = row?;
+            ids.note(row.1.id)?;
+            spool.write_all(&postcard::to_stdvec(&row)?).context(SPOOL_FAILED)?;
+            len += 1;
+            if len % ROWS_PER_PROGRESS == 0 {
+                progress.show(&format!("checked {len} rows"));
+            }
+        }
+        let mut file = Self { spool: spool.into_inner().context(SPOOL_FAILED)?, len };
+        let rows = file.rows()?.map(|row| row.map(|(line, transfer)| (line, transfer.id)));
+        if let Some(repeats) = ids.describe(rows, |id| format!("ID {}", text::of_id(id)))? {
+            bail!(
+                "{}: nothing was sent, because an ID is repeated. An ID pays only once, so give \
+                 each row its own.\n{repeats}",
+                path.display()
+            );
+        }
+        Ok(file)
+    }
+
+    pub fn rows(&mut self) -> io::Result<impl Iterator<Item = Result<Row>>> {
+        self.spool.rewind()?;
+        let mut spool = BufReader::new(&mut self.spool);
+        Ok((0..self.len).map(move |_| {
+            Ok(postcard::from_io((&mut spool, &mut [0; 256])).context(SPOOL_FAILED)?.0)
+        }))
+    }
+}
+
+fn transfer([id, debit, credit, amount]: [Cell; 4]) -> Result<Transfer, Problem> {
+    let id = id.parse(text::id).map_err(|mut problem| {
+        problem.message += ". All members share one space of IDs for ever, so numbers of your own \
+            would collide. Give each row a random UUID, and keep your number in another column";
+        problem
+    })?;
+    let (debit, credit) = (debit.parse(text::account)?, credit.parse(text::account)?);
+    Ok(Transfer::new(id, debit, credit, amount.money(text::amount)?)?)
+}

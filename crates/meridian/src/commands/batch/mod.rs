@@ -1,0 +1,143 @@
+//! `meridian batch`
+
+mod file;
+mod tally;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use client::{Batch, CallError, Client, LedgerChanged, NoAnswer};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use ledger::Transfer;
+use service::{Call, Reply, RetryReason};
+use tempfile::SpooledTempFile;
+use wire::BATCH_MAX;
+
+use self::file::CheckedFile;
+use self::tally::Tally;
+use crate::arguments::ClientArgs;
+use crate::progress::Progress;
+use crate::report::Report;
+use crate::runtime::block_on;
+
+const NOT_STARTED: Reply = Reply::Retry(RetryReason::NotStarted);
+const LOOKUPS_IN_FLIGHT: usize = 100;
+const SPOOL_MEMORY_BYTES: usize = 4 << 20;
+const SPOOL_FAILED: &str = "cannot use a temporary file; set TMPDIR to a directory that has room, \
+    and run the same command again";
+
+const AFTER_HELP: &str = "\
+The file has the columns id, debit, credit and amount. Other columns are ignored. Amounts are whole
+minor units. Each row has a UUID of its own, which is that transfer's idempotency key, so it is safe
+to run the command again with the same file. The summary counts and adds up the rows that this run
+paid, those that were already paid, and those that were not.
+
+A large file takes about 40 bytes of memory for each row, and up to 250 bytes in TMPDIR.
+
+Example:
+  meridian batch payroll.csv --dry-run --cluster lab/lab.json
+  meridian batch payroll.csv --cluster lab/lab.json
+  meridian batch payroll.csv --ordered --cluster lab/lab.json
+
+Exit status: 0 all settled, in this run or before; 1 some declined, conflict or forbidden; 2 not
+sent, or an outcome is unknown.";
+
+/// Send a file of transfers, each exactly once
+#[derive(clap::Args)]
+#[command(after_help = AFTER_HELP)]
+pub struct Args {
+    /// The CSV file of transfers. Nothing is sent if any row is malformed, or any ID is repeated
+    #[arg(value_name = "FILE.csv")]
+    file: PathBuf,
+    // Order lets a transfer rely on the earlier ones in its batch. It is off because each change of
+    // the debit account costs a round, about 4 ms in a lab. A payroll of 1,000 from one account
+    // took about twice one transfer's wait, in order or not. Turn it on when it matters which
+    // transfers get the funds. See
+    // journal/decisions/111-batches-are-independent-and-chains-keep-order.md and
+    // journal/bugs/clients-10-ordered-batch-overtakes.md.
+    /// Make the transfers take effect in the order of the file. Otherwise they are independent, and
+    /// if the funds run out, any of them may be declined
+    #[arg(long)]
+    ordered: bool,
+    /// Check the file, add it up and look up which rows are already decided, but send no transfer
+    #[arg(long)]
+    dry_run: bool,
+    #[arg(from_global)]
+    json: bool,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub fn run(args: Args) -> Result<Report> {
+    let progress = Progress::start();
+    let file = CheckedFile::read(&args.file, &progress)?;
+    block_on(run_parts(&args, file, &progress))?.or_else(|error| match error.downcast()? {
+        change if args.dry_run => Ok(Report::ledger_changed(change)),
+        change => Ok(Report::ledger_changed_during(change, None)),
+    })
+}
+
+/// Takes the file a part at a time, so that its length does not matter.
+async fn run_parts(args: &Args, mut file: CheckedFile, progress: &Progress) -> Result<Report> {
+    let (client, mut tally) = (args.client.client()?, Tally::new(args.json, args.dry_run));
+    let (len, mut done) = (file.len, 0);
+    let mut rows = file.rows()?;
+    while done < len {
+        let part = rows.by_ref().take(BATCH_MAX).collect::<Result<Vec<_>>>()?;
+        done += part.len() as u64;
+        let transfers = part.iter().map(|&(_, transfer)| transfer).collect();
+        let lost_before = client.lost_answers();
+        let (answers, stop) = match args.dry_run {
+            true => look_up(&client, transfers).await?,
+            false => send(&client, Batch { transfers, ordered: args.ordered }).await?,
+        };
+        let was_resent = client.lost_answers() > lost_before;
+        for (row, answer) in part.into_iter().zip(answers) {
+            tally.count(row, answer, was_resent)?;
+        }
+        if let Some(reply) = stop {
+            rows.try_for_each(|row| tally.count(row?, Ok(reply.clone()), false))?;
+            break;
+        }
+        progress.show(&format!("{done} of {len} rows"));
+    }
+    tally.report()
+}
+
+/// An answer for each row of a part, and one for all later rows if those must be left alone.
+type Answers = (Vec<Result<Reply, NoAnswer>>, Option<Reply>);
+
+async fn send(client: &Client, part: Batch) -> Result<Answers, LedgerChanged> {
+    let answers = client.transfer_batch(&part).await?;
+    let stop = if part.ordered {
+        let obstacle = client.obstacle(part.transfers.iter().zip(&answers)).await?;
+        obstacle.map(|answer| answer.map_or(NOT_STARTED, Reply::from))
+    } else {
+        answers.iter().all(Result::is_err).then_some(NOT_STARTED)
+    };
+    Ok((answers.into_iter().map(|answer| answer.map(Reply::from)).collect(), stop))
+}
+
+/// Finds the answer that each transfer would get because its ID is used, or else `UnknownTransfer`.
+async fn look_up(client: &Client, part: Vec<Transfer>) -> Result<Answers, LedgerChanged> {
+    let look_up = async |&transfer: &Transfer| {
+        Ok(match client.call(Call::Lookup(transfer.id)).await? {
+            Reply::Decision(it) if it.transfer == transfer => {
+                Reply::Decided { outcome: it.outcome, time: it.time, replayed: true }
+            }
+            Reply::UnknownTransfer => Reply::UnknownTransfer,
+            _ => Reply::Conflict,
+        })
+    };
+    let replies = stream::iter(&part).map(look_up).buffered(LOOKUPS_IN_FLIGHT);
+    match replies.map_ok(Ok).try_collect().await {
+        Ok(replies) => Ok((replies, None)),
+        Err(CallError::NoAnswer(error)) => Ok((vec![Err(error); part.len()], Some(NOT_STARTED))),
+        Err(CallError::LedgerChanged(change)) => Err(change),
+    }
+}
+
+/// Returns a temporary file, which stays in memory while it is small.
+fn spool() -> SpooledTempFile {
+    SpooledTempFile::new(SPOOL_MEMORY_BYTES)
+}
