@@ -1,5 +1,6 @@
 //! Arguments that several commands share.
 
+use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use client::{Client, Options};
 use config::{Cluster, Site};
-use ledger::MemberId;
+use ledger::{MemberId, TransferId};
 use service::Caller;
 use wire::text;
 
@@ -68,4 +69,17 @@ impl ClientArgs {
             Options { site: self.site, deadline: Duration::from_secs(self.timeout.into()) };
         Client::first_contact(&self.cluster.load()?, self.caller.caller(), options)
     }
+}
+
+/// Refuses to invent the ID of a request that moves money, unless a person is there to read it. A
+/// script that was run again would get another ID, and pay twice.
+pub fn require_id_in_scripts(id: Option<TransferId>) -> anyhow::Result<()> {
+    let is_person =
+        io::stdin().is_terminal() && io::stdout().is_terminal() && io::stderr().is_terminal();
+    anyhow::ensure!(
+        id.is_some() || is_person,
+        "nothing was sent: without a terminal, this command needs --id, or running it again would \
+         pay twice. Make a UUID, for example with uuidgen, store it, and pass it to every attempt"
+    );
+    Ok(())
 }

@@ -50,6 +50,14 @@ impl AdminHost {
         (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap())
     }
 
+    /// Gives the transfer a new ID, unless it has one.
+    fn transfer(&self, words: &str) -> (i32, Value) {
+        match words.contains("--id") {
+            true => self.run(&format!("transfer {words}")),
+            false => self.run(&format!("transfer {words} --id {}", uuid::Uuid::new_v4())),
+        }
+    }
+
     fn refuses(&self, words: &str, expected: &str) {
         let (status, error) = self.run(words);
         assert!(status == 2 && error["reason"].is_string(), "{words}: {error}");
@@ -144,13 +152,12 @@ fn a_cluster_set_up_as_init_says_settles_a_transfer_once() {
     );
     admin.refuses("balance 12 --member 7", "meridian certs issue --member 7");
     assert_eq!(admin.run("certs issue --member 7").0, 0);
-    let (status, first) =
-        admin.run("transfer --member 7 --site a --debit 12 --credit 34 --amount 500");
+    let (status, first) = admin.transfer("--member 7 --site a --debit 12 --credit 34 --amount 500");
     assert_eq!((status, &first["outcome"]), (0, &json!("settled")));
 
     let id = first["id"].as_str().unwrap();
     let outcome = |words: &str| {
-        let (status, result) = admin.run(&format!("transfer --member 7 --site b {words}"));
+        let (status, result) = admin.transfer(&format!("--member 7 --site b {words}"));
         format!("{status} {}", result["outcome"].as_str().unwrap())
     };
     assert_eq!(outcome(&format!("--debit 12 --credit 34 --amount 500 --id {id}")), "0 settled");
@@ -358,7 +365,7 @@ fn with_no_node_running_nothing_hangs_and_no_outcome_is_invented() {
     let admin = AdminHost::init();
     let (status, view) = admin.run("status");
     assert_eq!((status, &view["mode"]), (1, &json!("unavailable")));
-    let (status, result) = admin.run("transfer --debit 1 --credit 2 --amount 5 --timeout 1");
+    let (status, result) = admin.transfer("--debit 1 --credit 2 --amount 5 --timeout 1");
     assert_eq!(
         (status, &result["outcome"], &result["reason"]),
         (2, &json!("retry"), &json!("outcome_unknown"))

@@ -63,7 +63,7 @@ enum Action {
         #[command(flatten)]
         client: ClientArgs,
     },
-    /// Credit an account with new money from the issuer
+    /// Credit an account with new money from the issuer. Without a terminal, this needs --id
     #[command(after_help = example("fund 12 --amount 5000"))]
     Fund {
         /// The amount, in whole minor units

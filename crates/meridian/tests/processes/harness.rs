@@ -85,6 +85,12 @@ impl TestDir {
     pub fn command(&self, words: &str) -> Command {
         let mut command = Command::new(PROGRAM);
         command.args(words.split_whitespace()).arg("--json").current_dir(self.path());
+        // A script must choose the ID of each payment.
+        if ["transfer ", "accounts fund "].iter().any(|it| words.starts_with(it))
+            && !words.contains("--id")
+        {
+            command.args(["--id", &uuid::Uuid::new_v4().to_string()]);
+        }
         command.env("TMPDIR", self.path()).env_remove("MERIDIAN_CLUSTER");
         command.stdout(Stdio::piped()).stderr(Stdio::piped());
         command

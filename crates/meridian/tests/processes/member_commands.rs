@@ -5,12 +5,14 @@ use std::fs::{self, File};
 use std::process::{Command, Stdio};
 
 use config::Site;
+use rustix::pty::{self, OpenptFlags};
 use serde_json::json;
 
 use crate::fake::{Behaviour, FakeNode, World};
 use crate::harness::{Running, until};
 
 const ID: &str = "975835de-1c97-46ce-8000-0a0000000001";
+const PAYMENT: &str = "transfer --debit 1 --credit 2 --amount 5";
 
 /// Prefers site A, and runs beside the cluster file.
 fn command(world: &World, words: &str) -> Command {
@@ -78,7 +80,7 @@ fn a_change_of_ledger_during_a_command_leaves_its_outcome_unknown() {
 #[test]
 fn a_command_fails_if_its_output_cannot_be_written() {
     let world = World::start();
-    let run = |words| {
+    let run = |words: &str| {
         let full = File::options().write(true).open("/dev/full").unwrap();
         let output = command(&world, words).stdout(full).output().unwrap();
         assert_eq!(output.status.code(), Some(2), "{words}");
@@ -87,7 +89,7 @@ fn a_command_fails_if_its_output_cannot_be_written() {
     for words in ["balance 1 --json", "statement 1 --limit 3", "feed 7", "feed 7 --follow"] {
         assert!(run(words).contains("No space left"), "{words}");
     }
-    assert!(run("transfer --debit 1 --credit 2 --amount 5").contains("settled"));
+    assert!(run(&format!("{PAYMENT} --id {ID}")).contains("settled"));
 }
 
 #[test]
@@ -105,7 +107,7 @@ fn a_command_fails_if_its_stdout_is_read_only_and_so_does_the_help() {
 fn a_full_stderr_causes_no_panic() {
     let world = World::start();
     for (words, status) in
-        [("statement 1 --limit 3 --csv", 2), ("transfer --debit 1 --credit 2 --amount 5", 0)]
+        [("statement 1 --limit 3 --csv", 2), (&format!("{PAYMENT} --id {ID}"), 0)]
     {
         let full = File::options().write(true).open("/dev/full").unwrap();
         let output = command(&world, words).stderr(full).output().unwrap();
@@ -182,6 +184,23 @@ fn an_unopened_debit_account_stops_the_later_parts_of_an_ordered_file() {
     let (status, report) = spawn(&world, "batch payments.csv --ordered --member 7").finish();
     assert_eq!((status, world.balance(2)), (Some(1), 999));
     assert_eq!(report["results"][1_000]["outcome"], "forbidden");
+}
+
+#[test]
+fn only_a_person_at_a_terminal_may_move_money_without_an_id() {
+    let world = World::start();
+    for words in [PAYMENT, "accounts fund 2 --amount 5"] {
+        let (status, report) = spawn(&world, words).finish();
+        assert_eq!((status, received(&world.nodes)), (Some(2), 0), "{report}");
+        assert!(report["message"].as_str().unwrap().contains("needs --id"), "{report}");
+    }
+    let keyboard = pty::openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY).unwrap();
+    pty::unlockpt(&keyboard).unwrap();
+    let terminal =
+        || pty::ioctl_tiocgptpeer(&keyboard, OpenptFlags::RDWR | OpenptFlags::NOCTTY).unwrap();
+    let mut typed = command(&world, PAYMENT);
+    let status = typed.stdin(terminal()).stdout(terminal()).stderr(terminal()).status().unwrap();
+    assert_eq!((status.code(), world.balance(2)), (Some(0), 5));
 }
 
 #[test]
