@@ -17,7 +17,7 @@ use crate::failure::check;
 use crate::invariants::Predecessors;
 use crate::nodes::{self, A, DATA, name};
 use crate::recovery::FIRST_LEDGER;
-use crate::rng::SimRng;
+use crate::rng::{Purpose, SimRng};
 use crate::setup::Setup;
 use crate::trace::say;
 use crate::workload::Workload;
@@ -188,14 +188,15 @@ impl World<'_> {
     /// so calls to such nodes are not simulated.
     pub fn any_gateway(&mut self) -> Option<NodeId> {
         let running = self.running() & DATA;
-        running.iter().nth(self.rng.within(0..running.count().max(1)))
+        running.iter().nth(self.streams.of(Purpose::Gateways).within(0..running.count().max(1)))
     }
 
     /// Sends earlier transfers again, all at once.
     pub fn retry_storm(&mut self, calls: usize) {
         say!(self, Events, "a storm of {calls} retries");
         for _ in 0..calls {
-            if let Some(transfer) = self.clients.workload.earlier_transfer(&mut self.rng)
+            if let Some(transfer) =
+                self.clients.workload.earlier_transfer(self.streams.of(Purpose::Retries))
                 && let Some(node) = self.any_gateway()
             {
                 self.call(node, Caller::Operator, Call::Transfer(transfer));
@@ -205,7 +206,8 @@ impl World<'_> {
 
     /// Makes several requests in the same instant, so that they contend.
     pub fn request(&mut self, count: usize) {
-        let Self { clients, rng, now, .. } = self;
+        let Self { clients, streams, now, .. } = self;
+        let rng = streams.of(Purpose::Requests);
         for _ in 0..count.min(PENDING_MAX.saturating_sub(clients.pending.len())) {
             let (caller, call) = clients.workload.next(rng);
             let tries_left = rng.weighted(&[(2, 1), (1, 3), (7, u32::MAX)]);
@@ -224,11 +226,12 @@ impl World<'_> {
     /// Makes the new requests and the retries that are due.
     pub fn clients_act(&mut self) {
         if self.clients.next_request <= self.now {
-            let count = self.rng.weighted(&[(6, 1), (2, 3), (1, 12)]);
+            let count = self.streams.of(Purpose::Arrivals).weighted(&[(6, 1), (2, 3), (1, 12)]);
             self.request(count);
             self.read_something();
+            let longest = 2 * self.setup.request_gap * count as u32;
             self.clients.next_request =
-                self.now + self.rng.up_to(2 * self.setup.request_gap * count as u32);
+                self.now + self.streams.of(Purpose::Arrivals).up_to(longest);
         }
         let now = self.now;
         for mut request in
@@ -279,7 +282,7 @@ impl World<'_> {
         self.trace.coverage.note_if(rest.is_empty(), Seen::ChainAnswered);
         self.trace.coverage.note_if((1..len).contains(&rest.len()), Seen::ChainAnsweredInPart);
         let (call, rest) = (Call::Chain(chain), Chain::new(rest));
-        let soon = self.now + self.rng.millis(10..=150);
+        let soon = self.now + self.streams.of(Purpose::Retries).millis(10..=150);
         self.clients.pending.retain_mut(|request| match &rest {
             Some(rest) if request.call == call => {
                 (request.call, request.next_try) = (Call::Chain(rest.clone()), soon);
@@ -328,7 +331,7 @@ impl World<'_> {
         let is_new = matches!(reply, Reply::Decided { replayed: false, .. });
         self.trace.coverage.note_if(is_old_ledger && is_new, Seen::OldLedgerDecided);
         if !self.clients_accept_ledger() || matches!(reply, Reply::Retry(_)) {
-            let soon = self.now + self.rng.millis(10..=150);
+            let soon = self.now + self.streams.of(Purpose::Retries).millis(10..=150);
             self.clients.pending.iter_mut().filter(|it| same(it)).for_each(|it| it.next_try = soon);
         } else {
             self.clients.pending.retain(|request| !same(request));

@@ -13,6 +13,7 @@ use crate::invariants::group;
 use crate::machine::Process;
 use crate::network::{Envelope, Link};
 use crate::nodes::{self, ALL, Nodes, name};
+use crate::rng::Purpose;
 use crate::trace::say;
 pub use crate::volumes::BadDisk;
 use crate::world::World;
@@ -55,7 +56,7 @@ impl World<'_> {
                 Seen::CrashDuringFetch,
             );
             machine.process = None;
-            machine.disk.crash(&mut self.rng);
+            machine.disk.crash(self.streams.of(Purpose::PowerLoss(node)));
             self.within(self.ledger_of(node), |world| {
                 world.take_view(node);
                 world.check_old_ledger();
@@ -106,7 +107,9 @@ impl World<'_> {
     pub fn start_process(&mut self, id: NodeId) {
         // The node may rely on reports only as far as its bound demands them.
         self.machine_mut(id).disk.report_len = self.setup.tuning.bounds.unarchived_bytes / 2;
-        let (now, incarnation, reading) = (self.now, self.rng.nonce(), self.rng.up_to(ms(5000)));
+        let rng = self.streams.of(Purpose::Process(id));
+        let (now, incarnation, reading) = (self.now, rng.nonce(), rng.up_to(ms(5000)));
+        let first_iteration = now + rng.up_to(TICK);
         let (stored, topology) =
             (self.machine(id).disk.contents.load(), self.machine(id).topology.clone());
         let unix_ms = self.machine_mut(id).wall_clock.read(now).0;
@@ -118,7 +121,6 @@ impl World<'_> {
             reading,
         );
         self.zombie.iter_mut().for_each(|zombie| zombie.note_start(id));
-        let first_iteration = now + self.rng.up_to(TICK);
         let machine = self.machine_mut(id);
         (machine.process, machine.clock) =
             (Some(Process::new(node, first_iteration)), Clock::new(now, reading));
@@ -134,7 +136,7 @@ impl World<'_> {
     pub fn pause(&mut self, nodes: Nodes, span: Duration) {
         say!(self, Events, "PAUSE {nodes} for {span:?}");
         for node in (nodes & self.setup.nodes).iter() {
-            let until = self.now + span + self.rng.up_to(TICK);
+            let until = self.now + span + self.streams.of(Purpose::Process(node)).up_to(TICK);
             self.machine_mut(node)
                 .process
                 .iter_mut()
@@ -196,7 +198,8 @@ impl World<'_> {
             disk.expired_percent = 0;
             machine.clock.set_rate(self.now, 100);
             if let Some(process) = &mut machine.process {
-                process.paused_until = process.paused_until.min(self.now + self.rng.up_to(TICK));
+                let resumes = self.now + self.streams.of(Purpose::Process(machine.id)).up_to(TICK);
+                process.paused_until = process.paused_until.min(resumes);
                 process.next_iteration_at = self.now;
             }
         }
@@ -268,8 +271,9 @@ impl World<'_> {
         }
         for peer in peers.iter() {
             for dialler in (diallers - peer.into()).iter() {
-                let late = self.rng.up_to(late);
-                self.network.refuse(self.now, (peer, dialler), late, &mut self.rng);
+                let rng = self.streams.of(Purpose::Link(peer, dialler));
+                let late = rng.up_to(late);
+                self.network.refuse(self.now, (peer, dialler), late, rng);
             }
         }
     }

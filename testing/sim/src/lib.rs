@@ -8,7 +8,7 @@
 //!
 //! | Modules | Subject |
 //! |---|---|
-//! | `world`, `rng` | The event loop, and the source of randomness |
+//! | `world`, `rng` | The event loop, and the random streams |
 //! | `machine`, `clock`, `network`, `disk` | The simulated hardware |
 //! | `setup`, `nodes` | The cluster's size and tuning, and the names of its machines |
 //! | `workload`, `admin_workload`, `clients`, `readers` | What banks and operators send |

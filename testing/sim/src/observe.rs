@@ -8,13 +8,14 @@ use replication::{NodeId, Replicator, Route, Site};
 
 use crate::invariants::{group, voters};
 use crate::nodes::{Nodes, W, name};
+use crate::rng::Purpose;
 use crate::trace::say;
 use crate::world::World;
 
 impl World<'_> {
     /// Lets a random number of milliseconds pass.
     pub fn wait(&mut self, millis: RangeInclusive<u64>) {
-        let span = self.rng.millis(millis);
+        let span = self.streams.of(Purpose::Waits).millis(millis);
         self.run(span);
     }
 

@@ -1,21 +1,81 @@
 //! The only source of randomness in a run. Everything is drawn from it, so the seed determines the
 //! whole run.
+//!
+//! Each [`Purpose`] has a stream of its own. One more packet or disk job therefore changes no draw
+//! for another link or disk, for the load, or for the faults. It can still change when things happen.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use replication::NodeId;
 
 use crate::clock::{ms, us};
 
-#[derive(Clone)]
+/// What a stream is used for. The seed and the variant's name determine the stream, so a new
+/// variant changes no other, and a renamed one changes what every seed does.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub enum Purpose {
+    /// The cluster's size and tuning.
+    Setup,
+    /// The choices of a script or of the random faults. This stream is `World::rng`.
+    Faults,
+    /// How long a script or the random faults wait between two steps.
+    Waits,
+    /// The accounts, and the mix of requests.
+    Accounts,
+    /// When new requests are made, and how many at once.
+    Arrivals,
+    /// What those requests are.
+    Requests,
+    /// The lookups, feed pages and statements that are asked for beside them.
+    Reads,
+    /// Which node a call goes to.
+    Gateways,
+    /// Which calls are sent again, and when.
+    Retries,
+    /// Which messages are encoded and decoded on their way.
+    Encoding,
+    /// The delay, loss and duplication of what the first node sends to the second.
+    Link(NodeId, NodeId),
+    /// How long a node's writes to its log take.
+    LogWrites(NodeId),
+    /// The times and failures of its other disk jobs.
+    DiskJobs(NodeId),
+    /// What its disk keeps when the power fails.
+    PowerLoss(NodeId),
+    /// Its incarnations, and the exact moments at which it starts and resumes.
+    Process(NodeId),
+    /// How soon it reacts to an input.
+    Reaction(NodeId),
+}
+
+/// A run's streams. Each begins when it is first used.
+pub struct Streams {
+    seed: u64,
+    begun: HashMap<Purpose, SimRng>,
+}
+
+impl Streams {
+    pub fn new(seed: u64) -> Self {
+        Self { seed, begun: HashMap::default() }
+    }
+
+    pub fn of(&mut self, purpose: Purpose) -> &mut SimRng {
+        self.begun.entry(purpose).or_insert_with(|| SimRng::new(self.seed, purpose))
+    }
+}
+
 pub struct SimRng(ChaCha8Rng);
 
 impl SimRng {
-    pub fn new(seed: u64) -> Self {
-        Self(ChaCha8Rng::seed_from_u64(seed))
+    pub fn new(seed: u64, purpose: Purpose) -> Self {
+        let mut generator = ChaCha8Rng::seed_from_u64(seed);
+        generator.set_stream(crc32fast::hash(format!("{purpose:?}").as_bytes()).into());
+        Self(generator)
     }
 
     pub fn nonce(&mut self) -> u64 {
@@ -54,5 +114,19 @@ impl SimRng {
 
     pub fn millis(&mut self, range: RangeInclusive<u64>) -> Duration {
         ms(*range.start()) + self.up_to(ms(range.end() - range.start()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_draw_for_one_purpose_changes_no_draw_for_another() {
+        let [there, back] = [(1, 2), (2, 1)].map(|(a, b)| Purpose::Link(NodeId(a), NodeId(b)));
+        let [mut quiet, mut busy, mut other_seed] = [7, 7, 8].map(Streams::new);
+        let (extra, first) = (busy.of(back).nonce(), quiet.of(there).nonce());
+        assert_eq!(busy.of(there).nonce(), first);
+        assert!(![extra, quiet.of(there).nonce(), other_seed.of(there).nonce()].contains(&first));
     }
 }

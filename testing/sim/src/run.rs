@@ -7,7 +7,7 @@ use replication::simulation::Rule;
 
 use crate::coverage::Coverage;
 use crate::failure::{Failure, Kind};
-use crate::rng::SimRng;
+use crate::rng::{Purpose, SimRng};
 use crate::schedule::{OperatorTasks, random_faults};
 use crate::scripts::Script;
 use crate::setup::Setup;
@@ -41,7 +41,8 @@ pub struct Outcome {
 impl Plan {
     /// Runs one seed. The level of `detail` does not affect what happens in the run.
     pub fn run(&self, seed: u64, detail: Detail) -> Outcome {
-        let (mut rng, (mut trace, _logging)) = (SimRng::new(seed), Trace::begin(detail));
+        let (mut trace, _logging) = Trace::begin(detail);
+        let mut rng = SimRng::new(seed, Purpose::Setup);
         let mut setup =
             if self.script.is_some() { Setup::standard(&mut rng) } else { Setup::random(&mut rng) };
         if let Some(machines) = self.machines.or(self.script.and_then(Script::machines)) {
@@ -50,14 +51,14 @@ impl Plan {
         setup.rotates_roles &=
             !self.production_roles && !self.script.is_some_and(Script::needs_production_roles);
         setup.tuning.replication.removed = self.removed;
-        let mut world = World::new(setup, rng, &mut trace);
+        let mut world = World::new(setup, seed, &mut trace);
         say!(world, Events, "{:?}", world.setup);
         let result = panic::catch_unwind(AssertUnwindSafe(|| {
             match self.script {
                 Some(script) => script.play(&mut world),
                 None => {
                     if world.rng.percent(50) {
-                        world.clients.workload.add_operator(&mut world.rng);
+                        world.clients.workload.add_operator(world.streams.of(Purpose::Accounts));
                     }
                     world.begin();
                     let tasks = OperatorTasks {

@@ -23,6 +23,7 @@ use crate::machine::Machine;
 use crate::network::Envelope;
 use crate::nodes::{A, B, Nodes, W, name};
 use crate::recovery::Metadata;
+use crate::rng::Purpose;
 use crate::trace::say;
 use crate::volumes::BadDisk;
 use crate::world::World;
@@ -136,7 +137,7 @@ impl World<'_> {
         let Some(Zombie { machine, view, .. }) = &mut self.zombie else { return };
         // `kill` would skip a machine that has been removed from the cluster.
         (machine.process, *view) = (None, NodeView::default());
-        machine.disk.crash(&mut self.rng);
+        machine.disk.crash(self.streams.of(Purpose::PowerLoss(machine.id)));
         let (node, any) = (machine.id, BadDisk::Earlier(self.rng.within(0..machine.volumes.len())));
         let bad = self.rng.pick(&[BadDisk::Empty, any]);
         say!(self, Events, "the next disk to be swapped is that of the old {}", name(node));

@@ -17,6 +17,7 @@ use service::{BadCursor, Call, Caller, Cursor, FeedPage, FeedQuery, Reply};
 use crate::coverage::Seen;
 use crate::failure::check;
 use crate::invariants::Reference;
+use crate::rng::Purpose;
 use crate::world::World;
 
 #[derive(Default)]
@@ -59,7 +60,7 @@ impl Readers {
 impl World<'_> {
     /// May send one random read, without retries.
     pub fn read_something(&mut self) {
-        match self.rng.within(0..10) {
+        match self.streams.of(Purpose::Reads).within(0..10) {
             0 => self.look_up_earlier(),
             1 | 2 => {
                 let member = self.any_opening().member;
@@ -68,8 +69,8 @@ impl World<'_> {
                     self.readers.followers.get(&member).cloned().unwrap_or_default().0,
                 );
             }
-            3 if self.rng.percent(30) => self.request_page_with_any_cursor(),
-            4 if self.rng.percent(30) => {
+            3 if self.streams.of(Purpose::Reads).percent(30) => self.request_page_with_any_cursor(),
+            4 if self.streams.of(Purpose::Reads).percent(30) => {
                 let account = self.any_opening().account;
                 self.ask_for_statement(account);
             }
@@ -108,9 +109,14 @@ impl World<'_> {
             // Read the transfer straight after its answer, when other replicas have probably not
             // executed it.
             (Call::Transfer(transfer), Reply::Decided { replayed: false, .. })
-                if self.rng.percent(20) =>
+                if self.streams.of(Purpose::Reads).percent(20) =>
             {
-                match self.rng.pick(&[None, None, Some(transfer.debit), Some(transfer.credit)]) {
+                match self.streams.of(Purpose::Reads).pick(&[
+                    None,
+                    None,
+                    Some(transfer.debit),
+                    Some(transfer.credit),
+                ]) {
                     None => self.look_up(transfer.id),
                     Some(account) => self.ask_for_statement(account),
                 }
@@ -136,36 +142,39 @@ impl World<'_> {
     }
 
     fn look_up_earlier(&mut self) {
-        let earlier =
-            self.clients.workload.earlier_transfer(&mut self.rng).filter(|_| self.rng.percent(90));
+        let rng = self.streams.of(Purpose::Reads);
+        let earlier = self.clients.workload.earlier_transfer(rng).filter(|_| rng.percent(90));
         self.look_up(earlier.map_or(TransferId(u128::MAX), |transfer| transfer.id));
     }
 
     fn look_up(&mut self, id: TransferId) {
         let member = Caller::Member(self.any_opening().member);
-        let caller = self.rng.pick(&[member, member, Caller::Operator]);
+        let caller = self.streams.of(Purpose::Reads).pick(&[member, member, Caller::Operator]);
         self.call_anywhere(caller, Call::Lookup(id));
     }
 
     fn request_page(&mut self, member: MemberId, after: Cursor) {
         let other_member = Caller::Member(self.any_opening().member);
-        let caller = self.rng.weighted(&[
+        let caller = self.streams.of(Purpose::Reads).weighted(&[
             (8, Caller::Member(member)),
             (1, Caller::Operator),
             (1, other_member),
         ]);
-        let limit = self.rng.pick(&[1, 3, 20, 1000]);
+        let limit = self.streams.of(Purpose::Reads).pick(&[1, 3, 20, 1000]);
         self.call_anywhere(caller, Call::Feed(FeedQuery { member, after, limit }));
     }
 
     /// Asks for a page with any cursor, which may be another member's or have one character
     /// changed.
     fn request_page_with_any_cursor(&mut self) {
-        let place = self.rng.within(0..self.readers.cursors.len().max(1));
+        let place = self.streams.of(Purpose::Reads).within(0..self.readers.cursors.len().max(1));
         let mut cursor = self.readers.cursors.keys().nth(place).cloned().unwrap_or_default();
-        if !cursor.is_empty() && self.rng.percent(20) {
-            let letter = self.rng.within(0..cursor.len());
-            cursor.replace_range(letter..=letter, self.rng.pick(&["A", "_", "é"]));
+        if !cursor.is_empty() && self.streams.of(Purpose::Reads).percent(20) {
+            let letter = self.streams.of(Purpose::Reads).within(0..cursor.len());
+            cursor.replace_range(
+                letter..=letter,
+                self.streams.of(Purpose::Reads).pick(&["A", "_", "é"]),
+            );
         }
         let member = self.any_opening().member;
         self.request_page(member, Cursor(cursor));
@@ -244,7 +253,7 @@ impl World<'_> {
     }
 
     fn any_opening(&mut self) -> ledger::Opening {
-        self.rng.pick(&self.clients.workload.openings())
+        self.streams.of(Purpose::Reads).pick(&self.clients.workload.openings())
     }
 
     /// Sends the call to a random gateway, unless that belongs to another ledger. The call may

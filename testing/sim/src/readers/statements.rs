@@ -9,16 +9,18 @@ use crate::clients::Sent;
 use crate::coverage::Seen;
 use crate::failure::check;
 use crate::invariants::Reference;
+use crate::rng::Purpose;
 use crate::world::World;
 
 impl World<'_> {
     pub(super) fn ask_for_statement(&mut self, account: AccountId) {
         let closed = self.invariants.references()[0].ledger().closed_cutoff().0;
-        let after = self.rng.within(0..=closed);
-        let through = Some(CutoffNumber(self.rng.within(after..=closed + 1)))
-            .filter(|it| it.0 > 0 && self.rng.percent(50));
+        let rng = self.streams.of(Purpose::Reads);
+        let after = rng.within(0..=closed);
+        let through = Some(CutoffNumber(rng.within(after..=closed + 1)))
+            .filter(|it| it.0 > 0 && rng.percent(50));
         let (period, limit) =
-            (Period { after: CutoffNumber(after), through }, self.rng.pick(&[2, 30, 1000]));
+            (Period { after: CutoffNumber(after), through }, rng.pick(&[2, 30, 1000]));
         let query = StatementQuery { account, period, cursor: Cursor::default(), limit };
         self.call_anywhere(Caller::Operator, Call::Statement(query.into()));
     }
