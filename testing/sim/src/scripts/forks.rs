@@ -23,7 +23,7 @@ scripts![
     reverted_leader_returns_after_the_others_have_compacted_their_logs,
     followers_that_missed_the_forgotten_entries_take_the_new_ones,
     followers_that_take_the_new_entries_are_a_quorum_with_the_reverted_leader,
-    reverted_leader_commits_before_the_second_hand_news_of_its_answers_arrives,
+    reverted_leader_commits_before_the_second_hand_news_of_its_answers_arrives: ProductionRoles,
     only_one_follower_has_second_hand_news_of_a_reverted_leader,
     only_an_acknowledgement_brings_second_hand_news_to_a_reverted_leader,
     only_the_witness_reminds_a_reverted_leader_in_an_acknowledgement,

@@ -33,8 +33,12 @@ use crate::world::World;
 
 /// Lists the scripts for the command line, and makes a test of each that is expected to fail.
 macro_rules! known_issues {
-    ($($name:ident => $failure:literal),+ $(,)?) => {
-        pub const SCRIPTS: &[$crate::Script] = &[$($crate::Script { name: stringify!($name), play: $name }),+];
+    ($($name:ident $(: $($need:ident)&+)? => $failure:literal),+ $(,)?) => {
+        pub const SCRIPTS: &[$crate::Script] = &[$($crate::Script {
+            name: stringify!($name),
+            needs: &[$($($crate::scripts::Need::$need),+)?],
+            play: $name,
+        }),+];
 
         #[cfg(test)]
         mod tests {
@@ -54,13 +58,13 @@ known_issues![
     only_copy_of_an_entry_comes_before_a_damaged_one => "partitions settle transfers",
     node_that_has_posted_a_corrupt_amount_does_not_report_the_balance => "b3 has reported a wrong balance",
     corrupt_machine_halts_no_healthy_one => "b3 halts, because",
-    corrupt_machine_gets_no_wrong_receipt_logged => "in the reference, this replica's result",
-    reverted_voter_meets_only_peers_that_it_never_answered_since => "without the committed entry",
+    corrupt_machine_gets_no_wrong_receipt_logged: RotatingRoles => "in the reference, this replica's result",
+    reverted_voter_meets_only_peers_that_it_never_answered_since: ProductionRoles => "without the committed entry",
     reverted_voters_peers_freeze_before_they_tell_of_its_answers => "without the committed entry",
-    reverted_voter_votes_before_the_news_of_its_answers_arrives => "without the committed entry",
-    reverted_leader_meets_a_quorum_that_it_never_answered_since => "differs from the reference",
+    reverted_voter_votes_before_the_news_of_its_answers_arrives: ProductionRoles => "without the committed entry",
+    reverted_leader_meets_a_quorum_that_it_never_answered_since: ProductionRoles => "differs from the reference",
     recovery_keeps_the_commits_in_the_fallback_of_a_machine_that_has_lost_its_logs => "gives up commits that a fallback has",
-    witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters => "partitions settle transfers",
+    witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters: ProductionRoles => "partitions settle transfers",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     site_gets_back_its_old_disks_and_the_witness_has_heard_nothing_since => "without the committed entry",
     link_flaps_for_less_than_the_failure_timeout => "flaps have each held a transfer up",

@@ -15,8 +15,8 @@ use crate::nodes::*;
 use crate::world::World;
 
 scripts![
-    twelve_starved_machines_answer_most_reads,
-    twelve_starved_machines_decide_most_transfers_at_the_first_attempt,
+    twelve_starved_machines_answer_most_reads: SixMachines,
+    twelve_starved_machines_decide_most_transfers_at_the_first_attempt: SixMachines,
     epochs_that_outlast_their_calls_are_reported,
     site_with_very_slow_disks_only_slows_the_answers,
     site_with_very_slow_disks_votes_again_only_once_they_are_repaired,
@@ -25,7 +25,7 @@ scripts![
     stall_of_every_disk_causes_no_grant,
     site_dies_during_a_stall_of_every_disk,
     disk_that_is_short_of_reads_is_reported,
-    disk_that_cannot_read_stops_no_feed_or_statement,
+    disk_that_cannot_read_stops_no_feed_or_statement: SixMachines,
     leadership_leaves_a_node_that_hears_no_second_clock,
 ];
 
