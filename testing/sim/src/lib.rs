@@ -58,3 +58,7 @@ pub use run::{Outcome, Plan, rule_name};
 pub use scripts::Script;
 pub use soak::{FailedRun, Summary, cores};
 pub use trace::Detail;
+
+/// It is in the library so that the tests get it too. Runs spend much of their time allocating.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -16,9 +16,6 @@ use meridian_sim::{
 use serde::Serialize;
 use serde_json::json;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const AFTER_HELP: &str = "\
 Examples:
   meridian-sim --seeds 100000                       run many seeds, on all cores
