@@ -7,7 +7,7 @@ use raft::StateRole;
 pub use crate::answer::{Answer, Relayed};
 use crate::claim::Claim;
 use crate::codec::decode;
-use crate::disk::{Entry, NodeState};
+use crate::disk::Entry;
 use crate::failover::witness::WitnessState;
 pub use crate::grant::Grant;
 use crate::log::config::Applied;
@@ -293,9 +293,9 @@ pub fn stored_ballot(state: Option<&[u8]>, of_witness: bool) -> (u64, Option<Nod
     (term, Some(NodeId(vote as u8)).filter(|vote| vote.0 > 0), LogId::default())
 }
 
-/// The grant in a `LogWrite::node_state`.
+/// The grant in a `LogWrite::node_state`. It comes first, so the rest need not be decoded.
 pub fn stored_grant(node_state: &[u8]) -> Grant {
-    decode::<NodeState>(Some(node_state)).grant
+    postcard::take_from_bytes(node_state).expect("a node's state begins with its grant").0
 }
 
 impl Claim {

@@ -71,7 +71,15 @@ pub struct LastSamples([Sample; LEVELS]);
 
 impl LastSamples {
     pub(crate) fn through(index: u64, sample: impl Fn(u64) -> Sample) -> Self {
-        Self(std::array::from_fn(|level| sample(index >> (2 * level) << (2 * level))))
+        // Most levels end at the same index as the one below, which is then not looked up again.
+        let mut below = (index, sample(index));
+        Self(std::array::from_fn(|level| {
+            let last = index >> (2 * level) << (2 * level);
+            if last != below.0 {
+                below = (last, sample(last));
+            }
+            below.1
+        }))
     }
 
     pub fn differ_from(&self, other: &Self) -> bool {
