@@ -211,7 +211,12 @@ fn cut_the_power_once_a1_and_a2_have_given_up_their_logs(world: &mut World) {
     super::degraded::lose_site_b(world);
     world.quiesce_among_the_running();
     world.kill(ALL);
-    (A1 | A2).iter().for_each(|node| world.swap_disk(node, DamagedEntry(P0)));
+    // A copy of a3's checkpoint would close any gap before it, and that log would then be kept.
+    let (a3, p0) = (world.disk(A3), group(P0));
+    let checkpoints = [A1, A2, A3].map(|node| world.disk(node).checkpoint_index(p0));
+    let beyond = checkpoints.into_iter().fold(1, u64::max) + 1..a3.last_index(p0);
+    let damaged = [A1, A2].map(|node| (node, world.rng.within(beyond.clone())));
+    damage_entries(world, damaged);
     world.hold(|packet| raft(packet, ALL, A1 | A2) && packet.partition() == Some(P0));
     world.start(A | W);
     world.reach("both have rejoined without their entries", |world| {
@@ -562,8 +567,11 @@ fn lose_three_copies_of_which_one_is_old_and_damaged(world: &mut World) {
     pay_until(world, |world| {
         others.iter().all(|it| world.disk(it.into()).checkpoint_index(group(P0)) >= recorded)
     });
+    // A heartbeat would tell the others of the commit, and they would wait for that reason instead.
     world.hold(move |packet| {
-        is_from_b1(packet) || raft(packet, ALL, others | W) && packet.partition() == Some(P0)
+        is_from_b1(packet)
+            || packet.goes(A1 | A2, others | W) && is_heartbeat(packet)
+            || raft(packet, ALL, others | W) && packet.partition() == Some(P0)
     });
     let index = lose_power_as_a_transfer_settles(world);
     world.require("b1 has the transfer", world.disk(B1).last_index(group(P0)) >= index);
