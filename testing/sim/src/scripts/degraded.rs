@@ -2,7 +2,7 @@
 
 use ledger::PartitionId;
 use replication::Site;
-use service::{Call, Caller, Reply};
+use service::{Call, Caller, Cursor, FeedQuery, Reply};
 
 use super::helpers::{P0, raft};
 use super::scripts;
@@ -19,6 +19,7 @@ scripts![
     site_dies_and_then_the_witness,
     site_dies_and_then_the_witness_and_then_a_leader,
     holder_is_cut_from_the_witness_as_a_transfer_arrives,
+    holder_is_cut_from_the_witness_as_reads_arrive,
     holder_reaches_the_other_site_and_not_the_witness,
     site_dies_and_then_the_leader_restarts,
     site_dies_and_then_a_leader_with_a_lagging_follower,
@@ -89,17 +90,13 @@ fn site_dies_and_then_the_witness(world: &mut World) {
     world.expect_service();
 }
 
-/// Reads go on without the witness, but a new leader may log no barrier until somebody outside its site
-/// has stored the change. The load is stopped, because the first barrier in another partition's log could
-/// release a read, and rightly so.
+/// The site waits both for contact and for the change of leader to be stored. Any witness ends both.
 fn site_dies_and_then_the_witness_and_then_a_leader(world: &mut World) {
     lose_site_b(world);
     world.stop_load();
     world.kill(W);
     world.expect_refusal_in_isolation_at(A);
-    let read = world.read(A2);
-    world.expect("a2 has answered a read", |world| world.is_answered(read));
-    let leader = Nodes::from(world.leader(P0).expect("reads are served"));
+    let leader = Nodes::from(world.leader(P0).expect("site A can commit"));
     world.kill(leader);
     world.wait_about_a_second();
     for gateway in (A & world.running()).iter().map(Nodes::from) {
@@ -126,6 +123,36 @@ fn holder_is_cut_from_the_witness_as_a_transfer_arrives(world: &mut World) {
     check!(!is_any_answered, "P5: site A has answered a transfer that arrived after the cut");
     world.reconnect(A, W);
     world.expect_service_at(A);
+}
+
+/// Site A cannot know whether a recovery has given it up since the cut, so whatever it reads may be
+/// stale. It has the answers long before the failure detector notices the cut.
+fn holder_is_cut_from_the_witness_as_reads_arrive(world: &mut World) {
+    cut_off_site_b(world);
+    world.stop_load();
+    let [paid, unsent] = [(); 2].map(|()| world.clients.workload.probe_transfer(P0));
+    let payment = world.call(A1.id(), Caller::Operator, Call::Transfer(paid));
+    world.reach("a transfer is answered", |world| world.is_answered(payment));
+    let account = world.invariants.reference(P0).ledger().account(paid.credit);
+    let member = account.expect("it is open").member;
+    let reads = [
+        Call::Balance(paid.credit),
+        Call::Lookup(paid.id),
+        Call::Lookup(unsent.id),
+        Call::Feed(FeedQuery { member, after: Cursor::default(), limit: 1 }),
+        Call::Cutoff(None),
+        Call::Audit { after: 0, limit: 1 },
+    ];
+    world.cut(A, W);
+    let calls = [A1, A2, A3]
+        .map(|at| reads.clone().map(|read| world.call(at.id(), Caller::Operator, read)));
+    world.expect_refusal_in_isolation_at(DATA);
+    for &call in calls.as_flattened() {
+        let reply = world.clients.reply(call);
+        check!(matches!(reply, Some(Reply::Retry(_))), "P4: site A has answered {reply:?}");
+    }
+    world.reconnect(A, W);
+    world.resume();
 }
 
 fn holder_reaches_the_other_site_and_not_the_witness(world: &mut World) {

@@ -160,14 +160,16 @@ impl World<'_> {
         check!(could_settle.is_empty(), "only their isolation keeps {could_settle} from settling");
     }
 
-    /// Like `expect_refusal_at`, for a site that can commit, and reaches nobody outside it.
+    /// Like `expect_refusal_at`, for a site that can commit, and reaches nobody outside it. It must
+    /// refuse reads too.
     pub(super) fn expect_refusal_in_isolation_at(&mut self, gateways: Nodes) {
-        self.expect_served(gateways, 0);
+        let reading = self.expect_served(gateways, 0);
+        check!(reading == 0, "{reading} partitions answer reads in isolation");
     }
 
     /// Waits long enough for a failover. Exactly this many partitions must then settle a transfer
-    /// through these gateways, and at least as many must answer a read.
-    fn expect_served(&mut self, gateways: Nodes, partitions: usize) {
+    /// through these gateways, and at least as many must answer a read. Returns how many do that.
+    fn expect_served(&mut self, gateways: Nodes, partitions: usize) -> usize {
         self.run(FAILOVER);
         let mut probes = Vec::new();
         for (partition, gateway) in
@@ -219,6 +221,7 @@ impl World<'_> {
             );
         }
         say!(self, Events, "{partitions} partitions serve, as they should");
+        reading
     }
 
     /// Runs until a state that the cluster must reach, and fails the run as stuck if it does not.

@@ -1,7 +1,7 @@
-//! While a site serves alone, holds the answer to each transfer until the node has had contact with
-//! the witness or the other site since the transfer arrived (P5).
+//! While a site serves alone, holds the answer to each call until the node has had contact with
+//! the witness or the other site since the call arrived (P4, P5).
 //!
-//! The transfer may have been decided by then. If no contact comes, the caller is told that the
+//! A transfer may have been decided by then. If no contact comes, the caller is told that the
 //! outcome is unknown, and learns it from a retry.
 
 use replication::Ping;
@@ -28,17 +28,18 @@ impl HeldReplies {
         self.held.is_empty()
     }
 
-    /// Sends the reply now if it needs no ping, or that ping is confirmed.
+    /// Sends the reply now if it is a refusal, or its ping is confirmed.
     pub fn send(
         &mut self,
         (call, reply): (CallId, Reply),
-        ping: Option<Ping>,
+        ping: Ping,
         arrived: Time,
         effects: &mut Vec<Effect>,
     ) {
-        match ping.filter(|&ping| ping > self.confirmed && !matches!(reply, Reply::Retry(_))) {
-            Some(ping) => self.held.push(Held { call, reply, ping, arrived }),
-            None => effects.push(Effect::Reply(call, reply)),
+        if ping <= self.confirmed || matches!(reply, Reply::Retry(_)) {
+            effects.push(Effect::Reply(call, reply));
+        } else {
+            self.held.push(Held { call, reply, ping, arrived });
         }
     }
 

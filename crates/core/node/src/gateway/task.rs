@@ -103,17 +103,6 @@ impl Task {
         }
     }
 
-    /// Whether the task may move money or change an account.
-    pub fn writes(&self) -> bool {
-        matches!(
-            self,
-            Self::Transfer(_)
-                | Self::Open { .. }
-                | Self::Admin(AdminTask::Op(_))
-                | Self::Funding(_)
-        )
-    }
-
     /// Whether the task is retried when it has had no response. A large batch of openings is not,
     /// since it is usually slow because the log is busy, and a retry would add to that.
     pub fn is_cheap_to_repeat(&self) -> bool {

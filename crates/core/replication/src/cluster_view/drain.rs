@@ -82,7 +82,7 @@ impl ClusterView {
         self.is_evicted(site) || !is_fit && is_relieved()
     }
 
-    /// Whether, by its heartbeats, the node refuses transfers as `is_isolated` describes.
+    /// Whether, by its heartbeats, the node refuses calls as `is_isolated` describes.
     fn seems_isolated(&self, node: NodeId) -> bool {
         let site = self.topology.at(self.topology.location(node));
         let mut statuses = self.topology.groups().filter_map(|group| self.status(node, group));

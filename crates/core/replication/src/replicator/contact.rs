@@ -1,9 +1,10 @@
 //! Proof that a site which serves alone is still in contact with the witness or the other site.
 //!
-//! The grant alone rules out split brain. But the promise is that, during a cut, only the side
-//! that has the witness accepts transfers, and three local voters commit without it. So a node of
-//! that site answers a transfer only after a round trip to one of those two, which began after the
-//! transfer arrived. The failure detector could not ensure that, because it notices a cut late.
+//! Three local voters commit without the witness. But during a cut, only the side that has the
+//! witness may accept transfers. And an operator may have given this site up and recovered the ledger
+//! elsewhere, after which all that it reads is stale. So a node of that site answers a call only after
+//! a round trip to one of those two, which began after the call arrived. The failure detector could
+//! not ensure that, because it notices a cut late.
 //!
 //! The round trip runs beside the commit, and needs no disk at the other end. All the calls that
 //! arrive within `PING_EVERY` share one.
