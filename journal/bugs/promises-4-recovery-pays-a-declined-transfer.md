@@ -1,6 +1,6 @@
 # promises-4: A disaster recovery paid a transfer that had been answered `declined`
 
-**Status:** Partly fixed. It remains if the witness's record is lost together with the site, or lacks the change of leader, where no fix is possible.
+**Status:** Partly fixed. It remains if the witness's record is lost together with the site, where no fix is possible.
 
 **Found by:** The reviewers of `eb8aab4`.
 
@@ -26,7 +26,8 @@ witness knows of fewer ends, and the recovery then keeps more, as it used to.
 Site B and the witness are then destroyed. Site A's disks are the same in both. The first transfer is on disk in both sites and was acknowledged, so
 the recovery must keep it, and therefore keeps the second too.
 
-The same holds if the witness has not yet heard of a change of leader, and the only replicas of the other site that have are lost too. A leader that always waited for the witness could not take over while it is down.
+The same happened if the witness had not yet heard of a change of leader, and the only replicas of the other site that had were lost too. We first called that unfixable, because a leader that always waits for the witness cannot take over while it is down.
+But it may wait, and it does: see [decision 145](../decisions/145-a-new-leader-waits-for-the-witness-alone.md).
 
 ## Tests
 - `recovery_does_not_pay_a_transfer_that_the_lost_site_declined`, and the same after six changes of leader. Without the fix both end in "the recovery has paid a declined transfer".
@@ -49,4 +50,4 @@ still cut off kept its replaced entries, so a second recovery paid the declined 
 committed entry, even if its disk is old. Those of a false witness could move the cut back over entries that no survivor knows to be committed, and the verdict then warns of a loss.
 
 A third engineer ran the case in which the witness is down at the change of leader, and the one replica of the other site that heard of it is lost too. The recovery paid the transfer in 8 of 8 runs of
-`recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down`, which is expected to fail. By reading, a false witness can hold a new leader back or let it go early, and neither outlasts its replacement.
+`recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down`, which passes since decision 145. By reading, a false witness can hold a new leader back or let it go early, and neither outlasts its replacement.

@@ -21,6 +21,7 @@ scripts![
     holder_is_cut_from_the_witness_as_a_transfer_arrives,
     holder_is_cut_from_the_witness_as_reads_arrive,
     holder_reaches_the_other_site_and_not_the_witness,
+    new_leader_hears_of_the_witness_only_through_the_other_site,
     site_dies_and_then_the_leader_restarts,
     site_dies_and_then_a_leader_with_a_lagging_follower,
     voters_follow_a_machine_that_comes_and_goes,
@@ -104,7 +105,7 @@ fn site_dies_and_then_the_witness_and_then_a_leader(world: &mut World) {
         world.expect("the read has a reply", |world| world.clients.reply(read).is_some());
         let reply = world.clients.reply(read);
         check!(matches!(reply, Some(Reply::Retry(_))), "{gateway} has answered {reply:?}");
-        world.expect_reason(gateway, "the witness or the other site to store the change of leader");
+        world.expect_reason(gateway, "the witness to store the change of leader");
     }
     if world.rng.percent(50) {
         world.swap_disk(W.id(), BadDisk::Empty);
@@ -159,6 +160,14 @@ fn holder_reaches_the_other_site_and_not_the_witness(world: &mut World) {
     lose_site_b(world);
     world.kill(W);
     world.start(B1);
+    world.expect_service_at(A);
+}
+
+fn new_leader_hears_of_the_witness_only_through_the_other_site(world: &mut World) {
+    world.evict(Site::B);
+    world.expect_voters(A);
+    world.cut(A, W);
+    world.kill(A1);
     world.expect_service_at(A);
 }
 

@@ -15,10 +15,7 @@ use super::duplicates::{
 };
 use super::fallbacks::lose_site_a_and_the_logs_beside_the_only_fallback;
 use super::helpers::{P0, P1, append};
-use super::log_cuts::{
-    decline_at, decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid,
-    log_an_entry_that_only_site_b_gets,
-};
+use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
 use super::recoveries::recover;
 use super::rollbacks::{
     commit_in_both_sites_while_the_witness_is_down, start_site_a_on_its_backups,
@@ -53,7 +50,6 @@ macro_rules! known_issues {
 
 known_issues![
     recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
-    recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down => "has paid a declined transfer",
     site_has_very_slow_disks_while_the_other_is_not_fast => "reads were not answered",
     only_copy_of_an_entry_comes_before_a_damaged_one => "partitions settle transfers",
     node_that_has_posted_a_corrupt_amount_does_not_report_the_balance => "b3 has reported a wrong balance",
@@ -155,18 +151,6 @@ fn send_wrong_verdicts(world: &mut World, sender: Nodes, receivers: Nodes) {
 fn recovery_without_the_witness_does_not_pay_a_declined_transfer(world: &mut World) {
     let declined = decline_at_b_what_a_has_logged(world);
     expect_it_to_stay_unpaid(world, declined, B | W);
-}
-
-/// The witness keeps its disk. But only b1 hears of site A's new leader, and it is lost with that site.
-fn recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down(
-    world: &mut World,
-) {
-    let transfers = log_an_entry_that_only_site_b_gets(world);
-    world.kill(W);
-    world.reconnect(A, B1);
-    world.pay_until_settled(A2);
-    decline_at(world, A2, transfers);
-    expect_it_to_stay_unpaid(world, transfers[0], A | B1);
 }
 
 /// a1 and a2 have every entry between them, but each store drops those before its damaged one.

@@ -38,6 +38,7 @@ scripts![
     recovery_does_not_pay_a_declined_transfer_after_forty_changes_of_leader,
     recovery_does_not_pay_a_transfer_that_was_declined_just_after_a_change_of_leader,
     recovery_does_not_pay_a_declined_transfer_although_the_witness_missed_some_leaders,
+    recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down,
     second_recovery_does_not_pay_a_transfer_that_was_declined_before_the_first,
     recovery_keeps_a_last_entry_that_the_lost_site_took_over,
 ];
@@ -76,7 +77,7 @@ fn recovery_does_not_pay_a_transfer_that_was_declined_just_after_a_change_of_lea
     world.reach("a2 or a3 leads", |world| world.leader(P0).is_some());
     let call = send(world, A2, other);
     if !world.run_until(ms(200), |world| world.is_answered(call)) {
-        world.expect_reason(A2, "the witness or the other site to store the change of leader");
+        world.expect_reason(A2, "the witness to store the change of leader");
     }
     decline_at(world, A2, [first, other]);
     world.kill(W);
@@ -96,9 +97,28 @@ fn recovery_does_not_pay_a_declined_transfer_although_the_witness_missed_some_le
     expect_it_to_stay_unpaid(world, transfers[0], A);
 }
 
+/// Only b1 hears of site A's new leader, and it is lost with that site. So the leader must decide
+/// nothing until the witness is back.
+fn recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down(
+    world: &mut World,
+) {
+    let [first, other] = log_an_entry_that_only_site_b_gets(world);
+    world.kill(W);
+    world.reconnect(A, B1);
+    world.expect_refusal_at(A);
+    world.expect_reason(A2, "the witness to store the change of leader");
+    if world.rng.percent(50) {
+        world.swap_disk(W.id(), BadDisk::Empty);
+    }
+    world.start(W);
+    world.pay_until_settled(A2);
+    decline_at(world, A2, [first, other]);
+    expect_it_to_stay_unpaid(world, first, A | B1);
+}
+
 /// Site A serves alone with three voters. The entry has the first of two transfers, of which only one
 /// can settle. Site B is then cut off, and the leader a1 dies.
-pub fn log_an_entry_that_only_site_b_gets(world: &mut World) -> [Transfer; 2] {
+fn log_an_entry_that_only_site_b_gets(world: &mut World) -> [Transfer; 2] {
     world.evict(Site::B);
     world.expect_voters(A);
     world.quiesce();
@@ -194,7 +214,7 @@ fn spend_twice(world: &mut World) -> [Transfer; 2] {
     [(); 2].map(|()| world.clients.workload.spend_probe_account(P0, P1, balance))
 }
 
-pub fn decline_at(world: &mut World, gateway: Nodes, [first, other]: [Transfer; 2]) {
+fn decline_at(world: &mut World, gateway: Nodes, [first, other]: [Transfer; 2]) {
     for transfer in [other, first] {
         let call = send(world, gateway, transfer);
         world.reach("the serving site answers", |world| world.is_answered(call));
