@@ -20,7 +20,8 @@ and first reached the original during the cut. Claims close both. Data nodes now
 **One second witness cannot be fenced.** After a disaster recovery, a site that was given up may restart and reach only a copy of the witness that still has
 the old cluster file. To all of them that is the same as a history with no recovery, in which the other site is dead and the witness has restarted on an earlier
 or empty disk. They must serve in that one. So the simulator's `note_second_witness` stays. It lifts the fence only once a node of the old ledger has reached that witness, and only until they
-are all down again: see `site_that_was_given_up_serves_only_while_it_has_a_second_witness`.
+are all down again.
+Since [decision 146](../decisions/146-silence-is-no-answer.md) they wait if that witness has restarted too: see `site_that_was_given_up_does_not_resume_with_a_second_witness`.
 
 ## Tests
 Random runs now clone the witness. These scripts failed without `Rule::OneWitness` in at least 7 of 8 seeds, with two leaders or two different commits:

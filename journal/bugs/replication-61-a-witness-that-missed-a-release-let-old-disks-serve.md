@@ -1,6 +1,6 @@
 # replication-61: A site on disks from when it served alone served again, if the witness had missed the release or lost its disk
 
-**Status:** Partly fixed. It remains if the witness hears nothing of the other site.
+**Status:** Fixed. What remains is a quorum whose disks have gone back, which is outside the fault model.
 
 **Found by:** A tester of the core, on real processes.
 
@@ -17,8 +17,8 @@ The witness also reports the highest commit that any data replica has reported t
 We rejected raising the witness's stored position instead. That would take an fsync to be seen, and could never be undone.
 
 ## What remains
-If the witness hears nothing of site B in that second, site A and the witness hold exactly what they would after a power loss at the moment of the copies, with site B dead. They must then resume, so they do in both histories.
-The same holds if the witness restarts while site B is away, because it keeps what it has heard only in memory.
+At first the witness took that second of silence for an answer, on the argument that the site must resume after a power loss. It may wait, and it does: see [decision 146](../decisions/146-silence-is-no-answer.md).
+The old logs still pass if a witness or a replica has run throughout and missed everything, or if the only machines of site B that answer have missed it too, or have old or empty disks.
 Site A [stops](replication-62-a-site-serves-on-after-the-release-of-its-grant.md) if the witness later hears of the `Close` and releases the grant. With an empty witness, that is a [quorum of lost disks](../../docs/failures.md#how-an-acknowledged-transfer-can-be-lost), and no fix is possible.
 
 With a witness that only missed the release, one is: no transfer would be answered after the change of voters until the witness had stored it. A witness that died at that moment would then stop a ledger whose two sites are healthy.
@@ -26,7 +26,7 @@ We did not build that.
 
 ## Tests
 `site_gets_back_its_old_disks_and_the_witness_has_missed_the_release` and `site_gets_back_its_old_disks_and_the_witness_an_empty_one` each failed 12 of 12 runs without the fix.
-`site_gets_back_its_old_disks_and_reaches_the_witness_first` covers the second of waiting. `site_gets_back_its_old_disks_and_the_witness_has_heard_nothing_since` is expected to fail.
+`site_gets_back_its_old_disks_and_reaches_the_witness_first` covers the second of waiting. `site_gets_back_its_old_disks_and_the_witness_has_heard_nothing_since` lost the transfer until decision 146, and demands the wait.
 
 ## Cost
 If a site that serves alone loses power together with the witness, and the other site is silent, it resumes up to a second later. So does a site that serves alone after a recovery. A replica's status has one more field.

@@ -5,6 +5,7 @@
 
 use replication::disk::LogWrite;
 
+use super::degraded::start_after_news_of_site_b;
 use super::forks::is_heartbeat;
 use super::helpers::{P0, P1, append, raft};
 use super::machines::{A4, make_change};
@@ -71,7 +72,7 @@ fn last_copies_are_beside_damaged_checkpoints_of_different_partitions(world: &mu
 fn last_copies_both_follow_a_damaged_checkpoint(world: &mut World) {
     settle_on_two_voters_and_lose_power(world);
     damage_checkpoints(world, A1 | A2);
-    world.start(A | W);
+    start_after_news_of_site_b(world, A | W);
     world.expect_service();
 }
 
@@ -79,7 +80,7 @@ fn last_copies_both_follow_a_damaged_checkpoint(world: &mut World) {
 fn last_copies_wait_for_the_only_intact_checkpoint(world: &mut World) {
     settle_on_two_voters_and_lose_power(world);
     damage_checkpoints(world, A1 | A2);
-    world.start(A1 | A2 | W);
+    start_after_news_of_site_b(world, A1 | A2 | W);
     world.expect_refusal_at(DATA);
     world.expect_reason(A1, "a1, a2 to fetch a checkpoint");
     world.restart(A1 | A2);
@@ -140,14 +141,14 @@ fn two_voters_with_damaged_entries_catch_up_from_the_third(world: &mut World) {
     world.quiesce_among_the_running();
     world.kill(ALL);
     (A1 | A2).iter().for_each(|node| world.swap_disk(node, DamagedEntry(P0)));
-    world.start(A | W);
+    start_after_news_of_site_b(world, A | W);
     world.expect_service();
 }
 
 /// a3 has every entry throughout. The other two have cleared their logs, and have been sent nothing yet.
 fn power_fails_again_after_two_voters_have_given_up_their_damaged_logs(world: &mut World) {
     cut_the_power_once_a1_and_a2_have_given_up_their_logs(world);
-    world.start(A | W);
+    start_after_news_of_site_b(world, A | W);
     world.expect_service();
 }
 
@@ -155,7 +156,7 @@ fn power_fails_again_after_two_voters_have_given_up_their_damaged_logs(world: &m
 fn voters_that_have_given_up_their_logs_wait_for_the_last_copy(world: &mut World) {
     cut_the_power_once_a1_and_a2_have_given_up_their_logs(world);
     world.swap_disk(A3.id(), Empty);
-    world.start(A | W);
+    start_after_news_of_site_b(world, A | W);
     world.expect_refusal_at(A);
     mount_volumes(world, A3);
 }
@@ -164,7 +165,7 @@ fn voters_that_have_given_up_their_logs_wait_for_the_last_copy(world: &mut World
 fn voters_that_have_given_up_their_logs_also_lose_their_last_writes(world: &mut World) {
     cut_the_power_once_a1_and_a2_have_given_up_their_logs(world);
     world.back_up();
-    world.start(A | W);
+    start_after_news_of_site_b(world, A | W);
     world.expect_service();
     world.kill(ALL);
     expect_a_wait_after_truncation(world, A1 | A2, A | W);
@@ -174,12 +175,12 @@ fn voters_that_have_given_up_their_logs_also_lose_their_last_writes(world: &mut 
 fn voters_go_back_to_disks_on_which_they_had_given_up_their_logs(world: &mut World) {
     cut_the_power_once_a1_and_a2_have_given_up_their_logs(world);
     world.back_up();
-    world.start(A | W);
+    start_after_news_of_site_b(world, A | W);
     world.expect_service();
     world.quiesce_among_the_running();
     world.kill(ALL);
     (A1 | A2).iter().for_each(|node| world.swap_disk(node, Old));
-    world.start(A | W);
+    start_after_news_of_site_b(world, A | W);
     world.expect_refusal_at(A);
     mount_volumes(world, A1 | A2);
 }
@@ -187,10 +188,12 @@ fn voters_go_back_to_disks_on_which_they_had_given_up_their_logs(world: &mut Wor
 fn ledger_is_recovered_after_two_voters_have_given_up_their_logs(world: &mut World) {
     cut_the_power_once_a1_and_a2_have_given_up_their_logs(world);
     let lost = B | world.rng.pick(&[A1, W]);
-    world.start((A | W) - lost);
+    start_after_news_of_site_b(world, (A | W) - lost);
     world.wait_about_a_second();
     recover_every_commit(world, lost);
-    world.restart(ALL - lost);
+    world.restart(DATA - lost);
+    world.expect_service();
+    world.restart(W);
     world.expect_service();
 }
 
@@ -218,7 +221,7 @@ fn cut_the_power_once_a1_and_a2_have_given_up_their_logs(world: &mut World) {
     let damaged = [A1, A2].map(|node| (node, world.rng.within(beyond.clone())));
     damage_entries(world, damaged);
     world.hold(|packet| raft(packet, ALL, A1 | A2) && packet.partition() == Some(P0));
-    world.start(A | W);
+    start_after_news_of_site_b(world, A | W);
     world.reach("both have rejoined without their entries", |world| {
         [A1, A2].iter().all(|&it| world.p0_replica(it).admitted && !world.disk(it).has_gap())
     });
@@ -240,7 +243,7 @@ fn gap_is_closed_with_a_peers_checkpoint_and_then_its_entries(world: &mut World)
     let shared = settle_without_a3_or_a_checkpoint(world);
     damage_checkpoints(world, A1 | A2);
     damage_entries(world, [(A1, shared - 1), (A2, shared - 2)]);
-    world.start(A | W);
+    start_after_news_of_site_b(world, A | W);
     world.expect_service();
 }
 
@@ -269,7 +272,7 @@ fn replace_an_old_leaders_last_entry(world: &mut World) -> (Nodes, Vec<Nodes>, u
 fn gap_is_not_closed_with_an_entry_that_was_never_committed(world: &mut World) {
     let (_, others, shared) = replace_an_old_leaders_last_entry(world);
     damage_entries(world, [(others[0], shared + 1), (others[1], shared + 1)]);
-    world.start(A | W);
+    start_after_news_of_site_b(world, A | W);
     world.expect_refusal_at(A);
     let has_gap = |&node: &Nodes| world.disk(node).has_gap();
     check!(others.iter().all(has_gap), "a gap was closed with the wrong entry");
@@ -362,7 +365,8 @@ fn nodes_that_have_caught_up_after_a_missing_log_file_count_again(world: &mut Wo
     let admits_a_loss = |node: Nodes| world.p0_replica(node).lost_end.is_some();
     check!(!admits_a_loss(A1) && !admits_a_loss(A2), "a node still counts as lost");
     super::degraded::lose_site_b(world);
-    world.restart(A | W);
+    world.kill(A | W);
+    start_after_news_of_site_b(world, A | W);
     world.expect_service();
 }
 
@@ -416,7 +420,7 @@ fn last_two_machines_and_the_witness_lose_the_ends_of_their_logs(world: &mut Wor
 /// A restart does not make the nodes forget their losses.
 fn expect_a_wait_after_truncation(world: &mut World, truncated: Nodes, started: Nodes) {
     truncated.iter().for_each(|node| world.swap_disk(node, Truncated));
-    world.start(started);
+    start_after_news_of_site_b(world, started);
     world.expect_refusal_at(A & started);
     world.restart(truncated);
     world.expect_refusal_at(A & started);
@@ -618,7 +622,7 @@ pub(super) fn lose_power_as_two_voters_commit(world: &mut World) -> u64 {
 }
 
 pub(super) fn expect_a_wait_for_the_volumes_of_a1_and_a2(world: &mut World) {
-    world.start(A | W);
+    start_after_news_of_site_b(world, A | W);
     world.expect_refusal_at(A);
     world.restart(A1 | A2);
     world.expect_refusal_at(A);
@@ -635,7 +639,7 @@ fn last_copy_is_beside_a_damaged_end(world: &mut World) {
     settle_on_two_voters_and_lose_power(world);
     let index = world.disk(A3).last_index(group(P0)) + 1;
     world.swap_disk(A1.id(), DamagedEnd(P0, index));
-    world.start(A | W);
+    start_after_news_of_site_b(world, A | W);
     world.expect_service();
 }
 
@@ -651,7 +655,7 @@ fn two_voters_with_damaged_ends_catch_up_from_the_third(world: &mut World) {
         world.machine_mut(node).disk.contents.write(LogWrite::default());
         world.swap_disk(node, DamagedEnd(P0, index));
     }
-    world.start(A | W);
+    start_after_news_of_site_b(world, A | W);
     world.expect_service();
 }
 

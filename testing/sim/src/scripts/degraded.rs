@@ -5,6 +5,7 @@ use replication::Site;
 use service::{Call, Caller, Cursor, FeedQuery, Reply};
 
 use super::helpers::{P0, raft};
+use super::recoveries::recover_every_commit;
 use super::scripts;
 use crate::clock::ms;
 use crate::failure::{check, fail};
@@ -36,6 +37,8 @@ scripts![
     holders_leader_dies_as_the_link_returns,
     power_fails_in_the_only_site,
     power_fails_in_the_only_site_and_at_the_witness,
+    only_site_and_the_witness_restart_and_only_the_site_reaches_the_other,
+    only_site_and_the_witness_restart_and_the_other_is_given_up,
     three_voters_restart_without_the_witness,
     three_voters_restart_but_for_one,
     one_of_two_voters_restarts,
@@ -64,6 +67,33 @@ pub fn cut_off_site_b(world: &mut World) {
     world.cut(A, B);
     world.expect_voters(A);
     world.wait(50..=100);
+}
+
+/// Starts these nodes after a power loss while site A served alone. If the witness is among them, it first
+/// hears from site B, which dies again without having met site A. So site A does not wait for site B, and
+/// gets no help from it either.
+pub fn start_after_news_of_site_b(world: &mut World, nodes: Nodes) {
+    if (nodes - world.running()).has(W.id()) && (nodes & B).is_empty() {
+        world.cut(A, B);
+        world.start(B | W);
+        world.reach("the witness has heard from site B", |world| {
+            (B & world.running()).iter().all(|node| world.replicator(W.id()).is_alive(node))
+        });
+        world.kill(B);
+        world.wait(20..=30);
+        world.reconnect(A, B);
+    }
+    world.start(nodes);
+}
+
+/// Site A and the witness have all restarted. They must wait until the witness has heard from site B.
+pub fn expect_a_wait_for_news_of_site_b(world: &mut World) {
+    world.expect_refusal_at(A);
+    world.expect_reason(A1, "site b to say what it has");
+    world.cut(A, B);
+    world.start(B1);
+    world.reach("the witness has heard from b1", |it| it.replicator(W.id()).is_alive(B1.id()));
+    world.kill(B1);
 }
 
 fn site_dies_and_then_the_leader(world: &mut World) {
@@ -361,18 +391,37 @@ fn power_fails_in_the_only_site(world: &mut World) {
 fn power_fails_in_the_only_site_and_at_the_witness(world: &mut World) {
     lose_site_b(world);
     world.restart(A | W);
+    expect_a_wait_for_news_of_site_b(world);
+    world.expect_service();
+}
+
+fn only_site_and_the_witness_restart_and_only_the_site_reaches_the_other(world: &mut World) {
+    lose_site_b(world);
+    world.restart(A | W);
+    world.cut(B, W);
+    world.start(B1);
+    world.expect_service_at(A);
+}
+
+fn only_site_and_the_witness_restart_and_the_other_is_given_up(world: &mut World) {
+    lose_site_b(world);
+    world.restart(A | W);
+    world.expect_refusal_at(A);
+    world.expect_reason(A2, "meridian recover --lost b");
+    recover_every_commit(world, B);
     world.expect_service();
 }
 
 /// Site A cannot tell a witness that is down from one that an operator has moved to a recovered
-/// ledger. It must refuse while the witness is away, and serve as soon as the witness is back, even
-/// with B still down.
+/// ledger. It must refuse while the witness is away, and serve as soon as the witness is back and has
+/// heard from site B, even with B down again.
 fn three_voters_restart_without_the_witness(world: &mut World) {
     lose_site_b(world);
     world.kill(ALL);
     world.start(A);
     world.expect_refusal_at(A);
     world.start(W);
+    expect_a_wait_for_news_of_site_b(world);
     world.expect_service();
 }
 
@@ -392,6 +441,7 @@ fn one_of_two_voters_restarts(world: &mut World) {
 fn two_voters_and_the_witness_restart(world: &mut World) {
     lose_site_b_and_a3(world);
     world.restart(A1 | A2 | W);
+    expect_a_wait_for_news_of_site_b(world);
     world.expect_service();
 }
 

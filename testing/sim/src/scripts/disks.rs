@@ -97,15 +97,15 @@ fn witness_forgets_the_grant_of_a_dead_holder(world: &mut World) {
     world.expect_refusal_at(B);
 }
 
-/// The site must refuse until it has reached the witness, and must then serve although B is still
-/// down.
+/// The site must refuse until it has reached a witness that has heard from site B, and must then serve
+/// although B is down again.
 fn three_voters_restart_and_one_has_a_bad_disk(world: &mut World) {
     lose_site_b(world);
     world.kill(ALL);
     world.restart_on_bad_disk(A1);
     world.start(A);
     world.expect_refusal_at(A);
-    world.start(W);
+    super::degraded::start_after_news_of_site_b(world, W);
     expect_recovery(world);
 }
 

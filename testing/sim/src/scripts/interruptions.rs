@@ -8,7 +8,7 @@ use service::{Caller, Reply};
 use strum::IntoEnumIterator;
 
 use super::degraded::{cut_off_site_b, lose_site_b};
-use super::helpers::{P0, raft};
+use super::helpers::raft;
 use super::machines::replace;
 use super::recoveries::{
     attempt, has_given_up_commits, recover, recover_every_commit, recover_without_risk,
@@ -37,7 +37,7 @@ scripts![
     sealed_machine_is_replaced_like_a_dead_one,
     loss_is_still_stated_when_a_second_recovery_follows_a_killed_one,
     ledger_that_lost_its_new_witness_before_it_served_can_be_recovered_again,
-    site_that_was_given_up_serves_only_while_it_has_a_second_witness,
+    site_that_was_given_up_does_not_resume_with_a_second_witness,
 ];
 
 fn recovery_killed_at_any_stage_can_be_run_again(world: &mut World) {
@@ -283,8 +283,9 @@ fn ledger_that_lost_its_new_witness_before_it_served_can_be_recovered_again(worl
 }
 
 /// The resumed recovery gives the witness's identity to a second machine, and the next recovery converts
-/// only that one. Site A cannot tell the first from a witness that has restarted on an earlier disk.
-fn site_that_was_given_up_serves_only_while_it_has_a_second_witness(world: &mut World) {
+/// only that one. Site A cannot tell the first from a witness that has restarted on an earlier disk. But
+/// site B, for which they then wait, has left their ledger.
+fn site_that_was_given_up_does_not_resume_with_a_second_witness(world: &mut World) {
     world.quiesce();
     kill_recovery(world, Nodes::default(), Stage::Record, 0);
     let old = recover(world, W).ledger;
@@ -294,7 +295,8 @@ fn site_that_was_given_up_serves_only_while_it_has_a_second_witness(world: &mut 
     recover(world, A);
     world.bring_back_lost_witness();
     world.start(A);
-    world.within(old, |world| world.reach("site A leads", |world| world.leader(P0).is_some()));
+    world.within(old, |world| world.expect_refusal_at(A));
+    world.expect_reason(A1, "site b to say what it has");
     world.kill(A | W);
     world.start(A);
     world.within(old, |world| world.expect_refusal_at(A));

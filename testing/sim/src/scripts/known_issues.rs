@@ -17,9 +17,6 @@ use super::fallbacks::lose_site_a_and_the_logs_beside_the_only_fallback;
 use super::helpers::{P0, P1, append};
 use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
 use super::recoveries::recover;
-use super::rollbacks::{
-    commit_in_both_sites_while_the_witness_is_down, start_site_a_on_its_backups,
-};
 use super::slowness::{expect_every_read_to_be_answered, slow_disks};
 use crate::clock::ms;
 use crate::failure::check;
@@ -62,17 +59,8 @@ known_issues![
     recovery_keeps_the_commits_in_the_fallback_of_a_machine_that_has_lost_its_logs => "gives up commits that a fallback has",
     witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters: ProductionRoles => "partitions settle transfers",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
-    site_gets_back_its_old_disks_and_the_witness_has_heard_nothing_since => "without the committed entry",
     link_flaps_for_less_than_the_failure_timeout => "flaps have each held a transfer up",
 ];
-
-/// To site A and the witness, this is the same as a power loss at the moment of the backups.
-fn site_gets_back_its_old_disks_and_the_witness_has_heard_nothing_since(world: &mut World) {
-    commit_in_both_sites_while_the_witness_is_down(world);
-    world.cut(B, W);
-    start_site_a_on_its_backups(world);
-    world.expect_refusal_at(A);
-}
 
 /// No cut lasts long enough for a site to get the grant. A flapping link should cost 200 ms in all.
 fn link_flaps_for_less_than_the_failure_timeout(world: &mut World) {

@@ -26,6 +26,7 @@ scripts![
     site_gets_back_its_old_disks_and_the_witness_has_missed_the_release,
     site_gets_back_its_old_disks_and_the_witness_an_empty_one,
     site_gets_back_its_old_disks_and_reaches_the_witness_first,
+    site_gets_back_its_old_disks_and_the_witness_has_heard_nothing_since,
 ];
 
 fn site_gets_back_its_disks_from_when_it_served_alone(world: &mut World) {
@@ -115,6 +116,16 @@ fn site_gets_back_its_old_disks_and_reaches_the_witness_first(world: &mut World)
     world.expect_refusal_at(A);
 }
 
+/// To site A and the witness, this is the same as a power loss at the moment of the backups. So they
+/// must wait in both.
+fn site_gets_back_its_old_disks_and_the_witness_has_heard_nothing_since(world: &mut World) {
+    commit_in_both_sites_while_the_witness_is_down(world);
+    world.cut(B, W);
+    start_site_a_on_its_backups(world);
+    world.expect_refusal_at(A);
+    world.expect_reason(A1, "site b to say what it has");
+}
+
 /// That is a quorum of bad disks, so site B waits too.
 fn site_gets_back_its_old_disks_and_the_witness_an_empty_one(world: &mut World) {
     back_up_site_a_while_it_serves_alone(world);
@@ -128,7 +139,7 @@ fn site_gets_back_its_old_disks_and_the_witness_an_empty_one(world: &mut World) 
 }
 
 /// The backups are from just before site B gets its votes back.
-pub(super) fn commit_in_both_sites_while_the_witness_is_down(world: &mut World) {
+fn commit_in_both_sites_while_the_witness_is_down(world: &mut World) {
     lose_site_b(world);
     world.start(B);
     world.hold(|packet| append(packet, ALL, W));
@@ -178,7 +189,7 @@ fn roll_back_site_a(world: &mut World) {
     start_site_a_on_its_backups(world);
 }
 
-pub(super) fn start_site_a_on_its_backups(world: &mut World) {
+fn start_site_a_on_its_backups(world: &mut World) {
     world.cut(A, B);
     (A & world.setup.nodes).iter().for_each(|node| world.swap_disk(node, BadDisk::Old));
     world.start(A | W);

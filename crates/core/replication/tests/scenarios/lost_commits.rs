@@ -327,6 +327,7 @@ fn two_histories_that_both_serve_both_withdraw_and_keep_their_logs() {
     world.cut(SITE_A, SITE_B);
     world.run(SECOND);
     let earlier: Vec<_> = gone_back.iter().map(|&node| world.machine(node).disk.clone()).collect();
+    let old_b3 = world.machine(6).disk.clone();
     world.heal();
     world.run(5 * SECOND);
     world.kill(SITE_A);
@@ -337,8 +338,16 @@ fn two_histories_that_both_serve_both_withdraw_and_keep_their_logs() {
         world.machine(node).disk = disk;
         world.machine(node).disk.given_up = true;
     }
+    // Site A would wait for news of site B. So the witness alone meets b3, on an old disk too.
+    world.cut(&gone_back, &[4, 5]);
+    world.cut(&[6], &[4, 5]);
+    let own = std::mem::replace(&mut world.machine(6).disk, old_b3);
+    world.start(&[6, 7]);
+    world.run(100 * MS);
+    world.machine(6).disk = own;
+    world.heal();
     world.cut(&gone_back, SITE_B);
-    world.start(&gone_back);
+    world.start(&[1, 2, 3, 6]);
     world.run(2 * SECOND);
     world.proposing = false;
     world.run(100 * MS);
