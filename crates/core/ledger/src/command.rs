@@ -4,9 +4,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdminOp, AdminOpId, ArchiveOffset, CutTag, Decision, Epoch, Opening, OpeningBatch,
-    OpeningResult, Receipt, StepDecision, StepRequest, Timestamp, Transfer, TransferId, Upgrade,
-    VerifyId,
+    AdminOp, AdminOpId, ArchiveOffset, CutTag, Decision, Epoch, LivePosition, MemberId, Opening,
+    OpeningBatch, OpeningResult, OwnBlock, OwnChange, OwnOpening, Receipt, StepDecision,
+    StepRequest, Timestamp, Transfer, TransferId, Upgrade, VerifyId,
 };
 
 /// One entry of a partition's log.
@@ -49,6 +49,12 @@ pub enum Command {
     ChainedStep(Box<StepRequest>),
     /// Ends up to this many of the partition's overdue holds, the earliest first.
     Expire(u8),
+    /// Asks for a member's live position. Any partition may log it.
+    Position(CallRef, MemberId),
+    /// Asks the admin partition, which counts the quotas, to open an account for its member.
+    OpenOwn(CallRef, OwnOpening),
+    /// A member blocks or unblocks one of its accounts in this partition.
+    BlockOwn(CallRef, OwnBlock),
 }
 
 impl Command {
@@ -72,6 +78,7 @@ impl Command {
             Self::Open(_, openings, _) => 1 + openings.len() / 2,
             Self::Step(it) | Self::ChainedStep(it) => 1 + 2 * it.step.payment.legs.as_slice().len(),
             Self::Expire(most) => 1 + 2 * usize::from(*most),
+            Self::Position(..) | Self::OpenOwn(..) => 4,
             _ => 1,
         }
     }
@@ -112,4 +119,7 @@ pub enum Event {
     Opened(CallRef, Vec<OpeningResult>),
     /// The audit log now has the outcome of the admin operation with this ID.
     AdminOpFinished(CallRef, AdminOpId),
+    /// The position holds no step with a later time than this.
+    Position(CallRef, Box<LivePosition>, Timestamp),
+    ChangedOwn(CallRef, OwnChange),
 }

@@ -13,6 +13,7 @@
 //! | `model` | Money, accounts, transfers, the settlement time and the records of the archive |
 //! | `commit` | The atomic commit across partitions, and the deduplication of IDs. Start here |
 //! | `payments` | Holds, references, deadlines, linked legs and returns. No ledger has them switched on |
+//! | `members` | A member's own accounts and its live position. Likewise |
 //! | `admin` | Operators' changes, cut-offs and the audit log |
 //! | `rules` | The version of the rules, and the switch to a later one |
 //! | `query` | Feeds and statements |
@@ -26,6 +27,7 @@ mod checkpoint;
 mod command;
 mod commit;
 mod encoding;
+mod members;
 mod model;
 mod partition;
 mod payments;
@@ -41,6 +43,7 @@ pub use admin::change::{Change, Refusal};
 pub use admin::cutoff::{Cutoff, CutoffNumber, CutoffReport, Position};
 pub use admin::opening_batch::OpeningBatch;
 pub use admin::operator::{BadOperatorName, OperatorName};
+pub use admin::totals::{CutoffTotals, MemberTotals, Turnover};
 pub use backup::cut::{BackupCut, CutTag};
 pub use backup::rebuild::{BadCut, Rebuild};
 pub use checkpoint::CheckpointImage;
@@ -50,13 +53,18 @@ pub use commit::executor::{Advance, Executor};
 pub use commit::message::PassMessage;
 pub use commit::receipt::{Divergence, ExecutionDigest, Receipt};
 pub use encoding::{UnknownFormat, append_encoded, decode_exact};
+pub use members::OwnChange;
+pub use members::blocking::OwnBlock;
+pub use members::directory::{AccountsCursor, AccountsPage};
+pub use members::opening::{OwnOpening, Quota};
+pub use members::position::LivePosition;
 pub use model::account::{Account, AccountId, AccountStatus, MemberId, Opening, OpeningResult};
 pub use model::money::{Amount, Balance, OverdraftLimit};
 pub use model::placement::{PartitionId, Placement};
 pub use model::record::{
     ArchiveBatch, ArchiveDigest, ArchiveOffset, DamagedRecord, Posting, Record,
 };
-pub use model::timestamp::Timestamp;
+pub use model::timestamp::{TimeSpan, Timestamp};
 pub use model::transfer::{Decision, DeclineReason, Invalid, Outcome, Transfer, TransferId};
 pub use partition::Partition;
 pub use payments::RecentStep;
@@ -68,6 +76,7 @@ pub use payments::step::{
     StepRequest,
 };
 pub use payments::terms::{BadStep, Deadline, HoldSeconds, Leg, LinkedLegs, ReasonCode, Reference};
+pub use query::declines::{Decline, DeclinesRequest, DeclinesScanResult};
 pub use query::feed::{FeedChecksum, FeedCursor, FeedItem, FeedRequest, FeedScan, FeedScanResult};
 pub use query::scan::{Line, Movement, Scan, ScanResult};
 pub use query::statement::{Period, Rest, StatementCursor, StatementRequest, StatementScanResult};

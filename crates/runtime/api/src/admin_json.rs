@@ -76,6 +76,10 @@ fn change_and_outcome(id: AdminOpId, change: Change, refusal: Option<Refusal>) -
         Change::Fund(_, amount) => json!({ "action": "fund", "amount": amount.get().to_string() }),
         Change::Suspend(member) => json!({ "action": "suspend", "member": member.get() }),
         Change::Reinstate(member) => json!({ "action": "reinstate", "member": member.get() }),
+        // No call makes these: see `Rules::PAYMENTS`.
+        Change::Withdraw(..) | Change::SetQuota(..) | Change::ListDeclines(_) => {
+            json!({ "action": change.to_string() })
+        }
     };
     if let Some(account) = change.account() {
         json["account"] = account.to_string().into();

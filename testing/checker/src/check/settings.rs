@@ -51,7 +51,10 @@ impl AccountSettings {
             Change::Reinstate(member) => {
                 self.suspensions.entry(member).or_default().push((span, false))
             }
-            Change::Fund(..) => {}
+            Change::Fund(..)
+            | Change::Withdraw(..)
+            | Change::SetQuota(..)
+            | Change::ListDeclines(_) => {}
         }
     }
 

@@ -80,6 +80,7 @@ fn check_accounts(reference: &Reference, references: &[Reference]) {
             Record::Decided(_)
             | Record::StepDecided(_)
             | Record::Notified(..)
+            | Record::Declined(..)
             | Record::Index(_)
             | Record::Amended { .. } => {}
         }

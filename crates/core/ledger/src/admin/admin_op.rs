@@ -31,8 +31,9 @@ pub enum AdminAction {
 }
 
 impl AdminAction {
+    /// A withdrawal counts too, because its posting also has the ID of its operation.
     pub fn is_funding(self) -> bool {
-        matches!(self, Self::Change(Change::Fund(..)))
+        matches!(self, Self::Change(Change::Fund(..) | Change::Withdraw(..)))
     }
 }
 

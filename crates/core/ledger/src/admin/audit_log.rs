@@ -53,6 +53,11 @@ impl AuditLog {
         Some(CutoffReport { cutoff, previous_balances })
     }
 
+    /// The numbers of the cut-offs after this one, oldest first.
+    pub fn cutoffs_after(&self, after: CutoffNumber) -> impl Iterator<Item = CutoffNumber> {
+        (after.0..self.cutoffs.len() as u64).map(|before| CutoffNumber(before + 1))
+    }
+
     pub fn entries_after(&self, number: u64) -> impl Iterator<Item = AuditEntry> {
         (usize::try_from(number).unwrap_or(usize::MAX)..self.entries.len())
             .map(|place| self.entries[place])

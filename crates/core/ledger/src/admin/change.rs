@@ -9,9 +9,11 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::model::account_table::Row;
 use crate::model::booking::{PostingSource, book};
 use crate::{
-    AccountId, AccountStatus, AdminOpId, Amount, MemberId, OverdraftLimit, Partition, Record,
+    AccountId, AccountStatus, AdminOpId, Amount, DeclineReason, MemberId, OverdraftLimit,
+    Partition, Record,
 };
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -28,6 +30,13 @@ pub enum Change {
     /// alone.
     Suspend(MemberId),
     Reinstate(MemberId),
+    // The remaining changes are refused before `Rules::PAYMENTS`.
+    /// Debits the account to the issuer. It may use the overdraft, but no held funds.
+    Withdraw(AccountId, Amount),
+    /// How many accounts the member may open by itself, including those that it has.
+    SetQuota(MemberId, u32),
+    /// Keeps a list of the member's declined payments, from now on and for good.
+    ListDeclines(MemberId),
 }
 
 impl Change {
@@ -39,8 +48,11 @@ impl Change {
             | Self::Unblock(account)
             | Self::Close(account)
             | Self::SetLimit(account, _)
-            | Self::Fund(account, _) => Some(account),
-            Self::Suspend(_) | Self::Reinstate(_) => None,
+            | Self::Fund(account, _)
+            | Self::Withdraw(account, _) => Some(account),
+            Self::Suspend(_) | Self::Reinstate(_) | Self::SetQuota(..) | Self::ListDeclines(_) => {
+                None
+            }
         }
     }
 }
@@ -59,6 +71,13 @@ impl fmt::Display for Change {
             }
             Self::Suspend(member) => write!(formatter, "suspend member {member}"),
             Self::Reinstate(member) => write!(formatter, "reinstate member {member}"),
+            Self::Withdraw(account, amount) => {
+                write!(formatter, "withdraw {} from account {account}", amount.get())
+            }
+            Self::SetQuota(member, accounts) => {
+                write!(formatter, "let member {member} open {accounts} accounts")
+            }
+            Self::ListDeclines(member) => write!(formatter, "list the declines of member {member}"),
         }
     }
 }
@@ -81,6 +100,10 @@ pub enum Refusal {
     Overflow,
     #[error("the account's open holds need these funds; wait until they have ended")]
     FundsHeld,
+    #[error("the account cannot spend that much")]
+    InsufficientFunds,
+    #[error("the ledger's rules do not have this change")]
+    NotEnabled,
 }
 
 impl Partition {
@@ -89,9 +112,7 @@ impl Partition {
         if change.account().is_some_and(|it| self.placement().of_account(it) != self.id()) {
             return Ok(());
         }
-        let row =
-            |partition: &Self| change.account().and_then(|id| partition.accounts.get(id)).copied();
-        let before = row(self);
+        let before = change.account().and_then(|id| self.accounts.get(id)).copied();
         match change {
             Change::Block(account) => self.set_status(account, AccountStatus::Blocked)?,
             Change::Unblock(account) => self.set_status(account, AccountStatus::Open)?,
@@ -100,25 +121,39 @@ impl Partition {
             Change::Fund(account, amount) => self.fund(id, account, amount)?,
             Change::Suspend(member) => _ = self.state.suspended.insert(member),
             Change::Reinstate(member) => _ = self.state.suspended.remove(&member),
+            _ if self.state.payments.is_off() => return Err(Refusal::NotEnabled),
+            Change::Withdraw(account, amount) => self.withdraw(id, account, amount)?,
+            Change::SetQuota(member, accounts) => {
+                self.state.payments.quotas.allow(member, accounts)
+            }
+            Change::ListDeclines(member) => {
+                self.state.payments.declines.begin(member, self.state.time)
+            }
         }
-        if let Some((before, row)) = before.zip(row(self))
-            && !matches!(change, Change::Fund(..))
+        if let Some(before) = before
+            && !matches!(change, Change::Fund(..) | Change::Withdraw(..))
         {
-            self.state.row_checksum.remove(&before);
-            self.state.row_checksum.add(&row);
-            self.records.push(&Record::Amended {
-                account: row.id,
-                status: row.status,
-                limit: row.limit,
-            });
+            self.record_amendment(&before);
         }
         Ok(())
+    }
+
+    /// Must follow each change to a row that writes no posting.
+    pub(crate) fn record_amendment(&mut self, before: &Row) {
+        let Some(row @ &Row { id: account, status, limit, .. }) = self.accounts.get(before.id)
+        else {
+            return;
+        };
+        self.state.row_checksum.remove(before);
+        self.state.row_checksum.add(row);
+        self.directory.amend(before, row);
+        self.records.push(&Record::Amended { account, status, limit });
     }
 
     fn set_status(&mut self, id: AccountId, status: AccountStatus) -> Result<(), Refusal> {
         let mut account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
         require(account.status != AccountStatus::Closed, Refusal::AccountClosed)?;
-        account.status = status;
+        account.status = self.state.payments.blocks.overlay(id, status);
         Ok(())
     }
 
@@ -147,11 +182,24 @@ impl Partition {
         let balance = account.balance.credit(amount).ok_or(Refusal::Overflow)?;
         book(
             &mut account,
-            PostingSource::Funding(order),
+            PostingSource::Issuer(order),
             (amount.signed(), balance),
             &mut self.state,
             &mut self.records,
         );
+        Ok(())
+    }
+
+    fn withdraw(&mut self, order: AdminOpId, id: AccountId, amount: Amount) -> Result<(), Refusal> {
+        let mut account = self.accounts.get_mut(id).ok_or(Refusal::UnknownAccount)?;
+        let balance = account.after_debit(amount, self.held_funds.get(id), &self.state.suspended);
+        let balance = balance.map_err(|reason| match reason {
+            DeclineReason::AccountBlocked => Refusal::AccountBlocked,
+            DeclineReason::AccountClosed => Refusal::AccountClosed,
+            _ => Refusal::InsufficientFunds,
+        })?;
+        let (source, change) = (PostingSource::Issuer(order), (-amount.signed(), balance));
+        book(&mut account, source, change, &mut self.state, &mut self.records);
         Ok(())
     }
 }

@@ -111,8 +111,12 @@ impl Positions {
 
     /// Whether the member has a position here already, or can be given one.
     pub fn has_room_for(&self, member: MemberId, placement: &Placement) -> bool {
-        self.members.len() < POSITIONS_MAX / usize::from(placement.partitions.get())
-            || self.members.contains_key(&member)
+        self.room(placement) > 0 || self.members.contains_key(&member)
+    }
+
+    /// How many more members can be given a position here.
+    pub fn room(&self, placement: &Placement) -> usize {
+        (POSITIONS_MAX / usize::from(placement.partitions.get())).saturating_sub(self.members.len())
     }
 
     pub fn post(&mut self, member: MemberId, change: i64) {

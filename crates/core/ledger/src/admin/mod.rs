@@ -16,6 +16,7 @@ pub(crate) mod change;
 pub(crate) mod cutoff;
 pub(crate) mod opening_batch;
 pub(crate) mod operator;
+pub(crate) mod totals;
 
 use std::mem;
 
@@ -26,8 +27,8 @@ use crate::admin::opening_batch::RecentBatches;
 use crate::commit::message::Votes;
 use crate::{
     AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditLog, CallRef, Command, CutTag,
-    Cutoff, CutoffNumber, Entry, Event, Opening, OpeningBatch, OpeningResult, Partition, Refusal,
-    Rules, VerifyId,
+    Cutoff, CutoffNumber, CutoffTotals, Entry, Event, Opening, OpeningBatch, OpeningResult,
+    Partition, Refusal, Rules, VerifyId,
 };
 
 /// What the admin partition tells every partition to do at the end of an epoch.
@@ -48,6 +49,7 @@ pub(crate) enum Report {
     /// Openings come by the million, so they are logged directly in their own partitions, and the
     /// audit log only hears of them.
     Opened(Attribution, AuditAction),
+    Totals(AdminOpId, CutoffTotals),
 }
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -123,6 +125,9 @@ impl Partition {
                     self.state.admin.submitted.push((origin, *op));
                 }
                 Command::Upgrade(upgrade) => upgrades.push(*upgrade),
+                Command::BlockOwn(origin, request) => {
+                    events.push(Event::ChangedOwn(origin, self.set_own_block(request)));
+                }
                 _ => {}
             }
         }
@@ -135,6 +140,8 @@ impl Partition {
                     self.make_change(id, change).err().map(|refusal| Report::Refused(id, refusal))
                 }
                 Directive::Op(id, AdminAction::CutOff) => {
+                    let totals = self.take_totals().map(|share| Report::Totals(id, share));
+                    self.state.admin.reports.extend(totals);
                     Some(Report::CutOff(id, self.state.positions.cut_off()))
                 }
                 Directive::Verify(id) => {
@@ -199,6 +206,13 @@ impl Partition {
                         _ => None,
                     });
                     let cutoff = Cutoff::sum(shares, attribution.at_unix_ms);
+                    let totals = reports().filter_map(|report| match report {
+                        Report::Totals(of, share) if *of == id => Some(share.clone()),
+                        _ => None,
+                    });
+                    if let Some(totals) = totals.reduce(CutoffTotals::plus) {
+                        self.state.payments.cutoff_totals.insert_mut(cutoff.number, totals);
+                    }
                     audit_log.write_cutoff(id, origin, attribution, cutoff);
                 }
             }

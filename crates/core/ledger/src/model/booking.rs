@@ -1,7 +1,7 @@
 //! Double-entry bookkeeping: the two ways in which a balance is written, an opening and a posting.
 //!
 //! Every entry has an opposite one. A transfer is a debit posting and a credit posting. The other
-//! side of an opening balance or a funding is the issuer.
+//! side of an opening balance, a funding or a withdrawal is the issuer.
 //!
 //! Invariant: each entry is written to the archive and added to its member's position in the same
 //! step. Otherwise a cut-off could disagree with the postings in the member's feed.
@@ -28,14 +28,19 @@ impl Partition {
                 OpeningResult::TooManyMembers
             }
             None => {
-                let at = self.records.push(&Record::Opened(opening));
-                self.state.first_openings.note(self.state.positions.open_cutoff(), at);
-                self.accounts.push(row);
-                self.state.row_checksum.add(&row);
-                self.state.positions.open(row.member, row.balance.0);
+                self.add_account(opening, row);
                 OpeningResult::Opened
             }
         }
+    }
+
+    pub(crate) fn add_account(&mut self, opening: Opening, row: Row) {
+        let at = self.records.push(&Record::Opened(opening));
+        self.state.first_openings.note(self.state.positions.open_cutoff(), at);
+        self.directory.add(self.accounts.len(), &row);
+        self.accounts.push(row);
+        self.state.row_checksum.add(&row);
+        self.state.positions.open(row.member, row.balance.0);
     }
 }
 
@@ -44,7 +49,8 @@ pub(crate) enum PostingSource<'a> {
     /// One leg of a transfer, with the account of its other leg.
     Transfer(TransferId, AccountId),
     Step(TransferId, AccountId, &'a PostingDetail),
-    Funding(AdminOpId),
+    /// A funding or a withdrawal.
+    Issuer(AdminOpId),
 }
 
 /// Posts a change that takes the account to `balance`. A running partition changes a balance nowhere
@@ -53,7 +59,7 @@ pub(crate) fn book(
     account: &mut RowMut,
     source: PostingSource,
     (change, balance): (i64, Balance),
-    State { positions, row_checksum, feeds, skip_links, time, .. }: &mut State,
+    State { positions, row_checksum, feeds, skip_links, time, payments, .. }: &mut State,
     records: &mut ArchiveBatch,
 ) {
     let Row { id, member, last_record: previous, .. } = **account;
@@ -61,11 +67,19 @@ pub(crate) fn book(
     let (transfer, counterparty, detail) = match source {
         PostingSource::Transfer(id, counterparty) => (id, Some(counterparty), None),
         PostingSource::Step(id, counterparty, detail) => (id, Some(counterparty), Some(detail)),
-        PostingSource::Funding(op) => (op, None, None),
+        PostingSource::Issuer(op) => (op, None, None),
     };
     match counterparty {
         Some(_) => positions.post(member, change),
         None => positions.issue(member, change),
+    }
+    let mut skip_link = skip_links.for_posting(id, cutoff, previous, records.end());
+    if !payments.is_off() {
+        payments.running_totals.post(member, change, counterparty.is_none());
+        if skip_link > 0 {
+            skip_link =
+                payments.ladders.shorten(id, skip_link, (previous, records.end()), skip_links);
+        }
     }
     let posting = Posting {
         transfer,
@@ -77,7 +91,7 @@ pub(crate) fn book(
         time: *time,
         counterparty,
         previous,
-        skip_link: skip_links.for_posting(id, cutoff, previous, records.end()),
+        skip_link,
         mark: FeedChecksum::default(),
     };
     row_checksum.remove(account);

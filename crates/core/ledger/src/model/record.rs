@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::query::feed::FAN_OUT;
 use crate::{
-    AccountId, AccountStatus, Balance, CutoffNumber, Decision, FeedChecksum, MemberId, Notice,
-    Opening, OverdraftLimit, PostingDetail, StepDecision, Timestamp, TransferId, append_encoded,
+    AccountId, AccountStatus, Balance, CutoffNumber, Decision, Decline, FeedChecksum, MemberId,
+    Notice, Opening, OverdraftLimit, PostingDetail, StepDecision, Timestamp, TransferId,
+    append_encoded,
 };
 
 /// An offset in bytes from the start of a partition's archive.
@@ -28,7 +29,7 @@ pub enum Record {
     Decided(Decision),
     /// A node in the index of a member's feed: how many bytes before this record each child begins.
     Index([u64; FAN_OUT]),
-    /// An account's terms after an operator's change. With these, the archive alone gives every
+    /// An account's terms after a change. With these, the archive alone gives every
     /// account.
     Amended {
         account: AccountId,
@@ -40,6 +41,8 @@ pub enum Record {
     StepPosted(Posting, PostingDetail),
     /// A notice in this member's feed, and the checksum of that feed up to and including it.
     Notified(MemberId, Notice, FeedChecksum),
+    /// An item in the list of this member's declined payments.
+    Declined(MemberId, Decline),
 }
 
 /// One leg of a settled transfer, or a funding.

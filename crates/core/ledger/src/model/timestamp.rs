@@ -13,3 +13,16 @@ use serde::{Deserialize, Serialize};
     Clone, Copy, Debug, Default, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize,
 )]
 pub struct Timestamp(pub u64);
+
+/// The times from `from` on, and before `to`. The default is all time.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct TimeSpan {
+    pub from: Timestamp,
+    pub to: Option<Timestamp>,
+}
+
+impl TimeSpan {
+    pub(crate) fn ends_by(self, time: Timestamp) -> bool {
+        self.to.is_some_and(|to| to <= time)
+    }
+}

@@ -65,6 +65,14 @@ impl Holds {
         self.members.get(&member).map_or(0, |it| it.count) + self.open.size() < self.slots
     }
 
+    pub fn payers(&self) -> impl Iterator<Item = MemberId> {
+        self.members.keys().copied()
+    }
+
+    pub fn held_by(&self, member: MemberId) -> i128 {
+        self.members.get(&member).map_or(0, |it| it.held)
+    }
+
     pub fn get(&self, key: HoldKey) -> Result<Option<Payment>, Divergence> {
         match self.open.get(&key) {
             Some(hold) if !hold.is_intact(key) => Err(Divergence::CheckValue),

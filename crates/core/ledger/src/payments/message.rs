@@ -1,10 +1,13 @@
-//! What steps add to the three messages of an epoch. Like plain transfers, they are answered by lists
-//! in the order of the requests.
+//! What steps and the calls of `members` add to the three messages of an epoch. Like plain transfers,
+//! they are answered by lists in the order of the requests.
 
 use serde::{Deserialize, Serialize};
 
 use crate::commit::message::{CreditVote, Requests};
-use crate::{Leg, PartitionId, Payment, PaymentStep, Placement, StepOutcome, StepRequest};
+use crate::{
+    Leg, LivePosition, MemberId, OwnChange, OwnOpening, PartitionId, Payment, PaymentStep,
+    Placement, StepOutcome, StepRequest,
+};
 
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct StepRequests {
@@ -12,6 +15,8 @@ pub(crate) struct StepRequests {
     pub keys: Vec<StepRequest>,
     /// The legs that credit the receiver's accounts.
     pub legs: Vec<LegRequest>,
+    pub positions: Vec<MemberId>,
+    pub openings: Vec<OwnOpening>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -33,6 +38,8 @@ pub(crate) struct StepVotes {
     /// Whether each key is new, and its step has a sound basis.
     pub keys: Vec<bool>,
     pub legs: Vec<CreditVote>,
+    pub positions: Vec<LivePosition>,
+    pub openings: Vec<OwnChange>,
 }
 
 /// An outcome is `None` if the request stays undecided.
@@ -42,6 +49,8 @@ pub(crate) struct StepVerdicts {
     pub legs: Vec<Option<StepOutcome>>,
     /// The holds that have expired, if the receiver is their home or has their payee's account.
     pub expired: Vec<Payment>,
+    /// Whether each account must be opened.
+    pub openings: Vec<bool>,
 }
 
 impl Payment {

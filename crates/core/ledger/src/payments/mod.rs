@@ -36,21 +36,28 @@ pub(crate) mod preparation;
 pub(crate) mod step;
 pub(crate) mod terms;
 
+use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
+use crate::admin::totals::RunningTotals;
 use crate::commit::dedup_window::{DedupWindow, Remembered};
 use crate::commit::message::Checksum;
+use crate::members::blocking::Blocks;
+use crate::members::opening::Quotas;
 use crate::payments::basis::StableArchive;
 use crate::payments::holds::Holds;
+use crate::query::declines::DeclineLists;
+use crate::query::skip_links::Ladders;
 use crate::{
-    ArchiveOffset, CallRef, DecisionNotice, Epoch, Partition, Rules, StepDecision, StepKey,
+    ArchiveOffset, CallRef, CutoffNumber, CutoffTotals, DecisionNotice, Epoch, Partition, Rules,
+    StepDecision, StepKey,
 };
 
-/// A partition has this many slots for holds for each decision of its dedup window, which makes 2^19.
-/// A test that shrinks the window so reaches this bound too.
-const HOLD_SLOTS_PER_DECISION: usize = 16;
+/// For each decision of its dedup window, a partition has this many slots for holds, and as many for
+/// members' blocks. That makes 2^19, and a test that shrinks the window reaches these bounds too.
+const SLOTS_PER_DECISION: usize = 16;
 
-/// The replicated state that payments add to a partition. It is stored only once they are on.
+/// The replicated state that [`Rules::PAYMENTS`] add to a partition. It is stored only once they are on.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Payments {
     is_on: bool,
@@ -58,6 +65,13 @@ pub(crate) struct Payments {
     window: DedupWindow<RecentStep>,
     stable_archive: StableArchive,
     pub holds: Holds,
+    pub quotas: Quotas,
+    pub blocks: Blocks,
+    pub declines: DeclineLists,
+    pub ladders: Ladders,
+    pub running_totals: RunningTotals,
+    /// Only the admin partition uses this.
+    pub cutoff_totals: RedBlackTreeMapSync<CutoffNumber, CutoffTotals>,
 }
 
 /// A step's decision, and the call that caused it. Any other call gets it as a replay.
@@ -135,8 +149,10 @@ impl Partition {
             state.payments = Payments {
                 is_on: true,
                 window: DedupWindow::new(window_len),
-                stable_archive: StableArchive::default(),
-                holds: Holds::new(window_len * HOLD_SLOTS_PER_DECISION),
+                holds: Holds::new(window_len * SLOTS_PER_DECISION),
+                blocks: Blocks::new(window_len * SLOTS_PER_DECISION),
+                running_totals: RunningTotals::new(!state.feeds.is_empty()),
+                ..Payments::default()
             };
         }
         state.payments.stable_archive.note_end(state.epoch, archive_end);

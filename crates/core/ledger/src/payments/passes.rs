@@ -174,6 +174,9 @@ impl Partition {
         let StepRequest { step, origin, .. } = *request;
         let may_run = is_new && is_in_turn && !step.ends_a_hold();
         let outcome = if may_run { self.draw_funds(step, legs)? } else { ending };
+        if let Some(StepOutcome::Declined(reason)) = outcome {
+            self.list_decline(&step, reason);
+        }
         let home = self.placement().of_id(step.payment.id);
         verdicts[home.index()].steps.get_or_insert_default().keys.push(outcome);
         for receiver in step.payment.credit_partitions(self.placement()) {
@@ -254,7 +257,8 @@ impl Partition {
         let (no_requests, no_verdicts) = (StepRequests::default(), StepVerdicts::default());
         let requests = requests.steps.as_deref().unwrap_or(&no_requests);
         let verdicts = verdicts.steps.as_deref().unwrap_or(&no_verdicts);
-        if (requests.keys.len(), requests.legs.len()) != (verdicts.keys.len(), verdicts.legs.len())
+        if (requests.keys.len(), requests.legs.len(), requests.openings.len())
+            != (verdicts.keys.len(), verdicts.legs.len(), verdicts.openings.len())
         {
             return Err(Divergence::Message);
         }
@@ -287,7 +291,7 @@ impl Partition {
                 self.store_step(expiry, None);
             }
         }
-        Ok(())
+        self.finish_openings(&requests.openings, &verdicts.openings)
     }
 
     fn credit_leg(&mut self, request: &LegRequest) -> Option<()> {

@@ -23,7 +23,7 @@ pub(crate) const FAN_OUT: usize = 16;
 pub(crate) struct Feeds(Map<MemberId, Index>);
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
-struct Index {
+pub(crate) struct Index {
     count: u64,
     mark: FeedChecksum,
     /// The roots of the index trees, oldest first. Write `count` in base `FAN_OUT`: each digit is
@@ -139,6 +139,10 @@ pub struct FeedScan {
 }
 
 impl Feeds {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Writes the posting with its feed checksum, and any index records that it completes. Returns
     /// the posting's offset.
     pub fn write_posting(
@@ -164,7 +168,26 @@ impl Feeds {
 }
 
 impl Index {
-    fn write(&mut self, item: &Record, records: &mut ArchiveBatch) -> ArchiveOffset {
+    pub fn len(&self) -> u64 {
+        self.count
+    }
+
+    /// Reads the item with this number, by way of the index records above it.
+    pub fn item(
+        &self,
+        number: u64,
+        record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
+    ) -> Option<Record> {
+        let Tree { mut len, mut root, .. } = self.trees().find(|tree| tree.first <= number)?;
+        while len > 1 {
+            let Record::Index(distances) = record_at(root)? else { return None };
+            len /= FAN_OUT as u64;
+            root.0 = root.0.checked_sub(distances[(number / len) as usize % FAN_OUT])?;
+        }
+        record_at(root)
+    }
+
+    pub fn write(&mut self, item: &Record, records: &mut ArchiveBatch) -> ArchiveOffset {
         let (Self { count, roots, .. }, position) = (self, records.push(item));
         roots.push(position);
         *count += 1;

@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::query::declines::{DeclinesScan, DeclinesScanResult};
 use crate::query::feed::{FeedScan, FeedScanResult};
 use crate::query::statement::{StatementScan, StatementScanResult};
 use crate::{
@@ -55,6 +56,7 @@ impl From<(&Posting, Option<&PostingDetail>)> for Line {
 pub enum Scan {
     Feed(FeedScan),
     Statement(StatementScan),
+    Declines(DeclinesScan),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -64,6 +66,7 @@ pub enum ScanResult {
     /// postings that the reader had seen, or a cut-off that it had read to the end.
     CursorLost,
     Statement(StatementScanResult),
+    Declines(DeclinesScanResult),
 }
 
 impl Scan {
@@ -72,6 +75,7 @@ impl Scan {
         match self {
             Self::Feed(reading) => reading.member,
             Self::Statement(reading) => reading.member,
+            Self::Declines(reading) => reading.request.member,
         }
     }
 
@@ -90,6 +94,7 @@ impl Scan {
         match self {
             Self::Feed(reading) => reading.run(record_at),
             Self::Statement(reading) => reading.run(record_at).map(ScanResult::Statement),
+            Self::Declines(reading) => reading.run(record_at).map(ScanResult::Declines),
         }
     }
 }

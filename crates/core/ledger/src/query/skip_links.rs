@@ -6,6 +6,9 @@
 //! archive. A longer pause ends the run. A scan therefore takes a few steps for each cut-off and
 //! each such pause, however busy the account is.
 //!
+//! A link to the start of a run is no help in finding a time inside it. [`Ladders`] shorten the links
+//! for that.
+//!
 //! Invariant: a listed run has been updated by every posting of its account since it began.
 //! Otherwise a link could jump over another cut-off's postings, and a statement would omit them.
 
@@ -72,5 +75,46 @@ impl SkipLinks {
         }
         run.until_next_link = SPACING;
         previous.0 - run.after.0
+    }
+}
+
+/// Makes link number k of a run point to link k & (k − 1), as in a Fenwick tree. Link 0 is the start of
+/// the run. A search for a time follows each link whose target is still too late.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct Ladders {
+    ladders: Map<AccountId, Ladder>,
+    /// The stretch in which the ladders of runs that had ended were last dropped.
+    swept: ArchiveOffset,
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+struct Ladder {
+    links: u64,
+    /// The targets of links to come: the start of the run, and a posting for each bit that is set in `links`.
+    rungs: Vec<ArchiveOffset>,
+}
+
+impl Ladders {
+    /// Takes a link to the start of the account's run, and returns the one to write instead.
+    pub fn shorten(
+        &mut self,
+        account: AccountId,
+        link: u64,
+        (previous, here): (ArchiveOffset, ArchiveOffset),
+        SkipLinks { newer, older }: &SkipLinks,
+    ) -> u64 {
+        if mem::replace(&mut self.swept, newer.since) != newer.since {
+            self.ladders.retain(|it, _| newer.runs.contains_key(it) || older.runs.contains_key(it));
+        }
+        let (ladder, start) =
+            (self.ladders.entry(account).or_default(), ArchiveOffset(previous.0 - link));
+        if ladder.rungs.first() != Some(&start) {
+            *ladder = Ladder { links: 0, rungs: vec![start] };
+        }
+        ladder.links += 1;
+        ladder.rungs.truncate(ladder.links.count_ones() as usize);
+        let target = ladder.rungs.last().copied().unwrap_or(start);
+        ladder.rungs.push(here);
+        previous.0 - target.0
     }
 }

@@ -1,5 +1,5 @@
-//! A statement: one account's postings between two cut-offs, newest first. Each posting points to
-//! the one before it, and `skip_links` lead past the postings of later cut-offs.
+//! A statement: one account's postings between two cut-offs or two times, newest first. Each posting
+//! points to the one before it, and `skip_links` lead past those that are too late.
 //!
 //! Invariant: the opening balance plus the postings shown equals the closing balance. At a cut-off,
 //! the closing balances of a member's accounts add up to its position.
@@ -7,7 +7,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::model::account_table::Row;
-use crate::{AccountId, ArchiveOffset, Balance, CutoffNumber, Line, MemberId, Partition, Record};
+use crate::{
+    AccountId, ArchiveOffset, Balance, CutoffNumber, Line, MemberId, Partition, Record, TimeSpan,
+};
 
 /// The most records that one page visits, which bounds how long it occupies the disk.
 const STEPS_MAX: usize = 4096;
@@ -28,6 +30,8 @@ pub struct StatementCursor(ArchiveOffset);
 pub struct StatementRequest {
     pub account: AccountId,
     pub period: Period,
+    /// An opening has no time, and counts as earlier than any span.
+    pub span: TimeSpan,
     /// `None` for the first page.
     pub from: Option<StatementCursor>,
     pub limit: u16,
@@ -37,6 +41,8 @@ pub struct StatementRequest {
 pub struct StatementScanResult {
     pub lines: Vec<Line>,
     pub rest: Rest<StatementCursor>,
+    /// Whether the period or the span is over, so that it will get no more postings.
+    pub is_final: bool,
 }
 
 /// What follows a page of a statement.
@@ -72,6 +78,7 @@ pub struct StatementScan {
     place: StatementCursor,
     /// The openings from here on came after the period.
     later_openings: Option<ArchiveOffset>,
+    is_final: bool,
 }
 
 impl Partition {
@@ -82,7 +89,8 @@ impl Partition {
         let place = request.from.unwrap_or(StatementCursor(at));
         let is_complete = after.max(through.unwrap_or_default()) <= self.closed_cutoff();
         let later_openings = through.and_then(|through| self.state.first_openings.after(through));
-        is_complete.then_some(StatementScan { member, request, place, later_openings })
+        let is_final = through.is_some() || request.span.ends_by(self.time());
+        is_complete.then_some(StatementScan { member, request, place, later_openings, is_final })
     }
 }
 
@@ -91,10 +99,12 @@ impl StatementScan {
         self,
         record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
     ) -> Option<StatementScanResult> {
-        let StatementRequest { account, period, limit, .. } = self.request;
+        let Self {
+            request: StatementRequest { account, period, span, limit, .. }, is_final, ..
+        } = self;
         let (StatementCursor(mut at), mut lines) = (self.place, Vec::new());
         let end = |lines, balance| {
-            Some(StatementScanResult { lines, rest: Rest::OpeningBalance(balance) })
+            Some(StatementScanResult { lines, rest: Rest::OpeningBalance(balance), is_final })
         };
         for _ in 0..STEPS_MAX {
             let record = record_at(at)?;
@@ -106,9 +116,15 @@ impl StatementScan {
                 }
                 _ => record.posting().filter(|(it, _)| it.account == account)?,
             };
+            let linked = ArchiveOffset(posting.previous.0.saturating_sub(posting.skip_link));
             if period.through.is_some_and(|through| posting.cutoff > through) {
-                at = ArchiveOffset(posting.previous.0.saturating_sub(posting.skip_link));
-            } else if posting.cutoff <= period.after {
+                at = linked;
+            } else if span.ends_by(posting.time) {
+                let is_too_late =
+                    |it: Record| it.posting().is_some_and(|(it, _)| span.ends_by(it.time));
+                let may_skip = posting.skip_link > 0 && is_too_late(record_at(linked)?);
+                at = if may_skip { linked } else { posting.previous };
+            } else if posting.cutoff <= period.after || posting.time < span.from {
                 return end(lines, posting.balance);
             } else if lines.len() < usize::from(limit) {
                 lines.push(line.into());
@@ -117,6 +133,6 @@ impl StatementScan {
                 break;
             }
         }
-        Some(StatementScanResult { lines, rest: Rest::From(StatementCursor(at)) })
+        Some(StatementScanResult { lines, rest: Rest::From(StatementCursor(at)), is_final })
     }
 }

@@ -5,7 +5,7 @@ use std::mem;
 use meridian_ledger::{
     AdminAction, AdminOp, ArchiveOffset, Balance, CallRef, Command, CutTag, CutoffNumber,
     FeedCursor, FeedRequest, Line, Movement, Partition, PartitionId, Period, Placement, Rebuild,
-    Record, Request, Rest, Scan, ScanResult, StatementRequest, TransferId,
+    Record, Request, Rest, Scan, ScanResult, StatementRequest, TimeSpan, Timestamp, TransferId,
 };
 
 use crate::bank::{opening, transfer};
@@ -20,8 +20,9 @@ struct Ledger {
 impl Ledger {
     fn new() -> Self {
         let placement = Placement { key: [1; 16], partitions: 1.try_into().unwrap() };
-        let mut ledger =
-            Self { partition: Partition::new(PartitionId(0), placement), archive: Vec::new() };
+        // No epoch becomes stable here, so nothing would be decided once a decision had left the window.
+        let partition = Partition::with_dedup_window(PartitionId(0), placement, 1 << 18);
+        let mut ledger = Self { partition, archive: Vec::new() };
         ledger.execute((1..=3).map(|number| opening(number, 1 << 40, 0)).collect());
         ledger
     }
@@ -202,8 +203,13 @@ fn a_statement_of_an_old_cutoff_passes_over_a_busy_accounts_later_postings() {
     ledger.cut_off(3);
     ledger.pay(200_000..250_000, 3, 2);
     let period = Period { after: CutoffNumber(1), through: Some(CutoffNumber(2)) };
-    let request =
-        StatementRequest { account: 2.try_into().unwrap(), period, from: None, limit: 10 };
+    let request = StatementRequest {
+        account: 2.try_into().unwrap(),
+        span: Default::default(),
+        period,
+        from: None,
+        limit: 10,
+    };
     let reading = Scan::Statement(ledger.partition.plan_statement(request).unwrap());
     let (ScanResult::Statement(page), visits) = ledger.run(reading) else {
         panic!("it is no statement")
@@ -223,6 +229,7 @@ fn a_statement_runs_back_from_the_newest_posting_to_the_opening_balance() {
     let opening = loop {
         let request = StatementRequest {
             account: 2.try_into().unwrap(),
+            span: Default::default(),
             period: Period::default(),
             from,
             limit: 2,
@@ -255,6 +262,7 @@ fn a_statement_through_a_cutoff_shows_no_money_in_an_account_that_was_opened_lat
             let period = Period { after: CutoffNumber(0), through: through.map(CutoffNumber) };
             let request = StatementRequest {
                 account: account.try_into().unwrap(),
+                span: Default::default(),
                 period,
                 from: None,
                 limit: 9,
@@ -288,4 +296,36 @@ fn a_reader_that_completed_a_cutoff_which_was_then_lost_is_told_so() {
     restored.pay([3], 1, 2);
     restored.cut_off(2);
     assert!(is_lost(&restored), "the new cut-off 1 has a posting that the reader lacks");
+}
+
+#[test]
+fn a_statement_by_time_has_exactly_its_span_and_finds_it_in_a_few_reads() {
+    let mut ledger = Ledger::new();
+    ledger.pay(0..50, 1, 2);
+    ledger.execute(vec![crate::payments::switch()]);
+    // Each epoch has a time of its own, and the postings before it.
+    let (mut posted, mut epochs) = (50, vec![(Timestamp(0), 0)]);
+    for count in (0..2_000).map(|epoch| 1 + epoch * 37 % 200) {
+        if epochs.len() == 300 {
+            ledger.cut_off(u128::MAX);
+        }
+        ledger.pay(posted..posted + count, 1, 2);
+        epochs.push((ledger.partition.time(), posted));
+        posted += count;
+    }
+    epochs.push((Timestamp(ledger.partition.time().0 + 1), posted));
+    for pair in epochs.windows(2) {
+        let [(from, first), (to, end)] = *pair else { panic!() };
+        let (account, span) = (2.try_into().unwrap(), TimeSpan { from, to: Some(to) });
+        let request =
+            StatementRequest { account, period: Period::default(), span, from: None, limit: 200 };
+        let plan = ledger.partition.plan_statement(request).unwrap();
+        let (ScanResult::Statement(page), visits) = ledger.run(Scan::Statement(plan)) else {
+            panic!()
+        };
+        assert_eq!(line_ids(&page.lines), Vec::from_iter((first..end).rev()));
+        assert_eq!(page.rest, Rest::OpeningBalance(Balance((1 << 40) + first as i64)));
+        assert_eq!(page.is_final, end < posted);
+        assert!(visits - page.lines.len() < 450, "it read {visits} records");
+    }
 }

@@ -7,6 +7,7 @@ mod checkpoints;
 mod epochs;
 mod feeds;
 mod malformed;
+mod members;
 mod payments;
 mod proofs;
 mod random;

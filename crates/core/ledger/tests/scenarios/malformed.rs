@@ -46,7 +46,7 @@ fn bank_busy_with_transfers() -> Bank {
     bank
 }
 
-/// Likewise, with every kind of step.
+/// Likewise, with every kind of step, and the calls of a member.
 fn bank_busy_with_payments() -> Bank {
     let mut bank = Bank::with_payments(&[(50, 0), (0, 0), (5, 5)]);
     let overdue = crate::payments::before(1, hold(1, 1, &[(2, 6)]));
@@ -54,6 +54,11 @@ fn bank_busy_with_payments() -> Bank {
         [overdue, hold(2, 1, &[(2, 6)]), hold(3, 3, &[(1, 1)]), pay(4, 1, &[(3, 2)])]
             .map(|it| bank.first(it)),
     );
+    let member = 1.try_into().unwrap();
+    bank.change(9, meridian_ledger::Change::SetQuota(member, 1));
+    bank.queue(ADMIN, crate::members::own_opening(1, 7));
+    bank.queue(ADMIN, Command::Position(meridian_ledger::CallRef(0), member));
+    bank.send_op(10, AdminAction::CutOff);
     bank.set_time(1);
     bank.queue(bank.partition_of(1), Command::Expire(1));
     for (id, follow_up) in [(2, post(5)), (3, void()), (4, give_back(1, 1))] {

@@ -2,7 +2,7 @@
 
 use meridian_ledger::{
     Advance, ArchiveOffset, CheckpointImage, Command, Divergence, Entry, Event, Executor,
-    Partition, Record, TransferId,
+    Partition, Record, Timestamp, TransferId,
 };
 
 pub struct Replica {
@@ -83,10 +83,12 @@ pub fn reload(image: CheckpointImage) -> Partition {
     Partition::read_from(&mut &bytes[..]).unwrap()
 }
 
-/// Executes one epoch of a ledger that has only this partition.
+/// Executes one epoch of a ledger that has only this partition. Its number is also its time.
 pub fn execute_alone(partition: Partition, commands: Vec<Command>) -> Partition {
     let (epoch, mut executor) = (partition.epoch().next(), Executor::new(partition));
-    executor.commit(Entry { epoch, commands, ..Entry::default() }).unwrap();
+    executor
+        .commit(Entry { epoch, time: Timestamp(epoch.0), commands, ..Entry::default() })
+        .unwrap();
     while executor.advance(&mut Vec::new()).unwrap() != Advance::Blocked {}
     executor.into_partition()
 }

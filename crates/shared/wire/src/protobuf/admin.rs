@@ -32,6 +32,10 @@ fn encode_change(id: AdminOpId, change: Change) -> proto::Change {
         }
         Change::Suspend(member) => change::Action::Suspend(member.get().into()),
         Change::Reinstate(member) => change::Action::Reinstate(member.get().into()),
+        // The protocol lacks these, so a node refuses them: see `Rules::PAYMENTS`.
+        Change::Withdraw(..) | Change::SetQuota(..) | Change::ListDeclines(_) => {
+            return proto::Change { id: encode_id(id), action: None };
+        }
     };
     proto::Change { id: encode_id(id), action: Some(action) }
 }

@@ -126,7 +126,13 @@ fn p9_both_parties_see_the_reference_on_every_step_in_their_feeds_and_statements
         assert_eq!(Vec::from_iter(feed.iter().map(describe)), expected);
 
         let (replica, period) = (bank.replica(bank.partition_of(number)), Default::default());
-        let request = StatementRequest { account: account(number), period, from: None, limit: 9 };
+        let request = StatementRequest {
+            account: account(number),
+            span: Default::default(),
+            period,
+            from: None,
+            limit: 9,
+        };
         let plan = replica.partition().plan_statement(request).unwrap();
         let ScanResult::Statement(page) = replica.scan(Scan::Statement(plan)) else { panic!() };
         feed.retain(|item| item.movement().is_some());

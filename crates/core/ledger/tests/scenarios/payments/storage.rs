@@ -4,9 +4,9 @@ use meridian_ledger::DeclineReason::{InsufficientFunds, TooManyHolds};
 use meridian_ledger::StepOutcome::{Declined, Expired, Held, Settled};
 use meridian_ledger::{
     Amount, ArchiveBatch, ArchiveOffset, BackupCut, Balance, Command, CutTag, CutoffNumber,
-    Deadline, HoldEvent, HoldNews, HoldSeconds, Notice, Payment, PaymentStep, Posting,
+    Deadline, Decline, HoldEvent, HoldNews, HoldSeconds, Notice, Payment, PaymentStep, Posting,
     PostingCause, PostingDetail, Rebuild, Record, ReturnId, ReturnLabel, StepAction, StepDecision,
-    Timestamp,
+    StepKey, Timestamp,
 };
 
 use super::{POST, give_back, hold, pay, payment};
@@ -108,12 +108,16 @@ fn the_longest_record_of_each_kind_fits_its_frame() {
     };
     let (first, total, event) = (legs.first(), legs.total(), HoldEvent::Held { expires: time });
     let hold = HoldNews { transfer, debit: account, first, total, reference, event, time };
+    let key = StepKey { id: transfer, number: 65 };
+    let decline =
+        Decline { key, debit: account, first, total, reference, reason: TooManyHolds, time };
     let others = [
         Record::StepPosted(
             posting,
             PostingDetail { cause: PostingCause::Return(label), reference },
         ),
         Record::Notified(member, Notice { account, hold, cutoff }, mark),
+        Record::Declined(member, decline),
     ];
     let len = |record: Record| {
         let mut batch = ArchiveBatch::default();
@@ -122,6 +126,6 @@ fn the_longest_record_of_each_kind_fits_its_frame() {
         batch.bytes.len()
     };
     let records = decisions.map(Record::StepDecided).into_iter().chain(others);
-    assert_eq!(Vec::from_iter(records.map(len)), [165, 168, 158, 163, 158, 140, 168, 145]);
+    assert_eq!(Vec::from_iter(records.map(len)), [165, 168, 158, 163, 158, 140, 168, 145, 112]);
     assert_eq!(Record::LEN_MAX, 168);
 }

@@ -366,7 +366,11 @@ impl Cluster {
                 let end = &group.history[epoch];
                 let events =
                     end.events.iter().filter(|it| !matches!(it, Event::AdminOpFinished(..)));
-                assert_eq!(Vec::from_iter(events.cloned()), answers, "in epoch {epoch}");
+                let mut events = Vec::from_iter(events.cloned());
+                events.sort_by_key(|it| {
+                    matches!(it, Event::Position(..) | Event::ChangedOwn(..) | Event::Opened(..))
+                });
+                assert_eq!(events, answers, "in epoch {epoch}");
                 assert_eq!(end.accounts, naive.accounts_of(id), "after epoch {epoch}");
             }
         }
@@ -375,7 +379,14 @@ impl Cluster {
         decisions.sort_by_key(|decision| decision.step.key());
         assert_eq!(decisions, Vec::from_iter(naive.decisions.values().copied()));
         naive.check_later_steps();
-        naive.check_audit_log(self.groups[0].nodes[0].replica.partition().audit_log());
+        naive.check_audit_log(self.groups[0].nodes[0].replica.partition());
+        for (_, record) in replicas().flat_map(|replica| &replica.archive) {
+            if let Record::Declined(member, decline) = record {
+                assert!(naive.declines.get_mut(member).unwrap().remove(&decline.key));
+                naive.seen.insert("listed decline".into());
+            }
+        }
+        assert!(naive.declines.values().all(BTreeSet::is_empty), "a decline is not listed");
         self.seen.extend(naive.seen);
     }
 }
@@ -449,7 +460,7 @@ fn p8_to_p13_every_replica_decides_payments_as_a_naive_ledger_does_also_after_a_
     let used = ["decided ID", "decided ID with an old lookup", "rival in the epoch"];
     let unfounded = ["lost basis", "lost archived basis", "unproved basis"];
     let first = ["Declined(DeadlinePassed)", "Declined(UnknownAccount)", "broken chain"];
-    let expected: [(&[&str], &[&str]); 10] = [
+    let expected: [(&[&str], &[&str]); 14] = [
         (&["pay: ", "hold: ", "post: ", "return: "], &refused),
         (&["pay: ", "hold: ", "post: ", "void: ", "return: "], &used),
         (&["post: ", "void: ", "return: "], &unfounded),
@@ -457,6 +468,10 @@ fn p8_to_p13_every_replica_decides_payments_as_a_naive_ledger_does_also_after_a_
         (&["pay: ", "hold: ", "return: "], &["Declined(InsufficientFunds)", "before the switch"]),
         (&["pay: ", "post: ", "return: "], &["Settled", "postponed credit"]),
         (&["post: ", "void: "], &["overdue", "expired in its epoch"]),
+        (&["open: ", "block: "], &["Made", "AlreadyMade", "NotYours", "NotEnabled"]),
+        (&["open: "], &["OverQuota", "MemberSuspended"]),
+        (&["block: "], &["Stale(2)", "AccountClosed"]),
+        (&[""], &["listed decline", "Err(InsufficientFunds)", "Err(NotEnabled)"]),
         (&["hold: "], &["Held", "Declined(TooManyHolds)"]),
         (&[""], &["void: Voided", "expire: Expired", "Err(FundsHeld)", "archived basis"]),
         (&[""], &["restored hold", "restart", "state transfer", "power loss"]),

@@ -2,9 +2,9 @@
 
 use meridian_ledger::{
     AccountId, AdminAction, AdminOp, Amount, AuditLog, Balance, CallRef, Change, Command, CutTag,
-    Deadline, FollowUp, Leg, MemberId, Opening, OverdraftLimit, PartitionId, Payment, PaymentStep,
-    Placement, Request, StepAction, StepKey, StepOutcome, StepRequest, Timestamp, Transfer,
-    TransferId, VerifyId,
+    Deadline, FollowUp, Leg, MemberId, Opening, OverdraftLimit, OwnBlock, OwnOpening, PartitionId,
+    Payment, PaymentStep, Placement, Request, StepAction, StepKey, StepOutcome, StepRequest,
+    Timestamp, Transfer, TransferId, VerifyId,
 };
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 
 use crate::bank::account;
 use crate::malformed::corrupted;
-use crate::payments::{POST, give_back, switch, void};
+use crate::payments::{POST, give_back, payment, switch, void};
 use crate::replica::Replica;
 
 const ACCOUNTS: u64 = 6;
@@ -58,7 +58,7 @@ impl Workload {
         self.calls += 1;
         let (origin, account) = (CallRef(self.calls), self.account());
         let (own, admin) = (self.placement.of_account(account), AuditLog::ADMIN_PARTITION);
-        let kinds = if self.traffic.has_payments { 70 } else { 40 };
+        let kinds = if self.traffic.has_payments { 80 } else { 40 };
         let kind = if self.calls <= 2 * ACCOUNTS { 0 } else { self.rng.random_range(0..kinds) };
         let (partition, commands) = match kind {
             0 => {
@@ -84,6 +84,44 @@ impl Workload {
             10..40 => return self.transfers(origin, home),
             40..42 => (admin, vec![switch()]),
             42..48 => (own, vec![Command::Expire(self.pick([0, 1, 2, 255]))]),
+            48 => (own, vec![Command::Position(origin, self.member())]),
+            49..51 => (
+                admin,
+                vec![Command::OpenOwn(origin, OwnOpening { member: self.member(), account })],
+            ),
+            51..55 => {
+                let (member, revision) =
+                    (self.member(), self.pick([1, 2, 2, 2, 3, 4, 4, 4, u32::MAX]));
+                (own, vec![Command::BlockOwn(origin, OwnBlock { member, account, revision })])
+            }
+            55..58 => {
+                let (member, amount, quota) = (self.member(), self.amount(), self.pick([0, 1, 9]));
+                let changes = [
+                    Change::Withdraw(account, amount),
+                    Change::SetQuota(member, quota),
+                    Change::ListDeclines(member),
+                    // Few closures would fall between a hold and its post by chance.
+                    Change::Close(self.transfers.last().map_or(account, |last| last.credit)),
+                ];
+                let op = AdminOp::new(
+                    TransferId(self.calls.into()),
+                    AdminAction::Change(self.pick(changes)),
+                );
+                (admin, vec![Command::AdminOp(origin, op.into())])
+            }
+            // So many holds can use up a member's slots. They stay open for what follows.
+            58 => {
+                let (debit, credit) = (account.get(), account.get() % ACCOUNTS + 1);
+                let long_hold = |_| {
+                    let payment = payment(self.rng.random(), debit, &[(credit, 1)]);
+                    let step =
+                        PaymentStep::first(payment, Deadline::default(), 600.try_into().ok())
+                            .unwrap();
+                    let absent_below = home(payment.id).archived;
+                    self.command(StepRequest { step, origin, absent_below, basis: None }, false)
+                };
+                (own, (0..10).map(long_hold).collect())
+            }
             _ => {
                 let requests = self.follow_ups(origin, home);
                 let debit = requests.first().map_or(account, |it| it.step.payment.debit);

@@ -125,7 +125,7 @@ impl HistoryQuery for Feed {
             ScanResult::CursorLost => {
                 return Some(Reply::BadCursor(BadCursor::Lost));
             }
-            ScanResult::Statement(_) => {}
+            ScanResult::Statement(_) | ScanResult::Declines(_) => {}
         }
         if self.stages.contains(&Stage::Asked) {
             return None;

@@ -36,7 +36,7 @@ impl Statement {
         if made_for.is_some_and(|it| it != ledger) {
             return Err(Reply::BadCursor(BadCursor::Lost));
         }
-        let request = StatementRequest { account, period, from, limit };
+        let request = StatementRequest { account, period, span: Default::default(), from, limit };
         Ok(Self {
             request,
             ledger,
@@ -57,7 +57,7 @@ impl Statement {
         outbox.read_from(Source::of_scan(self.starts), self.partition, origin, query);
     }
 
-    fn page(&self, StatementScanResult { lines, rest }: StatementScanResult) -> Reply {
+    fn page(&self, StatementScanResult { lines, rest, .. }: StatementScanResult) -> Reply {
         let rest = match rest {
             Rest::From(place) => Rest::From(self.codec.encode(&(self.ledger, place))),
             Rest::OpeningBalance(balance) => Rest::OpeningBalance(balance),
@@ -133,7 +133,8 @@ mod tests {
         };
         let from_zero = postcard::to_stdvec(&ArchiveOffset(0)).unwrap();
         let place: StatementCursor = postcard::from_bytes(&from_zero).unwrap();
-        let scanned = StatementScanResult { lines: Vec::new(), rest: Rest::From(place) };
+        let scanned =
+            StatementScanResult { lines: Vec::new(), rest: Rest::From(place), is_final: false };
         let Reply::Statement(page) = begin(1, Cursor::default()).unwrap().page(scanned) else {
             panic!()
         };

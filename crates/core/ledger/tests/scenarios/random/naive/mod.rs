@@ -1,6 +1,7 @@
 //! A ledger on one thread, with every account and every ID in one place. It has no partitions,
 //! messages or dedup window, and it uses none of the product's arithmetic.
 
+mod members;
 mod steps;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,8 +10,9 @@ use meridian_ledger::AccountStatus::{Blocked, Closed, Open, Suspended};
 use meridian_ledger::DeclineReason::{AccountBlocked, AccountClosed, UnknownAccount};
 use meridian_ledger::{
     Account, AccountId, AdminAction, AdminOp, AdminOpId, AuditAction, AuditLog, Balance, Change,
-    Command, DeclineReason, Epoch, Event, Leg, MemberId, Opening, OpeningResult, PartitionId,
-    Placement, Refusal, Rules, StepDecision, StepKey, Timestamp,
+    Command, DeclineReason, Epoch, Event, Leg, MemberId, MemberTotals, Opening, OpeningResult,
+    OwnOpening, Partition, PartitionId, Placement, Refusal, Rules, StepDecision, StepKey,
+    Timestamp,
 };
 
 pub use self::steps::Memory;
@@ -27,6 +29,14 @@ pub struct NaiveLedger {
     openings: BTreeMap<AccountId, Opening>,
     suspended: BTreeSet<MemberId>,
     holds: Vec<StepDecision>,
+    quotas: BTreeMap<MemberId, u32>,
+    /// The accounts that members have been allowed to open.
+    granted: Vec<OwnOpening>,
+    /// An account's own status shows only what operators have done.
+    revisions: BTreeMap<AccountId, u32>,
+    /// The members whose declines are listed, and those declines.
+    pub declines: BTreeMap<MemberId, BTreeSet<StepKey>>,
+    totals: BTreeMap<MemberId, MemberTotals>,
     /// What this epoch has debited, and will credit at its end.
     credits: Vec<Leg>,
     pub decisions: BTreeMap<StepKey, StepDecision>,
@@ -39,7 +49,7 @@ pub struct NaiveLedger {
 #[derive(Debug, PartialEq)]
 enum Done {
     Changed(Change, Option<Refusal>),
-    CutOff(BTreeMap<MemberId, i128>),
+    CutOff(BTreeMap<MemberId, i128>, BTreeMap<MemberId, MemberTotals>),
 }
 
 fn balance(account: &Account) -> i128 {
@@ -49,7 +59,8 @@ fn balance(account: &Account) -> i128 {
 impl NaiveLedger {
     pub fn new(placement: Placement, hold_slots: usize) -> Self {
         let (accounts, openings, suspended, decisions, operations, seen) = Default::default();
-        let (time, switched, holds, credits) = Default::default();
+        let (time, switched, holds, credits, quotas, granted, revisions, declines, totals) =
+            Default::default();
         Self {
             placement,
             hold_slots,
@@ -59,6 +70,11 @@ impl NaiveLedger {
             openings,
             suspended,
             holds,
+            quotas,
+            granted,
+            revisions,
+            declines,
+            totals,
             credits,
             decisions,
             operations,
@@ -73,7 +89,10 @@ impl NaiveLedger {
     }
 
     fn account(&self, id: AccountId) -> Option<Account> {
-        let account = *self.accounts.get(&id)?;
+        let mut account = *self.accounts.get(&id)?;
+        if account.status == Open && self.revisions.get(&id).is_some_and(|it| it % 2 == 1) {
+            account.status = Blocked;
+        }
         let is_suspended = account.status == Open && self.suspended.contains(&account.member);
         Some(if is_suspended { Account { status: Suspended, ..account } } else { account })
     }
@@ -87,9 +106,19 @@ impl NaiveLedger {
         memories: &[Memory],
     ) -> Vec<Vec<Event>> {
         self.time = time;
+        let mut answer =
+            |log: &Vec<_>| Vec::from_iter(log.iter().filter_map(|it| self.answer_at_start(it)));
+        let early = Vec::from_iter(logs.iter().map(&mut answer));
         let mut answers = self.decide(epoch, logs, memories);
-        for (commands, answers) in logs.iter().zip(&mut answers) {
+        for OwnOpening { member, account } in self.granted.clone() {
+            self.open(Opening::new(account, member, Balance(0), Default::default()).unwrap());
+        }
+        for ((commands, answers), early) in logs.iter().zip(&mut answers).zip(early) {
+            answers.extend(early);
             for command in commands {
+                if let Command::BlockOwn(origin, request) = *command {
+                    answers.push(Event::ChangedOwn(origin, self.block(request)));
+                }
                 if let Command::Open(origin, openings, _) = command {
                     answers.push(Event::Opened(
                         *origin,
@@ -125,11 +154,20 @@ impl NaiveLedger {
     }
 
     /// Checks P3 for every posting.
-    fn post(&mut self, id: AccountId, change: i128) {
+    fn post(&mut self, id: AccountId, change: i128, is_issued: bool) {
         let account = self.accounts.get_mut(&id).unwrap();
         account.balance = Balance((balance(account) + change).try_into().unwrap());
         let account = *account;
         assert!(self.available(&account) >= 0 && account.status == Open);
+        if self.switched.is_some() {
+            let totals = self.totals.entry(account.member).or_default();
+            let side = if change < 0 { &mut totals.debits } else { &mut totals.credits };
+            if is_issued {
+                totals.issued += change;
+            } else {
+                (side.sum, side.count) = (side.sum + change.abs(), side.count + 1);
+            }
+        }
     }
 
     fn open(&mut self, opening: Opening) -> OpeningResult {
@@ -165,7 +203,11 @@ impl NaiveLedger {
                     *positions.entry(account.member).or_default() += balance(account);
                 }
                 self.seen.insert("cut-off".into());
-                Done::CutOff(positions)
+                for &member in positions.keys() {
+                    self.totals.entry(member).or_default().held = self.position(member).held;
+                }
+                self.totals.retain(|_, it| *it != MemberTotals::default());
+                Done::CutOff(positions, std::mem::take(&mut self.totals))
             }
         };
         self.operations.push((op.id, done));
@@ -175,6 +217,15 @@ impl NaiveLedger {
         let id = match change {
             Change::Suspend(member) => return Ok(_ = self.suspended.insert(member)),
             Change::Reinstate(member) => return Ok(_ = self.suspended.remove(&member)),
+            Change::Withdraw(..) | Change::SetQuota(..) | Change::ListDeclines(_)
+                if self.switched.is_none() =>
+            {
+                return Err(Refusal::NotEnabled);
+            }
+            Change::SetQuota(member, accounts) => {
+                return Ok(_ = self.quotas.insert(member, accounts));
+            }
+            Change::ListDeclines(member) => return Ok(_ = self.declines.entry(member).or_default()),
             _ => change.account().unwrap(),
         };
         let status = self.account(id).ok_or(Refusal::UnknownAccount)?.status;
@@ -194,20 +245,29 @@ impl NaiveLedger {
                 return Err(Refusal::FundsHeld);
             }
             Change::SetLimit(_, limit) => account.limit = limit,
-            Change::Fund(..) if status != Open => return Err(Refusal::AccountBlocked),
+            Change::Fund(..) | Change::Withdraw(..) if status != Open => {
+                return Err(Refusal::AccountBlocked);
+            }
             Change::Fund(_, amount)
                 if balance(account) + i128::from(amount.get()) > BALANCE_MAX =>
             {
                 return Err(Refusal::Overflow);
             }
-            Change::Fund(_, amount) => self.post(id, amount.get().into()),
-            Change::Suspend(_) | Change::Reinstate(_) => unreachable!("they name no account"),
+            Change::Fund(_, amount) => self.post(id, amount.get().into(), true),
+            Change::Withdraw(_, amount)
+                if balance(account) - held - i128::from(amount.get())
+                    < -i128::from(account.limit.get()) =>
+            {
+                return Err(Refusal::InsufficientFunds);
+            }
+            Change::Withdraw(_, amount) => self.post(id, -i128::from(amount.get()), true),
+            _ => unreachable!("they name no account"),
         }
         Ok(())
     }
 
-    pub fn check_audit_log(&self, audit_log: &AuditLog) {
-        let (mut operations, mut opened) = (Vec::new(), 0);
+    pub fn check_audit_log(&self, admin: &Partition) {
+        let (audit_log, mut operations, mut opened) = (admin.audit_log(), Vec::new(), 0);
         for entry in audit_log.entries_after(0) {
             match entry.action {
                 AuditAction::Opened { count, .. } => opened += count as usize,
@@ -216,14 +276,19 @@ impl NaiveLedger {
                     operations.push((id, Done::Changed(change, refusal)))
                 }
                 AuditAction::CutOff { id, cutoff } => {
+                    let mut totals = admin.cutoff_totals(cutoff).cloned().unwrap_or_default();
+                    totals.members.retain(|_, it| *it != MemberTotals::default());
                     let cutoff = audit_log.cutoff(Some(cutoff)).unwrap();
                     assert_eq!(cutoff.total, 0);
                     let positions =
                         cutoff.positions.iter().map(|(&member, it)| (member, it.balance));
-                    operations.push((id, Done::CutOff(positions.collect())));
+                    operations.push((id, Done::CutOff(positions.collect(), totals.members)));
                 }
             }
         }
-        assert_eq!((&operations, opened), (&self.operations, self.accounts.len()));
+        assert_eq!(
+            (&operations, opened),
+            (&self.operations, self.accounts.len() - self.granted.len())
+        );
     }
 }

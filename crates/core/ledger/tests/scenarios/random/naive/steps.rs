@@ -132,7 +132,7 @@ impl NaiveLedger {
             });
         }
         for Leg { credit, amount } in std::mem::take(&mut self.credits) {
-            self.post(credit, amount.get().into());
+            self.post(credit, amount.get().into(), false);
         }
         answers
     }
@@ -254,8 +254,13 @@ impl NaiveLedger {
         if outcome == Held {
             self.holds.push(decision);
         } else if outcome == Settled {
-            self.post(step.payment.debit, -total(&step));
-            self.credits.extend(step.payment.legs.as_slice());
+            for &leg in step.payment.legs.as_slice() {
+                self.post(step.payment.debit, -i128::from(leg.amount.get()), false);
+                self.credits.push(leg);
+            }
+        } else if let (Declined(_), Some(payer)) = (outcome, self.accounts.get(&step.payment.debit))
+        {
+            self.declines.entry(payer.member).and_modify(|keys| _ = keys.insert(step.key()));
         }
         outcome
     }

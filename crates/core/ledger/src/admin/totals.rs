@@ -1,0 +1,105 @@
+//! What each member has paid and received between two cut-offs, and what it had on hold at the second.
+//!
+//! Like the positions, the sums are updated with every posting, and each partition reports its share.
+//!
+//! Invariant: a member's `net` and `issued`, and the opening balances of its new accounts, add up to the
+//! change in its position. The members' `net` adds up to zero.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CutoffNumber, Map, MemberId, Partition};
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct MemberTotals {
+    /// Each leg counts by itself, also if it lies between two accounts of this member.
+    pub debits: Turnover,
+    pub credits: Turnover,
+    /// The fundings, less the withdrawals.
+    pub issued: i128,
+    /// Held money is still the payer's, and is part of its balance.
+    pub held: i128,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Turnover {
+    pub sum: i128,
+    pub count: u64,
+}
+
+impl Turnover {
+    /// Only a corrupt share can make a sum wrap around, and the checksums of the messages catch that.
+    fn add(&mut self, Self { sum, count }: Self) {
+        *self = Self { sum: self.sum.wrapping_add(sum), count: self.count.wrapping_add(count) };
+    }
+}
+
+impl MemberTotals {
+    pub fn net(&self) -> i128 {
+        self.credits.sum.wrapping_sub(self.debits.sum)
+    }
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct CutoffTotals {
+    /// Whether the period may have postings from before the switch of the rules, which are not counted.
+    pub is_partial: bool,
+    /// A member whose totals are all zero may be left out.
+    pub members: BTreeMap<MemberId, MemberTotals>,
+}
+
+impl CutoffTotals {
+    pub(crate) fn plus(mut self, share: Self) -> Self {
+        self.is_partial |= share.is_partial;
+        for (member, part) in share.members {
+            let totals = self.members.entry(member).or_default();
+            totals.debits.add(part.debits);
+            totals.credits.add(part.credits);
+            totals.issued = totals.issued.wrapping_add(part.issued);
+            totals.held = totals.held.wrapping_add(part.held);
+        }
+        self
+    }
+}
+
+/// One partition's sums since the last cut-off.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct RunningTotals {
+    is_partial: bool,
+    members: Map<MemberId, MemberTotals>,
+}
+
+impl RunningTotals {
+    pub fn new(is_partial: bool) -> Self {
+        Self { is_partial, ..Self::default() }
+    }
+
+    pub fn post(&mut self, member: MemberId, change: i64, is_issued: bool) {
+        let totals = self.members.entry(member).or_default();
+        let one = Turnover { sum: change.unsigned_abs().into(), count: 1 };
+        match change {
+            _ if is_issued => totals.issued += i128::from(change),
+            ..0 => totals.debits.add(one),
+            _ => totals.credits.add(one),
+        }
+    }
+}
+
+impl Partition {
+    /// Only the admin partition has them, and only for the cut-offs since the switch of the rules.
+    pub fn cutoff_totals(&self, cutoff: CutoffNumber) -> Option<&CutoffTotals> {
+        self.state.payments.cutoff_totals.get(&cutoff)
+    }
+
+    /// Ends a period, and returns this partition's share of its totals if it keeps any.
+    pub(crate) fn take_totals(&mut self) -> Option<CutoffTotals> {
+        let payments = Some(&mut self.state.payments).filter(|it| !it.is_off())?;
+        let RunningTotals { is_partial, mut members } = mem::take(&mut payments.running_totals);
+        for member in payments.holds.payers() {
+            members.entry(member).or_default().held = payments.holds.held_by(member);
+        }
+        Some(CutoffTotals { is_partial, members: members.into_iter().collect() })
+    }
+}

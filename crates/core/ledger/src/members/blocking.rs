@@ -1,0 +1,107 @@
+//! A member blocks and unblocks its own accounts.
+//!
+//! Each such change raises the account's *revision* by one, and an odd revision means that the member
+//! has blocked it. A request names the revision that it makes. A late copy of an old unblock can therefore
+//! not lift a newer block, and no ID has to be remembered.
+//!
+//! Invariant: a member's block and an operator's are independent, and neither call lifts the other. The
+//! row is blocked while either holds, so a transfer tests nothing more.
+
+use std::collections::BTreeMap;
+
+use rpds::RedBlackTreeMapSync;
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, AccountStatus, MemberId, OwnChange, Partition};
+
+/// Blocks the account if `revision` is odd, and unblocks it otherwise.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct OwnBlock {
+    pub member: MemberId,
+    pub account: AccountId,
+    pub revision: u32,
+}
+
+/// The accounts that their members have ever blocked.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct Blocks {
+    accounts: RedBlackTreeMapSync<AccountId, Block>,
+    /// How many of them each member has. Every checkpoint stores them all, so they are rationed like holds.
+    counts: BTreeMap<MemberId, usize>,
+    slots: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+struct Block {
+    revision: u32,
+    /// While the member's block holds, whether an operator's does too.
+    is_operators_too: bool,
+}
+
+impl Block {
+    fn holds(self) -> bool {
+        self.revision % 2 == 1
+    }
+}
+
+impl Blocks {
+    pub fn new(slots: usize) -> Self {
+        Self { slots, ..Self::default() }
+    }
+
+    /// Notes that an operator blocks or unblocks the account, and returns the status that results.
+    pub fn overlay(&mut self, account: AccountId, operators: AccountStatus) -> AccountStatus {
+        let Some(block) = self.accounts.get_mut(&account).filter(|it| it.holds()) else {
+            return operators;
+        };
+        block.is_operators_too = operators == AccountStatus::Blocked;
+        AccountStatus::Blocked
+    }
+}
+
+impl Partition {
+    /// How often the account's member has blocked or unblocked it.
+    pub fn block_revision(&self, account: AccountId) -> u32 {
+        self.state.payments.blocks.accounts.get(&account).map_or(0, |block| block.revision)
+    }
+
+    /// Like an operator's change, it must be made between two epochs.
+    pub(crate) fn set_own_block(&mut self, request: OwnBlock) -> OwnChange {
+        let OwnBlock { member, account, revision } = request;
+        if self.state.payments.is_off() {
+            return OwnChange::NotEnabled;
+        }
+        let Some(&before) = self.accounts.get(account).filter(|row| row.member == member) else {
+            return OwnChange::NotYours;
+        };
+        let Blocks { accounts, counts, slots } = &mut self.state.payments.blocks;
+        let last = accounts.get(&account).copied().unwrap_or_default();
+        if revision == last.revision {
+            return OwnChange::AlreadyMade;
+        } else if revision.checked_sub(1) != Some(last.revision) {
+            return OwnChange::Stale(last.revision);
+        } else if before.status == AccountStatus::Closed {
+            return OwnChange::AccountClosed;
+        }
+        if last.revision == 0 {
+            let count = counts.entry(member).or_default();
+            if *count + accounts.size() >= *slots {
+                return OwnChange::PartitionFull;
+            }
+            *count += 1;
+        }
+        let is_operators_too = if last.holds() {
+            last.is_operators_too
+        } else {
+            before.status == AccountStatus::Blocked
+        };
+        let block = Block { revision, is_operators_too };
+        accounts.insert_mut(account, block);
+        let is_blocked = block.holds() || is_operators_too;
+        if let Some(mut row) = self.accounts.get_to_amend(account) {
+            row.status = if is_blocked { AccountStatus::Blocked } else { AccountStatus::Open };
+        }
+        self.record_amendment(&before);
+        OwnChange::Made
+    }
+}

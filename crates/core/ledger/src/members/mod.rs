@@ -1,0 +1,36 @@
+//! What a member can ask about its own accounts, and do to them without an operator.
+//!
+//! | Module | Subject |
+//! |---|---|
+//! | `directory` | Lists a member's accounts |
+//! | `position` | Its sums over all partitions, at one instant |
+//! | `opening` | It opens empty accounts, up to a quota |
+//! | `blocking` | It blocks and unblocks its accounts |
+//!
+//! None of this goes into the audit log, which lives in memory for ever. Only operators may make that
+//! grow. The archive has a record of each change.
+
+pub(crate) mod blocking;
+pub(crate) mod directory;
+pub(crate) mod opening;
+pub(crate) mod position;
+
+use serde::{Deserialize, Serialize};
+
+/// What came of a member's change to one of its accounts. None of these is stored.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum OwnChange {
+    Made,
+    /// It was so already, perhaps by an earlier copy of the call.
+    AlreadyMade,
+    NotEnabled,
+    /// The account is another member's, or one that is to be blocked does not exist.
+    NotYours,
+    MemberSuspended,
+    OverQuota,
+    /// The account's partition can keep no more members' positions, or no more of this member's blocks.
+    PartitionFull,
+    AccountClosed,
+    /// The account has this revision, which is not the one before that in the request.
+    Stale(u32),
+}

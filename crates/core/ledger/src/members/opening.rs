@@ -1,0 +1,124 @@
+//! A member opens an account of its own, with no money and no overdraft.
+//!
+//! A quota covers all partitions, so one place must count it. The opening is therefore logged in the
+//! admin partition, and takes the three passes like a transfer. The account's partition votes on the
+//! number, the admin partition charges the quota, and the account's partition adds the row. The number is
+//! the idempotency key, so a repeat costs no quota.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::commit::message::{Verdicts, Votes};
+use crate::model::account_table::Row;
+use crate::{
+    AccountId, AuditLog, Divergence, MemberId, Opening, OwnChange, Partition, PartitionId,
+};
+
+/// Only the admin partition's counts are used.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct Quotas(BTreeMap<MemberId, Quota>);
+
+/// How many accounts a member may open by itself, for all time, and how many it has.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Quota {
+    pub allowed: u32,
+    pub used: u32,
+}
+
+impl Quotas {
+    pub fn allow(&mut self, member: MemberId, accounts: u32) {
+        self.0.entry(member).or_default().allowed = accounts;
+    }
+
+    fn charge(&mut self, member: MemberId) -> bool {
+        self.0.get_mut(&member).filter(|it| it.used < it.allowed).map(|it| it.used += 1).is_some()
+    }
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct OwnOpening {
+    pub member: MemberId,
+    pub account: AccountId,
+}
+
+impl OwnOpening {
+    fn if_owned_by(self, owner: MemberId) -> OwnChange {
+        if owner == self.member { OwnChange::AlreadyMade } else { OwnChange::NotYours }
+    }
+}
+
+impl Partition {
+    /// It must be asked of the admin partition.
+    pub fn quota(&self, member: MemberId) -> Quota {
+        self.state.payments.quotas.0.get(&member).copied().unwrap_or_default()
+    }
+
+    /// The first pass. A vote of [`OwnChange::Made`] promises that the account can be opened.
+    pub(crate) fn vote_on_openings(
+        &self,
+        sender: PartitionId,
+        openings: &[OwnOpening],
+    ) -> Vec<OwnChange> {
+        let (state, mut newcomers) = (&self.state, BTreeSet::new());
+        let vote = |opening @ &OwnOpening { member, account }: &OwnOpening| {
+            if state.payments.is_off() || sender != AuditLog::ADMIN_PARTITION {
+                OwnChange::NotEnabled
+            } else if let Some(row) = self.accounts.get(account) {
+                opening.if_owned_by(row.member)
+            } else if state.suspended.contains(&member) {
+                OwnChange::MemberSuspended
+            } else if state.positions.members.contains_key(&member) || newcomers.contains(&member) {
+                OwnChange::Made
+            } else if newcomers.len() < state.positions.room(&state.placement) {
+                newcomers.insert(member);
+                OwnChange::Made
+            } else {
+                OwnChange::PartitionFull
+            }
+        };
+        openings.iter().map(vote).collect()
+    }
+
+    /// The second pass. `opened` has the owners of the accounts that this entry has opened so far.
+    pub(crate) fn decide_opening(
+        &mut self,
+        opening: OwnOpening,
+        opened: &mut BTreeMap<AccountId, MemberId>,
+        votes: &[Votes],
+        verdicts: &mut [Verdicts],
+    ) -> Result<OwnChange, Divergence> {
+        let voter = self.placement().of_account(opening.account).index();
+        let verdicts = &mut verdicts[voter].steps.get_or_insert_default().openings;
+        let vote = votes[voter].steps.as_ref().and_then(|it| it.openings.get(verdicts.len()));
+        let result = match (*vote.ok_or(Divergence::Message)?, opened.get(&opening.account)) {
+            (OwnChange::Made, Some(&owner)) => opening.if_owned_by(owner),
+            (OwnChange::Made, None) if self.state.payments.quotas.charge(opening.member) => {
+                opened.insert(opening.account, opening.member);
+                OwnChange::Made
+            }
+            (OwnChange::Made, None) => OwnChange::OverQuota,
+            (refusal, _) => refusal,
+        };
+        verdicts.push(result == OwnChange::Made);
+        Ok(result)
+    }
+
+    /// The third pass.
+    pub(crate) fn finish_openings(
+        &mut self,
+        openings: &[OwnOpening],
+        verdicts: &[bool],
+    ) -> Result<(), Divergence> {
+        for (&OwnOpening { member, account }, _) in openings.iter().zip(verdicts).filter(|it| *it.1)
+        {
+            if self.accounts.get(account).is_some() {
+                return Err(Divergence::Message);
+            }
+            let (balance, limit) = Default::default();
+            let opening = Opening { account, member, balance, limit };
+            self.add_account(opening, Row::opened(opening, self.archive_end(), &self.placement()));
+        }
+        Ok(())
+    }
+}
