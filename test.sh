@@ -38,7 +38,9 @@ needs_python() {
 
 test_python() {
   prepare_lab
-  python -m pip install --quiet ./clients/python
+  # The source package must be able to build the wheel by itself.
+  rm -rf "$TOOLS/dist" && python -m build --sdist --outdir "$TOOLS/dist" clients/python
+  python -m pip install --quiet --no-cache-dir "$TOOLS"/dist/*.tar.gz
   python -m ruff check .
   python -m ruff format --check .
   python -m pytest clients/python/tests
