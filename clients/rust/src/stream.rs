@@ -111,6 +111,21 @@ impl Endpoint {
             .collect())
     }
 
+    /// Creates an endpoint for a node whose name, site and ledger are not known yet.
+    pub(crate) fn at(address: &str, tls: Arc<ClientConfig>) -> Result<Self, AttemptError> {
+        let host = address.rsplit_once(':').map_or(address, |it| it.0).trim_matches(['[', ']']);
+        let server_name = host.to_owned().try_into().map_err(AttemptError::because)?;
+        let ledger = KnownLedger::new(Uuid::nil());
+        Ok(Self {
+            name: host.into(),
+            site: Site::A,
+            address: address.into(),
+            ledger,
+            server_name,
+            tls,
+        })
+    }
+
     fn with_tls(node: &Node, tls: Arc<ClientConfig>, ledger: KnownLedger) -> Self {
         let (name, address) = (node.name.clone(), node.api.clone());
         Self { name, site: node.site, address, ledger, server_name: node.server_name(), tls }

@@ -64,6 +64,11 @@ impl ClientArgs {
         Self { timeout: self.timeout.max(seconds), ..self }
     }
 
+    pub fn cluster(&self) -> Result<Cluster, config::Error> {
+        self.cluster.load()
+    }
+
+    /// The cluster file is where a command's user stores the ledger ID.
     pub fn client(&self) -> Result<Client, config::Error> {
         let options =
             Options { site: self.site, deadline: Duration::from_secs(self.timeout.into()) };

@@ -10,7 +10,7 @@ const GROUPS: &[(&str, &str)] = &[
     ("Try it out", "demo lab"),
     (
         "Transfers and accounts",
-        "transfer batch balance lookup statement feed accounts members cutoff",
+        "connect transfer batch balance lookup statement feed accounts members cutoff",
     ),
     ("Set up a cluster", "init pack install node witness"),
     ("Watch and inspect", "status console verify audit"),

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use client::{AccountsFile, CallError, Client, ImportError, ImportSummary};
 use ledger::{AccountId, Amount, Balance, Change, MemberId, Opening, OverdraftLimit};
 use serde_json::json;
@@ -54,6 +54,10 @@ enum Action {
         /// The member that owns the account. It can never be changed
         #[arg(long, value_name = "MEMBER", value_parser = text::member)]
         owner: MemberId,
+        /// Accept an owner that has no certificate in the cluster file, and no position in the
+        /// latest cut-off
+        #[arg(long)]
+        new_member: bool,
         /// The opening balance in minor units, which is debited to the issuer
         #[arg(long, default_value = "0", value_parser = text::balance)]
         balance: Balance,
@@ -115,9 +119,15 @@ fn example(words: &str) -> String {
 pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
     match action {
         Action::Import { file, client } => import(&file, &client.client()?),
-        Action::Open { account, owner, balance, limit, client } => {
-            let (opening, client) =
-                (Opening::new(account, owner, balance, limit)?, client.client()?);
+        Action::Open { account, owner, new_member, balance, limit, client } => {
+            let opening = Opening::new(account, owner, balance, limit)?;
+            ensure!(
+                new_member || is_known(owner, &client)?,
+                "unknown member {owner}: it has no certificate in the cluster file, and no position \
+                 in the latest cut-off. An owner can never be changed, so nothing was opened. If \
+                 the number is right, add --new-member"
+            );
+            let client = client.client()?;
             open(&client, client::import(&client, [opening], |_| {}))
         }
         Action::Fund { amount, target } => {
@@ -129,6 +139,21 @@ pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
         Action::Block(target) => target.submit_change(Change::Block),
         Action::Unblock(target) => target.submit_change(Change::Unblock),
         Action::Close(target) => target.submit_change(Change::Close),
+    }
+}
+
+fn is_known(member: MemberId, args: &ClientArgs) -> anyhow::Result<bool> {
+    if args.cluster()?.members.contains_key(&member) {
+        return Ok(true);
+    }
+    let latest = block_on(args.client()?.cutoff(None))?.map_err(unreachable)?;
+    Ok(latest.is_some_and(|cutoff| cutoff.positions.contains_key(&member)))
+}
+
+fn unreachable(error: CallError) -> anyhow::Error {
+    match error {
+        CallError::NoAnswer(no_answer) => anyhow!("no node answers ({})", no_answer.last),
+        CallError::LedgerChanged(change) => config::Error::LedgerChanged(change).into(),
     }
 }
 
@@ -156,10 +181,7 @@ fn open(
     let summary = block_on(async {
         // An import keeps retrying so that it survives a failover. Asking for the status first
         // reports an unreachable cluster sooner.
-        client.call(Call::Status).await.map_err(|error| match error {
-            CallError::NoAnswer(no_answer) => anyhow!("no node answers ({})", no_answer.last),
-            CallError::LedgerChanged(change) => config::Error::LedgerChanged(change).into(),
-        })?;
+        client.call(Call::Status).await.map_err(unreachable)?;
         anyhow::Ok(import.await?)
     })??;
     Ok(report(&summary))

@@ -9,6 +9,7 @@ mod bench;
 mod certs;
 mod check;
 mod completions;
+mod connect;
 mod console;
 mod cutoff;
 mod demo;
@@ -47,6 +48,7 @@ pub enum Command {
     Transfer(transfer::Args),
     Batch(batch::Args),
     Balance(balance::Args),
+    Connect(connect::Args),
     Lookup(lookup::Args),
     Feed(feed::Args),
     Statement(statement::Args),
@@ -88,6 +90,7 @@ impl Command {
             Self::Accounts(args) => accounts::run(args),
             Self::Transfer(args) => transfer::run(args),
             Self::Batch(args) => batch::run(args),
+            Self::Connect(args) => connect::run(args),
             Self::Balance(args) => balance::run(args),
             Self::Lookup(args) => lookup::run(args),
             Self::Feed(args) => feed::run(args),

@@ -109,3 +109,27 @@ fn ordered_batches_keep_their_order_near_overflow_and_when_sent_to_both_sites_at
         .unwrap();
     dir.refuse("batch bad.csv --cluster lab.json", "line 2");
 }
+
+#[test]
+fn a_member_needs_only_its_three_files_and_a_mistyped_owner_opens_nothing() {
+    let dir = TestDir::new();
+    let accounts = "account,member,opening_balance,overdraft_limit\n1,7,1000,0\n2,8,0,0\n";
+    fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
+    dir.succeed("lab up --dir . --accounts accounts.csv");
+    let nodes = Vec::from_iter(dir.cluster().data_nodes().map(|node| node.api.clone())).join(" ");
+    let files = "--ca ca.pem --cert members/7.pem --key members/7.key --to bank.json";
+    dir.refuse(&format!("connect {files} {}", nodes.split_once(' ').unwrap().1), "node a1");
+    dir.succeed(&format!("connect {files} {nodes}"));
+    dir.refuse(&format!("connect {files} {nodes}"), "already exists");
+    dir.succeed("transfer --debit 1 --credit 2 --amount 5 --cluster bank.json --timeout 60");
+    assert_eq!(dir.succeed("balance 1 --cluster bank.json --timeout 60")["balance"], "995");
+    let (_, foreign) = dir.spawn("balance 2 --cluster bank.json --timeout 60").finish();
+    assert_eq!(foreign["reason"], "forbidden");
+
+    // A lab has certificates for members 1 to 140.
+    let open = |words| format!("accounts open {words} --owner 888 --cluster lab.json --timeout 60");
+    dir.refuse(&open("78"), "unknown member 888");
+    assert_eq!(dir.succeed(&open("78 --new-member"))["opened"], 1);
+    dir.succeed("cutoff take --cluster lab.json --timeout 60");
+    dir.succeed(&open("79"));
+}

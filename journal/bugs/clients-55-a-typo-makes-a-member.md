@@ -1,0 +1,18 @@
+# clients-55: A mistyped `--owner` made a permanent new member
+
+**Status:** Fixed.
+
+**Found by:** A model's review.
+
+## How it showed
+`accounts open 78 --owner 88` succeeded, although 8 was meant.
+
+## Cause
+A member exists from its first account, and nothing asked.
+
+## Fix
+The command refuses an owner that has neither a certificate in the cluster file nor a position in the latest cut-off, unless it is given `--new-member`.
+An import and the API, by which members are first loaded, still take any owner.
+
+## Tests
+`a_member_needs_only_its_three_files_and_a_mistyped_owner_opens_nothing`.
