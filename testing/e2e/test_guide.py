@@ -6,10 +6,15 @@ import subprocess
 from pathlib import Path
 
 GUIDE = Path(__file__).parents[2] / "docs/integration.md"
+SEQUEL = GUIDE.with_name("ledger-change.md")
 
 
 def blocks(language):
-    return "".join(re.findall(rf"^```{language}\n(.*?)^```$", GUIDE.read_text(), re.MULTILINE | re.DOTALL))
+    return "".join(
+        re.findall(
+            rf"^```{language}\n(.*?)^```$", GUIDE.read_text() + SEQUEL.read_text(), re.MULTILINE | re.DOTALL
+        )
+    )
 
 
 def test_the_guide_leads_from_a_certificate_to_a_reconciled_day(lab):
@@ -25,7 +30,7 @@ def test_the_guide_leads_from_a_certificate_to_a_reconciled_day(lab):
 
 def test_the_example_of_a_restore_takes_the_numbered_steps_in_their_order():
     """The test above runs that example, in which an invoice is paid twice if the order is wrong."""
-    section = GUIDE.read_text().partition("## 8. When the ledger changes")[2]
+    section = SEQUEL.read_text()
     steps = re.findall(r"^(\d\. )\*\*(.*?)\*\*", section, re.MULTILINE)
     taken = re.findall(r"^# (\d\. .*)", section, re.MULTILINE)
     assert len(steps) == len(taken) > 0

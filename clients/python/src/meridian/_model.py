@@ -182,7 +182,7 @@ class Loss(Enum):
     """Which of the transfers that the old ledger acknowledged may be missing from the new one."""
 
     NOTHING = "nothing"
-    SINCE = "since"  # Those acknowledged at or after `resend_since`.
+    SINCE = "since"  # Those whose settlement time is at or after `resend_since`.
     UNKNOWN = "unknown"
 
 

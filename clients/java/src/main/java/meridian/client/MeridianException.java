@@ -24,7 +24,7 @@ public abstract sealed class MeridianException extends RuntimeException {
   public enum Loss {
     /** No acknowledged transfer is missing. */
     NOTHING,
-    /** Transfers acknowledged at or after {@link LedgerChanged#resendSince} may be missing. */
+    /** Those whose settlement time is at or after {@link LedgerChanged#resendSince}. */
     SINCE,
     /** Any acknowledged transfer may be missing. */
     UNKNOWN
