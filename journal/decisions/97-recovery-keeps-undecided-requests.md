@@ -35,7 +35,7 @@ discard a settled transfer that is on our disks in order to free another's ID. K
 
 ## What a member does
 
-[The integration guide](../../docs/integration.md#8-when-the-ledger-changes) now says that any request from the lost period may take effect
+[When the ledger changes](../../docs/ledger-change.md) now says that any request from the lost period may take effect
 without being sent again. A lookup is not enough to rule that out, because the new ledger may be about to finish the attempt. A member who
 no longer wants a transfer paid uses up its ID with a transfer that is sure to be declined. The answer is final either way.
 

@@ -9,6 +9,7 @@ import random
 import subprocess
 import sys
 import threading
+from codecs import BOM_UTF8
 from collections import Counter, namedtuple
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
@@ -202,3 +203,31 @@ def test_a_malformed_file_pays_nothing(lab, start, tmp_path, capfd):
         assert (payer.stdout.read(), payer.wait()) == ("", 1), lines
         assert "id,debit,credit,amount" in capfd.readouterr().err
     assert lab.ask("a", "GET", "/v1/accounts/1")["balance"] == str(FUNDS)
+
+
+def test_a_key_works_as_the_usual_tools_write_it_or_is_refused_with_the_reason(lab, start, tmp_path, capfd):
+    open_for_business(lab, tmp_path, 0)
+    key = Path(lab.files(PAYER)[2])
+
+    def openssl(words: str) -> bytes:
+        return subprocess.check_output(["openssl", *words.split()], input=key.read_bytes())
+
+    def certify(generate: str) -> None:
+        key.write_bytes(openssl(generate))
+        (tmp_path / "request").write_bytes(openssl("req -new -subj /CN=bank -key /dev/stdin"))
+        lab.operate("certs", "rotate", "--member", PAYER, "--request", tmp_path / "request")
+
+    def refusal() -> str:
+        assert start(PAYER, "statement", 1).wait() == 1
+        return capfd.readouterr().err
+
+    for generate in ["genrsa -traditional 2048", "ecparam -genkey -name prime256v1"]:
+        certify(generate)
+        key.write_bytes(BOM_UTF8 + key.read_bytes().replace(b"\n", b"\r\n"))
+        assert finish(start(PAYER, "statement", 1))[0] == f"balance {FUNDS}", generate
+
+    for unusable in [openssl("pkcs8 -topk8 -passout pass:secret"), openssl(generate)]:
+        key.write_bytes(unusable)
+        assert "a certificate and its key, as PEM without a passphrase" in refusal()
+    certify("genpkey -algorithm ed25519")
+    assert "an EC or RSA key" in refusal()

@@ -4,7 +4,7 @@ use std::error::Error;
 
 /// The error for a connection or a request that failed. The outcome of any unanswered call is
 /// unknown.
-#[derive(Clone, Debug, thiserror::Error)]
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 #[error("{0}")]
 pub struct AttemptError(pub(crate) String);
 

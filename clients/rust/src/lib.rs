@@ -32,7 +32,7 @@
 //!
 //! After a recovery or a restore, every call fails with [`CallError::LedgerChanged`] until the
 //! caller has passed the new ID to [`KnownLedger::accept`] on [`Client::ledger`].
-//! `docs/integration.md` explains which transfers to resend after that.
+//! `docs/ledger-change.md` explains which transfers to resend after that.
 
 mod accounts_file;
 mod admin;
@@ -41,6 +41,7 @@ mod attempt_error;
 mod backup;
 mod batch;
 mod client;
+mod copies;
 mod csv_file;
 mod discovery;
 mod doubts;

@@ -7,16 +7,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use service::{Call, Reply};
+use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedSender};
 use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use uuid::Uuid;
 
 use crate::attempt_error::silent;
+use crate::copies::{OPENINGS_PATIENCE, is_bulk_opening};
 use crate::{AttemptError, Endpoint, NotSent};
 
 /// Silence is measured in ticks instead of elapsed time, so that a pause of this process is not
@@ -25,6 +27,9 @@ const TICK: Duration = Duration::from_millis(25);
 const PING_TICKS: u32 = 2;
 const SILENT_TICKS: u32 = 5;
 const DISCONNECT_TICKS: u32 = 200;
+/// A batch of an import may need longer than that to cross a slow line.
+const DISCONNECT_TICKS_FOR_OPENINGS: u32 =
+    (OPENINGS_PATIENCE.as_millis() / TICK.as_millis()) as u32;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(200);
 const QUEUE_MAX: usize = 65_536;
 
@@ -57,13 +62,13 @@ pub(crate) struct Link {
     pub endpoint: Endpoint,
     down: Arc<AtomicBool>,
     /// The queue to the task that owns the stream. The task starts with the first job, and ends
-    /// when the link is dropped.
-    queue: OnceLock<Sender<Job>>,
+    /// when the link or its runtime is dropped.
+    queue: Mutex<Option<Sender<Job>>>,
 }
 
 impl Link {
     pub fn new(endpoint: Endpoint) -> Self {
-        Self { endpoint, down: Arc::default(), queue: OnceLock::new() }
+        Self { endpoint, down: Arc::default(), queue: Mutex::default() }
     }
 
     /// Returns true if the stream has broken or gone silent, and nothing has been received from the
@@ -73,9 +78,7 @@ impl Link {
     }
 
     pub fn send(&self, call: Call, waiter: Waiter) {
-        if let Err(refused) = self.queue().try_send(Job::Call(call, waiter)) {
-            refused.into_inner().fail(NotSent::Full.into());
-        }
+        self.enqueue(Job::Call(call, waiter));
     }
 
     /// Pings the node, to learn whether it serves a newer ledger. The result ends once the node has
@@ -83,24 +86,21 @@ impl Link {
     /// keeps trying to reach that anyway.
     pub fn probe(&self) -> Option<oneshot::Receiver<()>> {
         let (sender, end) = oneshot::channel();
-        (!self.is_down() && self.queue().try_send(Job::Probe(sender)).is_ok()).then_some(end)
+        (!self.is_down() && self.enqueue(Job::Probe(sender))).then_some(end)
     }
 
-    fn queue(&self) -> &Sender<Job> {
-        self.queue.get_or_init(|| {
+    fn enqueue(&self, job: Job) -> bool {
+        let mut queue = self.queue.lock().unwrap_or_else(PoisonError::into_inner);
+        queue.take_if(|sender| sender.is_closed());
+        let sender = queue.get_or_insert_with(|| {
             let (sender, queue) = mpsc::channel(QUEUE_MAX);
-            tokio::spawn(
-                LinkTask {
-                    endpoint: self.endpoint.clone(),
-                    down: self.down.clone(),
-                    queue,
-                    probes: Vec::new(),
-                    has_answered: false,
-                }
-                .run(),
-            );
+            let (endpoint, down) = (self.endpoint.clone(), self.down.clone());
+            let task = LinkTask { endpoint, down, queue, probes: Vec::new(), has_answered: false };
+            tokio::spawn(task.run());
             sender
-        })
+        });
+        let refuse = |refused: TrySendError<Job>| refused.into_inner().fail(NotSent::Full.into());
+        sender.try_send(job).map_err(refuse).is_ok()
     }
 }
 
@@ -119,6 +119,13 @@ struct LinkTask {
     probes: Vec<oneshot::Sender<()>>,
     /// Whether the node has answered on the current stream.
     has_answered: bool,
+}
+
+impl Drop for LinkTask {
+    /// A link that is down gets no probe, and so would never get a new task.
+    fn drop(&mut self) {
+        self.down.store(false, Ordering::Relaxed);
+    }
 }
 
 impl LinkTask {
@@ -152,7 +159,7 @@ impl LinkTask {
         let (calls, mut replies) = self.endpoint.open();
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut tag, mut quiet_ticks) = (0, 0);
+        let (mut tag, mut quiet_ticks, mut disconnect_ticks) = (0, 0, DISCONNECT_TICKS);
         if !self.probes.is_empty() {
             calls.ping();
         }
@@ -175,6 +182,9 @@ impl LinkTask {
                         continue;
                     }
                     tag += 1;
+                    if is_bulk_opening(&call) {
+                        disconnect_ticks = DISCONNECT_TICKS_FOR_OPENINGS;
+                    }
                     match calls.send(tag, call) {
                         Ok(()) => drop(waiting.insert(tag, waiter)),
                         Err(refusal) => waiter.notify(Err(refusal.into())),
@@ -195,7 +205,7 @@ impl LinkTask {
                     quiet_ticks += 1;
                     match quiet_ticks {
                         PING_TICKS => calls.ping(),
-                        DISCONNECT_TICKS => return Err(silent()),
+                        _ if quiet_ticks >= disconnect_ticks => return Err(silent()),
                         _ if quiet_ticks % SILENT_TICKS == 0 => self.mark_down(waiting, &silent()),
                         _ => {}
                     }

@@ -4,12 +4,13 @@
 //! ever leave it. Only the other nodes can reveal the change, which they do by refusing a stream.
 //! A payment also waits to hear from one node of the other site, unless they are all down.
 
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use config::Site;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, join_all};
+use tokio::runtime::{self, Handle};
 use tokio::time::{Instant, timeout};
 
 use crate::routes::Routes;
@@ -28,6 +29,7 @@ pub(crate) struct Probes(Mutex<State>);
 
 #[derive(Default)]
 struct State {
+    runtime: Option<runtime::Id>,
     probed_at: Option<Instant>,
     hold: Option<Hold>,
     /// Its result is the time from which a payment needs a new one.
@@ -41,7 +43,7 @@ impl Probes {
     /// Probes the nodes if that is due, and returns what a call must wait for. Only a client that is
     /// new or has been idle waits for them all, because it knows nothing recent.
     pub fn send(&self, routes: &Routes) -> Option<Hold> {
-        let mut state = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut state = self.state();
         let since_last = state.probed_at.map(|time| time.elapsed());
         if since_last.is_none_or(|time| time >= INTERVAL) {
             state.probed_at = Some(Instant::now());
@@ -58,7 +60,7 @@ impl Probes {
     /// Probes one node that is not in `site`, and returns what a payment into `site` must wait for.
     /// A dead site is not waited for, and one that goes silent only once.
     pub fn send_beyond(&self, site: Site, routes: &Routes) -> Option<Hold<Instant>> {
-        let mut state = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut state = self.state();
         let now = Instant::now();
         // Payments share a probe that is under way. Its link counts as down if it has had to reconnect.
         state.payment_hold.take_if(|hold| hold.clone().now_or_never().is_some_and(|it| it <= now));
@@ -76,5 +78,15 @@ impl Probes {
             state.payment_hold = Some(hold.boxed().shared());
         }
         state.payment_hold.clone()
+    }
+
+    /// Starts afresh on another runtime, since the holds' timers end with theirs.
+    fn state(&self) -> MutexGuard<'_, State> {
+        let mut state = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let runtime = Some(Handle::current().id());
+        if state.runtime != runtime {
+            *state = State { runtime, ..State::default() };
+        }
+        state
     }
 }

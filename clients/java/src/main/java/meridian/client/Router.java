@@ -56,6 +56,15 @@ final class Router {
   private static final Duration BACK_OFF_FIRST = Duration.ofMillis(2);
   private static final Duration BACK_OFF_MAX = Duration.ofMillis(100);
 
+  /**
+   * On a slow line, pings queue behind a bulky call, and its node seems silent. Copies would fill
+   * the line, so the first waits twice as long as the last such call took, and the later ones ever
+   * longer.
+   */
+  private static final Duration SECOND_COPY_GAP = Duration.ofSeconds(1);
+
+  private static final int BULKY_TRANSFERS_MIN = 100;
+
   private final ScheduledThreadPoolExecutor loop =
       new ScheduledThreadPoolExecutor(1, Router::daemon, new ThreadPoolExecutor.DiscardPolicy());
   private final List<Route> routes = new ArrayList<>();
@@ -63,6 +72,9 @@ final class Router {
   private volatile Ledger ledger;
   private boolean closed;
   private long probedAt;
+
+  /** How long the last bulky call took. */
+  private long bulkyCallNanos;
 
   /** Calls wait until this is complete. It is null before the first call. */
   private CompletableFuture<Void> hold;
@@ -240,6 +252,9 @@ final class Router {
     private final Duration timeout;
     private final Ledger ledger;
     private int attempts;
+    private long firstSentAt;
+    private long sentAt;
+    private long copyGapNanos;
     private Route failed;
     private String lastError = "no node has replied";
     private Future<?> nextStep;
@@ -270,6 +285,9 @@ final class Router {
       answer.whenComplete(
           (reply, error) -> {
             deadline.cancel(false);
+            if (error == null && isBulky()) {
+              bulkyCallNanos = System.nanoTime() - firstSentAt;
+            }
             if (nextStep != null) {
               nextStep.cancel(false);
             }
@@ -280,6 +298,12 @@ final class Router {
     void abandon(String why) {
       ledger.change().ifPresent(answer::completeExceptionally);
       answer.completeExceptionally(new NoAnswer(why));
+    }
+
+    private boolean isBulky() {
+      return call.getBatch().getTransfersCount() >= BULKY_TRANSFERS_MIN
+          || call.hasFeed()
+          || call.hasStatement();
     }
 
     private void endHold() {
@@ -294,7 +318,11 @@ final class Router {
       }
       Route route = choose(failed);
       var cause = new CompletableFuture<RetryCause>();
-      attempts++;
+      sentAt = System.nanoTime();
+      if (attempts++ == 0) {
+        firstSentAt = sentAt;
+        copyGapNanos = 2 * bulkyCallNanos;
+      }
       nextStep =
           loop.schedule(() -> cause.complete(RetryCause.SILENCE), ATTEMPT_TIMEOUT.toNanos(), NANOSECONDS);
       cause.thenAccept(why -> retry(route, why));
@@ -311,6 +339,11 @@ final class Router {
         failed = route;
         avoid(route, cause);
         pause = backOffNanos(attempts);
+        if (isBulky() && cause == RetryCause.SILENCE) {
+          long gap = Math.min(copyGapNanos, NANOSECONDS.convert(timeout) / 4);
+          pause = Math.max(pause, sentAt + gap - System.nanoTime());
+          copyGapNanos = Math.max(2 * gap, SECOND_COPY_GAP.toNanos());
+        }
       }
       nextStep.cancel(false);
       nextStep = loop.schedule(this::attempt, pause, NANOSECONDS);

@@ -258,6 +258,18 @@ class ClientTest {
     assertTrue(error.getMessage().contains("firstContact"));
   }
 
+  /** On a slow line every node seems silent. The timeout leaves room for five attempts. */
+  @Test
+  void aSlowLineIsNotFilledWithCopiesOfALargeBatch() {
+    pay();
+    home.setPaused(true);
+    other.setPaused(true);
+    var payroll = debitsOf(LongStream.generate(() -> 1).limit(1000));
+    client.withTimeout(Duration.ofSeconds(4)).transferBatch(payroll, false);
+    var calls = Stream.concat(home.calls.stream(), other.calls.stream());
+    assertTrue(calls.filter(Wire.Call::hasBatch).count() <= 5);
+  }
+
   @Test
   void eachOfManyCallsOnOneStreamGetsItsOwnAnswer() {
     var allSent = new CompletableFuture<Void>();

@@ -1,0 +1,42 @@
+"""Reads the member's three PEM files."""
+
+import ssl
+from codecs import BOM_UTF8
+from dataclasses import dataclass
+from os import PathLike
+from pathlib import Path
+
+import grpc
+
+File = str | PathLike[str]
+ED25519_IN_PEM = b"BQYDK2Vw"  # The identifier of the algorithm, near the start of a PKCS #8 key.
+
+
+@dataclass(frozen=True, slots=True)
+class Credentials:
+    ca: File
+    cert: File
+    key: File
+
+    def load(self) -> grpc.ChannelCredentials:
+        contents = [Path(file).read_bytes().removeprefix(BOM_UTF8) for file in (self.ca, self.key, self.cert)]
+        # gRPC aborts the process if the key or the certificate is empty, as it is while being copied. For an
+        # empty authority, it would trust the public ones.
+        if not all(contents):
+            raise OSError(f"one of {self.ca}, {self.cert} and {self.key} is empty")
+        return grpc.ssl_channel_credentials(*contents)
+
+    def check(self) -> None:
+        """Raises `OSError` if the files cannot be used. gRPC would only report nodes that it cannot reach."""
+        self.load()
+        if ED25519_IN_PEM in Path(self.key).read_bytes():
+            raise OSError(
+                f"gRPC cannot use the Ed25519 key in {self.key}; get a certificate for an EC or RSA key"
+            )
+        try:
+            ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_cert_chain(self.cert, self.key, password="")
+        except ssl.SSLError as error:
+            raise OSError(
+                f"{self.cert} and {self.key} must be a certificate and its key, "
+                f"as PEM without a passphrase: {error}"
+            ) from error
