@@ -1,6 +1,7 @@
 # membership-8: A witness that is cloned with its memory can give the other site the grant
 
-**Status:** Partly fixed. In the case that remains, no node can tell it from a history in which they must serve, so no change to the protocol is left to try for it. The news of a witness's answers is passed on only once, as in replication-5.
+**Status:** Partly fixed. The copy is noticed if news of a later answer reaches it, or, since [decision 147](../decisions/147-a-process-that-has-lost-time-begins-again.md), if it has lost over a second.
+The arguments below that nothing more can be done hold only for a copy that sees no lost time.
 
 **Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
 

@@ -1,6 +1,7 @@
 # replication-18: A leader that is reverted with its memory logs other entries under the same term and index
 
-**Status:** Partly fixed. No node takes one such entry for another any more. A quorum that has had no news of the leader since the snapshot, even at second hand, can still commit a second one. No protocol can prevent that, as in replication-5.
+**Status:** Partly fixed. The copy is noticed if news of a later answer reaches it, or, since [decision 147](../decisions/147-a-process-that-has-lost-time-begins-again.md), if it has lost over a second.
+The arguments below that nothing more can be done hold only for a copy that sees no lost time.
 
 **Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
 

@@ -1,7 +1,7 @@
 # replication-5: A virtual machine that was reverted with its memory voted at once, on its old disk
 
-**Status:** Partly fixed. It is noticed once news of an answer since the snapshot reaches it, through any chain of running nodes. No protocol can close the case without such news.
-The news survives a restart of the data nodes that have it, and no election overtakes news that its voters had before they began. Asking the hypervisor could narrow the rest, and we have none to try it on.
+**Status:** Partly fixed. The copy is noticed if news of a later answer reaches it, or, since [decision 147](../decisions/147-a-process-that-has-lost-time-begins-again.md), if it has lost over a second.
+The arguments below that nothing more can be done hold only for a copy that sees no lost time.
 
 **Found by:** The reviewers of `eb8aab4`.
 

@@ -25,6 +25,7 @@ scripts![
     recovery_killed_at_any_stage_can_be_run_again,
     recovery_killed_at_any_stage_can_be_run_again_without_one_more_machine,
     holder_that_returns_before_the_plan_is_stored_loses_nothing,
+    site_and_witness_that_notice_their_freeze_do_not_serve_after_a_recovery,
     site_and_witness_that_wake_before_the_plan_is_stored_lose_nothing,
     site_and_witness_that_wake_after_the_plan_is_stored_serve_within_the_stated_risk,
     plan_that_only_a_lost_machine_stored_never_takes_effect,
@@ -79,11 +80,31 @@ fn holder_that_returns_before_the_plan_is_stored_loses_nothing(world: &mut World
     expect_replay(world, call, A2);
 }
 
-/// Every machine in B is sealed and stopped, so the witness lets A serve alone.
-fn site_and_witness_that_wake_before_the_plan_is_stored_lose_nothing(world: &mut World) {
+/// They have lost contact with b3, so the jump of their own clocks does not make them begin again.
+fn freeze_site_a_and_the_witness_without_their_noticing(world: &mut World) {
+    world.quiesce();
+    world.cut(A | W, B3);
+    world.wait(150..=160);
+    world.pause(A | W, ms(2000));
+    world.reconnect(A | W, B3);
+    world.wait_about_a_second();
+}
+
+/// They begin again, and then wait for site B's voters.
+fn site_and_witness_that_notice_their_freeze_do_not_serve_after_a_recovery(world: &mut World) {
     world.quiesce();
     world.pause(A | W, ms(2000));
     world.wait_about_a_second();
+    kill_recovery(world, A | W, Stage::WriteLog, 0);
+    world.wait_about_a_second();
+    world.within(FIRST_LEDGER, |world| world.expect_refusal_at(A));
+    recover(world, A | W);
+    world.expect_service();
+}
+
+/// Every machine in B is sealed and stopped, so the witness lets A serve alone.
+fn site_and_witness_that_wake_before_the_plan_is_stored_lose_nothing(world: &mut World) {
+    freeze_site_a_and_the_witness_without_their_noticing(world);
     kill_recovery(world, A | W, Stage::StorePlan, 0);
     let call = settle_one(world, A1);
     recover_without_risk(world, Nodes::default());
@@ -95,9 +116,7 @@ fn site_and_witness_that_wake_before_the_plan_is_stored_lose_nothing(world: &mut
 fn site_and_witness_that_wake_after_the_plan_is_stored_serve_within_the_stated_risk(
     world: &mut World,
 ) {
-    world.quiesce();
-    world.pause(A | W, ms(2000));
-    world.wait_about_a_second();
+    freeze_site_a_and_the_witness_without_their_noticing(world);
     kill_recovery(world, A | W, Stage::WriteLog, 0);
     let call = world.within(FIRST_LEDGER, |world| {
         let call = settle_one(world, A1);

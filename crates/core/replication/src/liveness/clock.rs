@@ -15,15 +15,19 @@ pub const TICK: Duration = Duration::from_millis(10);
 /// The most that one call of `Clock::advance` adds. A longer gap is taken to be a pause of this
 /// process.
 const STEP_MAX: Duration = Duration::from_millis(30);
+/// A process that has lost more than this begins again: see `lost_time`.
+pub const LOST_TIME_MAX: Duration = Duration::from_secs(1);
 
 pub struct Clock {
     outside: Time,
     awake: Time,
+    ran_for: Duration,
+    jump: Option<Duration>,
 }
 
 impl Clock {
     pub fn start(outside: Time) -> Self {
-        Self { outside, awake: Time::ZERO }
+        Self { outside, awake: Time::ZERO, ran_for: Duration::ZERO, jump: None }
     }
 
     /// How long this process has been running, without its pauses.
@@ -31,8 +35,25 @@ impl Clock {
         self.awake
     }
 
+    /// Like `now`, but only the pauses of over [`LOST_TIME_MAX`] are left out. The short stalls of an
+    /// overloaded machine must not add up to lost time.
+    pub fn ran_for(&self) -> Duration {
+        self.ran_for
+    }
+
+    /// The length of such a pause, if there has been one since the last call.
+    pub fn take_jump(&mut self) -> Option<Duration> {
+        self.jump.take()
+    }
+
     pub fn advance(&mut self, outside: Time) {
-        self.awake += outside.saturating_sub(self.outside).min(STEP_MAX);
+        let gap = outside.saturating_sub(self.outside);
+        if gap > LOST_TIME_MAX {
+            self.jump = Some(gap);
+        } else {
+            self.ran_for += gap;
+        }
+        self.awake += gap.min(STEP_MAX);
         self.outside = outside;
     }
 

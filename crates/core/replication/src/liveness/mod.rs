@@ -2,4 +2,5 @@
 //! `ClusterView::send_heartbeats` puts the heartbeats together.
 
 pub mod clock;
+pub mod lost_time;
 pub mod peers;

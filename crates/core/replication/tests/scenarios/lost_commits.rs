@@ -255,10 +255,24 @@ fn the_ledger_waits_for_an_operator_to_choose_between_two_histories_of_which_nei
     }
 }
 
-/// a3 is frozen, and still regards itself as a member when it wakes up.
+/// a3 is frozen, and still regards itself as a member when it wakes up. It had lost the witness, so its
+/// own clock does not make it begin again.
 #[test]
 fn a_node_that_never_stopped_withdraws_with_its_lost_commits() {
-    let mut world = lose_the_last_commits(2, |world| world.machine(3).paused = true);
+    assert_a3_withdraws_when_it_wakes(lose_the_last_commits(2, |world| {
+        world.cut(&[3], WITNESS);
+        world.run(200 * MS);
+        world.machine(3).paused = true;
+        world.heal();
+    }));
+}
+
+#[test]
+fn a_node_that_begins_again_after_a_freeze_withdraws_with_its_lost_commits() {
+    assert_a3_withdraws_when_it_wakes(lose_the_last_commits(2, |it| it.machine(3).paused = true));
+}
+
+fn assert_a3_withdraws_when_it_wakes(mut world: World) {
     grow_the_logs(&mut world, 1);
     let before = world.machine(3).disk.logs.clone();
     world.machine(3).paused = false;
@@ -278,6 +292,8 @@ fn lost_epochs_are_not_believed_by_a_node_that_shares_no_group_with_them() {
     let mut world = World::founded_with_twelve_machines();
     let others = [1, 2, 4, 5, 7, 8, 9, 10, 11, 12, 13];
     let earlier: Vec<_> = others.iter().map(|&node| world.machine(node).disk.clone()).collect();
+    // A node that was in contact with all the others would begin again as it wakes, and report nothing.
+    world.cut(&[3, 6], &[13]);
     world.run(300 * MS);
     for node in [3, 6] {
         let machine = world.machine(node);

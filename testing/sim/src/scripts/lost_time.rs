@@ -1,0 +1,235 @@
+//! Scripts in which a process loses time: it is reverted to a snapshot that is some seconds old, or is frozen,
+//! or a clock is wrong.
+//!
+//! No news of the reverted process's answers reaches it. `known_issues` has the same reverts without the delay.
+
+use super::degraded::{cut_off_site_b, lose_site_b};
+use super::duplicates::{
+    Snapshot, clone_with_memory, quiesce_and_take_snapshot, revert,
+    settle_on_three_voters_and_freeze_two,
+};
+use super::scripts;
+use crate::clock::ms;
+use crate::failure::check;
+use crate::faults::{BadDisk, FOR_EVER};
+use crate::nodes::*;
+use crate::world::World;
+
+scripts![
+    slowly_reverted_voter_meets_only_peers_that_it_never_answered_since: ProductionRoles,
+    slowly_reverted_voters_peers_freeze_before_they_tell_of_its_answers,
+    slowly_reverted_voter_meets_a_candidate_before_the_news_of_its_answers_arrives: ProductionRoles,
+    slowly_reverted_leader_meets_a_quorum_that_it_never_answered_since: ProductionRoles,
+    witness_is_cloned_from_an_older_snapshot_during_a_cut,
+    reverted_voter_has_only_its_own_clock_to_go_by: ProductionRoles,
+    frozen_node_begins_again_once,
+    node_is_frozen_again_and_again,
+    every_machine_is_frozen,
+    every_machine_is_frozen_while_another_is_dead,
+    only_site_and_the_witness_wake_one_after_another,
+    site_is_frozen_while_the_witness_is_dead,
+    short_stalls_during_a_cut_do_not_add_up,
+    wrong_clock_keeps_no_node_from_rejoining,
+    wrong_clock_at_the_witness_makes_nobody_begin_again,
+];
+
+fn revert_slowly(world: &mut World, node: Nodes, snapshot: Snapshot) {
+    world.pause(node, FOR_EVER);
+    world.wait(1100..=3000);
+    revert(world, snapshot);
+}
+
+fn slowly_reverted_voter_meets_only_peers_that_it_never_answered_since(world: &mut World) {
+    revert_a2_beside_peers_that_were_cut_from(world, A1 | A2 | B1);
+}
+
+fn slowly_reverted_voters_peers_freeze_before_they_tell_of_its_answers(world: &mut World) {
+    revert_a2_beside_peers_that_were_cut_from(world, A2);
+}
+
+/// In some seeds a2 first runs alone for longer than it has lost.
+fn revert_a2_beside_peers_that_were_cut_from(world: &mut World, cut_off: Nodes) {
+    let (snapshot, others) = (quiesce_and_take_snapshot(world, A2), A3 | B2 | B3 | W);
+    world.cut(cut_off, others);
+    settle_on_three_voters_and_freeze_two(world);
+    revert_slowly(world, A2, snapshot);
+    let alone = world.rng.pick(&[0, 4000]);
+    world.run(ms(alone));
+    world.reconnect(A2, others);
+    world.expect_refusal_at(B2);
+    world.expect_reason(B2, "a1, b1 to report: a2 restarted or froze");
+}
+
+fn slowly_reverted_voter_meets_a_candidate_before_the_news_of_its_answers_arrives(
+    world: &mut World,
+) {
+    let snapshot = quiesce_and_take_snapshot(world, A2);
+    world.cut(A1 | A2 | B1 | B3, A3 | B2 | W);
+    world.cut(A2, B3);
+    settle_on_three_voters_and_freeze_two(world);
+    revert_slowly(world, A2, snapshot);
+    world.reconnect(A2, B2 | W);
+    world.wait_about_a_second();
+    world.reconnect(B3, A2 | B2 | W);
+    world.expect_refusal_at(B2);
+}
+
+/// a1 logs an entry before it hears from anyone. If no node knows which branch is committed, the ledger
+/// waits, so the script ends by giving up a1's as the runbook says.
+fn slowly_reverted_leader_meets_a_quorum_that_it_never_answered_since(world: &mut World) {
+    let (snapshot, others) = (quiesce_and_take_snapshot(world, A1), A2 | B2 | B3);
+    world.cut(ALL - others, others);
+    world.pay_until_settled(A1);
+    world.pause(ALL - others, FOR_EVER);
+    revert_slowly(world, A1, snapshot);
+    world.reconnect(A1, others);
+    world.pay(A1);
+    world.expect_refusal_at(A1);
+    world.kill(ALL);
+    world.repair_links();
+    world.swap_disk(A1.id(), BadDisk::Empty);
+    world.start(ALL);
+    world.expect_service();
+}
+
+fn witness_is_cloned_from_an_older_snapshot_during_a_cut(world: &mut World) {
+    let snapshot = quiesce_and_take_snapshot(world, W);
+    world.cut(B, A | W);
+    world.expect_voters(A);
+    world.pay_until_settled(A1);
+    world.wait(1100..=3000);
+    clone_with_memory(world, snapshot, B);
+    world.expect_refusal_at(B);
+    world.expect_service_at(A);
+}
+
+/// The peers that a2 meets have been frozen since the snapshot. The hypervisor moves a2's clock on.
+fn reverted_voter_has_only_its_own_clock_to_go_by(world: &mut World) {
+    let (snapshot, others) = (quiesce_and_take_snapshot(world, A2), A3 | B2 | B3 | W);
+    world.cut(A1 | A2 | B1, others);
+    settle_on_three_voters_and_freeze_two(world);
+    // The others notice the cut first, so that they do not begin again themselves.
+    world.pause(A2, FOR_EVER);
+    world.wait(200..=210);
+    world.pause(others, FOR_EVER);
+    revert_slowly(world, A2, snapshot);
+    world.jump_clock(A2.id(), ms(1100));
+    world.pause(others, ms(0));
+    world.reconnect(A2, others);
+    world.expect_refusal_at(B2);
+}
+
+fn incarnations(world: &World, nodes: Nodes) -> Vec<u64> {
+    (nodes & world.running()).iter().map(|node| world.replicator(node).incarnation()).collect()
+}
+
+fn freeze(world: &mut World, nodes: Nodes, millis: u64) {
+    world.pause(nodes, ms(millis));
+    world.run(ms(millis));
+}
+
+fn frozen_node_begins_again_once(world: &mut World) {
+    let node = world.rng.pick(&[A1, A2, A3, B1, W]);
+    let (own, others) = (incarnations(world, node), incarnations(world, ALL - node));
+    freeze(world, node, 900);
+    world.expect_service();
+    check!(incarnations(world, node) == own, "{node} has begun again after a short freeze");
+    freeze(world, node, 1100);
+    world.wait(30..=40);
+    let next = incarnations(world, node);
+    check!(next != own, "{node} has gone on after a long freeze");
+    world.expect_service();
+    world.expect("the cluster is back to normal", World::is_normal);
+    check!(incarnations(world, node) == next, "{node} has begun again twice");
+    check!(incarnations(world, ALL - node) == others, "another node has begun again");
+}
+
+/// A process that had been outbid so often would exit.
+fn node_is_frozen_again_and_again(world: &mut World) {
+    world.stop_load();
+    let (node, mut fresh_starts) = (world.rng.pick(&[A1, W]), 0);
+    for round in 0..24 {
+        let before = incarnations(world, node);
+        freeze(world, node, 1100);
+        world.run(ms(if round % 5 == 4 { 10_500 } else { 300 }));
+        fresh_starts += u32::from(incarnations(world, node) != before);
+    }
+    world.require("it has begun again more than 16 times", fresh_starts > 16);
+    check!(world.running().has(node.id()), "{node} has stopped");
+    world.resume();
+}
+
+fn every_machine_is_frozen(world: &mut World) {
+    freeze(world, ALL, 3000);
+    world.expect_service();
+}
+
+/// No poll of all voters could end.
+fn every_machine_is_frozen_while_another_is_dead(world: &mut World) {
+    let dead = world.rng.pick(&[W, B]);
+    world.kill(dead);
+    world.expect_service();
+    freeze(world, ALL, 3000);
+    world.expect_service();
+}
+
+/// The data node that wakes first has lost no time against the others, so they need not wait for site B.
+fn only_site_and_the_witness_wake_one_after_another(world: &mut World) {
+    lose_site_b(world);
+    for node in (A | W).iter() {
+        let span = ms(1500) + world.rng.up_to(ms(4500));
+        world.pause(node.into(), span);
+    }
+    world.run(ms(6000));
+    world.expect_service();
+}
+
+/// The freeze counts as a crash of two voters, so the third must come back.
+fn site_is_frozen_while_the_witness_is_dead(world: &mut World) {
+    world.kill(W);
+    freeze(world, A, 1500);
+    world.expect_refusal_at(DATA);
+    world.expect_reason(B1, "witness to report");
+    world.swap_disk(W.id(), BadDisk::Empty);
+    world.start(W);
+    world.expect_service();
+}
+
+/// Site A is starved of CPU while it serves alone, and its timers fall seconds behind site B's.
+fn short_stalls_during_a_cut_do_not_add_up(world: &mut World) {
+    cut_off_site_b(world);
+    let before = incarnations(world, ALL);
+    for _ in 0..10 {
+        freeze(world, A, 500);
+        world.wait(50..=60);
+    }
+    world.resume();
+    check!(incarnations(world, ALL) == before, "a node has begun again");
+}
+
+/// The node's clock gains over a second in each round trip, in steps that are too short to be jumps.
+fn race_clock(world: &mut World, node: Nodes, millis: u64) {
+    for _ in 0..millis / 2 {
+        world.jump_clock(node.id(), ms(900));
+        world.run(ms(2));
+    }
+}
+
+fn wrong_clock_keeps_no_node_from_rejoining(world: &mut World) {
+    let first = incarnations(world, ALL - B3);
+    race_clock(world, B3, 1500);
+    let second = incarnations(world, ALL - B3);
+    world.require("the others have begun again", second != first);
+    let call = world.pay(A1);
+    race_clock(world, B3, 1000);
+    check!(world.is_answered(call), "the wrong clock keeps the ledger from serving");
+    check!(incarnations(world, ALL - B3) == second, "a node has begun again twice");
+}
+
+/// A false witness could send the same times.
+fn wrong_clock_at_the_witness_makes_nobody_begin_again(world: &mut World) {
+    let before = incarnations(world, DATA);
+    race_clock(world, W, 500);
+    world.expect_service();
+    check!(incarnations(world, DATA) == before, "a node has begun again on the witness's word");
+}
