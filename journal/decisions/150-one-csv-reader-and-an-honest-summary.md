@@ -18,7 +18,8 @@ The crate does not count a lone CR as a line, so line ends become LF before it s
 
 ## Memory
 Reading the file twice would refuse pipes, and could send rows that were never checked. So the checked rows go to a temporary file, as do the results.
-Memory holds only the IDs, 16 bytes each. An external sort would remove that too, but matters only beyond some hundred million rows.
+Memory holds only the IDs, 16 bytes each: a million rows were paid with a peak of 59 MB, and had taken 1.3 GB (one run each).
+An external sort would remove that too, but matters only beyond some hundred million rows.
 
 ## New or replayed
 Splitting by `replayed` alone is wrong: the client's own second attempt gets that flag too. Whoever reads that a new payroll was "already paid" may give it

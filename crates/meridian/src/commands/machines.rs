@@ -225,7 +225,7 @@ async fn act(action: Action) -> Result<Done, MachinesError> {
                 json["loss"] = change.loss.name().into();
                 json["resend_since"] = change.loss.resend_since().into();
                 text = format!(
-                    "{} is rewritten, because {change}.\ndocs/integration.md says what to send \
+                    "{} is rewritten, because {change}.\ndocs/ledger-change.md says what to send \
                      again. If a restore gave any machine another address, use the operator's new \
                      file instead.",
                     cluster.file.display()
