@@ -169,7 +169,8 @@ func (l *Lab) fingerprint() map[string][32]byte {
 // If the witness is among the lost, an empty one must already have taken its place.
 func (l *Lab) recoverWithout(lost []string) Recovery {
 	old, said := readClusterFile(l.file()).ID, ""
-	words := []string{"recover", "--yes", "--lost", strings.Join(withoutTheWitness(lost), ",")}
+	names := strings.Join(withoutTheWitness(lost), ",")
+	words := []string{"recover", "--yes", "--accept-loss", "--lost", names, "--stopped", names}
 	steps := recoverySteps[l.recoveries%len(recoverySteps):]
 	l.recoveries++
 	for _, step := range steps[:min(len(steps), 1+l.random.IntN(3))] {

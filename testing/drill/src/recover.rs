@@ -188,7 +188,10 @@ fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Target> 
 fn recover(run: &mut Run, disaster: Disaster, lost: Target) -> Result<Recovery> {
     run.testbed.expect_gone(Target::All);
     let began = run.now();
-    let report = run_command(run, &["recover", "--lost", &lost.name(), "--yes"])?;
+    let name = lost.name();
+    let mut words = vec!["recover", "--lost", &name, "--yes"];
+    words.extend((disaster != Disaster::PowerLoss).then_some("--accept-loss"));
+    let report = run_command(run, &words)?;
     let command_time = run.now() - began;
     let new = run.lab()?.cluster()?;
     let predecessor = new.predecessor.filter(|it| it.ledger == run.testbed.cluster.id);

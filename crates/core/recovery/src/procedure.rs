@@ -1,8 +1,8 @@
 //! The order of a recovery's steps.
 //!
 //! ```text
-//!   inspect -> dry run -> confirm -> seal all -> plan -> adopt on all -> store on all -> convert each
-//!     -> record -> start                                                 ^ the commit point
+//!   inspect -> dry run -> confirm -> seal all -> plan -> adopt on all -> fence the lost -> store on all
+//!     -> mark the lost -> convert each -> record -> start                     the commit point ^
 //! ```
 //! Until one folder has stored the plan, the command can be run again with any list of lost
 //! machines. A machine that has returned can then be sealed too, which loses nothing. Once a folder
@@ -13,6 +13,10 @@
 //!
 //! Invariant: every survivor has stored the plan before any is converted, and none stores a second
 //! plan meanwhile. Two operators' runs could otherwise each convert some, to different ledgers.
+//!
+//! A lost machine that can be reached is fenced, and then decides between two runs as a common survivor
+//! does. It is marked as superseded before any survivor is converted, but only after the commit point,
+//! since until then it may still be kept.
 //!
 //! The witness goes first. Two runs usually have it in common, and the loser then stores nothing.
 //!
@@ -34,6 +38,15 @@ pub trait Machines {
     /// Has each of these machines check the step with [`Folder::needs`] and carry it out, in any
     /// order. Returns their folders afterwards.
     fn perform(&mut self, names: &[String], step: &Step) -> Result<Folders, Self::Error>;
+    /// Tries [`Step::Probe`] on the machines that are named as lost, and returns the folders of those
+    /// that answer.
+    fn probe_lost(&mut self) -> Folders {
+        Folders::new()
+    }
+    /// Whether the operator knows of a loss that the survivors may not show.
+    fn announces_a_loss(&self) -> bool {
+        false
+    }
     /// A random ID that is greater than `after`.
     fn new_ledger_id(&mut self, after: Uuid) -> Uuid;
     /// Shows the operator what is at stake, and returns whether to go on.
@@ -68,6 +81,7 @@ pub fn recover<M: Machines>(
     let mut folders = inspect(machines, survivors).map_err(Stop::Failed)?;
     check_damaged_plans(&folders).map_err(Stop::Refused)?;
     check_plan_of_witness(&roster, &folders).map_err(Stop::Refused)?;
+    let lost = machines.probe_lost();
     let stored =
         folders.values().filter_map(|folder| folder.plan.clone()).max_by_key(|plan| plan.ledger);
     if let Some(plan) = stored.filter(|plan| plan.ledger >= roster.ledger) {
@@ -77,18 +91,21 @@ pub fn recover<M: Machines>(
             let mut returned = folders.clone();
             returned.retain(|name, _| !plan.survivors.contains_key(name));
             check_ledgers(plan.ledger, &returned).map_err(Stop::Refused)?;
+            check_for_rivals(&plan, &lost).map_err(Stop::Refused)?;
             if !machines.confirm_resuming(&plan, survivors).map_err(Stop::Failed)? {
                 return Ok(Outcome::Declined(plan));
             }
-            folders = complete(machines, &plan, &folders).map_err(Stop::Failed)?;
-            if can_serve(&plan, &roster, &folders) {
+            folders = complete(machines, &plan, &folders, &lost).map_err(Stop::Failed)?;
+            let says_enough = !machines.announces_a_loss()
+                || plan.risk.as_ref().is_some_and(|it| it.since.is_none());
+            if says_enough && can_serve(&plan, &roster, &folders) {
                 return start(machines, plan, survivors);
             }
         } else if plan.ledger > roster.ledger {
             machines.record(&plan).map_err(Stop::Failed)?;
         }
-        // Either the survivors are no longer those of that plan, or the operator's file had missed
-        // it. In both cases it is the plan's ledger that may need a recovery now.
+        // Either the survivors are no longer those of that plan, or it announces too little, or the
+        // operator's file had missed it. In each case it is the plan's ledger that may need a recovery now.
         roster.ledger = plan.ledger;
     }
 
@@ -97,22 +114,35 @@ pub fn recover<M: Machines>(
         .values()
         .flat_map(|it| it.ledger.into_iter().chain(it.plan.as_ref().map(|it| it.ledger)));
     let ledger = machines.new_ledger_id(ids.fold(roster.ledger, Ord::max));
+    let announces_a_loss = machines.announces_a_loss();
     let plan_from = |folders: &Folders| {
-        Plan::new(&roster, folders, ledger).map(Box::new).map_err(Stop::Refused)
+        let mut plan = Plan::new(&roster, folders, ledger)?;
+        if announces_a_loss {
+            plan = plan.announcing_a_loss(roster.key(folders)?);
+        }
+        check_for_rivals(&plan, &lost).map(|()| Box::new(plan))
     };
-    let dry_run = plan_from(&folders)?;
+    let dry_run = plan_from(&folders).map_err(Stop::Refused)?;
     if !machines.confirm(&dry_run).map_err(Stop::Failed)? {
         return Ok(Outcome::Declined(dry_run));
     }
 
     let folders = seal(machines, &folders, dry_run.old_ledger).map_err(Stop::Failed)?;
-    let plan = plan_from(&folders)?;
+    let plan = plan_from(&folders).map_err(Stop::Refused)?;
     let is_accepted = Risk::is_within(plan.risk.as_ref(), dry_run.risk.as_ref());
     if !is_accepted && !machines.confirm(&plan).map_err(Stop::Failed)? {
         return Ok(Outcome::Declined(plan));
     }
-    convert(machines, &plan, survivors, false).map_err(Stop::Failed)?;
+    convert(machines, &plan, survivors, &lost, false).map_err(Stop::Failed)?;
     start(machines, plan, survivors)
+}
+
+/// The survivors of another run are sealed, so they answer no call and look like dead machines.
+fn check_for_rivals(plan: &Plan, lost: &Folders) -> Result<(), Refusal> {
+    match lost.iter().find_map(|(name, folder)| Some((name.clone(), folder.rival_of(plan)?))) {
+        Some((name, found)) => Err(Refusal::RivalOnLostMachine { name, found }),
+        None => Ok(()),
+    }
 }
 
 /// A stored plan is completed as it is, and the witness may be the only machine that has it.
@@ -214,6 +244,7 @@ fn complete<M: Machines>(
     machines: &mut M,
     plan: &Plan,
     folders: &Folders,
+    lost: &Folders,
 ) -> Result<Folders, M::Error> {
     let mut remaining = folders.clone();
     remaining.retain(|name, folder| {
@@ -227,7 +258,11 @@ fn complete<M: Machines>(
         .filter(|(_, folder)| !folder.has_heard_from_its_ledger())
         .collect();
     seal(machines, &emptied, plan.old_ledger)?;
-    let converted = convert(machines, plan, &remaining.into_keys().collect::<Vec<_>>(), true)?;
+    // With other survivors this ledger is not started, and may never serve. The recovery that follows
+    // fences the lost machines.
+    let lost = if folders.keys().eq(plan.survivors.keys()) { lost } else { &Folders::new() };
+    let converted =
+        convert(machines, plan, &remaining.into_keys().collect::<Vec<_>>(), lost, true)?;
     Ok(folders.clone().into_iter().chain(converted).collect())
 }
 
@@ -244,19 +279,39 @@ fn convert<M: Machines>(
     machines: &mut M,
     plan: &Plan,
     names: &[String],
+    lost: &Folders,
     is_stored: bool,
 ) -> Result<Folders, M::Error> {
     machines.perform(names, &Step::Adopt { plan: plan.clone().into(), is_stored })?;
+    fence(machines, plan, lost, is_stored)?;
     let topology = &plan.start.topology;
     let witness = topology.name(topology.group_config(GroupId(0)).witness);
     let (first, rest): (Vec<_>, Vec<_>) = names.iter().cloned().partition(|name| name == witness);
     let mut folders = Folders::new();
-    for step in [Step::Store(plan.clone().into()), Step::Convert(plan.clone().into())] {
-        for names in [&first, &rest].into_iter().filter(|names| !names.is_empty()) {
-            folders.extend(machines.perform(names, &step)?);
-        }
+    let in_turn = || [&first, &rest].into_iter().filter(|names| !names.is_empty());
+    for names in in_turn() {
+        machines.perform(names, &Step::Store(plan.clone().into()))?;
+    }
+    if !is_stored {
+        fence(machines, plan, lost, true)?;
+    }
+    for names in in_turn() {
+        folders.extend(machines.perform(names, &Step::Convert(plan.clone().into()))?);
     }
     Ok(folders)
+}
+
+fn fence<M: Machines>(
+    machines: &mut M,
+    plan: &Plan,
+    lost: &Folders,
+    is_stored: bool,
+) -> Result<(), M::Error> {
+    if lost.is_empty() {
+        return Ok(());
+    }
+    let names: Vec<_> = lost.keys().cloned().collect();
+    machines.perform(&names, &Step::Fence { plan: plan.clone().into(), is_stored }).map(drop)
 }
 
 fn start<M: Machines>(

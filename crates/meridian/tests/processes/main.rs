@@ -17,6 +17,7 @@ mod harness;
 mod hosts;
 mod impostor;
 mod kills;
+mod losses;
 mod machines;
 mod maintenance;
 mod member_commands;

@@ -17,7 +17,7 @@ use crate::recovery::contents;
 const SITE_A: [&str; 3] = ["a1", "a2", "a3"];
 const SITE_B: [&str; 3] = ["b1", "b2", "b3"];
 const SURVIVORS: [&str; 4] = ["b1", "b2", "b3", "witness"];
-const RECOVER: &str = "recover --lost a --yes --timeout 60 --shell=./{name}/ssh";
+const RECOVER: &str = "recover --lost a --yes --accept-loss --timeout 60 --shell=./{name}/ssh";
 
 /// A fake `systemctl`, which runs in the machine's root directory. The node's parent process holds
 /// the lock on the file `running` until the node has exited.
@@ -41,9 +41,11 @@ esac
 "#;
 
 /// A fake `ssh`. It fails before or after a step of the recovery if the machine has a file such as
-/// `fail-before-Seal`. After the step it runs a script such as `after-Seal`, if there is one.
+/// `fail-before-Seal`, and always if it has the file `unreachable`. After the step it runs a script
+/// such as `after-Seal`, if there is one.
 const SSH: &str = r#"#!/bin/sh
 cd "$(dirname "$0")"
+[ ! -e unreachable ] || { echo "no route to host" >&2; exit 255; }
 request=$(cat)
 step=$(printf %s "$request" | sed -E 's/.*"step":\{?"([A-Za-z]+).*/\1/')
 fail() { if rm "fail-$1-$step" 2>/dev/null; then echo "connection lost" >&2; exit 255; fi; }
@@ -305,6 +307,7 @@ fn a_site_and_the_witness_are_lost_together_and_a_new_witness_at_another_address
     let machines = Installation::serving();
     assert_eq!(machines.pay(0)["outcome"], "settled");
     machines.systemctl("stop", &["witness", "a1", "a2", "a3"]);
+    SITE_A.iter().for_each(|it| fs::write(machines.path(it, "unreachable"), "").unwrap());
     let (status, refusal) = machines.run(&RECOVER.replace("--lost a", "--lost a,witness"));
     let refusal = refusal["message"].as_str().unwrap();
     assert!(status == Some(1) && refusal.contains("--for-recovery"), "{refusal}");
@@ -318,7 +321,8 @@ fn a_site_and_the_witness_are_lost_together_and_a_new_witness_at_another_address
     let dry_run = machines.succeed(&RECOVER.replace("--yes", "--dry-run"));
     let verdict = dry_run["verdict"].as_str().unwrap().trim_end_matches('.');
     assert!(verdict.contains("may have served alone") && refusal.contains(verdict), "{verdict}");
-    assert_eq!(machines.succeed(RECOVER)["grant"], "b");
+    assert!(machines.run(RECOVER).1["message"].as_str().unwrap().ends_with("--stopped a1,a2,a3"));
+    assert_eq!(machines.succeed(&format!("{RECOVER} --stopped a"))["grant"], "b");
     assert_eq!(machines.pay(0)["replayed"], true);
     let old = superseded_in(&machines.operators_file(), "--node witness");
     machines.succeed(&format!("certs revoke {old} --stopped a1,a2,a3"));
@@ -503,6 +507,93 @@ fn a_site_that_returns_while_the_survivors_are_sealed_can_still_be_kept() {
     let report = machines.succeed("recover --yes --timeout 60 --shell=./{name}/ssh");
     assert_eq!(report["may_lose_transfers"], false, "{report}");
     assert_eq!(machines.pay(0)["replayed"], true);
+}
+
+/// Site A serves with the old witness. Neither the operator's calls nor site B reach it, but the shell does.
+#[test]
+fn a_recovery_stops_and_seals_the_lost_machines_that_its_shell_reaches() {
+    let machines = Installation::after_the_loss_of_the_holder();
+    machines.systemctl("start", &SITE_A);
+    assert_eq!(machines.pay(1)["outcome"], "settled");
+    machines.replace_the_witness(8);
+    let mut cut_off = machines.operators_file();
+    for node in cut_off.nodes.iter_mut().filter(|node| SITE_A.contains(&node.name.as_str())) {
+        node.api = format!("{}:1", node.api.rsplit_once(':').unwrap().0);
+    }
+    cut_off.save().unwrap();
+    // The shell to a3 hangs until the command has ended.
+    fs::write(machines.path("a3", "after-Probe"), "while [ -e after-Probe ]; do sleep 0.2; done")
+        .unwrap();
+
+    let report = machines.succeed(&format!("{RECOVER} --stopped a3"));
+    fs::remove_file(machines.path("a3", "after-Probe")).unwrap();
+    for machine in ["a1", "a2"] {
+        assert!(!machines.is_running(machine), "{machine} still serves the old ledger");
+        machines.systemctl("start", &[machine]);
+        until(|| !machines.is_running(machine));
+        assert!(fs::read_to_string(machines.path(machine, "log")).unwrap().contains("is sealed"));
+    }
+    assert_eq!(report["lost_in_reach"], json!(["a1", "a2"]));
+}
+
+/// The second operator reaches nothing of the new ledger, and takes its machines for stopped.
+#[test]
+fn fenced_machines_are_not_recovered_to_a_second_ledger() {
+    let machines = Installation::after_the_loss_of_the_holder();
+    let old_file = machines.operators_file();
+    machines.succeed(RECOVER);
+    machines.systemctl("stop", &SURVIVORS);
+    SITE_B.iter().for_each(|it| fs::write(machines.path(it, "unreachable"), "").unwrap());
+    old_file.save().unwrap();
+    machines.replace_the_witness(8);
+    let recover = RECOVER.replace("--lost a", "--lost b --stopped b");
+    let (status, report) = machines.run(&recover);
+    assert!(status == Some(1) && report.to_string().contains("a1 has heard that"), "{report}");
+
+    // This is the way out if nothing is left of the new ledger.
+    for machine in SITE_A {
+        fs::remove_file(machines.path(machine, "var/lib/meridian/superseded")).unwrap();
+    }
+    machines.succeed(&format!("{recover} --announce-loss"));
+    assert_eq!(machines.pay(0)["replayed"], true);
+}
+
+/// The first run's survivors are sealed, so to the second operator they look dead.
+#[test]
+fn a_recovery_with_a_new_witness_does_not_give_up_the_survivors_of_another() {
+    let machines = Installation::after_the_loss_of_the_holder();
+    let first_file = machines.operators_file();
+    SITE_A.iter().for_each(|it| fs::write(machines.path(it, "fail-before-Probe"), "").unwrap());
+    fs::write(machines.path("witness", "fail-before-Convert"), "").unwrap();
+    assert_eq!(machines.run(RECOVER).0, Some(2));
+
+    machines.replace_the_witness(8);
+    let site_a = || SITE_A.map(|machine| contents(&machines.path(machine, "var")));
+    let before = site_a();
+    let (status, report) = machines.run(&RECOVER.replace("--lost a", "--lost b --stopped b"));
+    assert!(
+        status == Some(1) && report.to_string().contains("knows of another recovery"),
+        "{report}"
+    );
+    assert_eq!(site_a(), before);
+
+    fs::remove_dir_all(machines.path("witness", "")).unwrap();
+    fs::rename(machines.path("old", ""), machines.path("witness", "")).unwrap();
+    first_file.save().unwrap();
+    machines.succeed(RECOVER);
+    machines.rejoin(&SITE_A);
+}
+
+#[test]
+fn a_loss_is_announced_although_an_interrupted_run_has_stored_a_plan_that_loses_nothing() {
+    let machines = Installation::serving();
+    machines.systemctl("stop", &SITE_A);
+    machines.systemctl("stop", &SURVIVORS);
+    let recover = RECOVER.replace("--lost a", "");
+    fs::write(machines.path("b2", "fail-before-Convert"), "").unwrap();
+    assert_eq!(machines.run(&recover).0, Some(2));
+    machines.succeed(&format!("{recover} --announce-loss"));
+    assert_eq!(machines.operators_file().predecessor.unwrap().loss, config::Loss::Unknown);
 }
 
 /// The witness is converted in the first run, and b2 only in the second.

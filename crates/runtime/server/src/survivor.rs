@@ -62,7 +62,7 @@ impl Survivor<'_> {
             return self.service.start().map(|()| folder);
         }
         // A node that has been taken over may run without its lock, and change the directory under root.
-        if folder.in_use || matches!(step, Step::Seal { .. }) {
+        if folder.in_use || matches!(step, Step::Seal { .. } | Step::Fence { .. }) {
             self.service.stop()?;
         }
         // Another run of the command may have changed the directory since it was read without the
@@ -83,18 +83,19 @@ impl Survivor<'_> {
             step.check_cluster_file(Cluster::load(&self.cluster.file)?.id)?;
         }
         match step {
-            Step::Inspect | Step::Start => Ok(()),
-            Step::Seal { ledger, .. } => {
-                if folder.has_damaged_plan {
-                    claim.remove_plan()?;
+            Step::Inspect | Step::Probe | Step::Start => Ok(()),
+            Step::Seal { ledger, .. } => self.seal(claim, folder, *ledger),
+            Step::Adopt { plan, .. } => self.adopt(plan),
+            Step::Fence { plan, is_stored } => {
+                if let Some(ledger) = folder.ledger {
+                    self.seal(claim, folder, ledger)?;
+                    if *is_stored {
+                        let news = Superseded { by: plan.ledger, told_by: Vec::new() };
+                        let (data, news) = (self.data, serde_json::to_vec(&news)?);
+                        claim.as_owner(|| store::offline::set_superseded(data, Some(&news)))?;
+                    }
                 }
-                Ok(claim.seal(&self.identity(*ledger)?)?)
-            }
-            Step::Adopt { .. } if !self.owns_cluster_file => Ok(()),
-            Step::Adopt { plan, .. } => {
-                let mut cluster = Cluster::load(&self.cluster.file)?;
-                adopt(&mut cluster, plan);
-                Ok(cluster.save()?)
+                self.adopt(plan)
             }
             Step::Store(plan) => Ok(claim.store_plan(&serde_json::to_vec(plan)?)?),
             Step::Convert(plan) => {
@@ -125,6 +126,22 @@ impl Survivor<'_> {
                 Ok(claim.unseal_as(&self.identity(plan.ledger)?)?)
             }
         }
+    }
+
+    fn seal(&self, claim: &Claim, folder: &Folder, ledger: Uuid) -> Result<()> {
+        if folder.has_damaged_plan {
+            claim.remove_plan()?;
+        }
+        Ok(claim.seal(&self.identity(ledger)?)?)
+    }
+
+    fn adopt(&self, plan: &Plan) -> Result<()> {
+        if self.owns_cluster_file {
+            let mut cluster = Cluster::load(&self.cluster.file)?;
+            adopt(&mut cluster, plan);
+            cluster.save()?;
+        }
+        Ok(())
     }
 
     fn describe(&self, contents: Contents) -> Result<Folder> {

@@ -38,7 +38,8 @@ pub enum Error {
     #[error("{0} already holds a node's data; a new cluster needs an empty directory")]
     Occupied(PathBuf),
     #[error(
-        "the data directory {0} is sealed for a recovery that has not finished; run `meridian recover` again"
+        "the data directory {0} is sealed for a recovery that has not finished; run `meridian recover` again. \
+         If a recovery has given this machine up, see \"Bring the lost machines back\" in docs/recovery.md"
     )]
     Sealed(PathBuf),
     #[error(

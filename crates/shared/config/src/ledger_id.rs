@@ -54,7 +54,7 @@ pub enum Origin {
 #[serde(rename_all = "snake_case")]
 pub enum Loss {
     Nothing,
-    /// Those acknowledged at or after this Unix time, in seconds. JSON has it as RFC 3339 text.
+    /// Those with this settlement time or a later one, in Unix seconds. JSON has it as RFC 3339 text.
     Since(#[serde(with = "rfc3339")] u64),
     Unknown,
 }

@@ -1,8 +1,8 @@
 //! One run of `meridian recover`. It is the real procedure, with the simulator as its [`Machines`].
 //!
 //! The real command also refuses to run while a survivor is serving or a lost machine answers it.
-//! This one does not make those checks, because the operator's admin host may be cut off from the
-//! machines.
+//! This one does not make those checks, and fences no lost machine, because the operator's admin host
+//! may be cut off from the machines.
 
 use recovery::{
     Folder, Folders, Machines, Outcome, Plan, Refusal, Roster, Step, StepRefused, Stop,
@@ -188,6 +188,7 @@ impl World<'_> {
             Failed::Refused(
                 why @ (Refusal::Diverged(_)
                 | Refusal::DamagedPlan(_)
+                | Refusal::RivalOnLostMachine { .. }
                 | Refusal::FalsePlan(_)
                 | Refusal::FalseNumber(_)),
             ) => {

@@ -82,6 +82,7 @@ impl World<'_> {
             .map_err(|why| Failed::Step(node, why))?;
         match step {
             Step::Inspect => {}
+            Step::Probe | Step::Fence { .. } => unreachable!("the command reaches no lost machine"),
             Step::Start => {
                 begin(self, Stage::Start)?;
                 self.start(node.into());

@@ -7,9 +7,11 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
+use std::sync::mpsc;
 use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use config::{Cluster, Node};
 use lab::{Lab, Target};
 use recovery::{Folder, Folders, Step};
@@ -17,6 +19,9 @@ use serde::{Deserialize, Serialize};
 use server::{Service, Survivor};
 
 use crate::report::{Report, remark};
+
+/// How long a machine that is named as lost has to answer. `ssh` would wait minutes for a dead one.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct Access {
     transport: Transport,
@@ -57,13 +62,36 @@ impl Access {
         self.is_untouched
     }
 
+    /// Returns the directories of those lost machines that the shell reaches in time. A lab's lost
+    /// machines stand for ones that are out of reach.
+    pub fn probe(&self, cluster: &Cluster, lost: &[String]) -> Folders {
+        let Transport::Shell(shell) = &self.transport else { return Folders::new() };
+        announce(&Step::Probe, lost);
+        // A probe changes nothing, so one that is late can be left to end by itself.
+        let ask = |name: &String| {
+            let (shell, cluster, name) = (shell.clone(), cluster.clone(), name.clone());
+            let probe = move || through_shell(&shell, &cluster, cluster.node(&name)?, &Step::Probe);
+            let (sender, answer) = mpsc::channel();
+            thread::spawn(move || drop(sender.send(probe())));
+            answer
+        };
+        let (answers, began): (Vec<_>, _) = (lost.iter().map(ask).collect(), Instant::now());
+        let mut reached = Folders::new();
+        for (name, answer) in lost.iter().zip(answers) {
+            let answer = answer.recv_timeout(PROBE_TIMEOUT.saturating_sub(began.elapsed()));
+            match answer.unwrap_or_else(|_| Err(anyhow!("no answer within {PROBE_TIMEOUT:?}"))) {
+                Ok(directory) => drop(reached.insert(name.clone(), directory)),
+                Err(error) => remark(format_args!("{name} cannot be fenced: {error:#}")),
+            }
+        }
+        reached
+    }
+
     /// Performs a step on all the named machines concurrently. It waits for every one of them, even
     /// if some fail.
     pub fn perform(&mut self, cluster: &Cluster, names: &[String], step: &Step) -> Result<Folders> {
         self.is_untouched &= matches!(step, Step::Inspect);
-        if !names.is_empty() {
-            remark(format_args!("{} {}", describe(step), names.join(", ")));
-        }
+        announce(step, names);
         let transport = &self.transport;
         let perform = |name: &String| {
             let node = cluster.node(name)?;
@@ -83,14 +111,19 @@ impl Access {
     }
 }
 
-fn describe(step: &Step) -> &'static str {
-    match step {
+fn announce(step: &Step, names: &[String]) {
+    let action = match step {
+        Step::Probe => "trying to reach",
+        Step::Fence { .. } => "fencing",
         Step::Inspect => "reading the logs of",
         Step::Seal { .. } => "stopping and sealing",
         Step::Adopt { .. } => "writing the new ledger ID to",
         Step::Store(_) => "storing the plan on",
         Step::Convert(_) => "converting",
         Step::Start => "starting",
+    };
+    if !names.is_empty() {
+        remark(format_args!("{action} {}", names.join(", ")));
     }
 }
 

@@ -1,0 +1,236 @@
+//! Tests that no loss passes in silence: the runbook's procedures that give a history up, the consent
+//! that `meridian recover` demands, and its list of doubtful transfers.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use config::Cluster;
+use ledger::TransferId;
+use replication::disk::{Entry, LogWrite};
+use serde_json::json;
+use store::offline;
+
+use crate::harness::{TestDir, until};
+use crate::recovery::{
+    ask, await_a_wait_for, balance, contents, lab, pay, rejoin, start_lab, was_settled,
+};
+
+const ALL_BUT_A3: [&str; 6] = ["a1", "a2", "b1", "b2", "b3", "witness"];
+/// The IDs of an invoice that was declined, of the credit that then funded it, and of its second attempt.
+const INVOICE: u128 = 11;
+const CREDIT: u128 = 12;
+const AGAIN: u128 = 13;
+
+fn on_each(dir: &TestDir, action: &str, nodes: &[&str]) {
+    nodes.iter().for_each(|node| lab(dir, &[&format!("{action} {node}")]));
+}
+
+/// Leaves every node stopped. Only a3 has the invoice, because the other disks have been put back.
+fn lose_an_invoice_on_all_disks_but_one() -> TestDir {
+    let dir = start_lab(2);
+    let data = |node| dir.cluster().node(node).unwrap().data.clone();
+    assert!(!was_settled(&dir, 1));
+    dir.succeed("verify --cluster lab.json --wait 60");
+    lab(&dir, &["kill all"]);
+    for data in ALL_BUT_A3.map(data) {
+        let copied =
+            Command::new("cp").arg("-a").args([&data, &data.with_extension("old")]).status();
+        assert!(copied.unwrap().success());
+    }
+    lab(&dir, &["up"]);
+    assert_eq!(pay(&dir, INVOICE, [3, 4], 1_100)["outcome"], "declined");
+    assert_eq!(pay(&dir, CREDIT, [5, 3], 1_000)["outcome"], "settled");
+    assert_eq!(pay(&dir, AGAIN, [3, 4], 1_100)["outcome"], "settled");
+    dir.succeed("verify --cluster lab.json --wait 60");
+    lab(&dir, &["kill all"]);
+    for data in ALL_BUT_A3.map(data) {
+        fs::remove_dir_all(&data)
+            .and_then(|()| fs::rename(data.with_extension("old"), &data))
+            .unwrap();
+    }
+    dir
+}
+
+/// Follows "Give a history up" in the runbook. A member that knows only the old ledger must be stopped.
+#[track_caller]
+fn give_up(dir: &TestDir, nodes: &[&str]) {
+    Cluster { file: dir.path().join("old.json"), ..dir.cluster() }.save().unwrap();
+    on_each(dir, "wipe", nodes);
+    let report =
+        dir.succeed("recover --announce-loss --yes --accept-loss --timeout 60 --cluster lab.json");
+    assert!(report["verdict"].as_str().unwrap().contains("of any age may be LOST"), "{report}");
+
+    let id = wire::text::of_id(TransferId(INVOICE));
+    let resend = format!(
+        "transfer --debit 3 --credit 4 --amount 1100 --id {id} --timeout 60 --cluster old.json"
+    );
+    let (_, answer) = dir.spawn(&resend).finish();
+    assert_eq!([&answer["reason"], &answer["loss"]], ["ledger_changed", "unknown"], "{answer}");
+    assert!(was_settled(dir, 1));
+    rejoin(dir, &[]);
+}
+
+/// Follows "When the ledger changes" in the integration guide, with enough money to pay twice.
+fn pay_the_invoice_once(dir: &TestDir) {
+    assert_eq!(pay(dir, INVOICE, [3, 999], 1)["outcome"], "declined");
+    for (id, accounts, amount) in
+        [(CREDIT, [5, 3], 1_000), (20, [6, 3], 1_000), (AGAIN, [3, 4], 1_100)]
+    {
+        assert_eq!(pay(dir, id, accounts, amount)["replayed"], false);
+    }
+    assert_eq!(pay(dir, INVOICE, [3, 4], 1_100)["outcome"], "conflict");
+    assert_eq!(balance(dir, 4), 2_100);
+}
+
+#[test]
+fn the_procedure_for_a_node_that_holds_lost_transfers_ends_with_a_new_ledger_id() {
+    let dir = lose_an_invoice_on_all_disks_but_one();
+    on_each(&dir, "start", &ALL_BUT_A3);
+    (2..=10).for_each(|id| assert!(!was_settled(&dir, id)));
+    lab(&dir, &["start a3"]);
+    until(|| ask(&dir, "status")["waiting_for"].to_string().contains("a3 to be examined"));
+    give_up(&dir, &["a3"]);
+    assert!(was_settled(&dir, 10));
+    pay_the_invoice_once(&dir);
+}
+
+#[test]
+fn the_procedure_for_two_histories_ends_with_a_new_ledger_id() {
+    let dir = lose_an_invoice_on_all_disks_but_one();
+    on_each(&dir, "start", &ALL_BUT_A3);
+    (2..=10).for_each(|id| assert!(!was_settled(&dir, id)));
+    lab(&dir, &["kill all", "start a3"]);
+    until(|| ask(&dir, "status")["seen_by"] == "a3");
+    lab(&dir, &["start all"]);
+    await_a_wait_for(&dir, "choose between two histories");
+    give_up(&dir, &["a3"]);
+    assert!(was_settled(&dir, 10));
+    pay_the_invoice_once(&dir);
+}
+
+/// Replaces a node's log with these entries and one more, which has the hash `branch`.
+fn log_a_branch(data: &Path, shared: &[Entry], branch: u8) {
+    let claim = offline::Claim::new(data).unwrap();
+    let mut group = claim.read().unwrap().log.groups.remove(0);
+    let &Entry { term, index, .. } = shared.last().unwrap();
+    let forked =
+        Entry { term, index: index + 1, context: vec![branch; 8].into(), ..Entry::default() };
+    group.entries = [shared, &[forked]].concat();
+    claim
+        .write_log(LogWrite { node_state: None, groups: vec![group.into_write()] }, false)
+        .unwrap();
+}
+
+/// A lab cannot revert a process with its memory, so the test writes the logs that such a leader leaves.
+#[test]
+fn the_procedure_for_two_branches_ends_with_a_new_ledger_id() {
+    let dir = start_lab(1);
+    assert!(!was_settled(&dir, 1));
+    dir.succeed("verify --cluster lab.json --wait 60");
+    lab(&dir, &["pause all", "kill all"]);
+    let cluster = dir.cluster();
+    let logs = cluster
+        .data_nodes()
+        .map(|it| offline::read(&it.data).unwrap().log.groups.remove(0).entries);
+    let shared = logs.max_by_key(|log| log.last().map(|it| (it.term, it.index))).unwrap();
+    for node in cluster.data_nodes() {
+        log_a_branch(&node.data, &shared, node.name.as_bytes()[0]);
+    }
+    lab(&dir, &["start all"]);
+    await_a_wait_for(&dir, "to choose a branch");
+    give_up(&dir, &["a"]);
+}
+
+#[test]
+fn yes_accepts_neither_a_loss_nor_lost_machines_that_may_be_running() {
+    let dir = start_lab(1);
+    assert!(!was_settled(&dir, 1));
+    dir.succeed("verify --cluster lab.json --wait 60");
+    lab(&dir, &["kill all", "wipe witness"]);
+    let before = contents(&dir.path().join("nodes"));
+    let is_refused = |options: &str, advice: &str| {
+        let (status, report) =
+            dir.spawn(&format!("recover --lost a --yes {options} --cluster lab.json")).finish();
+        assert!(
+            status == Some(1) && report["message"].as_str().unwrap().ends_with(advice),
+            "{report}"
+        );
+    };
+    let dry_run = dir.succeed("recover --lost a --dry-run --cluster lab.json");
+    let accept = format!("--accept-loss {}", dry_run["resend_since"].as_str().unwrap());
+    is_refused("--accept-loss", "--stopped a1,a2,a3");
+    is_refused("--accept-loss --stopped a1,a2", "--stopped a3");
+    is_refused("--stopped a", &accept);
+    is_refused("--stopped a --accept-loss 2999-01-01T00:00:00Z", &accept);
+    is_refused(&format!("--stopped a --announce-loss {accept}"), "--accept-loss any");
+    dir.refuse(
+        "recover --lost a --yes --accept-loss yesterday --cluster lab.json",
+        "a time in UTC",
+    );
+    assert_eq!(contents(&dir.path().join("nodes")), before);
+
+    dir.succeed(&format!(
+        "recover --lost a --stopped a --yes {accept} --timeout 60 --cluster lab.json"
+    ));
+    assert!(was_settled(&dir, 1));
+}
+
+/// Site A logs the invoice but cannot commit it. Site B then serves alone, spends the money, declines the
+/// invoice, and is destroyed with the witness.
+#[test]
+fn a_recovery_without_the_witness_lists_the_declined_transfer_that_it_pays() {
+    let dir = start_lab(1);
+    assert!(!was_settled(&dir, 1));
+    dir.succeed("verify --cluster lab.json --wait 60");
+    let id = wire::text::of_id(TransferId(INVOICE));
+    lab(&dir, &["pause a", "kill a"]);
+    assert_eq!(pay(&dir, 2, [3, 5], 900)["outcome"], "settled");
+    assert_eq!(pay(&dir, INVOICE, [3, 4], 900)["outcome"], "declined");
+    lab(&dir, &["kill all", "wipe witness"]);
+
+    // No test can cut a link at that very moment, so this writes the entry that site A would have.
+    let cluster = dir.cluster();
+    let log_of =
+        |node| offline::read(&cluster.node(node).unwrap().data).unwrap().log.groups.remove(0);
+    let decoded = |entries: &[Entry]| -> Vec<_> {
+        entries
+            .iter()
+            .filter(|it| !it.data.is_empty())
+            .map(|it| node::entry::decode(&it.data, it.term, &[]))
+            .collect()
+    };
+    let is_invoice =
+        |it: &ledger::Command| it.request().is_some_and(|it| it.transfer.id.0 == INVOICE);
+    let mut at_b = ["b1", "b2"]
+        .into_iter()
+        .flat_map(|node| decoded(&log_of(node).entries))
+        .flat_map(|it| it.commands);
+    let commands = vec![at_b.find(is_invoice).unwrap()];
+    let logs = ["a1", "a2", "a3"].into_iter().map(|node| (node, log_of(node)));
+    let (leader, mut log) =
+        logs.max_by_key(|(_, log)| log.entries.last().map(|it| (it.term, it.index))).unwrap();
+    let epoch = decoded(&log.entries).last().unwrap().epoch.next();
+    let data = node::entry::encode(&ledger::Entry { epoch, commands, ..Default::default() });
+    let &Entry { term, index, .. } = log.entries.last().unwrap();
+    log.entries.push(Entry {
+        term,
+        index: index + 1,
+        context: vec![0; 8].into(),
+        data,
+        ..Entry::default()
+    });
+    let write = LogWrite { node_state: None, groups: vec![log.into_write()] };
+    offline::Claim::new(&cluster.node(leader).unwrap().data)
+        .unwrap()
+        .write_log(write, false)
+        .unwrap();
+
+    let report = dir.succeed(
+        "recover --lost b --stopped b --yes --accept-loss --timeout 60 --cluster lab.json",
+    );
+    assert_eq!(balance(&dir, 4), 1_900);
+    assert_eq!(report["doubtful"], json!([{ "id": id, "debit": "3" }]));
+    let list = dir.path().join(format!("doubtful-{}.csv", dir.cluster().id));
+    assert_eq!(fs::read_to_string(list).unwrap(), format!("id,debit\n{id},3\n"));
+}
