@@ -1,6 +1,6 @@
 # clients-1: A client went on paying into an obsolete site, although it could reach the new ledger
 
-**Status:** Partly fixed. A client still pays into the old site while the new one looks down to it, which it cannot tell from a dead site.
+**Status:** Narrowed. `recover` [stops the old site if its shell reaches it](../decisions/143-fence-the-machines-that-are-given-up.md), and otherwise demands `--stopped` with an empty witness. If that is false, a client still pays into the old site while the new one looks down to it.
 
 **Found by:** The reviewers of `eb8aab4`.
 

@@ -1,6 +1,6 @@
 # operations-22: A note from before a restart does not follow a correction of the clock
 
-**Status:** Fixed.
+**Status:** Fixed. Notes have no time since [141](../decisions/141-resend-by-settlement-time.md), so the fix below and its tests are deleted.
 
 **Found by:** The reviewer of an earlier fix.
 

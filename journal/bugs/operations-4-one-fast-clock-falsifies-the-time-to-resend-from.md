@@ -1,6 +1,6 @@
 # operations-4: One fast clock made the time from which members must resend false
 
-**Status:** Partly fixed. The time is still too late if all the data nodes' clocks were ahead and nothing shows that any more, where no fix is possible.
+**Status:** Fixed. The verdict names a settlement time, which depends on no clock: see [141](../decisions/141-resend-by-settlement-time.md). The rules below are deleted, and the script that was expected to fail compares settlement times and passes.
 
 **Found by:** The reviewers of `eb8aab4`.
 

@@ -71,7 +71,7 @@ fn give_up(dir: &TestDir, nodes: &[&str]) {
     rejoin(dir, &[]);
 }
 
-/// Follows "When the ledger changes" in the integration guide, with enough money to pay twice.
+/// Follows docs/ledger-change.md, with enough money to pay twice.
 fn pay_the_invoice_once(dir: &TestDir) {
     assert_eq!(pay(dir, INVOICE, [3, 999], 1)["outcome"], "declined");
     for (id, accounts, amount) in
