@@ -74,6 +74,7 @@ pub fn bring_up(
     };
     watchdog.clean_up_on_signal(farewell)?;
     watchdog.lab().prepare(plan)?;
+    watchdog.lab().migrate()?;
     watchdog.lab().up(|what| progress.show(&format!("starting the lab: waiting for {what}")))?;
     Ok(watchdog)
 }

@@ -14,6 +14,7 @@
 
 mod control;
 mod disks;
+mod earlier_release;
 mod floor;
 mod forwarder;
 mod machine;

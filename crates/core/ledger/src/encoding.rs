@@ -15,7 +15,7 @@ pub struct UnknownFormat(pub String);
 
 impl From<UnknownFormat> for io::Error {
     fn from(error: UnknownFormat) -> Self {
-        Self::new(io::ErrorKind::InvalidData, error)
+        Self::new(io::ErrorKind::Unsupported, error)
     }
 }
 

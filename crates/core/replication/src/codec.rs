@@ -7,12 +7,16 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("plain data always encodes")
 }
 
-/// Decodes stored state, or returns the default if none is stored. The store has verified the
-/// checksum, so a failure means another format. It panics then, because a guess could pair a log
-/// with the wrong voters.
+/// Decodes stored state, or returns the default if none is stored.
 pub fn decode<State: DeserializeOwned + Default>(bytes: Option<&[u8]>) -> State {
-    let parse = |bytes| {
-        postcard::from_bytes(bytes).expect("this log was written by another version of the program")
-    };
-    bytes.map(parse).unwrap_or_default()
+    bytes.map(decode_exact).unwrap_or_default()
+}
+
+/// The store has verified the checksum, so a failure or a byte too many means another format. This
+/// panics then, because a guess could pair a log with the wrong voters.
+pub fn decode_exact<Value: DeserializeOwned>(bytes: &[u8]) -> Value {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => value,
+        _ => panic!("this log was written by another release; run that release"),
+    }
 }

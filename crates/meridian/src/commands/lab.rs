@@ -37,7 +37,8 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Create a lab or restart an existing one, and return once both sites serve
+    /// Create a lab or restart an existing one, and return once both sites serve. Data of an earlier
+    /// release is migrated first
     #[command(after_help = AFTER_HELP)]
     Up(Up),
     /// Shut processes down gracefully (SIGTERM)

@@ -23,6 +23,7 @@ mod limits;
 mod lookup;
 mod machines;
 mod members;
+mod migrate;
 mod node;
 mod pack;
 mod recover;
@@ -63,6 +64,7 @@ pub enum Command {
     Drain(drain::DrainArgs),
     Evict(drain::EvictArgs),
     Machines(machines::Args),
+    Migrate(migrate::Args),
     Backup(backup::Args),
     Restore(restore::Args),
     Recover(recover::Args),
@@ -106,6 +108,7 @@ impl Command {
             Self::Drain(args) => drain::drain(args),
             Self::Evict(args) => drain::evict(args),
             Self::Machines(args) => machines::run(args),
+            Self::Migrate(args) => migrate::run(args),
             Self::Backup(args) => backup::run(args),
             Self::Recover(args) => recover::run(args),
             Self::RecoverStep(args) => recover::run_step(args),

@@ -12,6 +12,7 @@ mod drills;
 #[path = "../../../runtime/api/tests/api/fake.rs"]
 mod fake;
 mod false_witness;
+mod frozen;
 mod fuzzing;
 mod harness;
 mod hosts;

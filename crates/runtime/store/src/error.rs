@@ -1,10 +1,14 @@
 //! Why a store cannot open or cannot continue, and how corruption is told from a failing disk.
 //!
 //! *Damage* means that bytes are corrupt or missing, which a peer's copy can put right. Any other
-//! error means that this disk cannot be relied on, and stops the node.
+//! error stops the node: either this disk cannot be relied on, or another release wrote the bytes.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+
+use ledger::UnknownFormat;
+
+use crate::data_dir::{FORMAT, OLDEST_FORMAT};
 
 /// Says what is wrong and what to do about it.
 #[derive(Debug, thiserror::Error)]
@@ -58,11 +62,24 @@ pub enum Error {
     )]
     Layout { dir: PathBuf, found: String, expected: String },
     #[error(
-        "the data directory {dir} has format {found}, and this release, {}, {ours}; nothing was changed, so \
-         run the release that wrote it",
-        service::RELEASE
+        "the data directory {dir} has format {found}, and this release knows formats {OLDEST_FORMAT} to \
+         {FORMAT}; nothing was changed, so run the release that wrote it"
     )]
-    Format { dir: PathBuf, found: String, ours: service::Versions },
+    Format { dir: PathBuf, found: String },
+    #[error(
+        "the data directory {dir} has format {found}, and this release needs {FORMAT}; nothing was changed. \
+         Convert it with `meridian migrate --cluster FILE --name NODE --data {dir}`, as docs/upgrading.md says"
+    )]
+    NeedsMigration { dir: PathBuf, found: u8 },
+    #[error(
+        "the data directory {0} is sealed for a recovery that an earlier release has not finished; run \
+         that release's `meridian recover` again, and migrate afterwards"
+    )]
+    SealedByEarlierRelease(PathBuf),
+    #[error(
+        "cannot read a file in {dir}: {cause}. It stays where it is; run the release that wrote it"
+    )]
+    UnknownFormat { dir: PathBuf, cause: io::Error },
     #[error("the disk under {dir} is full; free some space and start the node again ({cause})")]
     Full { dir: PathBuf, cause: io::Error },
     #[error(
@@ -76,6 +93,7 @@ impl Error {
         let dir = dir.to_owned();
         match cause.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::Full { dir, cause },
+            _ if unknown_format(&cause).is_some() => Self::UnknownFormat { dir, cause },
             _ => Self::Disk { dir, cause },
         }
     }
@@ -96,4 +114,8 @@ pub(crate) fn damage(what: impl ToString) -> io::Error {
 
 pub(crate) fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound)
+}
+
+pub(crate) fn unknown_format(error: &io::Error) -> Option<&UnknownFormat> {
+    error.get_ref()?.downcast_ref()
 }

@@ -243,5 +243,5 @@ fn read_item<T: DeserializeOwned>(source: &mut impl Read) -> io::Result<T> {
     let (mut len, mut bytes) = ([0; 8], Vec::new());
     source.read_exact(&mut len)?;
     source.take(u64::from_le_bytes(len)).read_to_end(&mut bytes)?;
-    postcard::from_bytes(&bytes).map_err(damage)
+    Ok(ledger::decode_exact(&bytes)?)
 }

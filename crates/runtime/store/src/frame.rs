@@ -9,6 +9,7 @@
 
 use std::io::{self, Read, Write};
 
+use ledger::{UnknownFormat, decode_exact};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -110,7 +111,7 @@ impl<R: Read> FrameReader<R> {
         if self.is_at_end()? {
             Ok(())
         } else {
-            Err(damage("the stream is longer than it should be"))
+            Err(UnknownFormat("the stream is longer than it should be".into()).into())
         }
     }
 
@@ -163,7 +164,7 @@ pub fn write_value(sink: &mut impl Write, value: &impl Serialize) -> io::Result<
 }
 
 pub fn read_value<T: DeserializeOwned>(source: &mut impl Read) -> io::Result<T> {
-    postcard::from_bytes(&read_bytes(source)?).map_err(damage)
+    Ok(decode_exact(&read_bytes(source)?)?)
 }
 
 #[cfg(test)]

@@ -91,6 +91,7 @@ fn repair_and_pause(storage: &Storage) -> io::Result<()> {
     let mut gap = SCRUB_GAP;
     for partition_files in storage.all() {
         let archive = &partition_files.archive;
+        archive.check_noted_damage()?;
         while state_transfer::repair(archive, &*storage.peers)? {
             storage.control.check()?;
         }

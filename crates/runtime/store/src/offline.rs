@@ -110,7 +110,6 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
     let read = || {
         // This comes before the log, so that it never speaks for entries that the reading lacks.
         let up_to_date = read_note(data_dir)?;
-        let (reaper, scratch) = (Reaper::start()?, tempfile::tempdir()?);
         let (mut indexes, mut checkpoints) = (BTreeMap::new(), Vec::new());
         for partition in data_dir.partitions()? {
             let stack = Stack::open(&data_dir.checkpoints(), partition, None)?;
@@ -121,9 +120,8 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
         if data_dir.salvaged_log().try_exists()? {
             return Err(damage("a start has not finished the salvage of its log"));
         }
-        let control = Control::new(data_dir.dir.clone(), drop, drop);
-        let log =
-            Log::read_only(&std::path::absolute(data_dir.log())?, scratch.path(), control, reaper)?;
+        let scratch = tempfile::tempdir()?;
+        let log = read_only_log(data_dir, scratch.path())?;
         let up_to_date = up_to_date.filter(|_| !log.was_truncated && !log.is_unwritten());
         let (log, gaps) = log.load(&indexes)?;
         let (plan, has_damaged_plan) = match read_checked(&data_dir.recovery()) {
@@ -147,6 +145,11 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
         })
     };
     on_its_own_thread(read).map_err(|cause| reading_error(data_dir, cause))
+}
+
+pub(crate) fn read_only_log(data_dir: &DataDir, scratch: &Path) -> io::Result<Log> {
+    let control = Control::new(data_dir.dir.clone(), drop, drop);
+    Log::read_only(&std::path::absolute(data_dir.log())?, scratch, control, Reaper::start()?)
 }
 
 fn reading_error(data_dir: &DataDir, cause: io::Error) -> Error {
@@ -263,7 +266,7 @@ impl Claim {
         })
     }
 
-    fn change<T: Send>(
+    pub(crate) fn change<T: Send>(
         &self,
         work: impl FnOnce(&DataDir) -> io::Result<T> + Send,
     ) -> Result<T, Error> {

@@ -27,10 +27,18 @@ impl PolicyFile {
         let path = directory.join("policy");
         let policy = Arc::new(match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Policy::default(),
-            bytes => decode(&bytes.of_file("read", &path)?).unwrap_or_else(|| {
-                tracing::warn!("{} is damaged; the peers' copies will replace it", path.display());
-                Policy::default()
-            }),
+            bytes => match intact_json(&bytes.of_file("read", &path)?) {
+                Some(json) => {
+                    serde_json::from_str(json).of_file("read another release's", &path)?
+                }
+                None => {
+                    tracing::warn!(
+                        "{} is damaged; the peers' copies will replace it",
+                        path.display()
+                    );
+                    Policy::default()
+                }
+            },
         });
         Ok(Self { path, current: watch::Sender::new(policy.clone()), saved: policy.into() })
     }
@@ -87,9 +95,9 @@ fn encode(policy: &Policy) -> String {
     format!("{}\n{json}", checksum(&json))
 }
 
-fn decode(bytes: &[u8]) -> Option<Policy> {
+fn intact_json(bytes: &[u8]) -> Option<&str> {
     let (sum, json) = str::from_utf8(bytes).ok()?.split_once('\n')?;
-    serde_json::from_str(json).ok().filter(|_| sum == checksum(json))
+    (sum == checksum(json)).then_some(json)
 }
 
 fn checksum(text: &str) -> String {

@@ -12,7 +12,7 @@ use crate::query::feed::FAN_OUT;
 use crate::{
     AccountId, AccountStatus, Balance, CutoffNumber, Decision, Decline, FeedChecksum, MemberId,
     Notice, Opening, OverdraftLimit, PostingDetail, StepDecision, Timestamp, TransferId,
-    append_encoded,
+    UnknownFormat, append_encoded, decode_exact,
 };
 
 /// An offset in bytes from the start of a partition's archive.
@@ -98,13 +98,23 @@ impl Record {
 
     /// Reads the record with which `bytes` begin, and returns it with its framed length.
     pub fn decode(bytes: &[u8], at: ArchiveOffset) -> Result<(Self, usize), DamagedRecord> {
-        let decode = || {
-            let (framed, rest) = bytes.split_at_checked(1 + usize::from(*bytes.first()?))?;
-            (*rest.first_chunk()? == checksum(framed, at)).then_some(())?;
-            Some((postcard::from_bytes(&framed[1..]).ok()?, framed.len() + CHECKSUM_LEN))
-        };
-        decode().ok_or(DamagedRecord(at))
+        let decode = |body| Some((decode_exact(body).ok()?, 1 + body.len() + CHECKSUM_LEN));
+        intact_body(bytes, at).and_then(decode).ok_or(DamagedRecord(at))
     }
+
+    /// Fails if `bytes` begin with a record that [`Self::decode`] refuses although it is intact.
+    pub fn check_format(bytes: &[u8], at: ArchiveOffset) -> Result<(), UnknownFormat> {
+        let decoded = intact_body(bytes, at).map(decode_exact::<Self>).transpose();
+        decoded.map(drop).map_err(|UnknownFormat(what)| {
+            UnknownFormat(format!("an archive's record at byte {}: {what}", at.0))
+        })
+    }
+}
+
+/// No body is empty. At one offset in 2^32, a run of zeros would pass for such a record.
+fn intact_body(bytes: &[u8], at: ArchiveOffset) -> Option<&[u8]> {
+    let (framed, rest) = bytes.split_at_checked(1 + usize::from(*bytes.first()?))?;
+    (framed.len() > 1 && *rest.first_chunk()? == checksum(framed, at)).then_some(&framed[1..])
 }
 
 fn checksum(framed: &[u8], at: ArchiveOffset) -> [u8; CHECKSUM_LEN] {

@@ -48,7 +48,7 @@ pub enum Control {
 impl Control {
     pub fn of(entry: &Entry) -> Option<Self> {
         let encoded = Some(entry_id::control_of(entry)).filter(|control| !control.is_empty())?;
-        Some(postcard::from_bytes(encoded).expect("a control entry that this version cannot read"))
+        Some(crate::codec::decode_exact(encoded))
     }
 
     pub fn into_entry(self) -> Entry {

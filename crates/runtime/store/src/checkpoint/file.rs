@@ -7,11 +7,12 @@ use std::sync::atomic::AtomicBool;
 
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
-use ledger::{ArchiveOffset, CheckpointImage, Epoch};
+use ledger::{ArchiveOffset, CheckpointImage, Epoch, UnknownFormat};
 use replication::Applied;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Pacer;
+use crate::error::unknown_format;
 use crate::files::{Reaper, sync_incrementally};
 use crate::frame::{self, FrameReader, FrameWriter};
 
@@ -144,7 +145,11 @@ impl Drop for CheckpointFile {
 }
 
 fn in_file(file: &File, error: io::Error) -> io::Error {
-    io::Error::new(error.kind(), format!("{}: {error}", file.path().display()))
+    let path = file.path().display();
+    match unknown_format(&error) {
+        Some(UnknownFormat(what)) => UnknownFormat(format!("{path}: {what}")).into(),
+        None => io::Error::new(error.kind(), format!("{path}: {error}")),
+    }
 }
 
 /// One of several readers of an open file.

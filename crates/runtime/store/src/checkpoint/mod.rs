@@ -74,10 +74,14 @@ impl Stack {
         self.0.iter().map(|file| file.len()).sum()
     }
 
-    pub fn load(&self, partition: PartitionId) -> io::Result<Checkpoint> {
+    pub fn image(&self) -> io::Result<CheckpointImage> {
         let image =
             self.0.iter().try_fold(None, |earlier, file| file.read_over(earlier).map(Some))?;
-        let image = image.expect("a stack has a file");
+        Ok(image.expect("a stack has a file"))
+    }
+
+    pub fn load(&self, partition: PartitionId) -> io::Result<Checkpoint> {
+        let image = self.image()?;
         image.check_accounts()?;
         let (header, ledger) = (self.header(), Partition::from(image));
         if (ledger.id(), ledger.archive_end()) != (partition, header.archive_end) {

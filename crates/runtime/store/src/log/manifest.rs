@@ -14,7 +14,6 @@ use replication::{GroupId, LogId};
 use serde::{Deserialize, Serialize};
 
 use super::record::{self, Label, Record};
-use crate::error::damage;
 
 #[derive(Default, Deserialize, Serialize)]
 pub struct Manifest {
@@ -55,7 +54,7 @@ impl Manifest {
     }
 
     pub fn decode(record: &Record) -> io::Result<Self> {
-        Ok(Self { serial: record.serial, ..postcard::from_bytes(&record.payload).map_err(damage)? })
+        Ok(Self { serial: record.serial, ..ledger::decode_exact(&record.payload)? })
     }
 }
 

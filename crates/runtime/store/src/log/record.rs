@@ -16,6 +16,7 @@
 use std::io;
 use std::ops::Range;
 
+use ledger::UnknownFormat;
 use replication::disk::{Entry, EntryType};
 use replication::{GroupId, LogId};
 use serde::{Deserialize, Serialize};
@@ -104,7 +105,25 @@ impl Record {
         })
     }
 
+    /// Fails if an intact record among these bytes has a label that this release does not know.
+    /// [`Self::all_in`] passes over such a record, as if it were damaged.
+    pub fn check_labels(bytes: &[u8]) -> Result<(), UnknownFormat> {
+        let mut bodies = (0..bytes.len()).filter_map(|at| Self::unmasked(&bytes[at..]));
+        match bodies.all(|(body, _)| postcard::take_from_bytes::<(u64, Label)>(&body).is_ok()) {
+            true => Ok(()),
+            false => Err(UnknownFormat("the log has an unknown kind of record".into())),
+        }
+    }
+
     fn with_len(bytes: &[u8]) -> Option<(Self, usize)> {
+        let (mut payload, len) = Self::unmasked(bytes)?;
+        let ((serial, label), rest) = postcard::take_from_bytes(&payload).ok()?;
+        payload.drain(..payload.len() - rest.len());
+        Some((Self { serial, label, payload }, len))
+    }
+
+    /// What follows the mask of an intact record, and the record's whole length.
+    fn unmasked(bytes: &[u8]) -> Option<(Vec<u8>, usize)> {
         let (&len, rest) = bytes.strip_prefix(&MAGIC)?.split_first_chunk()?;
         let (&checksum, rest) = rest.split_first_chunk()?;
         let body = rest.get(..u32::from_le_bytes(len) as usize)?;
@@ -114,9 +133,7 @@ impl Record {
         let (&mask, masked) = body.split_first_chunk()?;
         let mut payload = masked.to_vec();
         apply(mask, &mut payload);
-        let ((serial, label), rest) = postcard::take_from_bytes(&payload).ok()?;
-        payload.drain(..payload.len() - rest.len());
-        Some((Self { serial, label, payload }, HEADER_LEN + body.len()))
+        Some((payload, HEADER_LEN + body.len()))
     }
 }
 

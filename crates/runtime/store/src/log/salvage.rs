@@ -58,6 +58,7 @@ impl Salvage {
         let mut last_write = copied;
         for file in files {
             let contents = fs_err::read(file.build_file_path(dir))?;
+            Record::check_labels(&contents)?;
             for (record, bytes) in Record::all_in(&contents) {
                 let serial = record.serial;
                 last_write = last_write.max(serial);

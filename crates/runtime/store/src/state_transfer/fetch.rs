@@ -16,7 +16,7 @@ use super::{Offer, Request, receive_records};
 use crate::archive::Generation;
 use crate::checkpoint::{Author, Stack};
 use crate::control::{Control, Pacer};
-use crate::error::is_damage;
+use crate::error::{is_damage, unknown_format};
 use crate::files::STEP_LEN;
 use crate::frame::{self, FrameReader};
 use crate::partitions::{PartitionFiles, Storage};
@@ -83,7 +83,8 @@ impl Fetch<'_> {
         self.copy_archive(draft.header().archive_end)?;
         // The source only logs a connection that ends without this.
         drop(frame::write_value(&mut self.stream, &Request::Close));
-        let blame = |error| if is_damage(&error) { Peer(error) } else { Disk(error) };
+        let is_the_peers = |error: &_| is_damage(error) || unknown_format(error).is_some();
+        let blame = |error| if is_the_peers(&error) { Peer(error) } else { Disk(error) };
         let checkpoint = draft.load(archive.partition).map_err(blame)?;
         if !archive.confirm_copy(draft.header().archive_end, self.generation) {
             return Err(Peer(overtaken()));

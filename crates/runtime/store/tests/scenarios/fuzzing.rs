@@ -7,7 +7,7 @@ use mutate::spoil_bytes;
 use crate::machine::{Machine, PARTITION};
 
 /// With checksums that match, or nothing would get past them.
-fn framed(request: &[u8]) -> Vec<u8> {
+pub fn framed(request: &[u8]) -> Vec<u8> {
     let (mut stream, mut checksum) = (b"MRD\x01".to_vec(), crc32fast::Hasher::new());
     for payload in [request, &[]] {
         let len = (payload.len() as u32).to_le_bytes();

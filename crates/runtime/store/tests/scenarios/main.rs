@@ -15,4 +15,5 @@ mod machine;
 mod moving;
 mod offline;
 mod salvage;
+mod unknown_formats;
 mod wire;

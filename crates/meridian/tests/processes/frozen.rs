@@ -1,0 +1,204 @@
+//! The data and the backups of earlier releases open whole. testing/frozen/README.md describes them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use config::Cluster;
+use serde_json::{Value, json};
+use service::Caller;
+
+use crate::harness::{TestDir, https, member};
+
+const FROZEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/frozen");
+
+/// Each release's archive of this kind.
+fn every(kind: &str) -> impl Iterator<Item = TestDir> {
+    let releases = fs::read_dir(FROZEN).unwrap().map(|release| release.unwrap().path());
+    let archives = releases.map(|release| release.join(format!("{kind}.tar.xz")));
+    let archives: Vec<_> = archives.filter(|archive| archive.exists()).collect();
+    assert!(!archives.is_empty());
+    archives.into_iter().map(thaw)
+}
+
+pub fn thaw(archive: impl AsRef<Path>) -> TestDir {
+    let (dir, archive) = (TestDir::new(), Path::new(FROZEN).join(archive));
+    let unpacked = Command::new("tar").arg("-xf").arg(archive).current_dir(dir.path()).status();
+    assert!(unpacked.unwrap().success());
+    dir.lab().move_to_free_ports().unwrap();
+    dir
+}
+
+/// A later release may add fields to an answer, and reword its message. The tests themselves end the
+/// eviction in the policy. Nothing else may change.
+fn keeps(now: &Value, then: &Value) -> bool {
+    match (now, then) {
+        (Value::Object(now), Value::Object(then)) => then.iter().all(|(name, then)| {
+            ["message", "evicted"].contains(&name.as_str())
+                || now.get(name).is_some_and(|now| keeps(now, then))
+        }),
+        (Value::Array(now), Value::Array(then)) => {
+            now.len() == then.len() && now.iter().zip(then).all(|(now, then)| keeps(now, then))
+        }
+        _ => now == then,
+    }
+}
+
+/// Asks everything that the earlier release was asked, and has the replicas compared.
+fn expect_the_frozen_answers(dir: &TestDir, node: &str) {
+    let (cluster, answers) = (dir.cluster(), fs::read(dir.path().join("answers.json")).unwrap());
+    let answers: Vec<Value> = serde_json::from_slice(&answers).unwrap();
+    let (pages, others): (Vec<_>, Vec<_>) = answers.iter().partition(|it| feed_of(it).is_some());
+    for feed in pages.chunk_by(|one, next| feed_of(one) == feed_of(next)) {
+        (0..feed.len()).for_each(|first| expect_the_rest_of_a_feed(&cluster, node, &feed[first..]));
+    }
+    for then in others {
+        let method = if then["body"].is_null() { "GET" } else { "POST" };
+        let request = format!("{method} {}", then["path"].as_str().unwrap());
+        let (status, now) =
+            https(&cluster, Caller::Operator, node, &request, &then["body"]).unwrap();
+        assert!(then["status"] == status && keeps(&now, &then["answer"]), "{now:#}\nwas {then:#}");
+    }
+    let reads = |number| {
+        let request = format!("GET /v1/members/{number}/feed");
+        matches!(https(&cluster, member(number), node, &request, &Value::Null), Ok((200, _)))
+    };
+    assert!(reads(1) && !reads(3), "only member 3 is revoked");
+    dir.succeed("verify --cluster lab.json");
+}
+
+fn feed_of(frozen: &Value) -> Option<&str> {
+    Some(frozen["path"].as_str()?.split_once('?')?.0).filter(|path| path.ends_with("/feed"))
+}
+
+/// A page may interleave the partitions in any way. So the first page's cursor must lead to the same
+/// postings, in the same order for each account, and to the same last page.
+fn expect_the_rest_of_a_feed(cluster: &Cluster, node: &str, frozen: &[&Value]) {
+    let get = |path: &str| {
+        https(cluster, Caller::Operator, node, &format!("GET {path}"), &Value::Null).unwrap().1
+    };
+    let mut pages = vec![get(frozen[0]["path"].as_str().unwrap())];
+    while let Some(last) = pages.last().filter(|page| page["postings"] != json!([])) {
+        let next = last["next"].as_str().unwrap_or_else(|| panic!("{last}"));
+        pages.push(get(&format!("{}?after={next}", feed_of(frozen[0]).unwrap())));
+    }
+    let summary = |pages: Vec<&Value>| {
+        let mut postings: Vec<_> =
+            pages.iter().flat_map(|page| page["postings"].as_array().unwrap()).collect();
+        postings.sort_by_key(|posting| posting["account"].as_str());
+        json!({ "postings": postings, "last": pages.last() })
+    };
+    let now = summary(pages.iter().collect());
+    let then = summary(frozen.iter().map(|it| &it["answer"]).collect());
+    assert!(keeps(&now, &then), "{now:#}\nwas {then:#}");
+}
+
+fn expect_a_new_transfer_to_settle(dir: &TestDir, node: &str) {
+    let debit = u64::MAX.to_string();
+    let body = json!({ "id": uuid::Uuid::new_v4(), "debit": debit, "credit": "1", "amount": "1" });
+    let answer = https(&dir.cluster(), Caller::Operator, node, "POST /v1/transfers", &body);
+    assert_eq!(answer.unwrap().1["outcome"], "settled");
+}
+
+/// The checksum of every file below `path`.
+fn contents(path: &Path) -> Vec<(PathBuf, u32)> {
+    let Ok(entries) = fs::read_dir(path) else {
+        return vec![(path.to_owned(), crc32fast::hash(&fs::read(path).unwrap()))];
+    };
+    let mut files: Vec<_> = entries.flat_map(|entry| contents(&entry.unwrap().path())).collect();
+    files.sort();
+    files
+}
+
+#[test]
+fn a_log_without_a_checkpoint_is_replayed_alike_even_onto_an_empty_disk() {
+    for dir in every("young") {
+        dir.succeed("lab wipe b2 --dir .");
+        dir.succeed("lab up --dir .");
+        expect_the_frozen_answers(&dir, "b2");
+        expect_a_new_transfer_to_settle(&dir, "b2");
+    }
+}
+
+#[test]
+fn a_ledger_with_a_restore_a_recovery_and_a_grant_behind_it_opens_whole() {
+    for dir in every("seasoned") {
+        dir.lab().migrate().unwrap();
+        dir.succeed("lab start all --dir .");
+        let read =
+            https(&dir.cluster(), Caller::Operator, "a1", "GET /v1/accounts/1", &Value::Null);
+        assert_eq!(read.unwrap().0, 200);
+        let status = dir.succeed("status --cluster lab.json");
+        assert_eq!([&status["grant"], &status["evicted"]], ["a", "b"]);
+        dir.succeed("evict b --undo --cluster lab.json");
+        dir.succeed("lab up --dir .");
+        expect_the_frozen_answers(&dir, "b1");
+        expect_a_new_transfer_to_settle(&dir, "b1");
+    }
+}
+
+/// The evicted site has every entry, so the recovery loses nothing, although it cannot know that.
+#[test]
+fn a_site_can_be_recovered_from_data_on_which_this_release_has_never_run() {
+    for dir in every("seasoned") {
+        dir.lab().migrate().unwrap();
+        for name in ["b1", "b2", "b3"] {
+            let data = dir.cluster().node(name).unwrap().data.clone();
+            assert_eq!(store::offline::read_fallbacks(&data).unwrap().len(), 1);
+        }
+        dir.succeed("recover --lost a --yes --accept-loss any --cluster lab.json");
+        dir.succeed("lab wipe a --dir .");
+        dir.succeed("lab start a --dir .");
+        dir.succeed("evict b --undo --cluster lab.json");
+        dir.succeed("lab up --dir .");
+        expect_the_frozen_answers(&dir, "a1");
+    }
+}
+
+#[test]
+fn a_backup_is_restored_whole_and_its_directory_takes_the_next() {
+    for dir in every("backups") {
+        let is_signed = !dir.succeed("backup list backups")[0]["signer"].is_null();
+        let restore = "lab restore --from backups --dir .";
+        if is_signed {
+            dir.succeed(restore);
+        } else {
+            let (status, report) = dir.spawn(restore).finish();
+            assert!(status == Some(1) && report["defect"].to_string().contains("--any-signer"));
+            dir.succeed(&format!("{restore} --any-signer"));
+        }
+        expect_the_frozen_answers(&dir, "a1");
+        expect_a_new_transfer_to_settle(&dir, "a1");
+        let taken = dir.succeed("backup take --to backups --cluster lab.json");
+        assert_eq!(taken["builds_on"], if is_signed { json!([1, 2]) } else { json!([]) });
+        dir.succeed("backup check backups --cluster lab.json");
+    }
+}
+
+#[test]
+fn nothing_but_migrate_changes_earlier_data_and_it_may_be_repeated() {
+    let dir = thaw("d1827beb/young.tar.xz");
+    let before = contents(&dir.path().join("nodes"));
+    for words in ["node --name a1", "witness", "recover --lost b3 --yes"] {
+        dir.refuse(&format!("{words} --cluster lab.json"), "`meridian migrate");
+    }
+    dir.refuse("verify --data nodes/a1/data", "`meridian migrate");
+    dir.refuse("migrate --name a2 --data nodes/a1/data --cluster lab.json", "belongs to node a1");
+    dir.refuse("migrate --name a1 --data elsewhere --cluster lab.json", "does not exist");
+    assert_eq!(contents(&dir.path().join("nodes")), before);
+
+    let migrate = || dir.succeed("migrate --name a1 --cluster lab.json")["migrated"].take();
+    assert_eq!([migrate(), migrate()], [true, false]);
+    dir.succeed("lab start a1 --dir .");
+}
+
+#[test]
+fn an_intact_policy_that_does_not_parse_stops_the_node_and_is_kept() {
+    let dir = thaw("d1827beb/young.tar.xz");
+    dir.lab().migrate().unwrap();
+    let (file, json) = (dir.path().join("nodes/a1/data/policy"), r#"{"revoked": 7}"#);
+    let policy = format!("{:08x}\n{json}", crc32fast::hash(json.as_bytes()));
+    fs::write(&file, &policy).unwrap();
+    dir.refuse("node --name a1 --cluster lab.json", "another release's");
+    assert_eq!(fs::read_to_string(file).unwrap(), policy);
+}

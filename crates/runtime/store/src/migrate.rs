@@ -1,0 +1,94 @@
+//! Converts a stopped node's data directory from an earlier format, for `meridian migrate`.
+//!
+//! The file `identity` records the progress. It names two formats from before the first step until
+//! after the last, and no release starts on it meanwhile. A run that was cut off begins that list of
+//! steps again.
+//!
+//! Invariant: a step is idempotent, accepts whatever a power loss has left of its own work or of a
+//! later step's, and has made its changes durable when it returns. No step rewrites an archive.
+
+use std::io;
+use std::path::Path;
+
+use crate::checkpoint::Stack;
+use crate::data_dir::{DataDir, FORMAT, Format, OLDEST_FORMAT};
+use crate::error::is_damage;
+use crate::offline::{self, Claim};
+use crate::{Error, Identity};
+
+type Step = fn(&DataDir) -> io::Result<()>;
+
+/// For each format from the oldest on, the steps that lead to the next.
+const STEPS: [&[Step]; (FORMAT - OLDEST_FORMAT) as usize] = [
+    // From 16 to 17. Every file is still read as it is. The number keeps the earlier release out,
+    // because it would take this one's checkpoints for damage.
+    &[],
+];
+
+/// Whether the directory has data that [`migrate`] would convert.
+pub fn needs_migration(dir: &Path) -> bool {
+    matches!(DataDir::unlocked(dir).identity(), Err(Error::NeedsMigration { .. }))
+}
+
+/// Returns the format that the directory had, or `None` if there was nothing to convert.
+pub fn migrate(dir: &Path, identity: &Identity) -> Result<Option<u8>, Error> {
+    migrate_by(&STEPS, dir, identity)
+}
+
+fn migrate_by(steps: &[&[Step]], dir: &Path, identity: &Identity) -> Result<Option<u8>, Error> {
+    if DataDir::unlocked(dir).identity().is_ok() {
+        return Ok(None);
+    }
+    let claim = Claim::new(dir)?;
+    let found = claim.change(|data_dir| Ok(data_dir.format_for(identity)))??;
+    let record = |format| claim.change(|data_dir| data_dir.set_format(identity, format));
+    if let Format::Whole(_) = found {
+        claim.change(check_is_readable)?;
+    }
+    for from in found.number()..FORMAT {
+        record(Format::Leaving(from))?;
+        steps[usize::from(from - OLDEST_FORMAT)].iter().try_for_each(|step| claim.change(step))?;
+        record(Format::Whole(from + 1))?;
+    }
+    Ok(Some(found.number()).filter(|&number| number < FORMAT))
+}
+
+/// Finds a log or a checkpoint that this release cannot read, while the earlier one can still use the
+/// directory. Damage does not count, since the node's next start repairs that.
+fn check_is_readable(data_dir: &DataDir) -> io::Result<()> {
+    let read_checkpoint = |partition| {
+        let stack = Stack::open(&data_dir.checkpoints(), partition, None)?;
+        stack.iter().try_for_each(|stack| stack.image().map(drop))
+    };
+    let checkpoints = data_dir.partitions()?.into_iter().map(read_checkpoint);
+    let log = offline::read_only_log(data_dir, tempfile::tempdir()?.path()).map(drop);
+    checkpoints.chain([log]).filter_map(Result::err).find(|it| !is_damage(it)).map_or(Ok(()), Err)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::files::replace;
+
+    #[test]
+    fn a_migration_that_was_cut_off_keeps_every_release_out_until_it_is_run_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let (dir, [cluster, node, layout]) = (dir.path(), ["ours", "a1", "usual"].map(Into::into));
+        let identity = Identity { cluster, node, layout };
+        DataDir::unlocked(dir).set_format(&identity, Format::Whole(OLDEST_FORMAT)).unwrap();
+        let first: Step = |it| replace(&it.dir.join("first"), b"");
+        let second: Step = |it| fs_err::write(it.dir.join("later/second"), b"");
+        let both = [first, second];
+        let steps = STEPS.map(|_| &both[..]);
+
+        assert!(migrate_by(&steps, dir, &identity).is_err() && dir.join("first").exists());
+        let text = fs_err::read_to_string(dir.join("identity")).unwrap();
+        assert!(text.starts_with("meridian-format 16 to 17\n"), "{text}");
+        assert!(matches!(DataDir::claim(dir, &identity), Err(Error::NeedsMigration { .. })));
+
+        fs_err::create_dir(dir.join("later")).unwrap();
+        assert_eq!(migrate_by(&steps, dir, &identity).unwrap(), Some(OLDEST_FORMAT));
+        assert!(dir.join("later/second").exists() && DataDir::claim(dir, &identity).is_ok());
+        assert_eq!(migrate_by(&steps, dir, &identity).unwrap(), None);
+    }
+}

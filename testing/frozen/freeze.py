@@ -1,0 +1,246 @@
+#!/usr/bin/env python3
+"""Has one release write data directories and backups, and freezes them with the answers it gave.
+
+    testing/frozen/freeze.py PROGRAM testing/frozen/RELEASE [--only-backups]
+
+README.md says what the archives hold.
+"""
+
+import argparse
+import contextlib
+import http.client
+import json
+import random
+import shutil
+import ssl
+import subprocess
+import tempfile
+import threading
+import time
+import uuid
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+ACCOUNTS, MEMBERS = range(1, 13), range(1, 5)
+EMPTY, FULL, UNKNOWN = 13, 2**64 - 1, 99
+REVOKED_MEMBER = 3
+NODES = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"]
+CLUSTER_FILES = ["lab.json", "state.json", "ca.pem", "authority", "issued", "members", "operator", "sites"]
+# The longest life that a certificate can have, so that no test expires.
+DAYS = 65535
+PATIENCE_SECONDS = 300
+
+
+def wait_for(what: str, attempt: Callable[[], Any]) -> Any:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not (result := attempt()):
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.05)
+    return result
+
+
+class Lab:
+    def __init__(self, program: Path, folder: Path) -> None:
+        self.program, self.dir = program, folder
+        self.random = random.Random(1)
+        self.transfers: list[Json] = []
+        self.changes: list[Json] = []
+        self.cutoffs = 0
+
+    def run(self, *words: object) -> None:
+        where = ["--dir", self.dir] if words[0] == "lab" else ["--cluster", self.dir / "lab.json"]
+        subprocess.run([self.program, *map(str, words), *where], check=True, stdout=subprocess.DEVNULL)
+
+    def call_once(self, path: str, body: Json | None) -> tuple[int, Json] | None:
+        address = json.loads((self.dir / "lab.json").read_text())["nodes"][0]["api"]
+        tls = ssl.create_default_context(cafile=self.dir / "ca.pem")
+        tls.load_cert_chain(self.dir / "operator/operator.pem", self.dir / "operator/operator.key")
+        connection = http.client.HTTPSConnection(address, context=tls, timeout=10)
+        with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+            method, text = ("POST", json.dumps(body)) if body else ("GET", None)
+            connection.request(method, path, text, {"Content-Type": "application/json"})
+            response = connection.getresponse()
+            if response.status != 503:
+                return response.status, json.load(response)
+        return None
+
+    def call(self, path: str, body: Json | None = None) -> tuple[int, Json]:
+        return wait_for(path, lambda: self.call_once(path, body))
+
+    def post(self, path: str, body: Json) -> None:
+        status, answer = self.call(path, body)
+        assert status == 200, answer
+
+    def new_id(self) -> str:
+        return str(uuid.UUID(int=self.random.getrandbits(128)))
+
+    def new_transfer(self) -> Json:
+        debit, credit = self.random.sample([*ACCOUNTS, EMPTY, FULL, UNKNOWN], 2)
+        amount = self.random.choice([1, 30, 70, 900, 20_000])
+        fields = {"id": self.new_id(), "debit": debit, "credit": credit, "amount": amount}
+        self.transfers.append({name: str(value) for name, value in fields.items()})
+        return self.transfers[-1]
+
+    def send_batch(self, ordered: bool) -> None:
+        batch = {"transfers": [self.new_transfer() for _ in range(30)], "ordered": ordered}
+
+        def is_decided() -> bool:
+            _, answer = self.call("/v1/transfers/batch", batch)
+            return all(result["outcome"] != "retry" for result in answer["results"])
+
+        wait_for("a batch", is_decided)
+
+    def change(self, action: str, **fields: object) -> None:
+        self.changes.append({"id": self.new_id(), "action": action, **fields})
+        self.post("/v1/changes", self.changes[-1])
+
+    def create(self) -> None:
+        rows = [f"{number},{MEMBERS[number % 4]},{1000 * number},500" for number in ACCOUNTS]
+        rows += [f"{EMPTY},1,0,0", f"{FULL},2,{2**63 - 50},0"]
+        accounts = self.dir.with_name("accounts.csv")
+        accounts.write_text("\n".join(["account,member,opening_balance,overdraft_limit", *rows]))
+        self.run("lab", "up", "--accounts", accounts, "--partitions", 3)
+        self.prolong("--operator=operator", *(f"--member={member}" for member in MEMBERS))
+        self.prolong_nodes()
+        self.change("close", account=str(EMPTY))
+        self.change("block", account=str(ACCOUNTS[-1]))
+        self.run("certs", "revoke", "--member", REVOKED_MEMBER)
+        self.run("limits", "set", 2, "--transfers", 5000)
+
+    def prolong(self, *holders: str) -> None:
+        self.run("certs", "rotate", "--days", DAYS, *holders)
+
+    def prolong_nodes(self) -> None:
+        self.run("lab", "down")
+        self.prolong(*(f"--node={name}" for name in NODES))
+        self.run("lab", "up")
+
+    def do_business(self) -> None:
+        """Makes transfers with every outcome, changes of every kind, and a cut-off."""
+        account = str(self.random.choice(ACCOUNTS))
+        self.change("fund", account=account, amount="777")
+        self.change("set_limit", account=account, overdraft_limit="2500")
+        self.change("close", account=account)
+        self.change("block", account=account)
+        self.change("reinstate", member=4)
+        self.send_batch(ordered=False)
+        self.post("/v1/cutoffs", {"id": self.new_id()})
+        self.cutoffs += 1
+        self.change("unblock", account=account)
+        self.change("suspend", member=4)
+        self.send_batch(ordered=True)
+
+    def recover_from_a_disaster(self) -> None:
+        """Kills every node under load, so that the recovery has unfinished epochs to cut off."""
+        is_over = threading.Event()
+
+        def send() -> None:
+            while not is_over.is_set() and self.call_once("/v1/transfers", self.new_transfer()):
+                pass
+
+        sender = threading.Thread(target=send)
+        sender.start()
+        self.run("lab", "kill", "all")
+        is_over.set()
+        sender.join()
+        self.run("recover", "--lost", "b3", "--yes")
+        self.run("lab", "wipe", "b3")
+        self.run("lab", "up")
+
+    def make_fallbacks(self) -> None:
+        """Site A takes the grant, and site B keeps a fallback when it writes its next checkpoint.
+
+        That takes 40 MB of log. One opening, repeated, changes nothing and compresses well.
+        """
+        self.run("evict", "b")
+        terms = {"member": 2, "opening_balance": str(2**63 - 50), "overdraft_limit": "0"}
+        padding = {"accounts": [{"account": str(FULL), **terms}] * 5000}
+
+        def pad() -> bool:
+            self.post("/v1/accounts", padding)
+            fallbacks = list(self.dir.glob("nodes/b?/data/fallback/*/*/log"))
+            return len(fallbacks) == 3 and len(list(self.dir.glob("nodes/*/data/checkpoints/*.1"))) == 6
+
+        wait_for("fallbacks", pad)
+
+    def answers(self) -> list[Json]:
+        """Asks everything that the ledger can tell, and sends every decided ID again."""
+        answers = []
+
+        def ask(path: str, body: Json | None = None) -> Json:
+            status, answer = self.call(path, body)
+            answers.append({"path": path, "body": body, "status": status, "answer": answer})
+            return answer
+
+        for transfer in self.transfers:
+            if ask(f"/v1/transfers/{transfer['id']}").get("outcome") in ("settled", "declined"):
+                ask("/v1/transfers", transfer)
+        ask("/v1/transfers", self.transfers[0] | {"amount": "2"})
+        for change in self.changes:
+            ask("/v1/changes", change)
+        for account in [*ACCOUNTS, EMPTY, FULL, UNKNOWN]:
+            ask(f"/v1/accounts/{account}")
+            ask(f"/v1/accounts/{account}/statement")
+            ask(f"/v1/accounts/{account}/statement?after_cutoff=1&through_cutoff=2")
+        for member in MEMBERS:
+            cursor = ""
+            while (page := ask(f"/v1/members/{member}/feed?limit=5&after={cursor}"))["postings"]:
+                cursor = page["next"]
+        for cutoff in range(1, self.cutoffs + 1):
+            ask(f"/v1/cutoffs/{cutoff}")
+        ask("/v1/audit")
+        ask("/v1/policy")
+        return answers
+
+    def freeze(self, archives: dict[Path, str]) -> None:
+        """Packs one folder into each archive, with the cluster's files and the answers.
+
+        The nodes are killed first, so the logs are as a crash leaves them, and lack the questions.
+        """
+        self.run("lab", "down")
+        tar = ["tar", "--sort=name", "--owner=0", "--group=0", "--numeric-owner", "-C", self.dir, "-rf"]
+        for archive, folder in archives.items():
+            subprocess.run([*tar, archive, *CLUSTER_FILES, folder], check=True)
+        self.run("lab", "start", "all")
+        (self.dir / "answers.json").write_text(json.dumps(self.answers(), indent=1))
+        for archive in archives:
+            subprocess.run([*tar, archive, "answers.json"], check=True)
+            subprocess.run(["xz", "-9", "-T1", archive], check=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", type=Path)
+    parser.add_argument("out", type=Path)
+    parser.add_argument("--only-backups", action="store_true", help="its data need not open")
+    args = parser.parse_args()
+    out = args.out.resolve()
+    out.mkdir()
+    lab = Lab(args.program.resolve(), Path(tempfile.mkdtemp()) / "lab")
+    try:
+        lab.create()
+        for _ in range(2):
+            lab.do_business()
+            lab.run("backup", "take", "--to", lab.dir / "backups")
+        if args.only_backups:
+            lab.freeze({out / "backups.tar": "backups"})
+            return
+        lab.freeze({out / "backups.tar": "backups", out / "young.tar": "nodes"})
+
+        lab.run("lab", "restore", "--from", lab.dir / "backups")
+        lab.prolong_nodes()
+        for step in (lab.recover_from_a_disaster, lab.make_fallbacks):
+            lab.do_business()
+            step()
+        lab.do_business()
+        lab.freeze({out / "seasoned.tar": "nodes"})
+    finally:
+        lab.run("lab", "down")
+        shutil.rmtree(lab.dir.parent)
+
+
+if __name__ == "__main__":
+    main()
