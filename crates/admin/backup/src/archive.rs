@@ -41,7 +41,8 @@ impl Archive {
             }
             files.push((std::mem::replace(&mut start, end)..end, path));
         }
-        let hashes = manifest.increments.iter().map(|it| it.hashes[partition.index()].clone());
+        let hashes =
+            manifest.increments.iter().filter_map(|it| it.hashes.get(partition.index()).cloned());
         Ok(Self { files, hashes: hashes.collect() })
     }
 

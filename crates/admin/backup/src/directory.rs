@@ -11,7 +11,6 @@ use config::DocumentSigner;
 use ledger::{BackupCut, PartitionId};
 use rustix::fs::{AtFlags, Mode, OFlags, fstat, statat};
 
-use crate::hash::Sha256;
 use crate::{Manifest, Trust};
 
 const MANIFEST: &str = "manifest.json";
@@ -90,7 +89,8 @@ impl BackupDirectory {
     ) -> Result<BackupCut, Defect> {
         let path = self.subdirectory(manifest.number).snapshot(partition);
         let bytes = read(&path)?;
-        if Sha256::of(&bytes) != manifest.partitions[partition.index()].snapshot_checksum {
+        if manifest.checksum_of(&bytes) != manifest.partitions[partition.index()].snapshot_checksum
+        {
             return Err(Defect::new(&path, "it does not match its checksum"));
         }
         BackupCut::from_bytes(&bytes).map_err(|error| Defect::new(&path, error))

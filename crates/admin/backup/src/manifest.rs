@@ -9,8 +9,9 @@ use uuid::Uuid;
 
 use crate::hash::{Sha256, from_hex, to_hex};
 use crate::old_nodes::Address;
+use crate::unsigned::{self, UNSIGNED_FORMAT};
 
-const FORMAT: u64 = 4;
+pub const FORMAT: u64 = 4;
 const SIGNED_AS: &str = "backup manifest";
 
 /// Whose signature a manifest must have.
@@ -29,10 +30,11 @@ pub struct Manifest {
     /// it. The backup contains everything that was acknowledged before then.
     pub begun_at: String,
     /// The certificate that signed this. It is only a claim until the signature has been checked.
-    pub signer: Serial,
+    /// It is `None` in the unsigned format.
+    pub signer: Option<Serial>,
     /// The fingerprint of the placement key, which identifies a ledger even across restores.
     pub(crate) ledger: u32,
-    /// The authority's certificate, as PEM.
+    /// The authority's certificate, as PEM. The unsigned format has only its checksum.
     pub(crate) authority: String,
     /// Whether the cluster was a rehearsal, whose transfers were only for practice.
     pub(crate) is_of_rehearsal: bool,
@@ -96,9 +98,12 @@ impl Manifest {
     pub(crate) fn decode(bytes: &[u8], trust: &Trust) -> Result<Self, String> {
         let file: Value =
             serde_json::from_slice(bytes).map_err(|error| format!("it is damaged: {error}"))?;
+        if file["format"] == UNSIGNED_FORMAT {
+            return unsigned::decode(file, trust);
+        }
         if file["format"] != FORMAT {
             return Err(format!(
-                "it has format {}, and this program reads format {FORMAT}",
+                "it has format {}, and this program reads formats {UNSIGNED_FORMAT} and {FORMAT}",
                 file["format"]
             ));
         }
@@ -107,9 +112,10 @@ impl Manifest {
         let manifest = manifest
             .filter(|_| file["checksum"] == Sha256::of(&text))
             .ok_or("it does not match its checksum")?;
+        let claimed = manifest.signer.ok_or("it names no signer")?;
         let Trust::Signer(verifier) = trust else { return Ok(manifest) };
         let signature = file["signature"].as_str().and_then(from_hex).unwrap_or_default();
-        let (claimed, trusted) = (manifest.signer, &verifier.certificate);
+        let trusted = &verifier.certificate;
         if verifier.accepts(SIGNED_AS, text.as_bytes(), &signature) {
             Ok(manifest)
         } else if claimed == trusted.serial {
@@ -123,9 +129,18 @@ impl Manifest {
         }
     }
 
-    fn is_well_formed(&self) -> bool {
+    pub(crate) fn checksum_of(&self, snapshot: &[u8]) -> String {
+        if self.signer.is_some() { Sha256::of(snapshot) } else { unsigned::checksum(snapshot) }
+    }
+
+    pub(crate) fn has_authority(&self, pem: &str) -> bool {
+        self.authority == pem || self.signer.is_none() && self.authority == unsigned::checksum(pem)
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let hashes = if self.signer.is_some() { self.partitions.len() } else { 0 };
         let is_whole =
-            |it: &Increment| [it.ends.len(), it.hashes.len()] == [self.partitions.len(); 2];
+            |it: &Increment| [it.ends.len(), it.hashes.len()] == [self.partitions.len(), hashes];
         let grows = |pair: &[Increment]| {
             pair[0].ends.iter().zip(&pair[1].ends).all(|(one, next)| one <= next)
         };

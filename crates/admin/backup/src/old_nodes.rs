@@ -47,7 +47,13 @@ impl Manifest {
     /// Fails if a node of the cluster that was backed up, or of `predecessor`, still answers. Both
     /// clusters would then pay out the same money.
     pub fn ensure_has_stopped(&self, predecessor: Option<&Cluster>) -> Result<()> {
-        let tls = config::anonymous_api_tls(&self.authority)?;
+        let authority = match predecessor {
+            Some(predecessor) => fs_err::read_to_string(&predecessor.ca)?,
+            // An unsigned backup says neither where its nodes were, nor how to recognize them.
+            None if self.signer.is_none() => return Ok(()),
+            None => self.authority.clone(),
+        };
+        let tls = config::anonymous_api_tls(&authority)?;
         let later = predecessor.into_iter().flat_map(Address::all);
         let addresses: BTreeSet<_> = self.addresses.iter().cloned().chain(later).collect();
         let running: Vec<_> = std::thread::scope(|scope| {

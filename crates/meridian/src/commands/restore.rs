@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::backup::{BackupChoice, describe};
 use super::init::{Machines, bundle_steps};
-use crate::report::Report;
+use crate::report::{Report, remark};
 
 const AFTER_HELP: &str = "\
 A MACHINE is written as for `meridian init`. Everything that the old cluster did after the backup is
@@ -72,6 +72,9 @@ pub fn run(
     anyhow::ensure!(!file.exists(), "{} exists; restore into a new directory", file.display());
     which.if_sound(&BackupDirectory::new(&from), succeeds.as_deref(), |checked, progress| {
         let (mut json, text) = describe(&checked);
+        if checked.manifest.signer.is_none() && predecessor.is_none() && !rehearsal {
+            remark("warning: this backup does not list the old nodes; make sure that they have stopped");
+        }
         let destination = Destination {
             file: &file,
             nodes: machines.plans(),

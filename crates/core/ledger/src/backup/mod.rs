@@ -3,3 +3,4 @@
 
 pub(crate) mod cut;
 pub(crate) mod rebuild;
+mod version_13;

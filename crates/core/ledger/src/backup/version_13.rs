@@ -1,0 +1,34 @@
+//! Reads the cuts in unsigned backups, whose state has version 13.
+//!
+//! Version 15 has two more lists, and may have both empty. Without `first_openings`, a statement that
+//! ends before an account was opened shows its opening balance, as it did in the release that took the
+//! backup. `recent_batches` matters only to an import that is under way.
+
+use std::collections::BTreeSet;
+
+use crate::admin::Report;
+use crate::admin::cutoff::Positions;
+use crate::commit::dedup_window::DedupWindow;
+use crate::encoding::Decoder;
+use crate::model::account_table::RowChecksum;
+use crate::query::feed::Feeds;
+use crate::query::skip_links::SkipLinks;
+use crate::{
+    AdminOp, ArchiveDigest, AuditLog, CallRef, Epoch, ExecutionDigest, MemberId, PartitionId,
+    Placement, Timestamp, UnknownFormat,
+};
+
+pub(super) const VERSION: u8 = 13;
+const EMPTY_LIST: &[u8] = &[0];
+
+/// Takes what follows the version's byte, and returns the same cut in version 15.
+pub(super) fn convert(cut: &[u8]) -> Result<Vec<u8>, UnknownFormat> {
+    let mut decoder = Decoder(cut);
+    decoder.take::<(PartitionId, Placement, Epoch, ExecutionDigest, ArchiveDigest, Timestamp)>()?;
+    decoder.take::<(DedupWindow, Feeds, SkipLinks, Positions)>()?;
+    let (head, rest) = cut.split_at(cut.len() - decoder.0.len());
+    decoder.take::<(RowChecksum, BTreeSet<MemberId>)>()?;
+    decoder.take::<(Vec<Report>, Vec<(CallRef, AdminOp)>, AuditLog)>()?;
+    let (middle, tail) = rest.split_at(rest.len() - decoder.0.len());
+    Ok([&[15], head, EMPTY_LIST, middle, EMPTY_LIST, tail].concat())
+}
