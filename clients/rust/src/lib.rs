@@ -57,6 +57,7 @@ mod queries;
 mod routes;
 mod status;
 mod stream;
+mod upgrade;
 mod verification;
 
 pub use accounts_file::AccountsFile;
@@ -76,4 +77,5 @@ pub use queries::ReadError;
 pub use service::Batch;
 pub use status::{status, views};
 pub use stream::{Calls, Endpoint, NotSent, Replies};
+pub use upgrade::{UpgradeError, Upgraded, upgrade};
 pub use verification::{VerifyError, VerifyOptions, verify};

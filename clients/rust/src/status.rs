@@ -25,7 +25,10 @@ const BETTER_VIEW_TIMEOUT: Duration = Duration::from_millis(200);
 /// serves a newer ledger than the cluster file names.
 pub async fn status(cluster: &Cluster, caller: Caller) -> Result<Status, config::Error> {
     let (views, errors) = ask_all(cluster, caller).await?;
-    Ok(views.into_iter().max_by_key(freshness).unwrap_or_else(|| nobody_answers(cluster, errors)))
+    // The best view may be the witness's, which executes nothing.
+    let rules = views.iter().filter_map(|view| view.rules).max();
+    let best = views.into_iter().max_by_key(freshness);
+    Ok(Status { rules, ..best.unwrap_or_else(|| nobody_answers(cluster, errors)) })
 }
 
 /// Returns the views of all nodes that answer promptly, the best-informed first.
@@ -111,6 +114,7 @@ fn nobody_answers(cluster: &Cluster, errors: Vec<AttemptError>) -> Status {
         draining: false,
         topology_version: 0,
         moving: false,
+        rules: None,
         waiting_for: cluster.data_nodes().zip(errors).map(awaited).collect(),
         nodes: cluster.nodes.iter().map(node).collect(),
         partitions: (0..cluster.partitions.get()).map(partition).collect(),
@@ -139,6 +143,7 @@ mod tests {
                 draining: false,
                 topology_version: 1,
                 moving: false,
+                rules: None,
                 waiting_for: Vec::new(),
                 nodes: ["a", "a", "a", "b", "b", "b", "witness"].map(node).into(),
                 partitions: Vec::new(),

@@ -14,7 +14,7 @@ const GROUPS: &[(&str, &str)] = &[
     ),
     ("Set up a cluster", "init pack install node witness"),
     ("Watch and inspect", "status console verify audit"),
-    ("Maintenance", "drain evict machines certs limits migrate"),
+    ("Maintenance", "drain evict machines certs limits migrate upgrade"),
     ("Backup and disaster recovery", "backup restore recover"),
     ("Measure and test", "bench drill check"),
     ("Shell", "completions"),

@@ -49,6 +49,7 @@ impl Shape {
             link_delay,
             witness_delay,
             members: Population::members().collect(),
+            older: None,
         }
     }
 }
@@ -73,8 +74,10 @@ pub fn bring_up(
         None => Watchdog::of_temporary_lab(&current_exe()?)?,
     };
     watchdog.clean_up_on_signal(farewell)?;
-    watchdog.lab().prepare(plan)?;
-    watchdog.lab().migrate()?;
+    match &plan.older {
+        Some(program) => watchdog.lab().create_with(program, plan)?,
+        None => watchdog.lab().prepare(plan).and_then(|()| watchdog.lab().migrate())?,
+    }
     watchdog.lab().up(|what| progress.show(&format!("starting the lab: waiting for {what}")))?;
     Ok(watchdog)
 }

@@ -18,17 +18,20 @@ mod progress;
 mod report;
 mod revocation;
 mod runtime;
+mod version;
 
 use std::io::{self, IsTerminal};
 
 use clap::Parser;
+use clap::error::ErrorKind;
 
 use crate::commands::Command;
 use crate::report::Report;
 
 /// A replicated clearing ledger that runs in two sites, with a witness at a third location.
 #[derive(Parser)]
-#[command(name = "meridian", version, help_template = help::template(), after_help = AFTER_HELP)]
+#[command(name = "meridian", version = version::text())]
+#[command(help_template = help::template(), after_help = AFTER_HELP)]
 struct CommandLine {
     // JSON gives a script stable fields, so use it in any script. It is off because text is easier
     // to read. There is no gain to measure. It has no journal entry.
@@ -52,6 +55,7 @@ Exit status: 0 success; 1 the command ran and its answer is no, such as a declin
 fn main() {
     memory::disable_purging();
     cores::avoid_disk_interrupt_core();
+    let wants_json = || std::env::args_os().any(|word| word == "--json");
     match CommandLine::try_parse() {
         Ok(CommandLine { json: true, command: Command::Feed(args) }) if args.follow => {
             Report::failure(
@@ -64,9 +68,12 @@ fn main() {
             let report = command.run();
             report.unwrap_or_else(Report::of_error).print_and_exit(json)
         }
-        Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
+        Err(error) if error.use_stderr() && wants_json() => {
             Report::failure("usage", error.to_string().trim_start_matches("error: ").trim_end())
                 .print_and_exit(true)
+        }
+        Err(error) if error.kind() == ErrorKind::DisplayVersion && wants_json() => {
+            Report::new(&version::json(), "").print_and_exit(true)
         }
         // This is the help or the version. Clap colours it for a terminal, but ignores write errors.
         Err(text) if !text.use_stderr() && !io::stdout().is_terminal() => {

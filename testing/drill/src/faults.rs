@@ -75,6 +75,12 @@ impl Run {
         Ok(())
     }
 
+    /// Records why a drill's script could not go on, and lets the load finish.
+    pub fn give_up(&mut self, error: &anyhow::Error) {
+        self.testbed.failures.push(format!("{error:#}"));
+        let _ = self.heal_all("gave up, and healed every fault");
+    }
+
     /// Waits until every node reports normal service, and marks that.
     pub fn await_and_mark_normal(&mut self) -> Result<()> {
         self.await_normal()?;

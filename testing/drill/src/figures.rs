@@ -11,6 +11,7 @@ use crate::overload::SurgeFigures;
 use crate::plot::Plot;
 use crate::recover::RecoverFigures;
 use crate::restore::RestoreFigures;
+use crate::upgrade::UpgradeFigures;
 use crate::{CutoffFigures, LATENCY_LIMIT, Settings};
 
 const WINDOW: Duration = Duration::from_secs(10);
@@ -86,6 +87,8 @@ pub struct Figures {
     pub surge: Option<SurgeFigures>,
     #[serde(flatten)]
     pub restore: Option<RestoreFigures>,
+    #[serde(flatten)]
+    pub upgrade: Option<UpgradeFigures>,
     #[serde(flatten)]
     pub recover: Option<RecoverFigures>,
     pub violations: u64,
@@ -215,6 +218,7 @@ impl Figures {
             flood: None,
             payrolls: None,
             restore: None,
+            upgrade: None,
             recover: None,
             surge: seen.surge,
             violations: verdict.violations(),

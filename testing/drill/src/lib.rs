@@ -20,6 +20,7 @@ mod rolling;
 mod run;
 mod summary;
 mod testbed;
+mod upgrade;
 
 use std::time::Duration;
 

@@ -55,8 +55,7 @@ pub(crate) fn run(mut testbed: Testbed) -> Result<Figures> {
     let (workload, mut restore) = (testbed.workload(), RestoreFigures::default());
     let mut run = Run::start(testbed, workload)?;
     if let Err(error) = script(&mut run, &mut restore) {
-        run.testbed.failures.push(format!("{error:#}"));
-        let _ = run.heal_all("gave up, and healed every fault");
+        run.give_up(&error);
     }
     let mut figures = run.finish()?;
     let was_slow = restore.backup_p99_ms > Some(ms(LATENCY_LIMIT));

@@ -1,14 +1,34 @@
 //! Takes over a lab that an earlier release has made.
 
-use std::process::{Command, Stdio};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 use crate::control::own_cluster_file;
 use crate::ports::Ports;
-use crate::{Lab, Target};
+use crate::{Lab, Plan, Target};
 
 impl Lab {
+    /// Has another `meridian` program create the lab and start it.
+    pub fn create_with(&self, program: &Path, plan: &Plan) -> Result<()> {
+        let millis = |delay: Duration| (delay.as_secs_f64() * 1e3).to_string();
+        let options = [
+            ("machines", plan.roster.map(|roster| (roster.all().count() / 2).to_string())),
+            ("partitions", plan.partitions.map(|count| count.to_string())),
+            ("link-ms", plan.link_delay.map(millis)),
+            ("witness-ms", plan.witness_delay.map(millis)),
+        ];
+        let mut command = Command::new(program);
+        command.args(["lab", "up", "--dir"]).arg(&self.directory).process_group(self.group);
+        command
+            .args(options.into_iter().filter_map(|(name, it)| Some(format!("--{name}={}", it?))));
+        let done = command.output().map_err(Into::into).and_then(ensure_success);
+        done.with_context(|| format!("{} cannot start a lab", program.display()))
+    }
+
     /// If any machine has data of an earlier release, stops them all and runs `meridian migrate` on
     /// those, side by side. It starts nothing.
     pub fn migrate(&self) -> Result<()> {
@@ -22,9 +42,8 @@ impl Lab {
             commands.push((&node.name, command.spawn()?));
         }
         for (name, command) in commands {
-            let output = command.wait_with_output()?;
-            let why = String::from_utf8_lossy(&output.stderr);
-            ensure!(output.status.success(), "cannot migrate {name}: {}", why.trim());
+            let done = ensure_success(command.wait_with_output()?);
+            done.with_context(|| format!("cannot migrate {name}"))?;
         }
         Ok(())
     }
@@ -42,4 +61,9 @@ impl Lab {
             Ok(cluster.save()?)
         })
     }
+}
+
+fn ensure_success(Output { status, stderr, .. }: Output) -> Result<()> {
+    ensure!(status.success(), "{}", String::from_utf8_lossy(&stderr).trim());
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! Brings a lab up: bootstraps its cluster the first time, starts it, and waits until it serves.
 
 use std::num::NonZeroU16;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -21,6 +22,8 @@ pub struct Plan {
     pub witness_delay: Option<Duration>,
     /// The members to issue certificates to, if they have none yet.
     pub members: Vec<MemberId>,
+    /// The program of an earlier release, which creates the lab and runs its nodes at first.
+    pub older: Option<PathBuf>,
 }
 
 impl Lab {

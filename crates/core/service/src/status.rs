@@ -23,6 +23,9 @@ pub struct Status {
     pub topology_version: u64,
     /// Whether replicas have yet to move to a new machine, or off one that is leaving.
     pub moving: bool,
+    /// The version of the ledger's rules that is in force. It is `None` at the witness, and at a node
+    /// that has executed nothing yet.
+    pub rules: Option<u8>,
     /// What must happen before service is normal again, as text for an operator.
     pub waiting_for: Vec<String>,
     pub nodes: Vec<NodeStatus>,
@@ -30,6 +33,16 @@ pub struct Status {
 }
 
 impl Status {
+    /// Why the ledger may not switch to these rules yet, if some machine might not follow.
+    pub fn obstacle_to_rules(&self, rules: u8) -> Option<String> {
+        let obstacle = |NodeStatus { name, up, newest_rules, .. }: &NodeStatus| match up {
+            false => Some(format!("{name} is down; start, replace or remove it")),
+            true => (*newest_rules < Some(rules))
+                .then(|| format!("{name} runs a release that does not know rules {rules}")),
+        };
+        self.nodes.iter().filter_map(obstacle).reduce(|all, next| format!("{all}. {next}"))
+    }
+
     /// Whether a load balancer should send calls to the reporting node.
     pub fn is_ready(&self) -> bool {
         self.mode != Mode::Unavailable
@@ -72,6 +85,8 @@ pub struct NodeStatus {
     pub release: Option<String>,
     /// The versions of the peer protocol that the node writes and reads.
     pub protocol: Option<Versions>,
+    /// The newest rules that its release knows.
+    pub newest_rules: Option<u8>,
     /// How many log entries the node is behind, summed over its partitions.
     pub entries_behind: u64,
     /// The progress of the node's state transfers, while it has any and is not ready.

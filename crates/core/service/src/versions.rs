@@ -1,9 +1,8 @@
-//! The versions of a format that one release writes and reads. The peer protocol and the disk
-//! format each have such a set.
+//! The versions of the peer protocol that one release writes and reads.
 //!
 //! Pairs of nodes do not negotiate a version, because a log entry is replicated and applied exactly
-//! as its leader wrote it. A rolling upgrade therefore changes a format in two steps: one release
-//! learns to read the new version, and a later release starts to write it.
+//! as its leader wrote it. Two releases can therefore run side by side only if each reads what the
+//! other writes.
 
 use std::fmt;
 

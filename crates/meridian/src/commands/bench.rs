@@ -123,6 +123,9 @@ pub struct Run {
     /// Create the lab in this new directory, and keep its data and logs after the run
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
+    /// See [`lab::Plan::older`].
+    #[arg(skip)]
+    pub older: Option<PathBuf>,
     #[command(flatten)]
     shape: Shape,
     #[command(flatten)]
@@ -267,7 +270,7 @@ impl Run {
                 );
                 let watchdog = bring_up(
                     self.keep.as_deref(),
-                    &self.shape.plan(),
+                    &lab::Plan { older: self.older.clone(), ..self.shape.plan() },
                     &progress,
                     lab::interrupted,
                 )?;

@@ -1,5 +1,7 @@
 //! `meridian drill`
 
+use std::path::PathBuf;
+
 use clap::ValueEnum;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use drill::{Disaster, Drill, DrillOptions};
@@ -43,13 +45,26 @@ pub struct Args {
     /// lost-holder]
     #[arg(long)]
     disaster: Option<Disaster>,
+    /// The `meridian` program of an earlier release, from which the `upgrade` drill starts
+    #[arg(
+        long,
+        value_name = "PROGRAM",
+        required_if_eq("name", "upgrade"),
+        conflicts_with = "cluster"
+    )]
+    older: Option<PathBuf>,
     #[command(flatten)]
     run: Run,
 }
 
 pub fn run(
-    Args { name, site, behind, highest, disaster, run, .. }: Args,
+    Args { name, site, behind, highest, disaster, older, mut run, .. }: Args,
 ) -> anyhow::Result<Report> {
+    anyhow::ensure!(
+        older.is_none() || name == Some(Drill::Upgrade),
+        "only `upgrade` takes --older"
+    );
+    run.older = older;
     match name {
         Some(drill) => run.perform(drill.needs_lab(), |testbed| {
             drill.run(testbed, DrillOptions { site, behind, highest, disaster })

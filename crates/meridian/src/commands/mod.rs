@@ -31,6 +31,7 @@ mod restore;
 mod statement;
 mod status;
 mod transfer;
+mod upgrade;
 mod verify;
 
 use config::Cluster;
@@ -65,6 +66,7 @@ pub enum Command {
     Evict(drain::EvictArgs),
     Machines(machines::Args),
     Migrate(migrate::Args),
+    Upgrade(upgrade::Args),
     Backup(backup::Args),
     Restore(restore::Args),
     Recover(recover::Args),
@@ -109,6 +111,7 @@ impl Command {
             Self::Evict(args) => drain::evict(args),
             Self::Machines(args) => machines::run(args),
             Self::Migrate(args) => migrate::run(args),
+            Self::Upgrade(args) => upgrade::run(args),
             Self::Backup(args) => backup::run(args),
             Self::Recover(args) => recover::run(args),
             Self::RecoverStep(args) => recover::run_step(args),

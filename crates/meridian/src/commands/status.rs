@@ -35,6 +35,7 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
         lines.push(String::new());
         lines.extend(table(&status));
         lines.push(format!("\nAs seen by {}.", status.seen_by));
+        lines.extend(status.rules.map(|rules| rules_line(&status, rules)));
     }
     Ok(Report::new(&status, lines.join("\n")).answer(answered))
 }
@@ -46,6 +47,13 @@ pub(super) fn headline(status: &Status) -> String {
         Mode::Degraded => format!("degraded: {site} serves alone, under the witness's grant"),
         Mode::Recovering => format!("recovering: {site} serves, and the other is catching up"),
         Mode::Unavailable => "unavailable: some or all accounts cannot be served".into(),
+    }
+}
+
+fn rules_line(status: &Status, rules: u8) -> String {
+    match status.obstacle_to_rules(rules.saturating_add(1)) {
+        None => format!("Rules {rules} are in force. `meridian upgrade` switches to the newest."),
+        Some(_) => format!("Rules {rules} are in force."),
     }
 }
 

@@ -23,7 +23,7 @@ pub fn answer_a_survey(cluster: &Cluster, name: &str, policy: &Value) -> SocketA
     let address = port.local_addr().unwrap();
     thread::spawn(move || {
         let mut stream = StreamOwned::new(tls.unwrap(), port.accept()?.0);
-        let mut hello = [0; 30 + service::RELEASE.len()];
+        let mut hello = [0; 31 + service::RELEASE.len()];
         stream.read_exact(&mut hello)?;
         let length = (policy.len() as u32).to_le_bytes();
         stream.write_all(&[&hello[..], &length, policy.as_bytes()].concat())?;
@@ -46,7 +46,7 @@ impl Impostor {
         let tls = ClientConnection::new(tls.unwrap(), to.server_name()).unwrap();
         let mut stream = StreamOwned::new(tls, TcpStream::connect(&to.peer)?);
         stream.sock.set_read_timeout(Some(TIMEOUT))?;
-        let mut hello = [0; 30 + service::RELEASE.len()];
+        let mut hello = [0; 31 + service::RELEASE.len()];
         stream.read_exact(&mut hello)?;
         hello[4 + service::RELEASE.len()] = purpose;
         stream.write_all(&hello).and_then(|()| stream.flush())?;
@@ -96,7 +96,7 @@ pub fn answer(
 ) -> io::Result<()> {
     let tls = ServerConnection::new(cluster.peer_server_tls(cluster.node(name).unwrap()).unwrap());
     let mut stream = StreamOwned::new(tls.unwrap(), socket);
-    let mut hello = [0; 30 + service::RELEASE.len()];
+    let mut hello = [0; 31 + service::RELEASE.len()];
     stream.read_exact(&mut hello)?;
     let is_survey = hello[4 + service::RELEASE.len()] == SURVEY;
     let frame = if is_survey { policy.to_string().into_bytes() } else { introduction(topology) };

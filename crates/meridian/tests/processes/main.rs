@@ -35,6 +35,7 @@ mod revocation;
 mod scale;
 mod sentinel;
 mod supersession;
+mod upgrade;
 mod verify;
 mod workloads;
 

@@ -5,6 +5,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use ledger::Rules;
 use rustix::process::{Pid, Signal, kill_process};
 use rustls::{ClientConnection, StreamOwned};
 use serde_json::{Value, json};
@@ -12,7 +13,7 @@ use service::Caller;
 
 use crate::harness::{LIGHT_LOAD, Running, TestDir, https_once, member, until};
 
-fn status_at(dir: &TestDir, node: &str) -> Value {
+pub fn status_at(dir: &TestDir, node: &str) -> Value {
     let answer = https_once(&dir.cluster(), Caller::Operator, node, "GET /v1/status", "");
     answer.map_or(Value::Null, |(_, body)| serde_json::from_str(&body).unwrap())
 }
@@ -147,7 +148,12 @@ fn an_evicted_site_stays_out_through_a_restart_until_that_is_undone() {
 
 /// Sends b3 the handshake that a1 would send if it ran another release. Returns whether b3 accepts
 /// it.
-fn greet_as_release(dir: &TestDir, name: &str, versions: impl Fn(u8) -> [u8; 3]) -> bool {
+pub fn greet_as_release(
+    dir: &TestDir,
+    name: &str,
+    versions: impl Fn(u8) -> [u8; 3],
+    newest_rules: Rules,
+) -> bool {
     const GOSSIP: u8 = 3;
     let cluster = dir.cluster();
     let (b3, tls) =
@@ -156,6 +162,7 @@ fn greet_as_release(dir: &TestDir, name: &str, versions: impl Fn(u8) -> [u8; 3])
     let mut stream = StreamOwned::new(tls, TcpStream::connect(&b3.peer).unwrap());
     let mut hello = [0; 1024];
     let len = stream.read(&mut hello).unwrap();
+    hello[len - 2] = newest_rules.get();
     let (release, rest) = hello[..len].split_at(4 + usize::from(hello[3]) + 1);
     let head =
         [&versions(release[0])[..], &[name.len() as u8], name.as_bytes(), &[GOSSIP]].concat();
@@ -170,10 +177,10 @@ fn a_peer_of_the_next_release_is_let_in_and_a_later_one_is_refused_in_plain_word
     assert_eq!(entry(&status_at(&dir, "b3"), "a1")["release"], service::RELEASE);
     dir.succeed("lab stop a1 --dir .");
 
-    assert!(greet_as_release(&dir, "next", |ours| [ours, ours, ours + 1]));
+    assert!(greet_as_release(&dir, "next", |ours| [ours, ours, ours + 1], Rules::NEWEST));
     assert_eq!(entry(&status_at(&dir, "b3"), "a1")["release"], "next");
 
-    assert!(!greet_as_release(&dir, "later", |ours| [ours + 1, ours, ours + 1]));
+    assert!(!greet_as_release(&dir, "later", |ours| [ours + 1, ours, ours + 1], Rules::NEWEST));
     let expected = "a1 to run a release that fits: its release later writes version";
     until(|| status_at(&dir, "b3")["waiting_for"].to_string().contains(expected));
     until(|| log(&dir, "b3").contains("refusing a1: its release later"));

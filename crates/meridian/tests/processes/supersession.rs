@@ -24,7 +24,7 @@ fn lie(dir: &TestDir, name: &str, claim: Claim) {
     let tls = ClientConnection::new(tls.unwrap(), a1.server_name()).unwrap();
     let mut stream = StreamOwned::new(tls, TcpStream::connect(&a1.peer).unwrap());
     stream.sock.set_read_timeout(Some(TIMEOUT)).unwrap();
-    let mut hello = vec![0; 30 + service::RELEASE.len()];
+    let mut hello = vec![0; 31 + service::RELEASE.len()];
     stream.read_exact(&mut hello).unwrap();
     hello.pop();
     match claim {

@@ -4,22 +4,36 @@
 //! are refused, and the core never hears of them.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use ledger::Rules;
 use service::{DrainState, Status};
 
 use crate::handshake::Release;
 
-/// By name. Only peers with a node's certificate get in, which bounds it.
 #[derive(Default)]
-pub(crate) struct Releases(Mutex<BTreeMap<String, Release>>);
+pub(crate) struct Releases {
+    /// Only peers with a node's certificate get in, which bounds it.
+    by_name: Mutex<BTreeMap<String, Release>>,
+    rules: AtomicU8,
+}
 
 impl Releases {
+    /// The rules that every peer's release must know, or 0 until this node has executed something.
+    pub fn rules(&self) -> u8 {
+        self.rules.load(Relaxed)
+    }
+
+    pub fn require(&self, rules: Option<Rules>) {
+        self.rules.fetch_max(rules.map_or(0, Rules::get), Relaxed);
+    }
+
     pub fn note(&self, peer: &str, release: &Release) {
         if self.lock().insert(peer.to_owned(), release.clone()).as_ref() == Some(release) {
             return;
         }
-        match release.mismatch() {
+        match release.mismatch(self.rules()) {
             Some(why) => tracing::error!(event = "incompatible", "refusing {peer}: {why}"),
             None if *release != Release::own() => {
                 tracing::info!("{peer} runs release {}", release.name)
@@ -33,7 +47,7 @@ impl Releases {
         for node in &mut status.nodes {
             let own = (node.name == status.seen_by).then(Release::own);
             let Some(release) = own.or_else(|| releases.get(&node.name).cloned()) else { continue };
-            if let Some(why) = release.mismatch().filter(|_| !node.up) {
+            if let Some(why) = release.mismatch(self.rules()).filter(|_| !node.up) {
                 status
                     .waiting_for
                     .insert(0, format!("{} to run a release that fits: {why}", node.name));
@@ -44,11 +58,12 @@ impl Releases {
                     node.drain_state
                 };
             }
+            node.newest_rules = release.newest_rules;
             (node.release, node.protocol) = (Some(release.name), Some(release.protocol));
         }
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<String, Release>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.by_name.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -13,6 +13,7 @@ pub(crate) mod postings;
 mod request;
 mod response;
 mod unparsed;
+mod upgrade;
 mod verification;
 
 use std::sync::Arc;
@@ -57,6 +58,7 @@ pub(crate) fn router(policy: Arc<PolicyFile>) -> Router {
     // from serving them.
     let local = backup::routes()
         .route("/v1/policy", policy::route(policy.clone()))
+        .route("/v1/upgrade", post(upgrade::upgrade))
         .route("/v1/verification", post(verification::verify))
         .route_layer(middleware::from_fn_with_state(policy, policy::confirm_operator));
     Router::new()

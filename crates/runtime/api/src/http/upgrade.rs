@@ -1,0 +1,52 @@
+//! The route that switches the ledger to later rules, for `meridian upgrade`.
+//!
+//! A node that does not know the rules stops at the entry that switches to them. The request is
+//! therefore refused unless every machine is up, and has said in its handshake that it knows them.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::Request;
+use ledger::{Rules, Upgrade};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use service::RetryReason;
+use tokio::time::{Instant, sleep};
+use wire::{Class, Problem};
+
+use super::{Caller, ErrorResponse, SMALL_BYTES_MAX, request, status};
+
+const PATIENCE: Duration = Duration::from_secs(1);
+const POLL_EVERY: Duration = Duration::from_millis(1);
+
+/// Answers once the rules are in force at this node.
+pub(super) async fn upgrade(
+    session: Caller,
+    request: Request,
+) -> Result<Json<Value>, ErrorResponse> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Fields {
+        rules: u8,
+    }
+    let refused = |why| Problem::new(Class::Conflict, "upgrade_refused", why);
+    let body = request::body(request, SMALL_BYTES_MAX).await;
+    let backend = session.operators_backend().ok_or_else(Problem::forbidden)?;
+    let wanted = request::object::<Fields>(&body?)?.rules;
+    let rules = Rules::try_from(wanted).map_err(|unknown| refused(unknown.to_string()))?;
+
+    let (mut view, deadline) = (status(session.clone()).await?, Instant::now() + PATIENCE);
+    let before = view.rules;
+    if before < Some(wanted) {
+        view.obstacle_to_rules(wanted).map_or(Ok(()), |why| Err(refused(why)))?;
+        backend.upgrade(Upgrade { rules, attribution: Some(session.attribution()) });
+    }
+    while view.rules < Some(wanted) {
+        if Instant::now() > deadline {
+            return Err(Problem::from(RetryReason::OutcomeUnknown).into());
+        }
+        sleep(POLL_EVERY).await;
+        view = status(session.clone()).await?;
+    }
+    Ok(Json(json!({ "rules": view.rules, "before": before })))
+}

@@ -1,0 +1,92 @@
+//! The drill `upgrade`, which follows docs/upgrading.md on a lab that an earlier release has made.
+//!
+//! The load never stops, so one history spans both releases and both versions of the rules.
+
+use std::fmt::{self, Display, Formatter};
+
+use anyhow::{Context, Result, ensure};
+use lab::Target;
+use ledger::Rules;
+use serde::Serialize;
+use serde_json::Value;
+
+use crate::drills::await_status;
+use crate::faults::DETECTION_TIME;
+use crate::figures::seconds;
+use crate::recover::await_backlog;
+use crate::run::Run;
+use crate::{Figures, Testbed};
+
+const STOP_MAX_S: f64 = 60.0;
+const SWITCH_MAX_MS: u64 = 50;
+/// The load runs for this share of its span before the stop, before the switch, and after it.
+const PHASES: u32 = 3;
+
+#[derive(Debug, Default, Serialize)]
+pub struct UpgradeFigures {
+    /// From the signal that stops the earlier release until every node reports normal service.
+    pub stop_s: f64,
+    pub migrate_s: f64,
+    /// From the start of `meridian upgrade` until a node has confirmed the new rules.
+    pub switch_ms: u64,
+}
+
+pub(crate) fn run(mut testbed: Testbed) -> Result<Figures> {
+    // The readers keep their cursors across the upgrade.
+    testbed.settings.feeds = true;
+    let (workload, mut upgrade) = (testbed.workload(), UpgradeFigures::default());
+    let mut run = Run::start(testbed, workload)?;
+    if let Err(error) = script(&mut run, &mut upgrade) {
+        run.give_up(&error);
+    }
+    let mut figures = run.finish()?;
+    if upgrade.stop_s >= STOP_MAX_S {
+        figures.missed.push(format!("the stop took {STOP_MAX_S} s or more"));
+    }
+    if upgrade.switch_ms >= SWITCH_MAX_MS {
+        figures.missed.push(format!("the switch took {SWITCH_MAX_MS} ms or more"));
+    }
+    Ok(Figures { upgrade: Some(upgrade), ..figures })
+}
+
+fn script(run: &mut Run, figures: &mut UpgradeFigures) -> Result<()> {
+    let (lab, phase) = (run.lab()?, DETECTION_TIME.max(run.testbed.settings.span / PHASES));
+    run.wait(phase);
+
+    let stopped_at = run.now();
+    run.testbed.expect_gone(Target::All);
+    run.mark("stopped the earlier release");
+    lab.stop(Target::All)?;
+    let migration_began = run.now();
+    lab.migrate()?;
+    figures.migrate_s = seconds(run.now() - migration_began);
+    run.heal_all("migrated every machine, and started this release")?;
+    // The last status of a stopped node must not pass for that of its successor.
+    await_status(run, "this release", |status| {
+        status.obstacle_to_rules(Rules::NEWEST.get()).is_none()
+    })?;
+    run.await_and_mark_normal()?;
+    figures.stop_s = seconds(run.now() - stopped_at);
+    await_backlog(run)?;
+    run.wait(phase);
+
+    let switched_at = run.now();
+    run.mark("switched the rules");
+    let output = lab.operator_command(&["upgrade", "--json"]).output()?;
+    let report: Value = serde_json::from_slice(&output.stdout)?;
+    ensure!(report["switched"] == true, "`meridian upgrade` switched nothing: {report}");
+    figures.switch_ms = report["ms"].as_u64().context("`meridian upgrade` gave no time")?;
+    run.wait(phase);
+    run.require_pace(switched_at..run.now());
+    Ok(())
+}
+
+impl Display for UpgradeFigures {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let Self { stop_s, migrate_s, switch_ms } = self;
+        write!(
+            out,
+            "stopped for {stop_s:.1} s, with {migrate_s:.1} s to migrate; switched in {switch_ms} ms"
+        )
+    }
+}
