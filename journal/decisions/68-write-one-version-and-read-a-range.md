@@ -1,6 +1,6 @@
 # 68 A release writes one format version and reads a range
 
-**Status:** Current.
+**Status:** Current only for the peer protocol. Decisions [135](135-the-log-alone-sets-the-rules.md) and [136](136-a-planned-stop-and-frozen-data.md) replace the rest.
 
 - Any change to a wire or disk format used to need a stop of the whole cluster.
 - Each release now writes one version and reads a range, so a rolling upgrade can change a format over two releases.
