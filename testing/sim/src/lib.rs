@@ -45,6 +45,7 @@ mod setup;
 mod soak;
 mod trace;
 mod triggers;
+mod upgrades;
 mod volumes;
 mod workload;
 mod world;

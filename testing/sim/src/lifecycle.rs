@@ -51,6 +51,7 @@ impl World<'_> {
         self.finish_recoveries();
         self.await_that("the cluster is back to normal", Self::is_normal);
         self.await_that("the usual leaders lead", Self::has_the_usual_leaders);
+        self.upgrade();
         self.stop_load();
         // Wait before anything is sent again, because a transfer must finish even if its client has
         // given up.
@@ -68,6 +69,7 @@ impl World<'_> {
         self.compare_replicas();
         self.invariants.check_double_entry();
         self.check_admin_operations();
+        self.check_rules();
         self.check_backups();
         let references = self.invariants.references();
         let any_undecided = references.iter().any(|it| it.undecided_transfers > 0);

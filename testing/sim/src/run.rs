@@ -19,7 +19,7 @@ use crate::world::World;
 pub struct Plan {
     /// The script to follow. Without one, the cluster and its faults are random. Every fifth seed
     /// then has disaster recoveries, half of the seeds are certain to have backups, and a third are
-    /// certain to have changes of machines.
+    /// certain to have changes of machines. A seventh begin with the first rules, and switch.
     pub script: Option<&'static Script>,
     /// A safety rule to switch off, in order to see the checks fail without it.
     pub removed: Option<Rule>,
@@ -59,6 +59,9 @@ impl Plan {
                 None => {
                     if world.rng.percent(50) {
                         world.clients.workload.add_operator(world.streams.of(Purpose::Accounts));
+                    }
+                    if seed % 7 == 3 {
+                        world.setup.first_rules = ledger::Rules::V1;
                     }
                     world.begin();
                     let tasks = OperatorTasks {

@@ -48,11 +48,7 @@ impl World<'_> {
     pub fn check_backups(&mut self) {
         let references = self.invariants.references();
         for (&epoch, cut) in &self.invariants.reference(AuditLog::ADMIN_PARTITION).backup_cuts {
-            let restore = |reference: &Reference| match reference.backup_cuts.get(&epoch) {
-                Some(part) if part.tag() == cut.tag() => rebuild(part, reference),
-                _ => fail!(Unsafe, "p{} has no part in cut {epoch}", reference.ledger().id().0),
-            };
-            let ledgers: Vec<_> = references.iter().map(restore).collect();
+            let ledgers = self.restore_cut(epoch);
             let decisions = prove(&ledgers, references, epoch);
             for &decision in decisions.values() {
                 let is_true =
@@ -67,6 +63,16 @@ impl World<'_> {
             let was_busy = references.iter().any(|it| it.has_decided_in(epoch));
             self.trace.coverage.note_if(was_busy, Seen::BackupCutAmidTransfers);
         }
+    }
+
+    /// The partitions that a restore would make of the cut of this epoch.
+    pub fn restore_cut(&self, epoch: Epoch) -> Vec<Partition> {
+        let tag = self.invariants.reference(AuditLog::ADMIN_PARTITION).backup_cuts[&epoch].tag();
+        let restore = |reference: &Reference| match reference.backup_cuts.get(&epoch) {
+            Some(part) if part.tag() == tag => rebuild(part, reference),
+            _ => fail!(Unsafe, "p{} has no part in cut {epoch}", reference.ledger().id().0),
+        };
+        self.invariants.references().iter().map(restore).collect()
     }
 
     /// Checks that a restored cut holds every transfer and admin operation that had been answered
@@ -115,6 +121,7 @@ fn rebuild(cut: &BackupCut, reference: &Reference) -> Partition {
         .unwrap_or_else(|why| fail!(Unsafe, "cut {}: {why}", cut.epoch()));
     let (_, image) = reference.state_at(cut.epoch()).expect("the cut's epoch has been executed");
     let original = Partition::from(image.clone());
+    check!(rebuilt.rules() == original.rules(), "cut {} has other rules", cut.epoch());
     for (_, record) in reference.records() {
         if let Record::Opened(Opening { account, .. }) = record {
             let [recomputed, held] = [&rebuilt, &original].map(|ledger| ledger.account(account));
