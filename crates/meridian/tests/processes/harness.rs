@@ -29,7 +29,8 @@ pub struct TestDir {
 /// do not overload a small machine.
 struct Permit;
 
-const CORES_PER_CLUSTER: usize = 6;
+/// An idle lab uses half a core, and one under a light load about one. The rest is slack for bursts.
+const CORES_PER_CLUSTER: usize = 4;
 static PERMITS_TAKEN: Mutex<usize> = Mutex::new(0);
 static PERMIT_RELEASED: Condvar = Condvar::new();
 
