@@ -79,10 +79,10 @@ def main():
     for checker in ["blackbox", "promise-check"]:
         subprocess.run(["go", "-C", HERE / checker, "build", "-o", root / checker, "."], check=True)
     scenarios = subprocess.check_output([root / "promise-check", "list"], text=True).split()
-    runs = [(name, machines) for name in AUDIT + RANDOM + scenarios for machines in (3, 6)]
-    runs.remove(("attack", 6))  # It is written for three machines.
-    runs.append(("suites", 3))
-    runs = [(*it, options.seed + number) for number, it in enumerate(runs)]
+    sizes = [(name, machines) for name in AUDIT + RANDOM + scenarios for machines in (3, 6)]
+    sizes.remove(("attack", 6))  # It is written for three machines.
+    sizes.append(("suites", 3))
+    runs = [(*it, options.seed + number) for number, it in enumerate(sizes)]
     if options.names:
         chosen = [[it for it in runs if name in (it[0], f"{it[0]}-{it[1]}")] for name in options.names]
         if not all(chosen):

@@ -61,6 +61,6 @@ def lab(tmp_path):
     """A lab that is not up yet. Its watchdog takes it down, even if the tests are killed."""
     lab = Lab(os.environ.get("MERIDIAN") or pytest.fail("run ./test.sh, or set MERIDIAN"), tmp_path / "lab")
     lab.folder.mkdir()
-    watchdog = [lab.program, "lab", "watchdog", "--remove", "--dir", lab.folder]
+    watchdog = [lab.program, "lab", "watchdog", "--remove", "--dir", str(lab.folder)]
     with subprocess.Popen(watchdog, stdin=subprocess.PIPE, start_new_session=True):
         yield lab

@@ -30,7 +30,8 @@ def browser():
 def visit(browser, address, **options):
     """The page must throw nothing, and ask for nothing from anywhere else."""
     with browser.new_context(**options) as context:
-        page, mishaps = context.new_page(), []
+        page = context.new_page()
+        mishaps: list[object] = []
         home = address[: address.index("/console") + 1]
         page.on("pageerror", mishaps.append)
         page.on("request", lambda request: request.url.startswith(home) or mishaps.append(request.url))
@@ -46,6 +47,7 @@ def link_from(*words):
     command = [os.environ["MERIDIAN"], *words]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
         try:
+            assert process.stdout
             link = next(filter(None, map(LINK.search, process.stdout)))
             threading.Thread(target=process.stdout.read, daemon=True).start()
             yield link

@@ -19,7 +19,7 @@ from uuid import UUID, uuid4
 import pytest
 
 CLIENTS = Path(__file__).parents[2] / "clients"
-EXAMPLES = {
+EXAMPLES: dict[str, list[str | Path]] = {
     "python": [sys.executable, "-u", CLIENTS / "python/examples/bank.py"],
     "java": [
         "java",
@@ -82,7 +82,7 @@ def open_for_business(lab, folder, count):
 @pytest.fixture(params=EXAMPLES)
 def start(request, lab, tmp_path):
     """Starts the example as a member whose home is site A. The first start stores the ledger ID."""
-    started = []
+    started: list[tuple[subprocess.Popen[str], threading.Timer]] = []
 
     def start(member, *words, stdout=subprocess.PIPE):
         if not started and words != ("join",):

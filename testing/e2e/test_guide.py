@@ -40,7 +40,7 @@ def test_the_example_of_a_restore_takes_the_numbered_steps_in_their_order():
 
 def test_an_answer_that_is_no_page_leaves_the_feed_readers_books_alone(tmp_path):
     """A proxy's 4xx may have an empty body, for which jq 1.6 reports success whatever its filter is."""
-    reader = re.search(r"^read_feed\(\) \{.*?^\}", blocks("sh"), re.MULTILINE | re.DOTALL)[0]
+    reader = re.findall(r"^read_feed\(\) \{.*?^\}", blocks("sh"), re.MULTILINE | re.DOTALL)[0]
     books = '{"next": "cursor", "postings": []}'
     (tmp_path / "books.json").write_text(books)
     for body in ["", "<html>", '{"reason": "forbidden"}']:

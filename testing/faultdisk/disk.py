@@ -51,7 +51,7 @@ class Disk:
 
     def lose_power(self, rng, keep=None):
         """Drops or tears what is not durable. Each piece is kept with the probability `keep`."""
-        undone = Counter()
+        undone: Counter[str] = Counter()
         paths = [*self.data.rglob("*"), *self.state.glob("kept-*")]
         by_inode = {path.stat().st_ino: path for path in paths if path.is_file()}
         for map_file in self.state.glob("*.map"):
@@ -91,7 +91,7 @@ class Disk:
     @staticmethod
     def _revert_names(list_file, rng, keep):
         """An operation stays if a later one on the same name does."""
-        reverted, pinned = 0, set()
+        reverted, pinned = 0, set[str]()
         for line in reversed(list_file.read_text().splitlines()):
             kind, source, target, kept = line.split("\t")
             if {source, target} & pinned or rng.random() < keep:

@@ -98,7 +98,9 @@ def test_no_passing_error_during_a_start_is_taken_for_damage(lab):
     def try_to_start():
         """Runs the node itself, because `meridian lab start` takes a second to notice a failure."""
         with subprocess.Popen(command, cwd=lab.dir, env=lab.env, stdout=PIPE, stderr=STDOUT) as node:
-            any(b'"started"' in line for line in node.stdout)
+            output = node.stdout
+            assert output
+            any(b'"started"' in line for line in output)
             node.kill()
 
     # A refused thread stays refused, as under a low limit. The other errors happen once.

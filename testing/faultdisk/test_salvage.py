@@ -60,7 +60,9 @@ def test_a_salvage_that_is_cut_short_at_any_call_loses_nothing(lab):
         """Returns what the node says until it has started, stopped or frozen."""
         said = []
         with subprocess.Popen(command, cwd=lab.dir, env=lab.env, stdout=PIPE, stderr=STDOUT) as node:
-            reader = Thread(target=lambda: any(said.append(it) or b'"started"' in it for it in node.stdout))
+            output = node.stdout
+            assert output
+            reader = Thread(target=lambda: any(said.append(it) or b'"started"' in it for it in output))
             reader.start()
             wait_until("the start ends", lambda: not reader.is_alive() or is_frozen(node.pid), gap=0.002)
             node.kill()

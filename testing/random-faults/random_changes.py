@@ -44,7 +44,7 @@ class Traffic:
         time.sleep(0.02)
 
     def pay(self, client):
-        old = []
+        old: list[tuple] = []
         while self.is_running:
             pairs = [random.sample(range(3, 201), 2) for _ in range(60)]
             new = [(str(uuid.uuid4()), *pair, random.randint(1, 99)) for pair in pairs]
@@ -73,7 +73,7 @@ class Traffic:
         client = Client(self.lab)
         if not wait_until(lambda: not self.unanswered or self.send(client, list(self.unanswered)[:500]), 20):
             self.lab.wrong.append(f"{len(self.unanswered)} transfers were never answered")
-        moved = Counter()
+        moved: Counter[int] = Counter()
         for _, debit, credit, amount in self.settled:
             moved[debit] -= amount
             moved[credit] += amount
@@ -186,7 +186,8 @@ class Round:
 
 def main(directory, seed, seconds, machines):
     with Lab(directory, machines) as lab:
-        traffic, rng, copies = Traffic(lab), random.Random(seed), {}
+        traffic, rng = Traffic(lab), random.Random(seed)
+        copies: dict = {}
         end = time.monotonic() + int(seconds)
         while time.monotonic() < end and not lab.wrong:
             Round(lab, rng, copies).run()

@@ -85,9 +85,9 @@ def inject(lab, rng, paused, wiped):
 
 
 def inject_rounds(lab, rng, end):
-    wiped = set()
+    wiped: set[str] = set()
     while time.monotonic() < end and not lab.wrong:
-        paused = set()
+        paused: set[str] = set()
         for _ in range(rng.randint(1, 4)):
             inject(lab, rng, paused, wiped)
             time.sleep(rng.choice([0, 0, 0.1, 0.2, 0.5, 1.5]))
