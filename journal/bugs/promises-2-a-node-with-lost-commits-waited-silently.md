@@ -30,7 +30,7 @@ A log with a gap before it is compared [by two stored fingerprints](storage-16-a
   Only the archives differ then. By reading, a state transfer refuses an archive whose confirmed records end differently, though it overwrites later ones, and a replica that follows the log halts at a receipt that differs, but neither names the node.
   We did not make that refusal withdraw it, because a damaged source causes the same refusal.
 - **A commit that the node does not know of cannot be recognised.** If only a3 had stored the entry when the power failed, Raft must replace it. If all had, and then all but a3 went back, the seven disks are
-  [the same](../../docs/failures.md#lost-transfers-that-go-unnoticed), as `a_lost_commit_can_leave_the_same_disks_as_an_entry_that_never_committed` shows.
+  [the same](../../docs/failures.md#a-a-quorums-disks-go-back), as `a_lost_commit_can_leave_the_same_disks_as_an_entry_that_never_committed` shows.
 
 **The running hashes of [replication-18](replication-18-a-reverted-leader-reuses-its-term.md) do not close the case beyond 255 times.** We looked at that again, and built nothing.
 

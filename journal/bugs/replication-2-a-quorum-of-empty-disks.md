@@ -18,7 +18,7 @@ which left the bug in an idle partition.
 That version also let the other partitions go on with the bad disks. Mounting the volumes then took away what they had written, and they waited in their turn, as a random run with six machines a site showed.
 They now wait too.
 
-A quorum in which one disk is an earlier copy that nobody can recognize is still not noticed. [When things fail](../../docs/failures.md#how-an-acknowledged-transfer-can-be-lost) says why it cannot be.
+A quorum in which one disk is an earlier copy that nobody can recognize is still not noticed. [When things fail](../../docs/failures.md#the-fault-model) says why it cannot be.
 
 ## Tests
 - `three_voters_fail_to_mount_their_volumes` and `two_machines_of_the_only_site_fail_to_mount_their_volumes`, which CI also runs without the rule, and requires to fail then.

@@ -17,7 +17,7 @@ A replica that rejoins on a disk that is seen to be lost takes its vote floor as
 The floor covers every commit that the replica may have acknowledged. So until its log reaches the floor, the disk counts as lost unless another running replica's log does.
 
 We rejected storing the floor after every restart. It may come from a learner's uncommitted entries, and two ordinary power losses would then make the ledger wait for that learner.
-An old disk that leaves no sign is still not noticed, which is [the documented limit](../../docs/failures.md#how-an-acknowledged-transfer-can-be-lost).
+An old disk that leaves no sign is still not noticed, which is [the documented limit](../../docs/failures.md#the-fault-model).
 
 ## Tests
 Without the fix, `truncated_voter_has_half_caught_up_when_the_other_two_lose_their_disks` lost the entry in 5 of 6 runs, and

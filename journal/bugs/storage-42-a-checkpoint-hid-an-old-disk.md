@@ -24,7 +24,7 @@ We rejected two rules that need no stored state. Not fetching a checkpoint beyon
 `old_and_damaged_disk_fetches_a_checkpoint_while_the_other_two_are_empty` and `old_and_damaged_disk_loses_its_power_after_it_has_fetched_a_checkpoint` each lose the entry in 12 of 12 runs without `Rule::StrandedEnd`, and pass 24 of 24 with it.
 They show the loss only if the roles rotate. With the roles of production, they pass without the rule, presumably because b1's other partitions still show that it is old, and stall the ledger.
 
-Their first form took the backup too late, so that b1's disk was old without any sign. It failed with the fix too, which is [the documented limit](../../docs/failures.md#how-an-acknowledged-transfer-can-be-lost). The scripts now require the sign.
+Their first form took the backup too late, so that b1's disk was old without any sign. It failed with the fix too, which is [the documented limit](../../docs/failures.md#the-fault-model). The scripts now require the sign.
 
 ## Cost
 - **Format.** A group's stored state has one more field, of one byte while it is unused. The data directory's format is now 16.

@@ -74,7 +74,7 @@ That adds six positions to a group's stored state and to its status. It also cos
 - **The witness may be the absent member.** A site that restarts alone still needs it, for the reasons in [101](101-recovery-requires-a-witness.md). Neither applies when all six data replicas answer.
 - **The wait of 500 ms** is not needed for safety. It lets the poll of all voters win when the machines start together.
 
-[When things fail](../../docs/failures.md#how-an-acknowledged-transfer-can-be-lost) states the case that remains. The simulator's new fault gives up to two nodes bad disks in such a power loss. If
+[When things fail](../../docs/failures.md#the-fault-model) states the case that remains. The simulator's new fault gives up to two nodes bad disks in such a power loss. If
 that leaves a commit on no disk that is present, it empties those disks, so that it stays within the promise.
 
 ## A witness that restarts while the link is cut

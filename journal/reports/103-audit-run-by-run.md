@@ -215,7 +215,7 @@ warning did not show it, where three of three had before.
 ## Open
 
 - **A site can serve a fork in one case,** if all its disks go back to just after a recovery without the witness, and it then starts while cut off
-  from all others. [When things fail](../../docs/failures.md#how-an-acknowledged-transfer-can-be-lost) describes it. A review found it, and this audit does not try it.
+  from all others. [When things fail](../../docs/failures.md#the-fault-model) describes it. A review found it, and this audit does not try it.
 - **The audit can raise one false alarm.** If a disaster strikes before a ledger's background bench has had any answer, the rule on that bench
   fails. An excuse for this was withdrawn, because it also covered ledgers that had served for a long time.
 - **A witness that restarts during a cut may not restore service.** The witness is killed, the link is cut, and the witness is started again.

@@ -55,7 +55,7 @@ of the first half second, because 60 of the larger entries allow a higher rate t
 
 **`power_fails_and_one_machine_stays_down`.** It required the partitions to refuse, and now requires them to serve. That is the purpose of
 [112](../decisions/112-resume-after-a-power-loss-without-one-member.md), and it opens a third way to lose an acknowledged transfer, which
-[docs/failures.md](../../docs/failures.md#how-an-acknowledged-transfer-can-be-lost) states. The new random fault avoids that case on purpose, and the older faults with bad disks are unchanged.
+[docs/failures.md](../../docs/failures.md#the-fault-model) states. The new random fault avoids that case on purpose, and the older faults with bad disks are unchanged.
 The refusal is still tested with two machines absent, with an old disk, and after a site has served alone. The recovery's process test and drill now lose more machines, and demand the same.
 
 ## As strict as before
@@ -125,7 +125,7 @@ new ledger. The first one then came back, and the site that had been given up se
 
 The command cannot prevent this. A blank machine with the same certificate and `since` looks exactly like the witness with an emptied disk, which it must accept.
 The runbook avoids it, because `machines replace --for-recovery` gives a new machine its own identity. So it is a case of the second way to lose a transfer in
-[docs/failures.md](../../docs/failures.md#how-an-acknowledged-transfer-can-be-lost). But that page did not state this condition until the commit that changed the
+[docs/failures.md](../../docs/failures.md#the-fault-model). But that page did not state this condition until the commit that changed the
 check, so the promise became narrower too. The exception applied in none of 1,000 random runs, in which a lost witness returned 7 times. It does not excuse a wrong verdict.
 
 ### The product changes of decision 116

@@ -113,4 +113,4 @@ resumes, in the last of its 17 periods, and we did not run it again. That period
 - A disaster recovery on separate machines, and network faults between them. Those ran only in labs.
 - A replica that computes a wrong result, and batches over gRPC. The first cannot be caused from outside, and the driver speaks only HTTP.
 - The limits on outage times. The rule on resuming allows 90 s in a lab, and we allowed 25 s on separate machines.
-- Several wrong clocks at once, and the three faults that together can [lose a transfer in a power loss](../../docs/failures.md#how-an-acknowledged-transfer-can-be-lost).
+- Several wrong clocks at once, and the three faults that together can [lose a transfer in a power loss](../../docs/failures.md#the-fault-model).
