@@ -163,16 +163,16 @@ needs_promises() {
 }
 
 prepare_promises() {
-  go -C testing/promise-check build -o "$TOOLS/promise-check" .
+  prepare_audit
 }
 
-# The second Go checker requires a refusal where the cluster must wait, and service where it must
-# not. This is a short run; testing/promise-check/README.md describes the whole check.
+# The Go checker also requires a refusal where the cluster must wait, and service where it must
+# not. This is a short run; testing/blackbox/README.md describes the whole check.
 test_promises() {
   local record
   record=$(mktemp -d -t meridian-promises-XXXXXX)
-  "$TOOLS/promise-check" -meridian "$(realpath "$MERIDIAN")" -dir "$record" \
-    -seed 1 -hot 300 short
+  "$TOOLS/blackbox" short -meridian "$(realpath "$MERIDIAN")" -dir "$record" \
+    -seed 1 -hot 300
   rm -r "$record" # A failed run does not get here, so its record is kept.
 }
 

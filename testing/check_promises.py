@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Checks testing/promise-list.md from outside, on labs in which every node is its own process.
 
-It runs the audit's parts, the scenarios of promise-check and the random faults, each with three and with six
-machines in a site, and then the parts of ./test.sh that cover the clients and the tools. It goes on after a
-failure. The exit status is 0 only if every run passed.
+It runs the parts and the scenarios of testing/blackbox, each with three and with six machines in a site, and
+then the parts of ./test.sh that cover the clients and the tools. It goes on after a failure.
+The exit status is 0 only if every run passed.
 """
 
 import argparse
@@ -18,9 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-AUDIT = ["disasters", "upkeep", "attack", "accidents", "disks", "outages"]
-RANDOM = ["random_changes", "random_faults"]
-# These parts of ./test.sh cover promises that neither checker can reach over HTTP.
+# These parts of ./test.sh cover promises that the checker cannot reach over HTTP.
 SUITES = ["python", "java", "guide", "alerts", "console", "faultdisk"]
 # Errors are planted in the records of these runs, to show that every rule can fail.
 PLANTED = ["upkeep-3", "disasters-3", "long-pause-3"]
@@ -43,15 +41,9 @@ def commands(options, root, name, machines, seed):
     here = root / f"{name}-{machines}"
     flags = ["-meridian", options.meridian, "-dir", here, "-seed", seed, "-seconds", options.seconds]
     flags += ["-machines", machines]
-    if name in AUDIT:
-        return [root / "blackbox", name, *flags], [root / "blackbox", "plant", "-dir", here]
-    if name in RANDOM:
-        script = HERE / "random-faults" / f"{name}.py"
-        return [sys.executable, "-B", script, here, seed, options.seconds, machines], None
     if name == "suites":
         return [HERE.parent / "test.sh", *SUITES], None
-    checker = root / "promise-check"
-    return [checker, *flags, name], [checker, "plant", here / name / "record.jsonl.gz"]
+    return [root / "blackbox", name, *flags], [root / "blackbox", "plant", "-dir", here]
 
 
 def run(options, root, name, machines, seed):
@@ -63,7 +55,7 @@ def run(options, root, name, machines, seed):
         for command in [check, plant] if label in PLANTED else [check]:
             status = status or subprocess.run(list(map(str, command)), stdout=log, stderr=log).returncode
     text = output.read_text(errors="replace")
-    calls = sum(map(int, re.findall(r"^ *(\d+)  calls(?:: .*)?$", text, re.MULTILINE)))
+    calls = sum(map(int, re.findall(r"^ *(\d+)  calls: .*$", text, re.MULTILINE)))
     result = {0: "passed", 1: "FAILED"}.get(status, "COULD NOT RUN")
     took = time.monotonic() - began
     print(f"{label:20} seed {seed}  {took:4.0f} s  {calls or '':>8}  {result}", flush=True)
@@ -76,17 +68,16 @@ def main():
     options = parse_options()
     options.meridian = os.environ["MERIDIAN"] = os.path.abspath(options.meridian)
     root = Path(options.dir or tempfile.mkdtemp(prefix="meridian-promises-")).resolve()
-    for checker in ["blackbox", "promise-check"]:
-        subprocess.run(["go", "-C", HERE / checker, "build", "-o", root / checker, "."], check=True)
-    scenarios = subprocess.check_output([root / "promise-check", "list"], text=True).split()
-    sizes = [(name, machines) for name in AUDIT + RANDOM + scenarios for machines in (3, 6)]
+    subprocess.run(["go", "-C", HERE / "blackbox", "build", "-o", root / "blackbox", "."], check=True)
+    names = subprocess.check_output([root / "blackbox", "list", "-dir", root], text=True).split()
+    sizes = [(name, machines) for name in names for machines in (3, 6)]
     sizes.remove(("attack", 6))  # It is written for three machines.
     sizes.append(("suites", 3))
     runs = [(*it, options.seed + number) for number, it in enumerate(sizes)]
     if options.names:
         chosen = [[it for it in runs if name in (it[0], f"{it[0]}-{it[1]}")] for name in options.names]
         if not all(chosen):
-            sys.exit(f"The names are: {' '.join(AUDIT + RANDOM + scenarios)} suites")
+            sys.exit(f"The names are: {' '.join(names)} suites")
         runs = list(dict.fromkeys(it for some in chosen for it in some))
     print(f"{len(runs)} runs. The output of each, and the record of each that fails, are in {root}")
     print(f"{'run':20} {'':{len(str(options.seed)) + 5}}    time     calls", flush=True)

@@ -36,7 +36,7 @@ type Reply struct {
 func attack(dir string) bool {
 	fmt.Fprintln(os.Stderr, "attacking a lab in", dir)
 	accounts := fmt.Sprintf("34,8,0,0\n12,7,1000,100\n%d,65535,%[2]d,%[2]d\n56,7,-%[2]d,%[2]d\n78,8,%[2]d,0\n90,7,1000000,0\n", highest, big63)
-	a := &Attacker{Lab: startLab(dir, accounts)}
+	a := &Attacker{Lab: startLab(dir, accounts, commandMax)}
 	for _, part := range []struct {
 		rule string
 		run  func()

@@ -1,10 +1,9 @@
 package main
 
-// The HTTP client, through which all traffic reaches the cluster's API port. Members with odd numbers use HTTP/2, and
-// the others use HTTP/1.1.
+// The HTTP client, through which all traffic reaches the cluster's API port.
 
 import (
-	"bufio"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -33,7 +32,8 @@ func now() int64 { return began.UnixNano() + int64(time.Since(began)) }
 
 type Node struct {
 	Name, Site, API, Peer, Data, Cert, Key string
-	Pid                                    int // only in a lab
+	Pid                                    int             // only in a lab
+	Since                                  json.RawMessage // changes when the machine is replaced
 }
 
 type Client struct {
@@ -43,9 +43,8 @@ type Client struct {
 	serials map[int]string
 	giveUp  time.Time
 	pending sync.WaitGroup
-	lock    sync.Mutex
-	record  *bufio.Writer
-	books   *MemberBooks
+	record  *Recorder
+	books   *MemberBooks // nil for members that name no ledger, and follow no recovery
 }
 
 type clusterFile struct {
@@ -95,24 +94,33 @@ func beside(file, path string) string {
 	return filepath.Join(filepath.Dir(file), path)
 }
 
-func connect(path string, record io.Writer) *Client {
-	cluster := readClusterFile(path)
-	c := &Client{callers: map[int]*http.Client{}, serials: map[int]string{}, record: bufio.NewWriter(record)}
-	c.Directory, c.books = readDirectory(path), newMemberBooks(cluster.ID)
-	for _, who := range append([]int{operator}, everyMember...) {
-		if cluster.credentials(who).Cert == "" {
-			check(fmt.Errorf("%s has no certificate for member %d: see `meridian certs issue`", path, who))
-		}
-		config := tlsConfig(path, cluster.credentials(who))
-		c.serials[who] = serial(config)
-		c.callers[who] = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{
-			TLSClientConfig:     config,
+// connect returns the client of the mixed traffic. Members with odd numbers use HTTP/2, and the others use HTTP/1.1.
+func connect(path string, record *Recorder) *Client {
+	c := newClient(path, record, everyMember, 2*time.Second, func(who int) *http.Transport {
+		return &http.Transport{
 			ForceAttemptHTTP2:   who%2 == 1,
 			HTTP2:               &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: time.Second},
 			DialContext:         (&net.Dialer{Timeout: time.Second}).DialContext,
 			TLSHandshakeTimeout: time.Second,
 			MaxIdleConnsPerHost: 64,
-		}}
+		}
+	})
+	c.books = newMemberBooks(readClusterFile(path).ID)
+	return c
+}
+
+// newClient returns a client for the operator and the given members, which gives up on an attempt after `timeout`.
+func newClient(path string, record *Recorder, members []int, timeout time.Duration, transportOf func(who int) *http.Transport) *Client {
+	cluster := readClusterFile(path)
+	c := &Client{Directory: readDirectory(path), callers: map[int]*http.Client{}, serials: map[int]string{}, record: record}
+	for _, who := range append([]int{operator}, members...) {
+		if cluster.credentials(who).Cert == "" {
+			check(fmt.Errorf("%s has no certificate for member %d: see `meridian certs issue`", path, who))
+		}
+		transport := transportOf(who)
+		transport.TLSClientConfig = tlsConfig(path, cluster.credentials(who))
+		c.serials[who] = serial(transport.TLSClientConfig)
+		c.callers[who] = &http.Client{Timeout: timeout, Transport: transport}
 	}
 	return c
 }
@@ -177,21 +185,40 @@ func (c *Client) retrySerially(call Call, node string) *Call {
 	}
 }
 
-func (c *Client) note(call *Call) {
-	c.books.enter(call)
-	line := call.String() + "\n"
-	c.lock.Lock()
-	defer c.lock.Unlock()
-	must(c.record.WriteString(line))
+func (c *Client) note(calls ...*Call) {
+	if c.books != nil {
+		for _, call := range calls {
+			c.books.enter(call)
+		}
+	}
+	c.record.add(calls...)
+}
+
+// ledger returns the ID that the client's requests name, if any.
+func (c *Client) ledger() string {
+	if c.books == nil {
+		return ""
+	}
+	return c.books.ledger()
 }
 
 func (c *Client) sendBatch(transfers []Call, ordered bool, node string) (allFinal bool) {
 	return len(c.tryBatch(transfers, ordered, node)) == 0
 }
 
-// tryBatch makes one attempt to send a member's transfers as a batch, and records each transfer as a separate call. It
-// returns those that got no final answer.
+// tryBatch makes one attempt to send a batch, and returns the transfers that got no final answer.
 func (c *Client) tryBatch(transfers []Call, ordered bool, node string) (open []Call) {
+	for i, answer := range c.attemptBatch(transfers, ordered, node) {
+		if !answer.final() {
+			open = append(open, transfers[i])
+		}
+	}
+	return open
+}
+
+// attemptBatch makes one attempt to send a member's transfers as a batch. It records and returns each transfer as a
+// separate call. The batch itself is recorded only if it was refused as a whole.
+func (c *Client) attemptBatch(transfers []Call, ordered bool, node string) (answers []*Call) {
 	batch := Call{Kind: "batch", Who: transfers[0].Who}
 	var bodies []string
 	for _, transfer := range transfers {
@@ -201,25 +228,27 @@ func (c *Client) tryBatch(transfers []Call, ordered bool, node string) (open []C
 	batch.Ask.Body = fmt.Sprintf(`{"transfers":[%s],"ordered":%v}`, strings.Join(bodies, ","), ordered)
 	answer := c.exchange(batch, node)
 	for i, transfer := range transfers {
-		transfer.Label, transfer.Node, transfer.Sent, transfer.Answered = "batch", node, answer.Sent, answer.Answered
+		transfer.Label, transfer.Node, transfer.Sent, transfer.Answered = cmp.Or(transfer.Label, "batch"), node, answer.Sent, answer.Answered
 		transfer.Named, transfer.Ledger = answer.Named, answer.Ledger
 		if answer.HTTP == 412 {
 			transfer.HTTP, transfer.Got = 412, answer.Got
 		}
 		if answer.HTTP == 200 {
-			transfer.HTTP, transfer.Unreadable = 200, "the batch has too few results"
+			transfer.HTTP, transfer.Unreadable = 200, "the batch has another number of results"
 		}
-		if i < len(answer.Got.Results) {
+		if len(answer.Got.Results) == len(transfers) {
 			if json.Unmarshal(answer.Got.Results[i], &transfer.Got) == nil {
 				transfer.Unreadable = ""
 			}
 			transfer.HTTP = append(statuses[transfer.Got.Outcome], 500)[0]
 		}
-		if c.note(&transfer); !transfer.final() {
-			open = append(open, transfers[i])
-		}
+		answers = append(answers, &transfer)
 	}
-	return open
+	if c.note(answers...); answer.HTTP != 0 && answer.HTTP != 200 {
+		answer.Ask.Body = ""
+		c.note(answer)
+	}
+	return answers
 }
 
 // exchange makes one attempt, and does not record it. Unless the call names a ledger itself, the request names the one
@@ -233,7 +262,7 @@ func (c *Client) exchange(call Call, node string) *Call {
 	request := must(http.NewRequest(method, "https://"+c.address(node)+path, strings.NewReader(body)))
 	request.Header.Set("Content-Type", "application/json")
 	if call.Named == "" && call.Label != oldMachine {
-		call.Named = c.books.ledger()
+		call.Named = c.ledger()
 	}
 	if call.Named != "" {
 		request.Header.Set(ledgerHeader, call.Named)
@@ -253,12 +282,26 @@ func (c *Client) exchange(call Call, node string) *Call {
 	return &call
 }
 
+func openingsJSON(openings ...Ask) string {
+	var rows []string
+	for _, it := range openings {
+		const row = `{"account":"%d","member":%d,"opening_balance":"%d","overdraft_limit":"%d"}`
+		rows = append(rows, fmt.Sprintf(row, it.Account, it.Member, it.Opening, it.Limit))
+	}
+	return `{"accounts":[` + strings.Join(rows, ",") + `]}`
+}
+
 func (c *Call) request() (path, body string) {
 	ask, f := c.Ask, fmt.Sprintf
 	switch c.Kind {
 	case "open":
-		terms := f(`"opening_balance":"%d","overdraft_limit":"%d"`, ask.Opening, ask.Limit)
-		return "/v1/accounts", f(`{"accounts":[{"account":"%d","member":%d,%s}]}`, ask.Account, ask.Member, terms)
+		return "/v1/accounts", openingsJSON(ask)
+	case "openings":
+		var all []Ask
+		for n := range uint64(bulkSize) {
+			all = append(all, termsOf(ask.Account+n, ask.Opening))
+		}
+		return "/v1/accounts", openingsJSON(all...)
 	case "transfer":
 		accounts := f(`"debit":"%d","credit":"%d"`, ask.Debit, ask.Credit)
 		return "/v1/transfers", f(`{"id":%q,%s,"amount":"%d"}`, ask.ID, accounts, ask.Amount)

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"path/filepath"
+	"time"
 )
 
 const backupsDir = "backups"
@@ -18,7 +19,7 @@ func (d *Driver) backUp(dir string) {
 	if rand.IntN(3) == 0 {
 		words = append(words, "--site", pick([]string{"a", "b"}))
 	}
-	call := Call{Kind: "backup", Named: d.books.ledger(), Sent: now()}
+	call := Call{Kind: "backup", Named: d.ledger(), Sent: now()}
 	result := meridian(words...)
 	call.Answered = now()
 	if result.Status == 0 {
@@ -31,9 +32,9 @@ func (d *Driver) backUp(dir string) {
 	d.note(&call)
 }
 
-func (d *Driver) verify(label string) {
-	call := Call{Kind: "verify", Label: label, Backup: d.backup, Named: d.books.ledger(), Sent: now()}
-	result := meridian("verify", "--cluster", d.file, "--mb-per-s", "200")
+func (d *Driver) verify(label string, limit time.Duration) {
+	call := Call{Kind: "verify", Label: label, Backup: d.backup, Named: d.ledger(), Sent: now()}
+	result := meridianWithin(limit, "verify", "--cluster", d.file, "--mb-per-s", "200")
 	call.Answered, call.Got.Message = now(), result.Output+result.Stderr
 	call.Got.Outcome = map[int]string{0: "sound", 1: "unsound", 2: "incomplete"}[result.Status]
 	d.note(&call)

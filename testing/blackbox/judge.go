@@ -28,6 +28,9 @@ type Verdict struct {
 	books   map[uint64]*Book
 	fates   map[key]*Fate
 	members map[int]*Timeline[bool] // whether each member is suspended
+	// Whether the record is a scenario's, whose accounts were imported when its lab started. See judge_scenarios.go.
+	isScenario bool
+	unbooked   map[int]int64 // for each member, the opening balances of the accounts that have no Book
 }
 
 // A key identifies a request. Transfers and admin operations have separate spaces of IDs.
@@ -47,12 +50,16 @@ func newVerdict() *Verdict {
 	return &Verdict{
 		broken: map[string][]string{}, counts: map[string]int{}, judged: map[string]int{}, misses: map[string]int{},
 		byKind: map[string][]*Call{}, books: map[uint64]*Book{}, fates: map[key]*Fate{},
-		members: map[int]*Timeline[bool]{},
+		members: map[int]*Timeline[bool]{}, unbooked: map[int]int64{},
 	}
 }
 
 func judge(calls []*Call, cuts []Cut) *Verdict {
-	return judgeQuickly(calls, cuts).judgeLinearizability()
+	v := judgeQuickly(calls, cuts)
+	if v.isScenario { // Too many calls overlap for a search, and judgeOrderOfPostings needs none.
+		return v
+	}
+	return v.judgeLinearizability()
 }
 
 // judgeQuickly applies every rule except linearizability, which needs a search.
@@ -70,16 +77,30 @@ func judgeQuickly(calls []*Call, cuts []Cut) *Verdict {
 		if call.Ask.CSV && call.HTTP == 200 {
 			v.counts["statements as CSV"]++
 		}
+		if call.Label == "woken" && call.HTTP == 200 {
+			v.counts["answers of a node that was waking"]++
+		}
+		v.isScenario = v.isScenario || call.Label == imported
 		v.judgeShape(call)
 	}
+	for _, c := range v.byKind["finding"] {
+		v.require(false, c.Label, c.Got.Message)
+	}
 	v.openBooks()
+	v.judgeBulkOpenings()
 	v.judgeIDs(cuts)
 	v.post()
-	v.judgeFeeds()
+	// A scenario whose cluster is stuck reads no feeds, and their absence would bury the cause in other violations.
+	if !v.isScenario || v.require(len(v.byKind["log"]) > 0, everyNodeServes, "the final reads were never made, so no feed is judged") {
+		v.judgeFeeds()
+		v.judgeStatements()
+		if v.isScenario {
+			v.judgeOrderOfPostings()
+		}
+	}
 	v.judgeTransfers()
 	v.judgeReads()
 	v.judgeLookups()
-	v.judgeStatements()
 	v.judgeTimes()
 	v.judgeBatches()
 	v.judgeService(cuts)
@@ -140,6 +161,11 @@ func (v *Verdict) judgeShape(c *Call) {
 	v.require(sound && (c.HTTP != 429 || c.RetryAfter != ""), "API: an answer has its status and its fields", c)
 }
 
+// balanceReads returns the calls that show an account's present balance: reads, and the newest pages of statements.
+func (v *Verdict) balanceReads() []*Call {
+	return slices.DeleteFunc(slices.Concat(v.byKind["read"], v.byKind["statement"]), func(c *Call) bool { return c.Ask.Through > 0 })
+}
+
 func (v *Verdict) owns(who int, account uint64) bool {
 	return who == operator || v.books[account] != nil && v.books[account].member == who
 }
@@ -188,14 +214,14 @@ func (v *Verdict) judgeIDs(cuts []Cut) {
 				}
 			}
 		}
-		for _, c := range v.byKind["read"] {
+		for _, c := range v.balanceReads() {
 			if c.HTTP == 200 && c.Sent > cut.From && c.Answered < cut.To {
 				served[siteOf(c.Node)]++
 			}
 		}
 		v.counts[fmt.Sprintf("cut %d: new IDs and reads were answered by %v", i+1, served)]++
 		// A cut amid other faults may leave neither site serving. Any other cut is also a period that must show service.
-		alone := len(served) == 0 || len(served) == 1 && (cut.Site == "any" || served[cut.Site] > 0)
+		alone := len(served) == 0 && !v.isScenario || len(served) == 1 && (cut.Site == "any" || served[cut.Site] > 0)
 		v.require(alone, "P5: one site serves during a cut", cut, served)
 	}
 }

@@ -20,6 +20,9 @@ const (
 func isInSequence(id string) bool { return strings.HasPrefix(id, sequencePrefix) }
 
 func (v *Verdict) judgeBatches() {
+	for _, refusal := range v.byKind["batch"] {
+		v.permitted(refusal, true)
+	}
 	v.judgeSequence()
 	for _, book := range v.books {
 		for i := 1; i < len(book.postings); i++ {
@@ -40,6 +43,9 @@ func (v *Verdict) judgeSequence() {
 		}
 	}
 	slices.SortFunc(sequence, func(a, b *Fate) int { return strings.Compare(a.Ask.ID, b.Ask.ID) })
+	if v.isScenario {
+		v.judgeTimesOfStreams(sequence)
+	}
 	moved := map[uint64]int64{}
 	for _, f := range sequence {
 		var reasons []string // If two reasons for a decline are true, the ledger may give either.
@@ -64,18 +70,23 @@ func (v *Verdict) judgeSequence() {
 // judgePayrolls counts the settlement times in each answer that decided a whole payroll. The transfers of one batch are
 // recorded with the same time of sending.
 func (v *Verdict) judgePayrolls() {
-	times := map[int64][]string{}
+	type payroll struct {
+		sent  int64
+		debit uint64
+	}
+	times := map[payroll][]string{}
 	for _, c := range v.byKind["transfer"] {
 		if c.Label == "batch" && c.HTTP == 200 && !c.Got.Replayed {
-			times[c.Sent] = append(times[c.Sent], c.Got.Time)
+			it := payroll{c.Sent, c.Ask.Debit}
+			times[it] = append(times[it], c.Got.Time)
 		}
 	}
-	for sent, all := range times {
+	for it, all := range times {
 		if len(all) == batchMax {
 			slices.Sort(all)
 			distinct := len(slices.Compact(all))
 			v.noteHighest("most settlement times in one payroll", distinct)
-			v.require(distinct <= payrollTimesMax, isDecidedTogether, "the payroll sent at", sent, "has", distinct, "times")
+			v.require(distinct <= payrollTimesMax, isDecidedTogether, "the payroll sent at", it.sent, "has", distinct, "times")
 		}
 	}
 }

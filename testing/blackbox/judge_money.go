@@ -15,6 +15,7 @@ type Book struct {
 	member  int
 	opening int64
 	opened  *Fate
+	isBulk  bool // whether it was opened in bulk, and so is not read at the end
 	// The account's credits (in) and debits (out), by the time when each was first sent or acknowledged.
 	inSent, inAcked, outSent, outAcked Series
 	limit                              Timeline[int64]
@@ -54,22 +55,32 @@ func (b *Book) highest(from, to int64) *big.Int {
 }
 
 func (v *Verdict) openBooks() {
+	for _, member := range everyMember {
+		v.admit(member)
+	}
 	for _, c := range v.byKind["open"] {
 		book := v.books[c.Ask.Account]
 		if book == nil {
-			book = &Book{member: c.Ask.Member, opening: c.Ask.Opening, opened: &Fate{c, never, never}}
-			book.limit.set(0, 0, c.Ask.Limit)
-			book.status.set(0, 0, "open")
-			v.books[c.Ask.Account] = book
+			book = v.openBook(c.Ask, &Fate{c, never, never})
 		}
 		if book.opened.sent = min(book.opened.sent, c.Sent); c.HTTP == 200 {
 			book.opened.acked = min(book.opened.acked, c.Answered)
 		}
 	}
-	for _, member := range everyMember {
-		v.members[member] = &Timeline[bool]{}
-		v.members[member].set(0, 0, false)
-	}
+}
+
+func (v *Verdict) openBook(terms Ask, opened *Fate) *Book {
+	book := &Book{member: terms.Member, opening: terms.Opening, opened: opened}
+	book.limit.set(0, 0, terms.Limit)
+	book.status.set(0, 0, "open")
+	v.books[terms.Account] = book
+	v.admit(terms.Member)
+	return book
+}
+
+func (v *Verdict) admit(member int) {
+	v.members[member] = &Timeline[bool]{}
+	v.members[member].set(0, 0, false)
 }
 
 // took reports whether the request took effect, or may have because it was never answered.
@@ -139,6 +150,10 @@ func (v *Verdict) judgeReads() {
 		if c.Label == "last" {
 			lastReads[c.Node] += 0
 		}
+		if book := v.books[c.Ask.Account]; c.HTTP == 404 && book != nil && book.isBulk {
+			v.require(book.opened.acked >= c.Sent, isOpenedOnce, c)
+			continue
+		}
 		if !v.permitted(c, v.owns(c.Who, c.Ask.Account)) {
 			continue
 		}
@@ -160,8 +175,14 @@ func (v *Verdict) judgeReads() {
 		v.require(terms && c.Got.Account == c.Ask.Account && c.Got.Member == book.member, "change: a read shows the current limit and status", c)
 	}
 	v.require(len(lastReads) > 0, everyNodeServes)
+	due := 0
+	for _, book := range v.books {
+		if !book.isBulk {
+			due++
+		}
+	}
 	for node, count := range lastReads {
-		v.require(count == len(v.books), everyNodeServes, node)
+		v.require(count == due, everyNodeServes, node)
 	}
 	for book, calls := range reads {
 		v.judgeFrozen(book, calls)

@@ -52,7 +52,7 @@ func (v *Verdict) judgeFeeds() {
 		}
 		followed[it.member] = true
 	}
-	for _, member := range banks {
+	for _, member := range map[bool][]int{false: banks, true: sceneMembers}[v.isScenario] {
 		v.require(followed[member], "feed: no gap", "no feed was read for member", member)
 	}
 }
@@ -227,8 +227,8 @@ func (v *Verdict) judgePositions(cutoffs []*Fate) {
 			total.Add(total, number(position.Balance))
 		}
 		v.require(total.Sign() == 0 && f.Got.Total == "0", "P3: a cut-off adds up to zero", f.Got.Cutoff, total)
-		for _, member := range everyMember {
-			postings, surelyOpened, maybeOpened := new(big.Int), new(big.Int), new(big.Int)
+		for member := range v.members {
+			postings, surelyOpened, maybeOpened := new(big.Int), big.NewInt(v.unbooked[member]), big.NewInt(v.unbooked[member])
 			for account, book := range v.books {
 				if book.member != member {
 					continue

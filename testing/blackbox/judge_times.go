@@ -20,6 +20,8 @@ const (
 	millisAheadMax = 300
 	// A leader whose clock is behind takes the others' time, from readings that may be 200 ms old. No freeze or cut adds to that.
 	millisBehindMax = 300
+	// A scenario runs only in a lab, where the driver and the nodes read one clock.
+	millisOutInALabMax = 200
 )
 
 const timeLayout = "2006-01-02T15:04:05.000Z"
@@ -62,12 +64,16 @@ func (v *Verdict) judgeTimes() {
 }
 
 func (v *Verdict) judgeAccuracyOfTimes(times map[key]string) {
+	aheadMax, behindMax := millisAheadMax, millisBehindMax
+	if v.isScenario {
+		aheadMax, behindMax = millisOutInALabMax, millisOutInALabMax
+	}
 	for id, text := range times {
 		if f := v.fates[id]; f != nil && f.acked != never {
 			ahead, behind := int(millis(text)-f.acked/1e6), int(f.sent/1e6-millis(text))
 			v.noteHighest("most ms by which a time was after its first answer", ahead)
 			v.noteHighest("most ms by which a time was before its first request", behind)
-			v.require(ahead <= millisAheadMax && behind <= millisBehindMax, timeIsAccurate, text, f)
+			v.require(ahead <= aheadMax && behind <= behindMax, timeIsAccurate, text, f)
 		}
 	}
 }

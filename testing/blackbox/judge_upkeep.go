@@ -10,20 +10,36 @@ import (
 
 const resumesByItself = "P7: service resumes although a machine or the link stays down"
 const waitsForVoters = "P1: after a power loss, nothing is answered until every voter is back"
+const needsWitness = "P5: a site that reaches neither the witness nor the other site answers no transfer and no read"
+const saysWhyItWaits = "status: while the cluster waits, it says so, and names an absent node"
 
 // judgeRefusal requires that a period in which the cluster must wait had transfers and reads, and that all were refused.
 func (v *Verdict) judgeRefusal(cut Cut) {
-	for _, kind := range []string{"transfer", "read"} {
-		sent := 0
-		for _, c := range v.byKind[kind] {
-			if c.Sent > cut.From && c.Answered < cut.To {
-				sent++
-				v.require(c.HTTP != 200, waitsForVoters, cut, c)
+	rule, sent, reachedANode := waitsForVoters, map[string]int{}, false
+	if cut.WaitsFor == forTheWitness {
+		rule = needsWitness
+	}
+	for _, c := range slices.Concat(v.byKind["transfer"], v.balanceReads()) {
+		if c.Sent > cut.From && c.Answered < cut.To {
+			sent[c.Kind]++
+			v.require(c.HTTP != 200, rule, cut, c)
+			if f := v.fates[key{true, c.Ask.ID}]; f != nil && f.sent > cut.From && c.HTTP != 0 {
+				reachedANode = true
 			}
 		}
-		v.require(sent > 0, waitsForVoters, cut, "no "+kind+" was sent")
-		v.counts["calls while the cluster had to wait: "+kind] += sent
 	}
+	for _, kind := range []string{"transfer", "read"} {
+		v.require(sent[kind] > 0, rule, cut, "no "+kind+" was sent")
+		v.counts["calls while the cluster had to wait: "+kind] += sent[kind]
+	}
+	if cut.Absent != nil {
+		v.require(reachedANode, rule, cut, "no new transfer reached a node")
+		v.require(cut.statusIsTrue(), saysWhyItWaits, cut)
+	}
+}
+
+func (c Cut) statusIsTrue() bool {
+	return strings.HasPrefix(c.Status, "unavailable") && slices.ContainsFunc(c.Absent, func(name string) bool { return strings.Contains(c.Status, name) })
 }
 
 // judgeService requires that each period in which service is promised saw a new transfer settle, and a balance read.
@@ -37,7 +53,7 @@ func (v *Verdict) judgeService(cuts []Cut) {
 		}
 		firstSettled := int64(never)
 		for _, f := range v.fates {
-			if f.Got.Outcome == "settled" && f.sent > cut.From {
+			if f.sent > cut.From && f.acked < cut.To && f.Got.Outcome == "settled" {
 				firstSettled = min(firstSettled, f.acked)
 			}
 		}

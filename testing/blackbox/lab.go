@@ -18,24 +18,33 @@ import (
 // How long the cluster may take to return to `normal`. The hold-down before a failback can be as long as 32 s.
 const recoveryMax = 90 * time.Second
 
+const (
+	returnsToNormal = "P7: service resumes without an operator"
+	staysUp         = "P7: no node ends by itself"
+)
+
 const accountsHeader = "account,member,opening_balance,overdraft_limit\n"
 
 type Lab struct {
-	*Verdict   // for the rules that are checked here, and not from the record
-	dir        string
-	faults     *os.File
-	random     *rand.Rand
-	newcomers  int
-	snapshots  map[string][]string // copies of each machine's earlier disks
-	recoveries int
-	processes  Processes
-	ledgerEnds sync.Map // for each ledger ID, when the disaster that ended it began
+	*Verdict              // for the rules that are checked here, and not from the record
+	dir                   string
+	faults                *os.File
+	random                *rand.Rand
+	commandMax, statusMax time.Duration // after which a command, or `meridian status`, is killed
+	newcomers             int
+	snapshots             map[string][]string // copies of each machine's earlier disks
+	recoveries            int
+	processes             Processes
+	ledgerEnds            sync.Map // for each ledger ID, when the disaster that ended it began
+
+	needsCleanLogs bool // whether the faults give no node a reason to report an error or damage
 }
 
 type clusterStatus struct {
-	Mode       string
-	Nodes      []nodeStatus
-	Partitions []partitionStatus
+	Mode, Grant, Evicted string
+	Waiting              []string `json:"waiting_for"`
+	Nodes                []nodeStatus
+	Partitions           []partitionStatus
 }
 
 type partitionStatus struct {
@@ -44,17 +53,29 @@ type partitionStatus struct {
 }
 
 type nodeStatus struct {
-	Name      string
-	Up, Ready bool
+	Name               string
+	Up, Ready, Leaving bool
+	DrainState         string `json:"drain_state"`
+}
+
+// isReady reports whether the mode is `normal`, and every node is ready.
+func (s clusterStatus) isReady() bool {
+	return s.Mode == "normal" && !slices.ContainsFunc(s.Nodes, func(it nodeStatus) bool { return !it.Up || !it.Ready })
+}
+
+// isNormal also requires a leader and five voters in each partition.
+func (s clusterStatus) isNormal() bool {
+	return s.isReady() && !slices.ContainsFunc(s.Partitions, func(it partitionStatus) bool { return it.Leader == "" || len(it.Voters) != 5 })
 }
 
 // startLab starts a lab with the given rows of an accounts file. The lab issues a certificate for each member that has
 // an account.
-func startLab(dir, accounts string) *Lab {
+func startLab(dir, accounts string, commandMax time.Duration) *Lab {
 	check(os.MkdirAll(dir, 0o755))
 	faults := must(os.Create(filepath.Join(dir, faultsFile)))
 	lab := &Lab{Verdict: newVerdict(), dir: filepath.Join(dir, "lab"), faults: faults, random: rand.New(rand.NewPCG(*seed, 0))}
 	lab.snapshots, lab.processes.watched = map[string][]string{}, map[string]int{}
+	lab.commandMax, lab.statusMax = commandMax, commandMax
 	csv := filepath.Join(dir, "accounts.csv")
 	check(os.WriteFile(csv, []byte(accountsHeader+accounts), 0o644))
 	cleanUp = func() { meridian("lab", "down", "--dir", lab.dir) }
@@ -74,33 +95,59 @@ func (l *Lab) do(words ...string) {
 	}
 }
 
-func (l *Lab) try(words ...string) CommandResult {
+// doToEach runs one command on several targets at once.
+func (l *Lab) doToEach(action string, targets ...string) {
+	var all sync.WaitGroup
+	for _, target := range targets {
+		all.Go(func() { l.do(action, target) })
+	}
+	all.Wait()
+}
+
+func (l *Lab) try(words ...string) CommandResult { return l.tryWithin(l.commandMax, words...) }
+
+func (l *Lab) tryWithin(limit time.Duration, words ...string) CommandResult {
 	l.log(words...)
 	l.expectExits(words)
-	defer l.watchStarts(words)
-	return meridian(slices.Concat([]string{"lab"}, words, []string{"--dir", l.dir})...)
+	result := meridianWithin(limit, slices.Concat([]string{"lab"}, words, []string{"--dir", l.dir})...)
+	if result.Status != 0 {
+		l.log("failed:", fmt.Sprintf("%q", result.Stderr))
+	}
+	if result.Status == 0 || words[0] == "add" { // A machine that has entered the cluster file must be running.
+		l.watchStarts(words)
+	}
+	return result
+}
+
+// named returns the machines that a target of `meridian lab` stands for.
+func (l *Lab) named(target string) []string {
+	return slices.DeleteFunc(l.machines(), func(name string) bool { return !covers(target, name) })
+}
+
+func (l *Lab) allBut(absent ...string) []string {
+	return slices.DeleteFunc(l.machines(), func(name string) bool { return slices.Contains(absent, name) })
 }
 
 // command runs an operator's command against the lab.
 func (l *Lab) command(words ...string) CommandResult {
 	l.log(words...)
 	l.expectExits(words)
-	return meridian(append(words, "--cluster", l.file())...)
+	return meridianWithin(l.commandMax, append(words, "--cluster", l.file())...)
 }
 
 func (l *Lab) log(words ...string) { must(fmt.Fprintln(l.faults, now(), strings.Join(words, " "))) }
 
+func (l *Lab) logPeriod(period Cut) { l.log("period", string(must(json.Marshal(period)))) }
+
 func (l *Lab) status() (seen clusterStatus) {
-	json.Unmarshal([]byte(meridian("status", "--json", "--cluster", l.file()).Output), &seen)
+	json.Unmarshal([]byte(meridianWithin(l.statusMax, "status", "--json", "--cluster", l.file()).Output), &seen)
 	return seen
 }
 
 // leader waits until the mode is `normal` and every node is ready, and returns the leader of a random partition.
 func (l *Lab) leader() (string, bool) {
 	for since := time.Now(); time.Since(since) < recoveryMax; time.Sleep(100 * time.Millisecond) {
-		seen := l.status()
-		absent := slices.ContainsFunc(seen.Nodes, func(it nodeStatus) bool { return !it.Up || !it.Ready })
-		if seen.Mode == "normal" && !absent {
+		if seen := l.status(); seen.isReady() {
 			if leader := seen.Partitions[l.random.IntN(len(seen.Partitions))].Leader; leader != "" {
 				return leader, true
 			}
@@ -199,7 +246,7 @@ func (l *Lab) injectFaults(faults []Fault, until time.Time) {
 		for _, next := range l.random.Perm(len(faults)) {
 			time.Sleep(time.Second)
 			leader, normal := l.leader()
-			if !l.require(normal, "P7: service resumes without an operator", l.status()) || time.Now().After(until) {
+			if !l.require(normal, returnsToNormal, l.status()) || time.Now().After(until) {
 				return
 			}
 			faults[next](leader)
@@ -210,8 +257,28 @@ func (l *Lab) injectFaults(faults []Fault, until time.Time) {
 // close stops the lab, reports the processes that ended by themselves, and searches the logs for panics.
 func (l *Lab) close() {
 	l.do("down")
-	l.require(len(l.processes.halted) == 0, "P7: no node ends by itself", l.processes.halted)
+	l.require(len(l.processes.halted) == 0, staysUp, l.processes.halted)
 	for _, log := range must(filepath.Glob(filepath.Join(l.dir, "logs", "*"))) {
-		l.require(!strings.Contains(string(must(os.ReadFile(log))), "panicked"), "P7: no node panics", log)
+		text := string(must(os.ReadFile(log)))
+		l.require(!strings.Contains(text, "panicked"), "P7: no node panics", log)
+		if !l.needsCleanLogs {
+			continue
+		}
+		for line := range strings.Lines(text) {
+			isError := strings.HasPrefix(line, "error") && !strings.Contains(line, "replaced or removed")
+			l.require(!isError && !strings.Contains(line, "is damaged"), "P7: no node reports an error or damage", log, line)
+		}
 	}
+}
+
+// judgeRecord judges a run that has ended. It first adds what the lab itself found wrong to the record, so that a later
+// check of the record finds it too.
+func (l *Lab) judgeRecord() *Verdict {
+	dir := filepath.Dir(l.dir)
+	record := openRecorder(dir, callsFile)
+	for rule, evidence := range l.broken {
+		record.add(&Call{Kind: "finding", Label: rule, Got: Got{Message: strings.Join(evidence, "")}})
+	}
+	record.close()
+	return judge(readRecord(dir)).with(l.Verdict)
 }

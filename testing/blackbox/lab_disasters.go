@@ -6,7 +6,6 @@ package main
 import (
 	"bufio"
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
@@ -53,13 +52,11 @@ func (l *Lab) site(site string) []string {
 
 func (l *Lab) awaitServingAlone(site string) {
 	for since := time.Now(); time.Since(since) < recoveryMax; time.Sleep(100 * time.Millisecond) {
-		var seen struct{ Mode, Grant string }
-		json.Unmarshal([]byte(meridian("status", "--json", "--cluster", l.file()).Output), &seen)
-		if seen.Mode == "degraded" && seen.Grant == site {
+		if seen := l.status(); seen.Mode == "degraded" && seen.Grant == site {
 			return
 		}
 	}
-	l.require(false, "P7: service resumes without an operator", "site", site, "never served alone")
+	l.require(false, returnsToNormal, "site", site, "never served alone")
 }
 
 // serveAlone cuts the other site off from this one and from the witness, and lets this one acknowledge transfers for a
@@ -257,20 +254,16 @@ func (l *Lab) awaitTheMembers(recovery Recovery) {
 	time.Sleep(2 * time.Second)
 }
 
-func openRecoveries(dir string) *os.File {
-	return must(os.OpenFile(filepath.Join(dir, recoveriesFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644))
-}
-
 func recordRecovery(dir string, recovery Recovery) {
-	record := openRecoveries(dir)
-	must(fmt.Fprintln(record, &Call{Kind: "recover", Answered: now(), Recovery: &recovery}))
-	check(record.Close())
+	record := openRecorder(dir, recoveriesFile)
+	record.add(&Call{Kind: "recover", Answered: now(), Recovery: &recovery})
+	record.close()
 }
 
 // questionOldMachines acts as a member that has not heard of the recovery, and names the old ledger or none. It sends
 // new transfers. It also repeats calls from the beginning of the run, which a node could answer from an old disk alone.
 func questionOldMachines(clusterFile, dir string, recovery Recovery, machines []string) {
-	record := openRecoveries(dir)
+	record := openRecorder(dir, recoveriesFile)
 	d := &Driver{Client: connect(clusterFile, record)}
 	early := slices.DeleteFunc(readCalls(filepath.Join(dir, callsFile), 3000), func(c *Call) bool {
 		return c.HTTP != 200 || !slices.Contains(banks, c.Who) || !slices.Contains([]string{"transfer", "read", "lookup"}, c.Kind)
@@ -299,6 +292,5 @@ func questionOldMachines(clusterFile, dir string, recovery Recovery, machines []
 		}
 	}
 	d.pending.Wait()
-	check(d.record.Flush())
-	check(record.Close())
+	record.close()
 }

@@ -25,13 +25,7 @@ func (l *Lab) outages() []Fault {
 	}
 }
 
-func (l *Lab) doToAllBut(absent, action string) {
-	var parts []func()
-	for _, name := range slices.DeleteFunc(l.machines(), func(name string) bool { return name == absent }) {
-		parts = append(parts, func() { l.do(action, name) })
-	}
-	together(parts...)
-}
+func (l *Lab) doToAllBut(absent, action string) { l.doToEach(action, l.allBut(absent)...) }
 
 func (l *Lab) awaitAfterAPowerLoss(absent string) {
 	l.losePowerWithout(absent)

@@ -36,6 +36,8 @@ func (l *Lab) expectExits(words []string) {
 	defer p.Unlock()
 	if words[0] == "remove" {
 		p.leaving = append(p.leaving, words[1])
+	} else if words[0] == "add" {
+		p.leaving = slices.DeleteFunc(p.leaving, func(name string) bool { return name == words[1] })
 	}
 	endsAll := words[0] == "down" || words[0] == "recover" && !slices.Contains(words, "--dry-run")
 	endsTarget := slices.Contains([]string{"kill", "stop", "wipe", "replace", "remove"}, words[0])
@@ -63,4 +65,13 @@ func (l *Lab) watchStarts(words []string) {
 			p.watched[node.Name] = node.Pid
 		}
 	}
+}
+
+// stopped returns the machines that were ended, or that have ended by themselves.
+func (l *Lab) stopped() []string {
+	l.expectExits([]string{"status"})
+	p := &l.processes
+	p.Lock()
+	defer p.Unlock()
+	return slices.DeleteFunc(l.machines(), func(name string) bool { return p.watched[name] != 0 })
 }

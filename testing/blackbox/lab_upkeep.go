@@ -127,7 +127,6 @@ func (l *Lab) addAndRemove(node string) {
 	var result CommandResult
 	together(func() { result = l.try("remove", node) }, func() { l.faultsOfSites(false)[l.random.IntN(4)](otherSite(node)) })
 	if result.Status != 0 { // An interrupted removal must be run again.
-		l.log("failed:", result.Stderr)
 		l.leader()
 		l.do("remove", node)
 	}

@@ -16,6 +16,8 @@ import (
 	"time"
 )
 
+const loadPasses = "the background load passes its own check"
+
 // A bench opens its accounts and its connections before it sends a transfer. It is allowed this long for that.
 const benchSetupMax = int64(5 * time.Second)
 
@@ -48,10 +50,10 @@ func (b *Bench) wasConnectingAt(disaster int64) bool {
 // spoil. If a disaster has ended its ledger, its remaining requests cannot have been answered either.
 func wasAtWorstSlow(bench CommandResult, ledgerHasEnded bool) bool {
 	var report struct {
-		Violations       int
+		Violations       *int
 		Missed, Failures []string
 	}
-	if json.Unmarshal([]byte(bench.Output), &report) != nil || report.Violations > 0 {
+	if json.Unmarshal([]byte(bench.Output), &report) != nil || report.Violations == nil || *report.Violations > 0 {
 		return false
 	}
 	isUnexpected := func(failure string) bool {

@@ -23,6 +23,7 @@ func TestOnlyAMissedPaceIsExcusedInTheBackgroundLoad(t *testing.T) {
 		{1, wrong, false, false},
 		{1, failed, false, false},
 		{2, refused, false, false},
+		{0, "{}", false, false},
 		{0, "", false, false},
 		{101, "", false, false},
 		{-1, slow, false, false},

@@ -17,7 +17,6 @@ import (
 const usage = `Usage: audit COMMAND [OPTIONS]
 
 These commands start a lab on this machine:
-  run        run the next six commands, and then plant
   attack     attack a lab as a member, as an outsider, and through its disks
   accidents  send traffic while nodes are killed, paused, cut off, wiped and rolled back; then restore
              some backups, and check the record
@@ -26,17 +25,20 @@ These commands start a lab on this machine:
   outages    the same, while everything loses power and one machine stays down
   disasters  the same, while machines are lost for good, the ledger is recovered, and the old machines return
 
+So do the scenarios:
+%s
 These commands are single steps, which also work on a real cluster:
   drive      send traffic to a running cluster and record it; you inject the faults yourself
   recovered  add a recovery's output, read from standard input, to a record, and send calls to the old machines
   restore    restore a record's backups on this machine, and add their contents to the record
   check      check a record against the promises
+  list       print the names of the commands that start a lab
   plant      plant errors in a clean record, one at a time, and require the checker to catch each
 
 The exit status is 0 if no rule was broken, 1 if one was, and 2 if the audit could not run.
 
 Example:
-  go run . run -meridian ../../target/release/meridian -dir ../../target/audit-1
+  go run . upkeep -meridian ../../target/release/meridian -dir ../../target/audit-1
 
 Options:
 `
@@ -55,7 +57,8 @@ var (
 	program     = flag.String("meridian", "../../target/release/meridian", "the program under test")
 	seed        = flag.Uint64("seed", uint64(time.Now().Unix()), "the random seed that chooses the faults")
 	load        = flag.Int("load", 1000, "transfers a second that `meridian bench` adds to a lab, or 0")
-	seconds     = flag.Int("seconds", 180, "how long the traffic lasts")
+	seconds     = flag.Int("seconds", 180, "how long the traffic lasts, and new faults are started")
+	hotRate     = flag.Int("hot", 1000, "for a scenario: debits a second of the hot account")
 	restores    = flag.Int("restores", 4, "how many of the backups are restored")
 	damages     = flag.Int("damages", 30, "for attack: how many times a node is started on a damaged disk")
 	cluster     = flag.String("cluster", "", "for drive, recovered and restore: the cluster file, with members 201 to 207; 207 is revoked for good")
@@ -69,11 +72,15 @@ var (
 
 func main() {
 	flag.Usage = func() {
-		fmt.Fprint(os.Stderr, usage)
+		var lines string
+		for _, it := range scenarios {
+			lines += fmt.Sprintf("  %-18s %s\n", it.name, it.about)
+		}
+		fmt.Fprintf(os.Stderr, usage, lines)
 		flag.PrintDefaults()
 	}
 	commands := map[string]func() bool{
-		"run":       run,
+		"list":      list,
 		"attack":    func() bool { return attack(*dir) },
 		"accidents": func() bool { return runWithFaults(*dir, (*Lab).accidents) },
 		"upkeep":    func() bool { return runWithFaults(*dir, (*Lab).plannedWork) },
@@ -86,11 +93,16 @@ func main() {
 		"check":     func() bool { return judge(readRecord(*dir)).print() },
 		"plant":     func() bool { return plant(readRecord(*dir)) },
 	}
+	for _, it := range scenarios {
+		commands[it.name] = it.run
+	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		flag.Usage()
 		os.Exit(2)
 	}
-	flag.CommandLine.Parse(os.Args[2:])
+	if flag.CommandLine.Parse(os.Args[2:]); flag.NArg() > 0 {
+		check(fmt.Errorf("%q is not an option: give one command, and then its options", flag.Arg(0)))
+	}
 	if *dir == "" {
 		*dir = must(os.MkdirTemp("", "meridian-audit-"))
 	}
@@ -105,16 +117,12 @@ func main() {
 
 func length() time.Duration { return time.Duration(*seconds) * time.Second }
 
-func run() bool {
-	upkeep, disasters := filepath.Join(*dir, "upkeep"), filepath.Join(*dir, "disasters")
-	return attack(filepath.Join(*dir, "attack")) &&
-		runWithFaults(filepath.Join(*dir, "accidents"), (*Lab).accidents) &&
-		runWithFaults(upkeep, (*Lab).plannedWork) &&
-		runWithFaults(filepath.Join(*dir, "disks"), (*Lab).badDisks) &&
-		runWithFaults(filepath.Join(*dir, "outages"), (*Lab).outages) &&
-		runWithFaults(disasters, (*Lab).disasters) &&
-		plant(readRecord(upkeep)) &&
-		plant(readRecord(disasters))
+func list() bool {
+	fmt.Println("disasters\nupkeep\nattack\naccidents\ndisks\noutages")
+	for _, it := range scenarios {
+		fmt.Println(it.name)
+	}
+	return true
 }
 
 func recordRecoveryByHand() {
@@ -131,7 +139,7 @@ func runWithFaults(dir string, faults func(*Lab) []Fault) bool {
 	for member := 1; member <= revokedMember; member++ { // The background load uses members 1 to 140.
 		accounts += fmt.Sprintf("%d,%d,0,0\n", member, member)
 	}
-	lab, until, loadPassed := startLab(dir, accounts), time.Now().Add(length()), true
+	lab, until, loadPassed := startLab(dir, accounts, commandMax), time.Now().Add(length()), true
 	var injecting sync.WaitGroup
 	injecting.Go(func() {
 		time.Sleep(5 * time.Second)
@@ -141,10 +149,10 @@ func runWithFaults(dir string, faults func(*Lab) []Fault) bool {
 		func() { drive(lab.file(), dir, length(), injecting.Wait) },
 		func() { loadPassed = *load == 0 || lab.addLoad(dir, until) },
 	)
-	lab.require(loadPassed, "the background load passes its own check", "see load-*.txt")
+	lab.require(loadPassed, loadPasses, "see load-*.txt")
 	lab.close()
 	restoreBackups(lab.file(), dir, *restores)
-	return judge(readRecord(dir)).with(lab.Verdict).print()
+	return lab.judgeRecord().print()
 }
 
 func check(err error) {

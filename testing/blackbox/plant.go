@@ -5,6 +5,7 @@ package main
 // the record allows only one.
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -18,6 +19,9 @@ type EditedRecord struct {
 	clean *Verdict
 }
 
+// noPlace ends the planting of an error, by a panic that plantIn catches. It is the kind of call that the record lacks.
+type noPlace string
+
 // edit finds a call that `fits`, searching from the middle of the record. It replaces the call with a copy that the
 // caller may change, and returns that copy.
 func (p *EditedRecord) edit(kind string, fits func(*Call) bool) *Call {
@@ -26,7 +30,7 @@ func (p *EditedRecord) edit(kind string, fits func(*Call) bool) *Call {
 			return p.own(i)
 		}
 	}
-	panic("the record has no " + kind + " to plant this on")
+	panic(noPlace(kind))
 }
 
 func (p *EditedRecord) own(i int) *Call {
@@ -63,7 +67,7 @@ func (p *EditedRecord) redate(id, text string) {
 func (p *EditedRecord) shiftAllTimes(by time.Duration) {
 	for i, c := range p.calls {
 		if c.Got.Time != "" {
-			p.own(i).Got.Time = time.UnixMilli(millis(c.Got.Time)).Add(by).UTC().Format(timeLayout)
+			shift(by)(p.own(i))
 		}
 	}
 }
@@ -116,43 +120,69 @@ func (p *EditedRecord) stallService(kind string) {
 	}
 }
 
-// plant plants each error in turn, and reports whether all were caught. It uses recoveryPlantings if a recovery in the
-// record lost something, and plantings otherwise.
+// plantIn returns an error if the record has no call on which to plant this one.
+func (it Planting) plantIn(record *EditedRecord) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case noPlace:
+			err = fmt.Errorf("the rule %q was not tested: the record has no %q call that suits its planted error", it.rule, cause)
+		default:
+			panic(cause)
+		}
+	}()
+	it.plant(record)
+	return nil
+}
+
+// plant plants each error in turn, and reports whether all were caught. It uses scenarioPlantings for a scenario's
+// record, recoveryPlantings if a recovery in the record lost something, and plantings otherwise. If an error has no
+// place in the record, the others are still tried, and the program then ends with status 2.
 func plant(calls []*Call, cuts []Cut) bool {
 	clean := judgeQuickly(calls, cuts)
 	if len(clean.broken) > 0 {
 		return clean.print()
 	}
 	for rule := range clean.judged {
-		if !slices.ContainsFunc(slices.Concat(plantings, recoveryPlantings), func(it Planting) bool { return it.rule == rule }) {
+		if !slices.ContainsFunc(slices.Concat(plantings, recoveryPlantings, scenarioPlantings), func(it Planting) bool { return it.rule == rule }) {
 			fmt.Println("No error is planted for the rule", rule)
 			return false
 		}
 	}
 	plantings := plantings
-	if clean.counts[lostAndAcknowledged] > 0 {
+	if clean.isScenario {
+		plantings = scenarioPlantings
+	} else if clean.counts[lostAndAcknowledged] > 0 {
 		plantings = recoveryPlantings
 	}
-	caught, turns := make([]bool, len(plantings)), make(chan struct{}, 3)
+	missed, turns := make([]bool, len(plantings)), make(chan struct{}, 3)
+	var unplanted []error
 	var all sync.WaitGroup
 	for i, planting := range plantings {
-		turns <- struct{}{}
 		edited := &EditedRecord{slices.Clone(calls), cuts, clean}
-		planting.plant(edited)
+		if err := planting.plantIn(edited); err != nil {
+			unplanted = append(unplanted, err)
+			continue
+		}
+		turns <- struct{}{}
 		all.Go(func() {
 			verdict := judgeQuickly(edited.calls, edited.cuts)
 			if planting.rule == linearizable {
 				verdict.judgeLinearizability()
 			}
-			caught[i] = verdict.misses[planting.rule] > 0
-			fmt.Printf("planted, and caught: %-5v  %s\n", caught[i], planting.rule)
+			missed[i] = verdict.misses[planting.rule] == 0
+			fmt.Printf("planted, and caught: %-5v  %s\n", !missed[i], planting.rule)
 			<-turns
 		})
 	}
 	all.Wait()
-	if slices.Contains(caught, false) {
+	if slices.Contains(missed, true) {
 		fmt.Println("The checker missed a planted error.")
 		return false
+	}
+	if len(unplanted) > 0 {
+		check(fmt.Errorf("%d of %d errors could not be planted. Make a longer run, or one on a less busy machine:\n%w",
+			len(unplanted), len(plantings), errors.Join(unplanted...)))
 	}
 	fmt.Printf("All %d planted errors were caught.\n", len(plantings))
 	return true

@@ -18,7 +18,9 @@ type CommandResult struct {
 	Output, Stderr string
 }
 
-func meridian(words ...string) CommandResult { return meridianWithin(10*time.Minute, words...) }
+const commandMax = 10 * time.Minute
+
+func meridian(words ...string) CommandResult { return meridianWithin(commandMax, words...) }
 
 func meridianWithin(limit time.Duration, words ...string) CommandResult {
 	return meridianWatched(limit, io.Discard, words...)

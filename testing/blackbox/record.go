@@ -4,23 +4,26 @@ package main
 
 import (
 	"bufio"
+	"compress/gzip"
 	"encoding/json"
 	"fmt"
 	"io"
 	"math"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
+	"sync"
 	"time"
 )
 
 const (
 	operator   = 0 // stands for the operator wherever a member's number is expected
-	callsFile  = "calls.jsonl"
+	callsFile  = "calls.jsonl.gz"
 	faultsFile = "faults.txt"
 	// This file has what each recovery printed, and what the old machines answered afterwards. It has the same format
 	// as the file of calls.
-	recoveriesFile = "recoveries.jsonl"
+	recoveriesFile = "recoveries.jsonl.gz"
 )
 
 // The labels of the calls that concern a disaster recovery.
@@ -114,6 +117,9 @@ type Entry struct {
 	ID       string `json:"id,omitempty"`
 	Outcome  string `json:"outcome"`
 	Reason   string `json:"reason,omitempty"`
+	Action   string `json:"action,omitempty"`
+	Count    int    `json:"count,omitempty"`
+	Lowest   uint64 `json:"lowest,string,omitempty"`
 }
 
 // Recovery describes one run of `meridian recover`, and what it said may be lost.
@@ -143,11 +149,20 @@ func riskBegins(loss, resendSince string) int64 {
 // Cut is a period in which the link between the sites was certainly cut. Site is then the only site that may serve, or
 // "any". If Out is set instead, it is a period in which that node or site was certainly drained or evicted. If
 // MustServe is set, it names a fault that lasted for the whole period, and despite which service is promised. If
-// MustRefuse is set, it names one during which the cluster must wait.
+// MustRefuse is set, it names one during which the cluster must wait. If Absent is set too, every node was sent a new
+// transfer, and Status is what `meridian status` said, which must name one of those machines.
 type Cut struct {
 	From, To                         int64
-	Site, Out, MustServe, MustRefuse string
+	Site, Out, MustServe, MustRefuse string   `json:",omitempty"`
+	WaitsFor, Status                 string   `json:",omitempty"`
+	Absent                           []string `json:",omitempty"`
 }
+
+// What a cluster can wait for.
+const (
+	forTheWitness = "the witness"
+	forVoters     = "voters"
+)
 
 // The HTTP statuses that are allowed with each outcome of a transfer.
 var statuses = map[string][]int{
@@ -173,21 +188,94 @@ func (c *Call) String() string {
 	return string(line)
 }
 
+// A Recorder appends calls to one file of a record. It ignores those that arrive after it was closed.
+type Recorder struct {
+	lock   sync.Mutex
+	file   *os.File
+	buffer *bufio.Writer
+	zip    *gzip.Writer
+}
+
+func openRecorder(dir, name string) *Recorder {
+	file := must(os.OpenFile(filepath.Join(dir, name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644))
+	buffer := bufio.NewWriterSize(file, 1<<14)
+	return &Recorder{file: file, buffer: buffer, zip: must(gzip.NewWriterLevel(buffer, gzip.BestSpeed))}
+}
+
+// newRecord refuses a directory that already has a record, because two runs are not one history.
+func newRecord(dir string) *Recorder {
+	check(must(os.OpenFile(filepath.Join(dir, callsFile), os.O_CREATE|os.O_EXCL, 0o644)).Close())
+	return openRecorder(dir, callsFile)
+}
+
+func (r *Recorder) add(calls ...*Call) {
+	var lines []byte
+	for _, call := range calls {
+		lines = append(append(lines, must(json.Marshal(call))...), '\n')
+	}
+	r.lock.Lock()
+	defer r.lock.Unlock()
+	if r.zip != nil {
+		must(r.zip.Write(lines))
+	}
+}
+
+func (r *Recorder) close() {
+	r.lock.Lock()
+	defer r.lock.Unlock()
+	check(r.zip.Close())
+	check(r.buffer.Flush())
+	check(r.file.Close())
+	r.zip = nil
+}
+
+// readCalls decodes on several cores, because a record can have millions of calls.
 func readCalls(path string, limit int) (calls []*Call) {
 	file := must(os.Open(path))
 	defer file.Close()
-	for lines := json.NewDecoder(bufio.NewReader(file)); len(calls) < limit; {
-		call := new(Call)
-		err := lines.Decode(call)
-		if err == io.EOF {
-			break
+	text, turns := bufio.NewReader(must(gzip.NewReader(file))), make(chan struct{}, 4)
+	var all sync.WaitGroup
+	for hasEnded := false; !hasEnded && len(calls) < limit; {
+		var lines [][]byte
+		for len(lines) < min(10_000, limit-len(calls)) {
+			line, err := text.ReadBytes('\n')
+			if hasEnded = err == io.EOF && len(line) == 0; hasEnded {
+				break
+			}
+			lines = append(lines, must(line, err))
 		}
-		calls = append(calls, must(call, err))
+		decoded := make([]Call, len(lines))
+		for i := range decoded {
+			calls = append(calls, &decoded[i])
+		}
+		turns <- struct{}{}
+		all.Go(func() {
+			decodeCalls(lines, decoded)
+			<-turns
+		})
 	}
+	all.Wait()
 	return calls
 }
 
+// decodeCalls keeps one copy of each text that is repeated.
+func decodeCalls(lines [][]byte, calls []Call) {
+	texts := map[string]string{}
+	for i, line := range lines {
+		c := &calls[i]
+		check(json.Unmarshal(line, c))
+		for _, text := range []*string{&c.Kind, &c.Label, &c.Node, &c.Named, &c.Ledger, &c.Ask.ID, &c.Got.ID, &c.Got.Outcome, &c.Got.Reason, &c.Got.Message, &c.Got.Time} {
+			if known, isKnown := texts[*text]; isKnown {
+				*text = known
+			} else {
+				texts[*text] = *text
+			}
+		}
+	}
+}
+
 func readRecord(dir string) (calls []*Call, cuts []Cut) {
+	debug.SetGCPercent(40) // The heap would otherwise grow to twice the size of the record.
 	calls = readCalls(filepath.Join(dir, callsFile), math.MaxInt)
 	if _, err := os.Stat(filepath.Join(dir, recoveriesFile)); err == nil {
 		calls = append(calls, readCalls(filepath.Join(dir, recoveriesFile), math.MaxInt)...)
@@ -199,6 +287,10 @@ func readRecord(dir string) (calls []*Call, cuts []Cut) {
 		var event, site string
 		fmt.Sscan(line, &at, &event, &site)
 		switch event {
+		case "period":
+			var period Cut
+			check(json.Unmarshal([]byte(strings.SplitN(line, " ", 3)[2]), &period))
+			cuts = append(cuts, period)
 		case "is-cut":
 			cuts = append(cuts, Cut{From: at, To: at, Site: site})
 		case "is-out":

@@ -20,8 +20,8 @@ const nearTheCut = int64(2 * time.Second)
 
 func restoreBackups(oldFile, dir string, count int) {
 	run := judgeQuickly(readRecord(dir))
-	record := must(os.OpenFile(filepath.Join(dir, callsFile), os.O_WRONLY|os.O_APPEND, 0))
-	defer record.Close()
+	record := openRecorder(dir, callsFile)
+	defer record.close()
 	// A slow backup has probably met a fault, so half of the restored backups are the slowest ones. The others are
 	// chosen at random.
 	backups := slices.Clone(run.byKind["backup"])
@@ -39,12 +39,11 @@ func restoreBackups(oldFile, dir string, count int) {
 			"--succeeds", oldFile, "--dir", filepath.Dir(file), "--fill", fill,
 			"--site-a", hosts("@1,@2,@3"), "--site-b", hosts("@4,@5,@6"), "--witness", hosts("@7"))
 		outcome := Got{Outcome: map[bool]string{true: "done", false: "failed"}[result.Status == 0], Message: result.Output + result.Stderr}
-		must(fmt.Fprintln(record, &Call{Kind: "restore", Backup: backup.Backup, Got: outcome}))
+		record.add(&Call{Kind: "restore", Backup: backup.Backup, Got: outcome})
 		if result.Status == 0 {
 			d := &Driver{Client: connect(file, record), tag: rand.Uint32()}
 			d.backup, d.giveUp = backup.Backup, time.Now().Add(grace)
 			d.runRestored(run, backup, previous)
-			check(d.record.Flush())
 			previous = file
 		}
 	}
@@ -58,7 +57,7 @@ func (d *Driver) runRestored(run *Verdict, backup *Call, previous string) {
 		kill[node.Name] = startNode(d.file, node.Name)
 	}
 	d.examine(run, backup)
-	d.verify("last")
+	d.verify("last", commandMax)
 	if previous != "" {
 		kill["a1"]()
 		d.intrude(previous)
