@@ -124,9 +124,8 @@ impl Installation {
         fs::remove_dir_all(&data).and_then(|()| fs::create_dir(&data)).unwrap();
     }
 
-    /// Restarts lost machines with empty data directories and the operator's cluster file, and
-    /// waits until they have rejoined.
-    fn rejoin(&self, machines: &[&str]) {
+    /// Restarts lost machines with empty data directories and the operator's cluster file.
+    fn start_empty(&self, machines: &[&str]) {
         self.systemctl("stop", machines);
         for machine in machines {
             self.empty(machine);
@@ -134,6 +133,11 @@ impl Installation {
             fs::copy(self.path("prod", "cluster.json"), file).unwrap();
         }
         self.systemctl("start", machines);
+    }
+
+    /// The same, and waits until they have rejoined.
+    fn rejoin(&self, machines: &[&str]) {
+        self.start_empty(machines);
         until(|| self.run("status").1["mode"] == "normal");
         assert_eq!(self.succeed("verify --wait 60")["verdict"], "sound");
     }
@@ -332,6 +336,11 @@ fn a_site_and_the_witness_are_lost_together_and_a_new_witness_at_another_address
     machines.systemctl("stop", &SURVIVORS);
     machines.empty("witness");
     machines.systemctl("start", &SURVIVORS);
+    // They wait for a machine of site A, and those of the old ledger do not count.
+    let waiting_for = || machines.run("status").1["waiting_for"].to_string();
+    until(|| waiting_for().contains("site a to say what it has"));
+    assert_ne!(machines.run("balance 2 --timeout 3").0, Some(0));
+    machines.start_empty(&["a3"]);
     assert_eq!(machines.pay(1)["outcome"], "settled");
     machines.rejoin(&SITE_A);
 
