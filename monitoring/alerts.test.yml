@@ -210,3 +210,16 @@ tests:
             exp_annotations:
               summary: The certificate of a1 ends within 60 days.
               runbook: docs/runbook.md#meridiancertificateexpiring
+
+  - name: a certificate with 13 days left pages, and not one with 15
+    interval: 1m
+    input_series:
+      - series: 'meridian_certificate_expiry_seconds{node="a1"}'
+        values: 1123200x10
+      - series: 'meridian_certificate_expiry_seconds{node="a2"}'
+        values: 1296000x10
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertname="MeridianCertificateExpiring", severity="page", alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{node="a1"}', value: 1}

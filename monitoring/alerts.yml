@@ -101,3 +101,11 @@ groups:
         annotations:
           summary: The certificate of {{ $labels.node }} ends within 60 days.
           runbook: docs/runbook.md#meridiancertificateexpiring
+
+      - alert: MeridianCertificateExpiring
+        expr: meridian_certificate_expiry_seconds - time() < 14 * 86400
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The certificate of {{ $labels.node }} ends within 14 days, and the node is then shut out.
+          runbook: docs/runbook.md#meridiancertificateexpiring

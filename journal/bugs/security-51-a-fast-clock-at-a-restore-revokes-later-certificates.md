@@ -1,6 +1,6 @@
 # security-51: After a restore on a host whose clock is ahead, every node's next certificate is revoked from the start
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** A tester who reviewed the fixes of the operator's tools, on real processes.
 
@@ -13,14 +13,10 @@ The restore's range ends at its host's time, and is written straight to the node
 nodes' own certificates are not yet valid beyond that. A revocation by name does the same to one holder for up to ten minutes. By reading, a running node that installs such a certificate is shut out at its next handshake.
 
 ## Fix
-None. A restore has no other clock to compare with. Giving each new serial number a later time than those in `issued/` would let such certificates escape a revocation by name, so we did not try it.
-`meridian certs list` shows that the certificate is revoked. Rotate it once that time has passed. The fix of security-46 stays, because a valid key of an old node is worse than this wait.
+A restore revokes the nodes' earlier generations, and no time: [decision 148](../decisions/148-revoke-generations-and-not-times.md). A stored range that ends in the future still revokes what it did, and no certificate that has a generation.
 
 ## Tests
-`a_replacement_gets_a_valid_certificate_after_an_admin_hosts_clock_was_ahead` is expected to fail. It cannot set a command's clock, so it sends a range for one node in place of the restore's.
+`a_replacement_gets_a_valid_certificate_after_an_admin_hosts_clock_was_ahead` stores a range that ends in 2040, and the replacement must join. `a_restore_makes_no_cluster_whose_nodes_are_revoked_from_the_start` restores such a backup.
 
 ## Cost
-None, since the bug is not fixed.
-
-## Review
-A reviewer ran the test, which fails with the expected message. There is no fix to review.
+None beyond that of the decision.

@@ -1,6 +1,6 @@
 # security-54: A revocation by name succeeds and misses a certificate, if the admin hosts' clocks differ
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** A reviewer of the security fixes, on real processes. The guide had the limit already, but the README's known issues did not.
 
@@ -13,15 +13,10 @@ The range of [security-44](security-44-a-revocation-by-name-misses-other-hosts-c
 issued less long before the command than the clocks differ, and `issued/` must lack it.
 
 ## Fix
-None, and none was tried. The certificate is just like one that is issued a moment after the revocation, which must be valid, or the holder could get no replacement. A range that reached into the future would only
-exchange this bug for [security-51](security-51-a-fast-clock-at-a-restore-revokes-later-certificates.md), and a larger difference would still escape it. The operator would have to name the certificate that is to be valid again, as in
-[security-50](security-50-superseded-misses-a-rotation-at-another-host.md). Keep the admin hosts' clocks synchronized, and revoke a stolen key at the host that issued it.
+A serial number carries a generation in place of a time, and a revocation by name ends the generation: [decision 148](../decisions/148-revoke-generations-and-not-times.md). Every generation exceeds every time, so the revocation also covers all certificates of the earlier kind.
 
 ## Tests
-`a_revocation_by_name_includes_a_certificate_from_a_host_whose_clock_is_ahead` is expected to fail. It cannot set a command's clock, so it compares the range with the serial number.
+`a_revocation_by_name_includes_a_certificate_from_a_host_whose_clock_is_ahead`, with a certificate dated 2040, and `an_admin_host_that_knows_nothing_of_a_holder_revokes_it_and_issues_a_valid_replacement`.
 
 ## Cost
-None, since nothing was changed.
-
-## Review
-There is no fix to review.
+Issuing asks the nodes for the holder's generation, which takes up to 3 s if none answers.

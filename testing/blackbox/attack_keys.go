@@ -23,7 +23,10 @@ func (a *Attacker) rotateAMember() {
 	var revoked time.Time
 	stream(&http.Transport{TLSClientConfig: old}, a.node("b1").API, Call{Ask: Ask{Member: 8}}, func(page *Call) bool {
 		if revoked.IsZero() && page.HTTP == 200 {
-			a.order("certs", "revoke", "--member", "8", "--superseded", "--keep", serial(a.as(8)))
+			finish := []string{"certs", "revoke", "--member", "8", "--superseded", "--keep", serial(a.as(8))}
+			early := a.command(finish...)
+			a.ok(early.Status == 1, "a rotation was finished while the old certificate was connected", early)
+			a.order(append(finish, "--force")...)
 			revoked = time.Now()
 		}
 		return time.Since(revoked) < silenceMax

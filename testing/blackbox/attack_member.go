@@ -148,6 +148,7 @@ var operatorsRequests = []string{
 	"GET /v1/backup/partitions/0/snapshot",
 	"GET /v1/backup/partitions/0/records?from=0&to=99",
 	"GET /v1/policy",
+	"GET /v1/certificates",
 	"GET /v1/audit",
 	"GET /console/views",
 }

@@ -165,7 +165,7 @@ def test_a_rate_limit_and_a_change_of_certificate_cost_only_time(lab, start, tmp
     outcomes = [payer.stdout.readline().strip()]
     rotate = [lab.program, "certs", "rotate", "--member", str(PAYER), "--cluster", lab.folder / "lab.json"]
     serial = json.loads(subprocess.check_output([*rotate, "--json"]))["members"][str(PAYER)]["serial"]
-    lab.operate("certs", "revoke", "--member", PAYER, "--superseded", "--keep", serial)
+    lab.operate("certs", "revoke", "--member", PAYER, "--superseded", "--keep", serial, "--force")
     assert outcomes + finish(payer) == [f"{payment.id} {payment.outcome}" for payment in payments]
 
 

@@ -81,6 +81,7 @@ def test_a_certificate_that_was_issued_just_before_a_power_loss_can_be_found_to_
     disk, env = Disk(host), lab.env | {"FAULTDISK_FOLDER": host}
     machines = ["--site-a", "h1,h2,h3", "--site-b", "h4,h5,h6", "--witness", "h7"]
     subprocess.run([lab.program, "init", "--dir", disk.data, *machines], check=True)
+    (disk.data / "operator" / "operator.key").unlink()  # The command then asks none of those machines.
     issue = [lab.program, "certs", "issue", "--member", "7", "--cluster", disk.data / "cluster.json"]
     subprocess.run(issue, env=env, check=True)
     handed_over = (disk.data / "members" / "7.pem").read_bytes()
@@ -98,6 +99,7 @@ def test_the_first_record_of_a_certificate_is_durable_before_the_holders_files_a
     (disk.data / "issued").rename(host / "issued-elsewhere")
     # The command stops at the holder's certificate, which cannot replace a directory.
     (disk.data / "members" / "7.pem").mkdir(parents=True)
+    (disk.data / "operator" / "operator.key").unlink()  # The command then asks none of those machines.
     issue = [lab.program, "certs", "issue", "--member", "7", "--cluster", disk.data / "cluster.json"]
     assert subprocess.run(issue, env=env).returncode != 0
     assert len(list(disk.data.glob("issued/*.pem"))) == 1

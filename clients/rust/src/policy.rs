@@ -35,19 +35,30 @@ pub async fn policies(
     cluster: &Cluster,
     amendment: Option<&Amendment>,
 ) -> Result<Vec<(String, Result<NodePolicy, NoPolicy>)>, config::Error> {
-    let endpoints = cluster.nodes.iter().map(|node| Endpoint::new(cluster, node, Caller::Operator));
-    let ledger = KnownLedger::new(cluster.id);
-    let answer = async |mut endpoint: Endpoint| {
+    let (endpoints, ledger) = operators_endpoints(cluster)?;
+    let answer = async |endpoint: Endpoint| {
+        let answer = ask(&endpoint, amendment).await;
+        (endpoint.name, answer.map_err(|Failure { why, serial, .. }| NoPolicy { why, serial }))
+    };
+    let answers = join_all(endpoints.into_iter().map(answer)).await;
+    ledger.check(cluster.id)?;
+    Ok(answers)
+}
+
+/// Returns an endpoint for every node, and the ledger that the data nodes' answers will name.
+pub(crate) fn operators_endpoints(
+    cluster: &Cluster,
+) -> Result<(Vec<Endpoint>, KnownLedger), config::Error> {
+    let (mut endpoints, ledger) = (Vec::new(), KnownLedger::new(cluster.id));
+    for node in &cluster.nodes {
+        let mut endpoint = Endpoint::new(cluster, node, Caller::Operator)?;
         // A false witness could otherwise prevent its own revocation, by naming a later ledger.
         if endpoint.site != Site::Witness {
             endpoint.ledger = ledger.clone();
         }
-        let answer = ask(&endpoint, amendment).await;
-        (endpoint.name, answer.map_err(|Failure { why, serial, .. }| NoPolicy { why, serial }))
-    };
-    let answers = join_all(endpoints.collect::<Result<Vec<_>, _>>()?.into_iter().map(answer)).await;
-    ledger.check(cluster.id)?;
-    Ok(answers)
+        endpoints.push(endpoint);
+    }
+    Ok((endpoints, ledger))
 }
 
 async fn ask(endpoint: &Endpoint, amendment: Option<&Amendment>) -> Result<NodePolicy, Failure> {

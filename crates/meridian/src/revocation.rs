@@ -24,6 +24,7 @@ use tokio::task::JoinSet;
 
 use crate::policy::{Answers, NO_MAJORITY};
 use crate::progress::Progress;
+use crate::report::remark;
 use crate::runtime::block_on;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -52,24 +53,13 @@ pub fn revoke(
     force: bool,
     patience: &Patience,
 ) -> Result<Outcome> {
-    // A certificate that was issued elsewhere may be anybody's.
-    let issued = cluster.issued().unwrap_or_default();
-    let names = |serial: Serial, it: &Certificate| {
-        it.serial == serial || serial.is_range() && serial.is_of(&it.identity)
-    };
-    let holder = |serial: &Serial| Some(&issued.iter().find(|it| names(*serial, it))?.identity);
-    let holders: Vec<_> = serials.iter().map(holder).collect();
-    let may_be_a_node = |it: &&Option<&Identity>| it.is_none_or(|it| it.caller().is_none());
-    let nodes: Vec<_> = holders.iter().filter(may_be_a_node).copied().collect();
-    let may_be_a_caller = holders.iter().any(|it| it.is_none_or(|it| it.caller().is_some()));
-
+    let (nodes, may_be_a_caller) = holders(cluster, &serials);
     let amendment = Amendment { revoke: serials, force, ..Amendment::default() };
     let (mut cluster, progress) = (cluster.clone(), Progress::start());
     let mut answers = Answers::gather(&cluster, Some(&amendment))?;
     let give_up_at = Instant::now() + Duration::from_secs(patience.timeout.into());
     // A node takes nothing from a key with its own name.
-    let could_be_deceived =
-        |name: &String| nodes.iter().any(|&it| it != Some(&Identity::Node(name.clone())));
+    let could_be_deceived = |name: &String| nodes.iter().any(|it| it.as_ref() != Some(name));
     let (missing, doubt) = loop {
         let version = cluster.topology_version;
         let mut missing = unconfirmed(&mut cluster, &answers)?;
@@ -110,6 +100,15 @@ pub fn revoke(
         answers.update(Answers::gather_any(&cluster, Some(&amendment))?);
     };
 
+    // This lets the replacement be issued here while no node can be asked. A caller's revocation
+    // counts only once it has succeeded: see `CertificateSurvey::ranges`.
+    let is_sure = |it: &Serial| doubt.is_none() || !it.is_range_of_caller();
+    if cluster.issued_dir().exists()
+        && let Err(error) = cluster.record_ranges(amendment.revoke.iter().copied().filter(is_sure))
+    {
+        remark(format!("warning: {error}"));
+    }
+
     let (mut json, mut text) = answers.describe(&amendment, doubt.as_deref());
     json["waiting_for"] = json!(missing);
     let has_missed = |name: &String| could_be_deceived(name) && !answers.has_heard(name);
@@ -118,6 +117,27 @@ pub fn revoke(
             start a node that was stopped.";
     }
     Ok(Outcome { json, text, has_succeeded: doubt.is_none() })
+}
+
+/// Returns the nodes whose keys these are, and whether one may be a member's or an operator's. `None`
+/// stands for any node, since a certificate that was issued elsewhere may be anybody's.
+fn holders(cluster: &Cluster, serials: &[Serial]) -> (Vec<Option<String>>, bool) {
+    let issued = cluster.issued().unwrap_or_default();
+    let (mut nodes, mut may_be_a_caller) = (Vec::new(), false);
+    let is_implied = |serial: Serial| serials.iter().any(|&it| it != serial && it.covers(serial));
+    for &serial in serials.iter().filter(|&&it| !is_implied(it)) {
+        let is_named = |it: &&Certificate| {
+            it.serial == serial || serial.is_range() && serial.is_of(&it.identity)
+        };
+        match issued.iter().find(is_named).map(|it| &it.identity) {
+            Some(Identity::Node(name)) => nodes.push(Some(name.clone())),
+            holder => {
+                may_be_a_caller = true;
+                nodes.extend((holder.is_none() && !serial.is_range_of_caller()).then_some(None));
+            }
+        }
+    }
+    (nodes, may_be_a_caller)
 }
 
 /// Returns the nodes that are not known to have saved the revocation. The cluster file may lack a

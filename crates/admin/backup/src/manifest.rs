@@ -1,7 +1,7 @@
 //! A backup's manifest. It names every file that a restore needs, so a restore never reads an
 //! earlier manifest.
 
-use config::{DocumentSigner, DocumentVerifier, Policy, Serial};
+use config::{Certificate, DocumentSigner, DocumentVerifier, Policy, Serial};
 use ledger::{ArchiveDigest, BackupCut};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -42,6 +42,10 @@ pub struct Manifest {
     pub(crate) addresses: Vec<Address>,
     /// The certificates that the nodes presented, for a restore to revoke.
     pub(crate) nodes: Vec<Serial>,
+    /// The certificates that the nodes had seen or the admin host knew of. They stay valid after a
+    /// restore, so its operator must be able to list them.
+    #[serde(default)]
+    pub(crate) certificates: Vec<Certificate>,
     pub(crate) partitions: Vec<PartitionEntry>,
     /// The chain of backups that hold the records, from a full backup up to this one.
     #[serde(rename = "pieces")]

@@ -214,6 +214,7 @@ async fn act(action: Action) -> Result<Done, MachinesError> {
         }
         Action::Refresh(QueryArgs { caller, cluster }) => {
             let mut cluster = cluster.load()?;
+            let _lock = cluster.lock_and_reload()?;
             let change = machines::refresh(&mut cluster, caller.caller()).await?;
             cluster.save()?;
             let mut json = json!({
@@ -240,6 +241,7 @@ fn replace_for_recovery(
     NewMachine { name, at, cluster, .. }: NewMachine,
 ) -> Result<Done, MachinesError> {
     let mut cluster = cluster.load()?;
+    let _lock = cluster.lock_and_reload()?;
     let earlier = cluster.file_of_earlier_topology(cluster.latest_version());
     let plan = NodePlan { name: name.clone(), site: Site::Witness, api: at.api, peer: at.peer };
     let now = UNIX_EPOCH.elapsed().unwrap_or_default();

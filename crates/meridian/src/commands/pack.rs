@@ -29,10 +29,12 @@ pub struct Args {
 }
 
 pub fn run(Args { names, cluster }: Args) -> Result<Report> {
-    let cluster = cluster.load()?;
+    let mut cluster = cluster.load()?;
+    // A rotation could otherwise put in a key that is removed without having been packed.
+    let _lock = cluster.lock_and_reload()?;
     // Packing removes the key. On any machine but the one that issues certificates, a node is using
     // that key.
-    cluster.issued().context("run this where the cluster's certificates are issued")?;
+    ensure!(cluster.issued_dir().is_dir(), "run this where the cluster's certificates are issued");
     let nodes: Vec<_> = match names.is_empty() {
         true => cluster.nodes.iter().filter(|node| node.key.exists()).collect(),
         false => names.iter().map(|name| cluster.node(name)).collect::<Result<_, _>>()?,

@@ -86,7 +86,8 @@ pub fn run(
         json["restored"] =
             json!({ "cluster": cluster.file, "id": cluster.id, "nodes": cluster.nodes });
         let certificates = match predecessor {
-            Some(_) => "Revoke again any certificate that was revoked after the backup",
+            Some(_) => "Read `meridian certs list`. Revoke the keys of lost admin hosts, and any \
+                certificate that was revoked after the backup",
             None => "Issue every member a certificate with `meridian certs issue`",
         };
         let last_steps = if rehearsal {

@@ -1,10 +1,16 @@
 //! `meridian status`
 
-use service::{CatchUp, DrainState, Mode, NodeStatus, Status};
+use std::time::{Duration, SystemTime};
+
+use client::CertificateSurvey;
+use service::{Caller, CatchUp, DrainState, Mode, NodeStatus, Status};
 
 use crate::arguments::{CallerArgs, ClusterArgs};
 use crate::report::Report;
 use crate::runtime::block_on;
+
+/// The same notice as the alert `MeridianCertificateExpiring` gives.
+const EXPIRY_NOTICE: Duration = Duration::from_secs(60 * 24 * 3600);
 
 const AFTER_HELP: &str = "\
 Example:
@@ -25,12 +31,22 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<Report> {
-    let status = block_on(client::status(&args.cluster.load()?, args.caller.caller()))??;
+    let (cluster, caller) = (args.cluster.load()?, args.caller.caller());
+    let survey = async {
+        match caller {
+            Caller::Operator => CertificateSurvey::quick(&cluster).await.unwrap_or_default(),
+            Caller::Member(_) => CertificateSurvey::default(),
+        }
+    };
+    let (status, survey) =
+        block_on(async { tokio::join!(client::status(&cluster, caller), survey) })?;
+    let status = status?;
     let answered = !status.seen_by.is_empty();
     let mut lines = vec![headline(&status)];
     lines.extend(status.waiting_for.iter().map(|what| format!("  waiting for {what}")));
     let warnings = status.nodes.iter().filter_map(NodeStatus::clock_warning);
     lines.extend(warnings.map(|warning| format!("  warning: {warning}")));
+    lines.extend(expiry_warnings(&survey));
     if answered {
         lines.push(String::new());
         lines.extend(table(&status));
@@ -38,6 +54,17 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
         lines.extend(status.rules.map(|rules| rules_line(&status, rules)));
     }
     Ok(Report::new(&status, lines.join("\n")).answer(answered))
+}
+
+fn expiry_warnings(survey: &CertificateSurvey) -> impl Iterator<Item = String> {
+    let expiring = survey.nodes().filter(|(_, it)| it.expires < SystemTime::now() + EXPIRY_NOTICE);
+    expiring.map(|(name, certificate)| {
+        format!(
+            "  warning: the certificate of {name} expires on {}, which shuts it out; run `meridian \
+             certs rotate --node {name}`",
+            certificate.expires.date()
+        )
+    })
 }
 
 pub(super) fn headline(status: &Status) -> String {

@@ -521,17 +521,18 @@ fn a_restore_revokes_a_nodes_certificate_that_neither_the_backup_nor_the_admin_h
 #[test]
 fn a_restore_makes_no_cluster_whose_nodes_are_revoked_from_the_start() {
     let dir = three_banks();
-    let soon = std::time::SystemTime::now() + std::time::Duration::from_secs(9 * 60);
-    let range = config::Serial::all_of(&config::Identity::Node("witness".into()), soon);
-    let (revocation, route) = (json!({ "revoke": [range], "force": true }), "POST /v1/policy");
-    let answer = crate::harness::https(&dir.cluster(), Caller::Operator, "a1", route, &revocation);
-    assert_eq!(answer.unwrap().0, 200);
+    let range = crate::certificates::store_range_until_2040(&dir, "witness");
+    dir.succeed("certs revoke --node b3 --cluster lab.json");
     dir.succeed(TAKE);
     dir.succeed("lab down --dir .");
-    dir.refuse(
-        &format!("restore --from backups --succeeds lab.json {ELSEWHERE}"),
-        "has just been given",
-    );
+    crate::certificates::forget_revocations(&dir);
+    dir.succeed(&format!("restore --from backups --succeeds lab.json {ELSEWHERE}"));
+    let stolen = format!("3{}65721D3A9C4B05E2F7A91C3", &range.to_string()[1..9]).parse().unwrap();
+    for node in config::Cluster::load(&dir.path().join("new/cluster.json")).unwrap().nodes {
+        let policy = config::PolicyFile::open(&node.data).unwrap().current();
+        assert!(policy.revoked.contains_key(&range) && range.covers(stolen));
+        assert!(!policy.is_revoked(config::Certificate::load(&node.cert).unwrap().serial));
+    }
 
     _ = fs::remove_dir_all(dir.path().join("new"));
     dir.succeed(&format!("restore --from backups --new-authority --any-signer {ELSEWHERE}"));
@@ -539,6 +540,49 @@ fn a_restore_makes_no_cluster_whose_nodes_are_revoked_from_the_start() {
     let witness = new.node("witness").unwrap();
     let policy = config::PolicyFile::open(&witness.data).unwrap().current();
     assert!(!policy.is_revoked(config::Certificate::load(&witness.cert).unwrap().serial));
+}
+
+/// The vault has no `issued/`, and member 9's certificate is from another admin host.
+#[test]
+fn the_certificates_that_work_after_a_restore_can_be_listed_and_revoked() {
+    let dir = three_banks();
+    dir.succeed("certs issue --operator bob --cluster lab.json");
+    let seen = crate::certificates::rotate_elsewhere(
+        &dir,
+        &config::Identity::Member(9.try_into().unwrap()),
+    );
+    crate::certificates::rotate_elsewhere(&dir, &config::Identity::Member(8.try_into().unwrap()));
+    for node in dir.cluster().data_nodes() {
+        https(&dir.cluster(), member(9), &node.name, "GET /livez", &Value::Null).unwrap();
+    }
+    // The nodes have forgotten member 9 by the second backup. They never see member 8.
+    for step in [TAKE, "lab down --dir .", "lab up --dir .", &format!("{TAKE} --full")] {
+        dir.succeed(step);
+    }
+    fs::remove_dir_all(dir.path().join("issued")).unwrap();
+    dir.succeed("lab restore --from backups --dir .");
+
+    let list = dir.succeed("certs list --cluster lab.json");
+    let count = |holder: &str| {
+        list["certificates"].as_array().unwrap().iter().filter(|it| it["holder"] == holder).count()
+    };
+    assert_eq!(["operator bob", "operator operator"].map(count), [1, 2], "{list}");
+    assert!(list.to_string().contains(&seen.to_string()), "{list}");
+    let old = config::Cluster::load(&dir.path().join("former/1/lab.json")).unwrap();
+    let bob = old.clone().acting_as("bob".parse().unwrap());
+    let statuses = || {
+        [(&bob, Caller::Operator), (&old, Caller::Operator), (&old, member(8)), (&old, member(9))]
+            .map(|(files, who)| https(files, who, "a1", "GET /livez", &Value::Null).unwrap().0)
+    };
+    assert_eq!(statuses(), [200; 4]);
+    dir.succeed("certs revoke --operator bob --member 8 --member 9 --cluster lab.json");
+    let own = config::Certificate::load(&dir.cluster().operator.cert).unwrap().serial;
+    dir.succeed(&format!(
+        "certs revoke --operator operator --superseded --keep {own} --cluster lab.json"
+    ));
+    assert_eq!(statuses(), [401; 4]);
+    dir.succeed("certs rotate --member 9 --cluster lab.json");
+    dir.succeed("balance 3 --member 9 --cluster lab.json");
 }
 
 #[test]

@@ -74,10 +74,30 @@ pub fn assert_revokes_one_certificate_of(node: &str, policy: &Value) {
 /// Rotates a certificate as another admin host would, so that this one's `issued/` lacks the new one.
 pub fn rotate_elsewhere(dir: &TestDir, holder: &Identity) -> Serial {
     let mut cluster = dir.cluster();
-    cluster.issue(&[holder.clone()].into(), 1).unwrap();
+    cluster.issue(&[holder.clone()].into(), Some(1)).unwrap();
     let serial = Certificate::load(&cluster.files_of(holder).unwrap().cert).unwrap().serial;
     fs::remove_file(cluster.issued_file(serial)).unwrap();
     serial
+}
+
+/// Makes this admin host one that has heard of no revocation by name.
+pub fn forget_revocations(dir: &TestDir) {
+    let files = fs::read_dir(dir.cluster().issued_dir()).unwrap().map(|it| it.unwrap().path());
+    let records = files.filter(|it| it.extension().is_some_and(|it| it == "revoked"));
+    records.for_each(|it| fs::remove_file(it).unwrap());
+}
+
+/// Gives the cluster a range of a node's certificates that ends at a time, as an earlier release made them.
+pub fn store_range_until_2040(dir: &TestDir, node: &str) -> Serial {
+    let cluster = dir.cluster();
+    let serial = Certificate::load(&cluster.node(node).unwrap().cert).unwrap().serial.to_string();
+    let range = format!("B{}7D9FB000000000000000000", &serial[1..9]).parse().unwrap();
+    dir.succeed("lab kill a3 --dir .");
+    let stamp = config::Stamp { at_ms: 1, by: Default::default() };
+    let file = config::PolicyFile::open(&cluster.node("a3").unwrap().data).unwrap();
+    file.change(|policy| _ = policy.revoked.insert(range, stamp)).unwrap();
+    dir.succeed("lab up --dir .");
+    range
 }
 
 /// The options that finish the rotation of these holders, such as `--member 1 --node a1`, with the
@@ -141,6 +161,108 @@ fn a_revocation_by_name_includes_the_certificates_that_another_admin_host_issued
 
     rotate_elsewhere(&dir, &Identity::Operator(Default::default()));
     dir.refuse("certs revoke --operator operator --cluster lab.json", "that you are using");
+}
+
+#[test]
+fn an_admin_host_that_knows_nothing_of_a_holder_revokes_it_and_issues_a_valid_replacement() {
+    let dir = TestDir::with_lab();
+    let knowing_nothing = |command| {
+        _ = fs::remove_dir_all(dir.cluster().issued_dir());
+        dir.succeed(&format!("certs {command} --member 1 --cluster lab.json"));
+        reason_at(&dir.cluster(), "a1")
+    };
+    for _ in 0..2 {
+        assert_eq!(knowing_nothing("revoke"), "certificate_revoked");
+        assert_eq!(knowing_nothing("rotate"), Value::Null);
+    }
+}
+
+#[test]
+fn a_ledger_that_revocations_have_stopped_resumes_with_certificates_from_any_admin_host() {
+    let dir = TestDir::with_lab();
+    let voters = "--node a1 --node a2 --node b1 --node b2 --cluster lab.json";
+    let (cluster, bank) = (dir.cluster(), "--member 1 --cluster lab.json");
+    let is_revoked = || {
+        let serial = Certificate::load(&cluster.nodes[0].cert).unwrap().serial;
+        let mut policies = cluster.nodes.iter().map(|it| config::PolicyFile::open(&it.data));
+        policies.any(|it| it.unwrap().current().is_revoked(serial))
+    };
+    dir.succeed(&format!("certs revoke {bank}"));
+    for is_same_host in [true, false] {
+        dir.spawn(&format!("certs revoke {voters} --force --timeout 0")).finish();
+        assert!(is_revoked());
+        if is_same_host {
+            dir.succeed("lab kill all --dir .");
+            dir.succeed(&format!("certs rotate {bank}"));
+        } else {
+            until(|| dir.spawn("certs list --cluster lab.json").finish().0 == Some(2));
+            forget_revocations(&dir);
+        }
+        dir.succeed(&format!("certs rotate {voters}"));
+        assert!(!is_revoked());
+        dir.succeed("lab up --dir .");
+        assert_eq!(reason_at(&cluster, "a1"), Value::Null);
+    }
+}
+
+#[test]
+fn a_rotation_is_not_finished_while_the_bank_uses_its_old_certificate() {
+    let dir = TestDir::with_lab();
+    let (old, runtime) = (steal(&dir), tokio::runtime::Runtime::new().unwrap());
+    assert_eq!(reason_at(&old, "a1"), Value::Null);
+    dir.succeed("certs rotate --member 1 --cluster lab.json");
+    let options = superseded_in(&dir.cluster(), "--member 1");
+    let finish = || dir.spawn(&format!("certs revoke {options} --cluster lab.json")).finish();
+    let is_refused = |why| {
+        let (exit, report) = finish();
+        assert_eq!(exit, Some(1), "the bank is cut off: {report}");
+        report["message"].as_str().unwrap().contains(why)
+    };
+    until(|| is_refused("has not used its new certificate"));
+
+    // One of the bank's servers has the new certificate, and another has not.
+    assert_eq!(reason_at(&dir.cluster(), "a2"), Value::Null);
+    let b2 = Endpoint::new(&old, old.node("b2").unwrap(), bank()).unwrap();
+    let stream = runtime.block_on(b2.connect()).unwrap();
+    assert!(is_refused("is still connected to b2"));
+
+    drop((stream, runtime));
+    until(|| finish().0 == Some(0));
+    assert_eq!(reason_at(&old, "b2"), "certificate_revoked");
+}
+
+#[test]
+fn the_status_warns_of_a_nodes_certificate_that_expires_within_60_days() {
+    let dir = TestDir::with_lab();
+    dir.succeed("certs rotate --node a2 --days 59 --cluster lab.json");
+    dir.succeed("certs rotate --node b2 --days 61 --cluster lab.json");
+    until(|| {
+        let mut status = std::process::Command::new(env!("CARGO_BIN_EXE_meridian"));
+        status.args(["status", "--cluster", "lab.json"]).current_dir(dir.path());
+        let text = String::from_utf8(status.output().unwrap().stdout).unwrap();
+        assert!(!text.contains("the certificate of b2"), "{text}");
+        text.contains("warning: the certificate of a2 expires on")
+    });
+}
+
+#[test]
+fn commands_that_change_the_cluster_file_at_once_keep_each_others_changes() {
+    let dir = TestDir::with_lab();
+    let mut commands = Vec::new();
+    for number in 7001..=7012 {
+        commands.push(dir.spawn("machines refresh --cluster lab.json"));
+        commands.push(dir.spawn(&format!("certs issue --member {number} --cluster lab.json")));
+        commands.push(dir.spawn("certs rotate --member 1 --cluster lab.json"));
+        commands.extend((number == 7001).then(|| dir.spawn("lab add a4 --dir .")));
+    }
+    for (exit, report) in commands.into_iter().map(|it| it.finish()) {
+        assert_eq!(exit, Some(0), "{report}");
+    }
+    let cluster = dir.cluster();
+    let is_lost = |number: &u64| cluster.credentials(member(*number)).is_err();
+    assert_eq!((7001..=7012).filter(is_lost).count(), 0);
+    assert!(cluster.node("a4").is_ok());
+    assert_eq!(reason_at(&cluster, "a1"), Value::Null);
 }
 
 #[test]
@@ -232,7 +354,7 @@ fn a_certificate_is_not_superseded_while_a_node_that_is_out_of_touch_presents_it
         (node.cert, node.key) =
             (node.cert.with_extension("next"), node.key.with_extension("next-key"));
     }
-    offline.issue(&[Identity::Node("b3".into())].into(), 1).unwrap();
+    offline.issue(&[Identity::Node("b3".into())].into(), Some(1)).unwrap();
     let old = superseded_in(&offline, "--node b3");
     until(|| {
         let revoke = dir.spawn(&format!("certs revoke {old} --cluster offline.json"));
@@ -258,7 +380,7 @@ fn a_node_that_does_not_answer_counts_as_using_a_certificate_from_another_admin_
             node.api = format!("127.0.0.1:{number}");
         }
     }
-    offline.issue(&names.map(|it| Identity::Node(it.into())).into(), 1).unwrap();
+    offline.issue(&names.map(|it| Identity::Node(it.into())).into(), Some(1)).unwrap();
     let old = superseded_in(&offline, voters);
     let revoke = format!("certs revoke {old} --timeout 0 --cluster offline.json");
     let (_, report) = dir.spawn(&revoke).finish();
@@ -310,7 +432,7 @@ fn a_revocation_that_would_stop_the_ledger_needs_force() {
         (node.cert, node.key) =
             (node.cert.with_extension("next"), node.key.with_extension("next-key"));
     }
-    offline.issue(&unseen.clone().into(), 1).unwrap();
+    offline.issue(&unseen.clone().into(), Some(1)).unwrap();
     let unseen =
         unseen.map(|it| Certificate::load(&offline.files_of(&it).unwrap().cert).unwrap().serial);
     let (status, _) =

@@ -425,9 +425,8 @@ fn a_removal_that_ends_late_spares_a_new_machine_of_the_same_name() {
     let (exit, report) = removal.finish();
     let policy =
         https(&dir.cluster(), Caller::Operator, "a2", "GET /v1/policy", &Value::Null).unwrap().1;
-    let revoked = policy["revoked"].as_object().unwrap().keys();
-    let revoked: Vec<Serial> = revoked.map(|it| it.parse().unwrap()).collect();
-    let is_revoked = |serial| revoked.iter().any(|it| it.covers(serial));
+    let revoked: config::Policy = serde_json::from_value(policy.clone()).unwrap();
+    let is_revoked = |serial| revoked.is_revoked(serial);
     assert!(is_revoked(old), "{policy}");
     assert!(!is_revoked(serial()), "the new machine's certificate is revoked");
     assert_eq!(exit, Some(0), "{report}");
@@ -577,6 +576,27 @@ fn an_interrupted_replacement_is_not_taken_for_the_one_that_another_admin_host_m
     replace_elsewhere_and_again_here(&dir);
 }
 
+#[test]
+fn a_replacement_gets_a_valid_certificate_after_an_admin_hosts_clock_was_ahead() {
+    let dir = TestDir::with_lab();
+    let range = crate::certificates::store_range_until_2040(&dir, "b2");
+    dir.succeed("lab replace b2 --dir .");
+    let new = Certificate::load(&dir.cluster().node("b2").unwrap().cert).unwrap().serial;
+    assert!(!range.covers(new), "the new machine's certificate is revoked from the start");
+    dir.succeed("lab up --dir .");
+}
+
+#[test]
+fn a_machine_is_replaced_at_an_admin_host_that_has_missed_its_revocations() {
+    let dir = TestDir::with_lab();
+    for _ in 0..2 {
+        ask(&dir, "certs revoke --node b3");
+    }
+    crate::certificates::forget_revocations(&dir);
+    dir.succeed("lab replace b3 --dir .");
+    dir.succeed("lab up --dir .");
+}
+
 mod known_issues {
     use super::*;
 
@@ -651,23 +671,5 @@ mod known_issues {
         let answer = https(&dir.cluster(), Caller::Operator, "a2", "GET /v1/policy", &Value::Null);
         let policy: config::Policy = serde_json::from_value(answer.unwrap().1).unwrap();
         assert!(!policy.is_revoked(installed), "the new machine is locked out");
-    }
-
-    /// The range stands for one that a restore has made on a host whose clock was ahead.
-    #[test]
-    #[should_panic(expected = "revoked from the start")]
-    fn a_replacement_gets_a_valid_certificate_after_an_admin_hosts_clock_was_ahead() {
-        let dir = TestDir::with_lab();
-        dir.succeed("lab kill b2 --dir .");
-        let soon = std::time::SystemTime::now() + std::time::Duration::from_secs(9 * 60);
-        let range = Serial::all_of(&config::Identity::Node("b2".into()), soon);
-        let revocation = json!({ "revoke": [range], "force": true });
-        let answer = https(&dir.cluster(), Caller::Operator, "a1", "POST /v1/policy", &revocation);
-        assert_eq!(answer.unwrap().0, 200);
-
-        let at = dir.cluster().node("b2").map(|it| format!("{}/{}", it.api, it.peer)).unwrap();
-        ask(&dir, &format!("machines replace b2 --at {at}"));
-        let new = Certificate::load(&dir.cluster().node("b2").unwrap().cert).unwrap().serial;
-        assert!(!range.covers(new), "the new machine's certificate is revoked from the start");
     }
 }

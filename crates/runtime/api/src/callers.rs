@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
-use config::{Certificate, PolicyFile};
+use config::{Certificate, PolicyFile, Serial, Sighting};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use service::Caller;
@@ -36,6 +36,8 @@ pub(crate) struct Callers {
 struct CallerState {
     share: Arc<Share>,
     connections: usize,
+    /// Every certificate with which it has been admitted. Only the authority can add to their number.
+    certificates: BTreeMap<Serial, Sighting>,
 }
 
 pub(crate) struct ConnectionSlot {
@@ -65,7 +67,7 @@ impl Callers {
         let own = known.entry(caller).or_insert_with(|| {
             let share = Arc::new(Share::new(self.capacity.clone()));
             self.apply_limit(caller, &share);
-            CallerState { share, connections: 0 }
+            CallerState { share, connections: 0, certificates: BTreeMap::new() }
         });
         if own.connections
             >= CALLER_CONNECTIONS_MAX.min(self.connections_max - self.connections.load(Relaxed))
@@ -77,6 +79,8 @@ impl Callers {
             return Err(Problem::new(Class::RateLimited, "too_many_connections", message));
         }
         own.connections += 1;
+        let first = || Sighting { certificate: certificate.clone(), connections: 0 };
+        own.certificates.entry(certificate.serial).or_insert_with(first).connections += 1;
         self.connections.fetch_add(1, Relaxed);
         Ok(ConnectionSlot {
             caller,
@@ -84,6 +88,10 @@ impl Callers {
             share: own.share.clone(),
             callers: self.clone(),
         })
+    }
+
+    pub fn sightings(&self) -> Vec<Sighting> {
+        self.known().values().flat_map(|it| it.certificates.values().cloned()).collect()
     }
 
     pub fn apply_policy(&self) {
@@ -133,7 +141,10 @@ impl ConnectionSlot {
 
 impl Drop for ConnectionSlot {
     fn drop(&mut self) {
-        self.callers.known().entry(self.caller).and_modify(|own| own.connections -= 1);
+        self.callers.known().entry(self.caller).and_modify(|own| {
+            own.connections -= 1;
+            own.certificates.entry(self.certificate.serial).and_modify(|it| it.connections -= 1);
+        });
         self.callers.connections.fetch_sub(1, Relaxed);
     }
 }

@@ -14,16 +14,22 @@ use time::{Duration, OffsetDateTime};
 use uuid::Uuid;
 
 use crate::error::OfFile;
-use crate::{Cluster, Error, Identity, Serial};
+use crate::{Cluster, Error, Generations, Identity, Serial};
 
 const AUTHORITY_LIFETIME: Duration = Duration::days(20 * 365);
-/// The default lifetime of a certificate, in days.
-pub const CERTIFICATE_DAYS: u16 = 5 * 365;
+/// The default lifetime of a member's or an operator's certificate, which the nodes can revoke.
+const CALLER_DAYS: u16 = 5 * 365;
+/// The default lifetime of a node's certificate. Clients know of no revocation, so only its expiry
+/// stops the thief of a node's key from posing as that node to them.
+const NODE_DAYS: u16 = 365;
 /// Certificates are backdated by this much, so that they are valid immediately even on a machine
 /// whose clock is behind.
 const BACKDATING: Duration = Duration::days(1);
 
-pub(crate) struct Authority(Issuer<'static, KeyPair>);
+pub(crate) struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    pub generations: Generations,
+}
 
 /// A certificate and its private key, as PEM text.
 pub(crate) struct Issued {
@@ -39,21 +45,23 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let key = KeyPair::generate()?;
         let issued = Issued { cert: params.self_signed(&key)?.pem(), key: key.serialize_pem() };
-        Ok((Self(Issuer::new(params, key)), issued))
+        let generations = Generations::new(cluster, []);
+        Ok((Self { issuer: Issuer::new(params, key), generations }, issued))
     }
 
-    pub fn load(Cluster { ca, ca_key, .. }: &Cluster) -> Result<Self, Error> {
+    pub fn load(cluster @ Cluster { ca, ca_key, .. }: &Cluster) -> Result<Self, Error> {
         const ACTION: &str = "issue certificates without";
         let key = KeyPair::from_pem(&fs::read_to_string(ca_key).of_file(ACTION, ca_key)?);
         let cert = fs::read_to_string(ca).of_file(ACTION, ca)?;
-        Issuer::from_ca_cert_pem(&cert, key.of_file(ACTION, ca_key)?).of_file(ACTION, ca).map(Self)
+        let issuer = Issuer::from_ca_cert_pem(&cert, key.of_file(ACTION, ca_key)?);
+        Ok(Self { issuer: issuer.of_file(ACTION, ca)?, generations: cluster.generations([])? })
     }
 
     pub fn issue(
         &self,
         identity: &Identity,
         hosts: Vec<String>,
-        days: u16,
+        days: Option<u16>,
     ) -> Result<(Serial, Issued), Error> {
         let key = KeyPair::generate()?;
         let (serial, cert) = self.sign(identity, hosts, days, &key)?;
@@ -66,7 +74,7 @@ impl Authority {
         &self,
         identity: &Identity,
         request: &Path,
-        days: u16,
+        days: Option<u16>,
     ) -> Result<(Serial, String), Error> {
         const ACTION: &str = "read the certificate request";
         let text = fs::read_to_string(request).of_file(ACTION, request)?;
@@ -78,20 +86,22 @@ impl Authority {
         &self,
         identity: &Identity,
         hosts: Vec<String>,
-        days: u16,
+        days: Option<u16>,
         key: &impl PublicKeyData,
     ) -> Result<(Serial, String), Error> {
+        let is_node = matches!(identity, Identity::Node(_));
+        let days = days.unwrap_or(if is_node { NODE_DAYS } else { CALLER_DAYS });
         let mut params = base_params(identity.to_string(), hosts, Duration::days(days.into()))?;
-        let serial = Serial::new(identity);
+        let serial = Serial::new(identity, self.generations.of(identity));
         params.serial_number = Some(serial.0.to_be_bytes().to_vec().into());
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        if matches!(identity, Identity::Node(_)) {
+        if is_node {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        Ok((serial, params.signed_by(key, &self.0)?.pem()))
+        Ok((serial, params.signed_by(key, &self.issuer)?.pem()))
     }
 }
 

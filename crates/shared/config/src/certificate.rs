@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use rustls::CommonState;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
+use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
 
 use crate::error::OfFile;
@@ -13,10 +14,12 @@ use crate::{Error, Identity, Serial};
 
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Certificate {
+    #[serde(rename = "holder")]
     pub identity: Identity,
     pub serial: Serial,
+    #[serde(with = "time::serde::timestamp")]
     pub expires: OffsetDateTime,
 }
 
@@ -31,6 +34,14 @@ impl Certificate {
         Self::parse(&read(path)?)
             .ok_or("it was not issued by a Meridian cluster")
             .of_file("read the certificate", path)
+    }
+
+    /// Returns each of these once, sorted by holder and then by expiry.
+    pub fn sorted(all: impl IntoIterator<Item = Self>) -> Vec<Self> {
+        let mut all = Vec::from_iter(all);
+        all.sort_by_key(|it| (it.identity.clone(), it.expires, it.serial));
+        all.dedup();
+        all
     }
 
     /// Returns once the certificate has expired by the wall clock, which `now` reads. That clock may be

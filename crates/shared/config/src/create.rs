@@ -13,7 +13,7 @@
 use std::num::NonZeroU16;
 use std::path::{self, Path};
 
-use crate::authority::{Authority, CERTIFICATE_DAYS};
+use crate::authority::Authority;
 use crate::error::OfFile;
 use crate::files::{PUBLIC, SECRET, replace};
 use crate::node::check_layout;
@@ -63,8 +63,7 @@ impl Cluster {
         replace(&self.ca, &issued.cert, PUBLIC)?;
         let nodes = self.nodes.iter().map(|node| Identity::Node(node.name.clone()));
         let mut holders = nodes.chain([Identity::Operator(Default::default())]);
-        holders
-            .try_for_each(|holder| self.issue_by(&authority, &holder, CERTIFICATE_DAYS).map(drop))
+        holders.try_for_each(|holder| self.issue_by(&authority, &holder, None).map(drop))
     }
 
     pub(crate) fn write_key_and_save(self, placement_key: [u8; 16]) -> Result<Self, Error> {

@@ -4,7 +4,7 @@
 //! anywhere. In memory every path is absolute, so that no caller has to resolve one.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, File};
 use std::num::NonZeroU16;
 use std::path::{self, Path, PathBuf};
 
@@ -66,6 +66,18 @@ impl Cluster {
         let directory = cluster.directory().to_owned();
         cluster.paths().for_each(|path| *path = directory.join(&path));
         Ok(cluster)
+    }
+
+    /// Waits until no other command is changing the cluster's files, and loads this one again. The
+    /// caller keeps the result until it has saved, or it could undo another command's change.
+    ///
+    /// The lock is on the directory, because saving replaces the file.
+    pub fn lock_and_reload(&mut self) -> Result<File, Error> {
+        let lock = File::open(self.directory()).and_then(|it| it.lock().map(|()| it));
+        let lock = lock.of_file("lock", self.directory())?;
+        let present = Self::load(&self.file)?;
+        *self = Self { acting_operator: self.acting_operator.take(), ..present };
+        Ok(lock)
     }
 
     /// Replaces the file atomically, so that a reader, or a restart after a crash, finds either the

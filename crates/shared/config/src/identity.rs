@@ -3,11 +3,13 @@
 use std::fmt;
 
 use ledger::{MemberId, OperatorName};
+use serde::{Deserialize, Serialize};
 use service::Caller;
 
 /// A certificate's holder. It is stored in the common name, as `member 7`, `operator alice` or
 /// `node a1`.
-#[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd)]
+#[derive(Clone, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[serde(into = "String", try_from = "String")]
 pub enum Identity {
     Member(MemberId),
     Operator(OperatorName),
@@ -33,6 +35,20 @@ impl Identity {
             Self::Operator(_) => Some(Caller::Operator),
             Self::Node(_) => None,
         }
+    }
+}
+
+impl TryFrom<String> for Identity {
+    type Error = &'static str;
+
+    fn try_from(name: String) -> Result<Self, Self::Error> {
+        Self::parse(&name).ok_or("expected a member, an operator or a node")
+    }
+}
+
+impl From<Identity> for String {
+    fn from(identity: Identity) -> Self {
+        identity.to_string()
     }
 }
 

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use ledger::{MemberId, OperatorName};
 use serde::{Deserialize, Serialize};
 
-use crate::authority::{Authority, CERTIFICATE_DAYS, Issued};
+use crate::authority::{Authority, Issued};
 use crate::error::OfFile;
 use crate::files::{PUBLIC, SECRET, replace, replace_unsynced};
 use crate::node::check_layout;
@@ -36,11 +36,12 @@ impl Cluster {
     ) -> Result<(), Error> {
         let without_certificate =
             members.into_iter().filter(|member| !self.members.contains_key(member));
-        self.issue(&without_certificate.map(Identity::Member).collect(), CERTIFICATE_DAYS)
+        self.issue(&without_certificate.map(Identity::Member).collect(), None)
     }
 
-    /// Puts a new key and certificate in each holder's files, and saves the cluster file.
-    pub fn issue(&mut self, holders: &BTreeSet<Identity>, days: u16) -> Result<(), Error> {
+    /// Puts a new key and certificate in each holder's files, and saves the cluster file. Without
+    /// `days`, each lasts as long as is usual for its kind of holder.
+    pub fn issue(&mut self, holders: &BTreeSet<Identity>, days: Option<u16>) -> Result<(), Error> {
         let authority = Authority::load(self)?;
         for holder in holders {
             let files = self.issue_by(&authority, holder, days)?;
@@ -57,7 +58,7 @@ impl Cluster {
         &mut self,
         member: MemberId,
         request: &Path,
-        days: u16,
+        days: Option<u16>,
     ) -> Result<Credentials, Error> {
         let holder = Identity::Member(member);
         let (serial, cert) = Authority::load(self)?.sign_request(&holder, request, days)?;
@@ -86,7 +87,7 @@ impl Cluster {
         let holder = Identity::Node(name.to_owned());
         let earlier = self.issued()?.into_iter().filter(|it| it.identity == holder);
         let mut arrival = Arrival { replaced, predecessors: earlier.map(|it| it.serial).collect() };
-        self.issue(&BTreeSet::from([holder]), CERTIFICATE_DAYS)?;
+        self.issue(&BTreeSet::from([holder]), None)?;
         let node = self.node(name)?;
         if replaced.is_some() || !arrival.predecessors.is_empty() {
             arrival.predecessors.push(Certificate::load(&node.cert)?.serial.predecessors());
@@ -129,7 +130,11 @@ impl Cluster {
         let NodePlan { name, api, peer, .. } = plan;
         let witness = self.nodes.iter_mut().find(|node| node.name == name).expect("it was found");
         (witness.since, witness.api, witness.peer) = (since, api, peer);
-        self.issue(&BTreeSet::from([Identity::Node(name)]), CERTIFICATE_DAYS)
+        // No node need be running to say how often the witness's certificate has been rotated.
+        let mut authority = Authority::load(self)?;
+        authority.generations.skip_to_end_of_ledger();
+        self.issue_by(&authority, &Identity::Node(name), None)?;
+        self.save()
     }
 
     /// Where [`Self::replace_witness_offline`] keeps this file as it was.
@@ -148,7 +153,7 @@ impl Cluster {
         &self,
         authority: &Authority,
         to: &Identity,
-        days: u16,
+        days: Option<u16>,
     ) -> Result<Credentials, Error> {
         let hosts = if let Identity::Node(name) = to {
             self.node(name)?.certified_names()
@@ -187,35 +192,10 @@ impl Cluster {
         Self { acting_operator: Some(self.files_of_operator(name)), ..self }
     }
 
-    /// The copy of the certificate with this serial number, if it was issued from this directory.
-    pub fn issued_file(&self, serial: Serial) -> PathBuf {
-        self.issued_dir().join(format!("{serial}.pem"))
-    }
-
-    /// Returns every certificate that was issued from this directory, sorted by holder and then by
-    /// expiry.
-    pub fn issued(&self) -> Result<Vec<Certificate>, Error> {
-        const ACTION: &str = "list the issued certificates in";
-        let issued_dir = self.issued_dir();
-        let mut issued = Vec::new();
-        for entry in fs::read_dir(&issued_dir).of_file(ACTION, &issued_dir)? {
-            let path = entry.of_file(ACTION, &issued_dir)?.path();
-            if path.extension().is_some_and(|extension| extension == "pem") {
-                issued.push(Certificate::load(&path)?);
-            }
-        }
-        issued.sort_by_key(|it| (it.identity.clone(), it.expires, it.serial));
-        Ok(issued)
-    }
-
     fn files_of_operator(&self, name: OperatorName) -> Credentials {
         if name == OperatorName::default() {
             return self.operator.clone();
         }
         Credentials::named(&self.directory().join("operator"), &name.to_string())
-    }
-
-    pub(crate) fn issued_dir(&self) -> PathBuf {
-        self.directory().join("issued")
     }
 }

@@ -21,7 +21,9 @@ mod exit;
 mod explain;
 mod file;
 mod files;
+mod generations;
 mod identity;
+mod issued;
 #[cfg(feature = "authority")]
 mod issuing;
 mod ledger_id;
@@ -34,17 +36,17 @@ mod policy_file;
 mod restore;
 mod revocation_check;
 mod serial;
+mod sightings;
 mod signature;
 mod tls;
 
-#[cfg(feature = "authority")]
-pub use authority::CERTIFICATE_DAYS;
 pub use certificate::Certificate;
 pub use credentials::Credentials;
 pub use error::Error;
 pub use exit::exit;
 pub use explain::explain;
 pub use file::Cluster;
+pub use generations::Generations;
 pub use identity::Identity;
 #[cfg(feature = "authority")]
 pub use issuing::Arrival;
@@ -60,5 +62,6 @@ pub use policy::{
 pub use policy_file::PolicyFile;
 pub use revocation_check::could_serve_without;
 pub use serial::Serial;
+pub use sightings::{Sighting, Sightings};
 pub use signature::{DocumentSigner, DocumentVerifier};
 pub use tls::anonymous_api_tls;

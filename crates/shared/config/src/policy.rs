@@ -121,7 +121,7 @@ impl Policy {
     /// The revocation of this very number, or else that of a range which covers it.
     pub fn revocation_of(&self, serial: Serial) -> Option<&Stamp> {
         let mut candidates = serial.covering().flat_map(|it| self.revoked.range(it));
-        self.revoked.get(&serial).or_else(|| Some(candidates.find(|(it, _)| it.is_range())?.1))
+        self.revoked.get(&serial).or_else(|| Some(candidates.find(|(it, _)| it.covers(serial))?.1))
     }
 
     pub fn limit_of(&self, member: MemberId) -> Limit {

@@ -7,10 +7,12 @@ use std::path::Path;
 
 use ledger::Placement;
 
-use crate::authority::{Authority, CERTIFICATE_DAYS};
+use crate::authority::Authority;
 use crate::error::OfFile;
 use crate::files::{PUBLIC, SECRET, replace};
-use crate::{Cluster, Credentials, Error, Identity, NodePlan, Origin, Predecessor, new_ledger_id};
+use crate::{
+    Cluster, Credentials, Error, Identity, NodePlan, Origin, Policy, Predecessor, new_ledger_id,
+};
 
 impl Cluster {
     /// Creates a cluster as [`Self::create`] does, but with the given placement key. If
@@ -22,7 +24,7 @@ impl Cluster {
     ///
     /// `backed_up` is the ledger that was backed up. `predecessor` may be a later ledger, if there has
     /// been a recovery since the backup. Clients may know either ID, so the new ID is greater than
-    /// both.
+    /// both. `policy` is the backup's, and revokes none of the new certificates.
     pub fn create_successor(
         file: &Path,
         placement: Placement,
@@ -30,16 +32,18 @@ impl Cluster {
         backed_up: Predecessor,
         origin: Origin,
         predecessor: Option<&Self>,
+        policy: &Policy,
     ) -> Result<Self, Error> {
-        let inherited = predecessor
-            .map(|it| Authority::load(it).map(|authority| (it, authority)))
-            .transpose()?;
+        predecessor.map(Authority::load).transpose()?;
         let mut cluster = Self::plan(file, placement.partitions, nodes)?;
         cluster.id = new_ledger_id(predecessor.map(|it| it.id).max(Some(backed_up.ledger)));
         (cluster.predecessor, cluster.origin) = (Some(backed_up), Some(origin));
-        match inherited.filter(|_| origin == Origin::Restore) {
-            Some((predecessor, authority)) => {
+        match predecessor.filter(|_| origin == Origin::Restore) {
+            Some(predecessor) => {
                 cluster.inherit(predecessor)?;
+                cluster.record_ranges(policy.ranges())?;
+                cluster.begin_generation_of_nodes()?;
+                let authority = Authority::load(&cluster)?;
                 let operator = (!cluster.operator.key.exists())
                     .then(|| Identity::Operator(Default::default()));
                 for holder in cluster
@@ -48,12 +52,20 @@ impl Cluster {
                     .map(|node| Identity::Node(node.name.clone()))
                     .chain(operator)
                 {
-                    cluster.issue_by(&authority, &holder, CERTIFICATE_DAYS)?;
+                    cluster.issue_by(&authority, &holder, None)?;
                 }
             }
             None => cluster.create_authority()?,
         }
         cluster.write_key_and_save(placement.key)
+    }
+
+    /// Puts all the new nodes in one generation, so that one range revokes every former node.
+    fn begin_generation_of_nodes(&self) -> Result<(), Error> {
+        let generations = self.generations([])?;
+        let former =
+            self.nodes.iter().map(|it| generations.all_of(&Identity::Node(it.name.clone())));
+        self.record_ranges(former.map(|it| it.predecessors_of_every_node()).max())
     }
 
     /// Makes a restored cluster's files durable. Keys and certificates are written without a sync,
@@ -84,12 +96,13 @@ impl Cluster {
             }
             None => copy(&predecessor.ca_key, &self.ca_key, SECRET)?,
         }
-        let issued =
-            if predecessor.issued_dir().exists() { predecessor.issued()? } else { Vec::new() };
-        for certificate in issued {
-            let name = format!("{}.pem", certificate.serial);
-            copy(&predecessor.issued_dir().join(&name), &self.issued_dir().join(name), PUBLIC)?;
-            if matches!(certificate.identity, Identity::Node(_)) {
+        for (_, record) in predecessor.records()? {
+            let name = record.file_name().expect("it is named for a serial number");
+            copy(&record, &self.issued_dir().join(name), PUBLIC)?;
+        }
+        for certificate in self.issued()? {
+            let was_issued_there = self.issued_file(certificate.serial).exists();
+            if !was_issued_there || matches!(certificate.identity, Identity::Node(_)) {
                 continue;
             }
             let (theirs, ours) = (

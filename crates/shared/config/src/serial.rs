@@ -1,25 +1,29 @@
-//! Serial numbers, which show who holds a certificate and when it was issued.
+//! Serial numbers, which show who holds a certificate and which revocations it came after.
 //!
 //! Certificates are issued offline and on any admin host, so nobody has a list of them all. A
 //! revocation by name would miss some, if it could only list them. It therefore adds a *range*: a
-//! number that no certificate has, and that stands for all of one holder's from before a time.
+//! number that no certificate has, and that stands for all of one holder's from before a
+//! [generation](crate::Generations).
 //!
-//! | Bits | Meaning |
-//! |---|---|
-//! | 1 | Set in a range |
-//! | 3 | The kind of holder |
-//! | 32 | The member's number, or a checksum of the holder's name |
-//! | 52 | The Unix time in microseconds, by the admin host's clock |
-//! | 40 | Random in a certificate, and zero in a range |
+//! | Bits | In a certificate | In a range |
+//! |---|---|---|
+//! | 1 | Clear | Set |
+//! | 3 | The kind of holder | The same, or every node |
+//! | 32 | The member's number, or a checksum of the holder's name | The same |
+//! | 52 | Its generation | The first generation that it does not revoke |
+//! | 40 | Random, and not zero | Those of the one certificate that it spares, or zero |
+//!
+//! An earlier release put the Unix time in microseconds where the generation is. Every such time is less
+//! than every generation, so its ranges revoke the same certificates for ever, and no later one.
 
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
+use crate::generations::FIRST_GENERATION;
 
 const RANGE: u128 = 1 << 127;
 const MEMBER: u128 = 1 << 124;
@@ -28,8 +32,8 @@ const NODE: u128 = 3 << 124;
 /// Only a range has this kind.
 const EVERY_NODE: u128 = 4 << 124;
 const KIND: u128 = 7 << 124;
-const HOLDER: u128 = !(RANGE | TIME | RANDOM);
-const TIME: u128 = ((1 << 52) - 1) << 40;
+const HOLDER: u128 = !(RANGE | GENERATION | RANDOM);
+const GENERATION: u128 = ((1 << 52) - 1) << 40;
 const RANDOM: u128 = (1 << 40) - 1;
 
 /// A certificate's serial number, which is unique even among one holder's certificates, or a range
@@ -40,51 +44,56 @@ pub struct Serial(pub(crate) u128);
 
 impl Serial {
     #[cfg(feature = "authority")]
-    pub(crate) fn new(holder: &Identity) -> Self {
-        Self(holder_bits(holder) | time_bits(SystemTime::now()) | rand::random::<u128>() & RANDOM)
+    pub(crate) fn new(holder: &Identity, generation: u64) -> Self {
+        Self(holder_bits(holder) | generation_bits(generation) | rand::random_range(1..=RANDOM))
     }
 
-    /// The range of all the certificates that this holder got before `time`.
-    pub fn all_of(holder: &Identity, time: SystemTime) -> Self {
-        Self(RANGE | holder_bits(holder) | time_bits(time))
+    /// The range of this holder's certificates from before `generation`.
+    pub(crate) fn range(holder: &Identity, generation: u64) -> Self {
+        Self(RANGE | holder_bits(holder) | generation_bits(generation))
     }
 
-    /// The range of the certificates that this one's holder got before it.
+    /// The range of the holder's other certificates, of this one's generation and of earlier ones.
     pub fn predecessors(self) -> Self {
-        Self(RANGE | self.0 & !RANDOM)
+        let next = generation_bits(FIRST_GENERATION.max(self.generation() + 1));
+        Self(RANGE | self.0 & !GENERATION | next)
     }
 
-    /// The range of the certificates that any node got before this one was issued.
+    /// The range of every node's certificates from before this number's generation.
     pub fn predecessors_of_every_node(self) -> Self {
-        Self(RANGE | EVERY_NODE | self.0 & TIME)
+        Self(RANGE | EVERY_NODE | self.0 & GENERATION)
     }
 
     pub fn is_range(self) -> bool {
-        self.0 & (RANGE | RANDOM) == RANGE
+        self.0 & RANGE != 0
     }
 
-    /// Cuts a range off at the present, since it would otherwise revoke certificates yet to be issued.
-    pub fn until_now(self) -> Self {
-        let time = time_bits(SystemTime::now()).min(self.0 & TIME);
-        if self.is_range() { Self(self.0 & !TIME | time) } else { self }
+    /// Whether this is a range of a member's or an operator's certificates.
+    pub fn is_range_of_caller(self) -> bool {
+        self.is_range() && matches!(self.0 & KIND, MEMBER | OPERATOR)
     }
 
-    /// Whether this is a range that ends more than `margin` from now.
-    pub fn reaches_beyond(self, margin: Duration) -> bool {
-        self.is_range() && self.0 & TIME > time_bits(SystemTime::now() + margin)
+    pub(crate) fn generation(self) -> u64 {
+        ((self.0 & GENERATION) >> 40) as u64
     }
 
     /// Whether revoking this revokes `other` too.
     pub fn covers(self, other: Self) -> bool {
-        self == other || self.is_range() && other.covering().any(|it| it.contains(&self))
+        let spared = self.0 & RANDOM;
+        // Another range may include the certificate that this one spares.
+        let spares_it = spared != 0 && (other.is_range() || spared == other.0 & RANDOM);
+        self == other
+            || other.generation() < self.generation()
+                && other.covering().any(|it| it.contains(&self))
+                && !spares_it
     }
 
-    /// Where the ranges that cover this number lie among all numbers.
+    /// Where the ranges that may cover this number lie among all numbers.
     pub(crate) fn covering(self) -> impl Iterator<Item = RangeInclusive<Self>> {
         let is_node = self.0 & KIND == NODE;
         let holders = [Some(self.0 & HOLDER), is_node.then_some(EVERY_NODE)].into_iter().flatten();
         holders.map(move |it| {
-            Self(RANGE | it | self.0 & TIME | RANDOM)..=Self(RANGE | it | TIME | RANDOM)
+            Self(RANGE | it | self.0 & GENERATION | RANDOM)..=Self(RANGE | it | GENERATION | RANDOM)
         })
     }
 
@@ -111,8 +120,8 @@ fn holder_bits(holder: &Identity) -> u128 {
     kind | u128::from(number) << 92
 }
 
-fn time_bits(time: SystemTime) -> u128 {
-    (time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() << 40).min(TIME)
+fn generation_bits(generation: u64) -> u128 {
+    (u128::from(generation) << 40).min(GENERATION)
 }
 
 impl FromStr for Serial {
@@ -150,48 +159,87 @@ impl fmt::Display for Serial {
 #[cfg(all(test, feature = "authority"))]
 mod tests {
     use super::*;
-    use crate::{Amendment, Policy, Stamp};
+    use crate::{Amendment, Generations, Policy, Stamp, new_ledger_id};
+
+    /// A time in 2040, in microseconds.
+    const FAR_AHEAD: u64 = 2_210_000_000_000_000;
+
+    fn revoking(revoke: &[Serial]) -> Policy {
+        let mut policy = Policy::default();
+        let amendment = Amendment { revoke: revoke.into(), ..Amendment::default() };
+        policy.amend(amendment, Stamp { at_ms: 0, by: Default::default() });
+        policy
+    }
+
+    fn bank() -> Identity {
+        Identity::parse("member 7").unwrap()
+    }
 
     #[test]
     fn a_range_revokes_the_earlier_certificates_of_its_holder_and_no_others() {
         let holders = ["member 7", "member 8", "operator a1", "node a1", "node a2"];
         let holders = holders.map(|it| Identity::parse(it).unwrap());
-        let at = |micros| UNIX_EPOCH + Duration::from_micros(micros);
-        let certificates = holders.iter().flat_map(|holder| {
-            let serial =
-                |micros, random| Serial(holder_bits(holder) | time_bits(at(micros)) | random);
-            [(999, RANDOM), (999, 0), (1000, 0), (1000, RANDOM)]
-                .map(|(micros, random)| (holder, micros, serial(micros, random)))
-        });
-        let of_one =
-            holders.iter().map(|it| (std::slice::from_ref(it), Serial::all_of(it, at(1000))));
-        let of_nodes = Serial::all_of(&holders[3], at(1000)).predecessors_of_every_node();
-        for (whose, range) in of_one.chain([(&holders[3..], of_nodes)]) {
-            let mut policy = Policy::default();
-            let amendment = Amendment { revoke: vec![range], ..Amendment::default() };
-            policy.amend(amendment, Stamp { at_ms: 0, by: Default::default() });
-            for (holder, micros, serial) in certificates.clone() {
-                let expected = whose.contains(holder) && micros < 1000;
-                assert_eq!([policy.is_revoked(serial), range.covers(serial)], [expected; 2]);
-                assert_eq!(range.is_of(holder), whose.contains(holder));
-                assert!(!serial.predecessors().covers(serial) && !serial.covers(range));
+        // The first is a time, as in a stored range of an earlier release.
+        for end in [1_790_000_000_000_000, FIRST_GENERATION + 1000] {
+            let certificates = holders.iter().flat_map(|holder| {
+                let serial =
+                    |at, random| Serial(holder_bits(holder) | generation_bits(at) | random);
+                [(end - 1, RANDOM), (end - 1, 0), (end, 0), (end, RANDOM)]
+                    .map(|(at, random)| (holder, at, serial(at, random)))
+            });
+            let of_one =
+                holders.iter().map(|it| (std::slice::from_ref(it), Serial::range(it, end)));
+            let of_nodes = Serial::range(&holders[3], end).predecessors_of_every_node();
+            for (whose, range) in of_one.chain([(&holders[3..], of_nodes)]) {
+                let policy = revoking(&[range]);
+                for (holder, at, serial) in certificates.clone() {
+                    let expected = whose.contains(holder) && at < end;
+                    assert_eq!([policy.is_revoked(serial), range.covers(serial)], [expected; 2]);
+                    assert_eq!(range.is_of(holder), whose.contains(holder));
+                    assert!(!serial.covers(range));
+                }
             }
         }
     }
-}
 
-#[cfg(all(test, feature = "authority"))]
-mod known_issues {
-    use super::*;
-
-    /// The range is all that `certs revoke` sends for a certificate that `issued/` lacks.
+    /// The range is all that `certs revoke` sends for a certificate that nobody has seen.
     #[test]
-    #[should_panic(expected = "the stolen key still works")]
     fn a_revocation_by_name_includes_a_certificate_from_a_host_whose_clock_is_ahead() {
-        let (holder, minute) = (Identity::parse("member 7").unwrap(), Duration::from_secs(60));
-        let issued_at = UNIX_EPOCH + 1000 * minute;
-        let stolen = Serial(holder_bits(&holder) | time_bits(issued_at + 2 * minute) | RANDOM);
-        let range = Serial::all_of(&holder, issued_at + minute);
-        assert!(range.covers(stolen), "the stolen key still works");
+        let generations = Generations::new(new_ledger_id(None), []);
+        for at in [FAR_AHEAD, generations.of(&bank())] {
+            let stolen = Serial::new(&bank(), at);
+            assert!(generations.all_of(&bank()).covers(stolen), "the stolen key still works");
+        }
+    }
+
+    #[test]
+    fn a_rotation_spares_one_certificate_and_its_successors_until_they_are_revoked_by_name() {
+        let ledger = new_ledger_id(None);
+        for at in [FAR_AHEAD - 1, Generations::new(ledger, []).of(&bank())] {
+            let [kept, other] = [at, at.max(FAR_AHEAD)].map(|at| Serial::new(&bank(), at));
+            let rotation = kept.predecessors();
+            let generations = Generations::new(ledger, [rotation]);
+            let all = [kept, other, Serial::new(&bank(), generations.of(&bank()))];
+            assert_eq!(all.map(|it| revoking(&[rotation]).is_revoked(it)), [false, true, false]);
+            let policy = revoking(&[rotation, generations.all_of(&bank())]);
+            assert_eq!(all.map(|it| policy.is_revoked(it)), [true; 3]);
+
+            // Another host revokes the holder at the same moment.
+            let by_name = Generations::new(ledger, []).all_of(&bank());
+            assert!(revoking(&[rotation, by_name]).is_revoked(kept));
+            assert!(!revoking(&[rotation, all[2].predecessors()]).is_revoked(by_name));
+        }
+    }
+
+    #[test]
+    fn a_revocation_by_name_includes_the_replacements_for_revocations_that_a_restore_has_lost() {
+        // The old ledger's ID is from a clock that was years ahead.
+        let old = uuid::Uuid::from_u128(u128::from(FAR_AHEAD / 1000) << 80);
+        let mut lost = Vec::new();
+        for _ in 0..200 {
+            lost.push(Generations::new(old, lost.clone()).all_of(&bank()));
+        }
+        let stolen = Serial::new(&bank(), Generations::new(old, lost).of(&bank()));
+        assert!(Generations::new(new_ledger_id(Some(old)), []).all_of(&bank()).covers(stolen));
     }
 }

@@ -55,6 +55,7 @@ fn a_restored_ledger_s_id_is_greater_than_both_the_backup_s_and_the_old_cluster_
             origin,
             meridian_config::Origin::Restore,
             Some(&old),
+            &Default::default(),
         )
         .unwrap();
         let new = Cluster::load(&file).unwrap();
@@ -206,7 +207,7 @@ fn a_node_takes_up_its_new_certificate_but_not_half_of_it_nor_anothers() {
         (cluster.peer_client_tls(&a1).unwrap(), cluster.peer_server_tls(&a2).unwrap());
     let presented = || handshake_of(dialler.clone(), a2.server_name(), host.clone()).unwrap();
     let first = presented();
-    cluster.issue(&[first.identity.clone()].into(), 30).unwrap();
+    cluster.issue(&[first.identity.clone()].into(), Some(30)).unwrap();
     let second = presented();
     assert!(second == Certificate::load(&a1.cert).unwrap() && second.serial != first.serial);
 
@@ -217,4 +218,29 @@ fn a_node_takes_up_its_new_certificate_but_not_half_of_it_nor_anothers() {
     assert!(
         [first, second].iter().all(|certificate| cluster.issued().unwrap().contains(certificate))
     );
+}
+
+#[test]
+fn a_nodes_certificate_lasts_a_year_and_a_members_five() {
+    let (_directory, cluster) = create();
+    let days = |cert| {
+        (Certificate::load(cert).unwrap().expires - time::OffsetDateTime::now_utc()).whole_days()
+            + 1
+    };
+    assert_eq!(days(&cluster.nodes[0].cert), 365);
+    assert_eq!(days(&cluster.credentials(member()).unwrap().cert), 5 * 365);
+}
+
+/// The admin host that rotated the witness's certificate is lost, and no node can be asked.
+#[test]
+fn a_witness_for_a_recovery_is_not_revoked_by_rotations_that_its_admin_host_has_missed() {
+    let (_directory, mut cluster) = create();
+    let serial =
+        |it: &Cluster| Certificate::load(&it.node("witness").unwrap().cert).unwrap().serial;
+    let missed = serial(&cluster).predecessors();
+    cluster.replace_witness_offline(plans().pop().unwrap(), 1).unwrap();
+    assert!(!missed.covers(serial(&cluster)));
+    let successor = meridian_config::new_ledger_id(Some(cluster.id));
+    let generations = meridian_config::Generations::new(successor, []);
+    assert!(generations.all_of(&Identity::Node("witness".into())).covers(serial(&cluster)));
 }

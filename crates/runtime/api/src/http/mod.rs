@@ -5,6 +5,7 @@
 
 mod admin;
 mod backup;
+mod certificates;
 mod console;
 mod health;
 mod pages;
@@ -38,6 +39,7 @@ use self::response::{BatchResults, refusal};
 pub(crate) use self::unparsed::{JsonErrorStream, closing_response, head_too_large};
 use crate::backend::Session;
 use crate::batch;
+use crate::callers::Callers;
 use crate::served_ledger::Mismatch;
 
 const OPENAPI: &str = include_str!("../../../../../proto/openapi.json");
@@ -49,7 +51,7 @@ const OPENINGS_BYTES_MAX: usize = 2 * 1024 * 1024;
 type Caller = Extension<Session>;
 
 /// Each request must carry its connection's [`Session`].
-pub(crate) fn router(policy: Arc<PolicyFile>) -> Router {
+pub(crate) fn router(policy: Arc<PolicyFile>, callers: Arc<Callers>) -> Router {
     let no_path =
         Problem::new(Class::NotFound, "not_found", "there is no such path; see /openapi.json");
     let no_method = "this path does not take that method; see /openapi.json";
@@ -60,7 +62,7 @@ pub(crate) fn router(policy: Arc<PolicyFile>) -> Router {
         .route("/v1/policy", policy::route(policy.clone()))
         .route("/v1/upgrade", post(upgrade::upgrade))
         .route("/v1/verification", post(verification::verify))
-        .route_layer(middleware::from_fn_with_state(policy, policy::confirm_operator));
+        .route_layer(middleware::from_fn_with_state(policy.clone(), policy::confirm_operator));
     Router::new()
         .route("/v1/transfers", post(transfer))
         .route("/v1/transfers/batch", post(transfers))
@@ -74,6 +76,7 @@ pub(crate) fn router(policy: Arc<PolicyFile>) -> Router {
         .route("/v1/machines", post(change_machines))
         .merge(admin::routes())
         .merge(local)
+        .route("/v1/certificates", certificates::route(policy, callers))
         .route("/livez", get(health::live))
         .route("/readyz", get(health::ready))
         .route("/metrics", get(health::metrics))

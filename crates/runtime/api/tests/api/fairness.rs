@@ -1,7 +1,5 @@
 //! A member that floods a node does not slow down or lock out the other members.
 
-use std::time::{Duration, SystemTime};
-
 use axum::body::Body;
 use futures_util::stream;
 use serde_json::json;
@@ -16,13 +14,15 @@ use crate::{Connection, allow_many_files, order, request};
 async fn nobody_can_revoke_the_certificates_that_a_member_has_yet_to_get() {
     let world = World::start();
     let holder = config::Identity::Member(7.try_into().unwrap());
-    let tomorrow = SystemTime::now() + Duration::from_secs(24 * 3600);
-    let range = config::Serial::all_of(&holder, tomorrow);
+    let range = world.cluster.generations([]).unwrap().all_of(&holder).to_string();
     let operator = Connection::open(&world, Caller::Operator).await;
     let revoke =
         async |it| operator.post("/v1/policy", json!({ "revoke": [it], "force": true })).await;
-    assert_eq!(revoke(range).await.1["reason"], "order_refused");
-    assert_eq!(revoke(range.until_now()).await.0, 200);
+    // The first ends at the last generation, and the second at a time.
+    for range in ["900000007FFFFFFFFFFFFF0000000000", "90000000765721D3A9C4B00000000000"] {
+        assert_eq!(revoke(range).await.1["reason"], "order_refused");
+    }
+    assert_eq!(revoke(&range).await.0, 200);
 }
 
 #[tokio::test]

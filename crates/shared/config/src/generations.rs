@@ -1,0 +1,69 @@
+//! Tells a holder's certificates from before a revocation by name from their replacements, without a
+//! clock.
+//!
+//! Each revocation by name ends the holder's *generation*, and a new certificate belongs to the latest
+//! generation that its issuer has heard of. The replacement thus carries its own admission, under the
+//! authority's signature. It needs no change of the policy, which a cluster whose nodes are shut out
+//! could not make, and a node with an old disk accepts it.
+//!
+//! An issuer that has missed a revocation makes a certificate that is revoked from the start, and never
+//! one that escapes the next revocation. A restore or a recovery may lose revocations, so each ledger's
+//! generations begin above those of the ledgers before it.
+
+use uuid::Uuid;
+
+use crate::{Identity, Policy, Serial};
+
+pub(crate) const FIRST_GENERATION: u64 = 1 << 51;
+/// The generations for each millisecond in a ledger's ID. A successor's ID is greater by at least one.
+const GENERATIONS_PER_MS: u64 = 256;
+const LEDGER_MS_MAX: u64 = (1 << 42) - 1;
+/// Beyond this, a range may exceed the policy's latest by only one. So there is always room for a
+/// replacement.
+const GENERATION_MAX: u64 = FIRST_GENERATION + (LEDGER_MS_MAX + 1) * GENERATIONS_PER_MS;
+
+pub struct Generations {
+    first: u64,
+    known: Vec<Serial>,
+}
+
+impl Generations {
+    /// `known` has the ranges and the real certificates that the caller has heard of.
+    pub fn new(ledger: Uuid, known: impl IntoIterator<Item = Serial>) -> Self {
+        let ledger_ms = LEDGER_MS_MAX.min((ledger.as_u128() >> 80) as u64);
+        let first = FIRST_GENERATION + ledger_ms * GENERATIONS_PER_MS;
+        Self { first, known: known.into_iter().filter(|it| it.generation() > first).collect() }
+    }
+
+    /// The range of all the certificates that this holder has been given.
+    pub fn all_of(&self, holder: &Identity) -> Serial {
+        Serial::range(holder, self.of(holder) + 1)
+    }
+
+    pub(crate) fn of(&self, holder: &Identity) -> u64 {
+        let own = self.known.iter().filter(|it| it.is_of(holder));
+        own.map(|it| it.generation()).fold(self.first, u64::max)
+    }
+
+    /// Passes over the revocations that this ledger may have had, for a certificate that only its
+    /// successor will see.
+    #[cfg(feature = "authority")]
+    pub(crate) fn skip_to_end_of_ledger(&mut self) {
+        self.first += GENERATIONS_PER_MS - 1;
+    }
+}
+
+impl Policy {
+    /// The revocations by name.
+    pub fn ranges(&self) -> impl Iterator<Item = Serial> {
+        self.revoked.keys().copied().filter(|it| it.is_range())
+    }
+
+    /// Whether each range among these ends at a generation, and leaves room for a replacement. One
+    /// that ends at a time would miss every certificate that has a generation.
+    pub fn can_take_ranges(&self, revoked: &[Serial]) -> bool {
+        let most = self.ranges().map(|it| it.generation() + 1).fold(GENERATION_MAX, u64::max);
+        let mut ranges = revoked.iter().filter(|it| it.is_range());
+        ranges.all(|it| (FIRST_GENERATION..=most).contains(&it.generation()))
+    }
+}
