@@ -32,6 +32,7 @@ export GOMODCACHE=$TOOLS/go GOFLAGS="${GOFLAGS:-} -modcacherw -buildvcs=false"
 needs_rust() {
   need "Rust, from rustup" cargo --version
   need "a C compiler (Debian: gcc)" cc --version
+  need "OpenSSL (Debian: openssl)" openssl version
   need "chrt (Debian: util-linux)" chrt --version
   builds=true
 }

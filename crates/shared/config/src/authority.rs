@@ -7,8 +7,8 @@ use std::fs;
 use std::path::Path;
 
 use rcgen::{
-    BasicConstraints, CertificateParams, CertificateSigningRequestParams, DnType,
-    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData,
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, PublicKeyData,
 };
 use time::{Duration, OffsetDateTime};
 use uuid::Uuid;
@@ -77,9 +77,9 @@ impl Authority {
         days: Option<u16>,
     ) -> Result<(Serial, String), Error> {
         const ACTION: &str = "read the certificate request";
-        let text = fs::read_to_string(request).of_file(ACTION, request)?;
-        let request = CertificateSigningRequestParams::from_pem(&text).of_file(ACTION, request)?;
-        self.sign(identity, Vec::new(), days, &request.public_key)
+        let file = fs::read(request).of_file(ACTION, request)?;
+        let key = crate::request::public_key(&file).of_file(ACTION, request)?;
+        self.sign(identity, Vec::new(), days, &key)
     }
 
     fn sign(

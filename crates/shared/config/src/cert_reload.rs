@@ -13,8 +13,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use rustls::SignatureScheme;
 use rustls::client::ResolvesClientCert;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{PrivateKeyDer, UnixTime};
+use rustls::pki_types::UnixTime;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
@@ -84,7 +83,7 @@ fn versions(Credentials { cert, key }: &Credentials) -> Versions {
 }
 
 pub(crate) fn read(Credentials { cert, key }: &Credentials) -> Result<Arc<CertifiedKey>, Error> {
-    let secret = PrivateKeyDer::from_pem_file(key).of_file("read the key", key)?;
+    let secret = certificate::read_key(key)?;
     let pair = CertifiedKey::from_der(vec![certificate::read(cert)?], secret, &provider());
     pair.map(Arc::new).of_file("use the key", key)
 }

@@ -4,12 +4,13 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use rustls::CommonState;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
 
 use crate::error::OfFile;
+use crate::files::text_of;
 use crate::{Error, Identity, Serial};
 
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -65,7 +66,26 @@ impl Certificate {
 }
 
 pub(crate) fn read(path: &Path) -> Result<CertificateDer<'static>, Error> {
-    CertificateDer::from_pem_file(path).of_file("read the certificate", path)
+    read_pem(path, "read the certificate", "`openssl x509` or `openssl pkcs12`")
+}
+
+pub(crate) fn read_key(path: &Path) -> Result<PrivateKeyDer<'static>, Error> {
+    read_pem(path, "read the key", "`openssl pkey` or `openssl pkcs12 -nodes`")
+}
+
+fn read_pem<T: PemObject>(path: &Path, action: &'static str, converter: &str) -> Result<T, Error> {
+    let file = std::fs::read(path).of_file(action, path)?;
+    let text = text_of(&file);
+    let explain = |error| match error {
+        _ if text.contains("ENCRYPTED") => {
+            "it has a passphrase; remove that with `openssl pkey`".into()
+        }
+        pem::Error::NoItemsFound => {
+            format!("it holds none as PEM text; convert it with {converter}")
+        }
+        other => other.to_string(),
+    };
+    T::from_pem_slice(text.as_bytes()).map_err(explain).of_file(action, path)
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
-//! Replaces small files atomically.
+//! Decodes small files, and replaces them atomically.
 
+use std::borrow::Cow;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -13,6 +14,11 @@ use crate::error::OfFile;
 pub(crate) const PUBLIC: u32 = 0o644;
 #[cfg(feature = "authority")]
 pub(crate) const SECRET: u32 = 0o600;
+
+/// Decodes UTF-8, or what a byte-order mark announces. Windows saves text with one.
+pub(crate) fn text_of(file: &[u8]) -> Cow<'_, str> {
+    encoding_rs::UTF_8.decode(file).0
+}
 
 /// Replaces a file atomically and durably. A reader, or a restart after a power loss, finds either
 /// the old contents or the new.

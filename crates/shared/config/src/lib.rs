@@ -33,6 +33,8 @@ mod notary;
 mod policy;
 mod policy_file;
 #[cfg(feature = "authority")]
+mod request;
+#[cfg(feature = "authority")]
 mod restore;
 mod revocation_check;
 mod serial;

@@ -244,3 +244,94 @@ fn a_witness_for_a_recovery_is_not_revoked_by_rotations_that_its_admin_host_has_
     let generations = meridian_config::Generations::new(successor, []);
     assert!(generations.all_of(&Identity::Node("witness".into())).covers(serial(&cluster)));
 }
+
+/// Runs `openssl` in the cluster's directory.
+fn openssl(cluster: &Cluster, words: &str) {
+    let mut command = std::process::Command::new("openssl");
+    let output = command.args(words.split(' ')).current_dir(cluster.directory()).output().unwrap();
+    assert!(output.status.success(), "{words}: {output:?}");
+}
+
+/// Signs the request in `7.csr`, and then connects with member 7's files.
+fn sign_and_connect(cluster: &mut Cluster) -> Result<(), String> {
+    let request = cluster.directory().join("7.csr");
+    cluster.sign_request(7.try_into().unwrap(), &request, None).map_err(|it| it.to_string())?;
+    let (node, client) = (&cluster.nodes[0], cluster.api_client_tls(member()));
+    let (client, server) = (client.map_err(|it| it.to_string())?, cluster.api_server_tls(node));
+    assert_eq!(
+        handshake_of(client, node.server_name(), server.unwrap()).unwrap().identity.caller(),
+        Some(member())
+    );
+    Ok(())
+}
+
+const NEW_REQUEST: &str = "req -new -nodes -subj /CN=bank -keyout members/7.key -out 7.csr -newkey";
+
+#[test]
+fn a_signing_request_gives_a_certificate_that_works_or_is_refused() {
+    let (_directory, mut cluster) = create();
+    let cases = [
+        ("P-256", true),
+        ("P-256 -sha384", true),
+        ("P-256 -sha512", true),
+        ("P-384", true),
+        ("P-521", true),
+        ("ed25519", true),
+        ("rsa:2048", true),
+        ("rsa:2048 -sigopt rsa_padding_mode:pss -sigopt rsa_pss_saltlen:digest", true),
+        ("P-256 -addext subjectKeyIdentifier=hash -addext nsCertType=client", true),
+        ("P-256 -newhdr", true),
+        ("P-256 -text", true),
+        ("P-256 -outform DER", true),
+        ("P-256 -sha1", false),
+        ("P-256 -pkeyopt ec_param_enc:explicit", false),
+        ("ec -pkeyopt ec_paramgen_curve:secp256k1", false),
+        ("ed448", false),
+        ("rsa:1024", false),
+        ("rsa-pss", false),
+    ];
+    for (kind, works) in cases {
+        openssl(
+            &cluster,
+            &format!("{NEW_REQUEST} {}", kind.replace("P-", "ec -pkeyopt ec_paramgen_curve:P-")),
+        );
+        match sign_and_connect(&mut cluster) {
+            Ok(()) => assert!(works, "{kind}"),
+            Err(why) => {
+                assert!(!works && why.contains("not supported: its key is"), "{kind}: {why}")
+            }
+        }
+    }
+}
+
+#[test]
+fn keys_and_requests_work_as_people_save_them_or_the_error_names_the_cause() {
+    let (_directory, mut cluster) = create();
+    let [request, key] = ["7.csr", "members/7.key"].map(|it| cluster.directory().join(it));
+    openssl(&cluster, "ecparam -name prime256v1 -genkey -out bank.key");
+    openssl(&cluster, "req -new -subj /CN=bank -key bank.key -out 7.csr");
+    let texts =
+        [&request, &cluster.directory().join("bank.key")].map(|it| fs::read_to_string(it).unwrap());
+    let savers: [fn(&str) -> Vec<u8>; 3] = [
+        |text| text.into(),
+        |text| format!("\u{feff}{}", text.replace('\n', "\r\n")).into(),
+        |text| format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect(),
+    ];
+    for save in savers {
+        fs::write(&request, save(&texts[0])).and(fs::write(&key, save(&texts[1]))).unwrap();
+        sign_and_connect(&mut cluster).unwrap();
+    }
+    for (how, cause) in [
+        ("-aes256 -passout pass:secret", "passphrase"),
+        ("-aes256 -passout pass:secret -traditional", "passphrase"),
+        ("-outform DER", "PEM"),
+    ] {
+        openssl(&cluster, &format!("pkey -in bank.key -out members/7.key {how}"));
+        assert!(sign_and_connect(&mut cluster).unwrap_err().contains(cause), "{how}");
+    }
+    for (text, cause) in [(&texts[0].repeat(2)[..], "2 requests"), (&texts[0][..99], "not a whole")]
+    {
+        fs::write(&request, text).unwrap();
+        assert!(sign_and_connect(&mut cluster).unwrap_err().contains(cause), "{cause}");
+    }
+}
