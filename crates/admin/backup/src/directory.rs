@@ -1,8 +1,9 @@
 //! The layout of the directory that holds one ledger's backups.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::fs::{DirBuilder, File};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -51,13 +52,37 @@ impl BackupDirectory {
     }
 
     /// Returns the numbers of the complete backups, oldest first.
+    ///
+    /// Operators keep other things here too, and name them for dates. A name such as 000007 is always a
+    /// backup's, so that a damaged one is reported and not passed over. One without a leading zero is
+    /// only if its manifest says so, or if it follows another backup.
     pub fn numbers(&self) -> Result<Vec<u32>> {
-        let mut numbers = Vec::new();
+        self.ensure_is_not_one_backup()?;
+        let mut named = BTreeSet::new();
         for entry in fs_err::read_dir(&self.0)? {
-            numbers.extend(entry?.file_name().to_str().and_then(|name| name.parse::<u32>().ok()));
+            let path = entry?.path();
+            let number = path.file_name().and_then(|name| name.to_str()?.parse().ok());
+            named.extend(number.filter(|&it| it > 0 && path == self.subdirectory(it).0));
         }
-        numbers.sort_unstable();
+        let mut numbers = Vec::new();
+        for number in named {
+            if number < 100_000
+                || numbers.last() == Some(&(number - 1))
+                || self.manifest(number, &Trust::Anyone).is_ok()
+            {
+                numbers.push(number);
+            }
+        }
         Ok(numbers)
+    }
+
+    fn ensure_is_not_one_backup(&self) -> Result<()> {
+        ensure!(
+            !Subdirectory(self.0.clone()).snapshot(PartitionId(0)).exists(),
+            "{} is a single backup; name the directory that holds the numbered ones",
+            self.0.display()
+        );
+        Ok(())
     }
 
     /// Checks that backup `number` exists, and returns its number. `None` selects the newest
@@ -104,6 +129,7 @@ impl BackupDirectory {
     /// that it can resume.
     pub(crate) fn begin(&self) -> Result<Partial> {
         let (subdirectory, directory) = (Subdirectory(self.0.join("partial")), self.0.display());
+        self.ensure_is_not_one_backup()?;
         fs_err::create_dir_all(&self.0)?;
         let lock = fs_err::File::open(&self.0)?.into_file();
         lock.try_lock()
@@ -132,10 +158,13 @@ impl BackupDirectory {
         write(&partial.subdirectory.0.join(MANIFEST), manifest.encode(signer)?.as_bytes())?;
         fs_err::File::open(&partial.subdirectory.0)?.sync_all()?;
         fs_err::rename(&partial.subdirectory.0, self.subdirectory(manifest.number).0)?;
-        // Sync the parent too, because the backup directory may itself have just been created.
-        [self.0.clone(), self.0.join("..")]
-            .iter()
-            .try_for_each(|it| Ok(fs_err::File::open(it)?.sync_all()?))
+        fs_err::File::open(&self.0)?.sync_all()?;
+        // Sync the parent too, because the backup directory may itself have just been created. One that
+        // this user may not read is somebody else's, who made the directory.
+        match fs_err::File::open(self.0.join("..")) {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+            parent => Ok(parent?.sync_all()?),
+        }
     }
 }
 

@@ -4,14 +4,15 @@ use std::num::{NonZeroU16, NonZeroU64};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use backup::{BackupDirectory, Checked, Contents, Defect, Manifest, Options, Taken, Trust};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use config::{Cluster, DocumentVerifier, Site};
+use config::{Certificate, Cluster, DocumentVerifier, Site};
 use serde_json::{Value, json};
 use service::Caller;
 
 use crate::arguments::ClusterArgs;
+use crate::policy::Answers;
 use crate::progress::Progress;
 use crate::report::{Report, remark};
 
@@ -53,7 +54,7 @@ enum Action {
         directory: PathBuf,
         #[command(flatten)]
         which: BackupChoice,
-        /// The cluster file, whose operator must have signed the backup
+        /// The cluster file, one of whose operators must have signed the backup
         #[arg(long, env = "MERIDIAN_CLUSTER", value_name = "FILE")]
         cluster: Option<PathBuf>,
     },
@@ -89,7 +90,8 @@ pub struct BackupChoice {
     /// The backup's number [default: the newest]
     #[arg(long, value_name = "N")]
     backup: Option<u32>,
-    /// The certificate of the operator who took the backup [default: your own]
+    /// The certificate of the operator who took the backup [default: your own, or another
+    /// operator's that this host has and that the running cluster has not revoked]
     #[arg(long, value_name = "FILE")]
     signer: Option<PathBuf>,
     // This makes a backup usable without its signer's certificate. It is off because a forged
@@ -105,16 +107,28 @@ pub struct BackupChoice {
 }
 
 impl BackupChoice {
-    fn trust(&self, cluster_file: Option<&Path>) -> Result<Trust> {
+    fn trust(
+        &self,
+        directory: &BackupDirectory,
+        number: u32,
+        cluster_file: Option<&Path>,
+    ) -> Result<Trust> {
         if self.any_signer {
             remark("warning: the signature is not checked, so a forged backup would pass");
             return Ok(Trust::Anyone);
         }
-        let own = || -> Result<PathBuf> {
+        let cluster = || -> Result<Cluster> {
             let file = cluster_file.context("there is no cluster file to take it from")?;
-            let cluster = Cluster::load(file)?.acting_as(self.acting_as.unwrap_or_default());
-            Ok(cluster.credentials(Caller::Operator)?.cert.clone())
+            Ok(Cluster::load(file)?.acting_as(self.acting_as.unwrap_or_default()))
         };
+        let own =
+            || -> Result<PathBuf> { Ok(cluster()?.credentials(Caller::Operator)?.cert.clone()) };
+        if self.signer.is_none()
+            && let Ok(cluster) = cluster()
+            && let Some(colleague) = other_signer(&cluster, directory, number)
+        {
+            return ensure_not_revoked(&cluster, &colleague).map(|()| Trust::Signer(colleague));
+        }
         let file = self.signer.clone().map_or_else(own, Ok);
         file.and_then(|file| Ok(Trust::Signer(DocumentVerifier::load(&file)?))).context(
             "give the certificate of the operator who took the backup with --signer, or \
@@ -123,14 +137,15 @@ impl BackupChoice {
     }
 
     /// Checks the backup, and calls `then` if it is sound. A defect is reported with exit status 1.
-    /// The signer is by default the operator of `cluster_file`.
+    /// The signer is by default an operator of `cluster_file`.
     pub fn if_sound(
         &self,
         directory: &BackupDirectory,
         cluster_file: Option<&Path>,
         then: impl FnOnce(Checked, backup::Progress) -> Result<Report>,
     ) -> Result<Report> {
-        let (number, trust) = (directory.choose(self.backup)?, self.trust(cluster_file)?);
+        let number = directory.choose(self.backup)?;
+        let trust = self.trust(directory, number, cluster_file)?;
         let progress = Progress::start();
         let show = |line: &str| progress.show(line);
         match directory.check(number, &trust, &show) {
@@ -144,6 +159,35 @@ impl BackupChoice {
             }
         }
     }
+}
+
+/// The certificate that has signed this backup, if it is an operator's that this host has, and is not
+/// the one in use.
+fn other_signer(
+    cluster: &Cluster,
+    directory: &BackupDirectory,
+    number: u32,
+) -> Option<DocumentVerifier> {
+    let claimed = directory.manifest(number, &Trust::Anyone).ok()?.signer?;
+    let signer = cluster.operators_certificate(claimed)?;
+    directory.manifest(number, &Trust::Signer(signer.clone())).ok()?;
+    let own = Certificate::load(&cluster.credentials(Caller::Operator).ok()?.cert);
+    (!own.is_ok_and(|it| it.serial == claimed)).then_some(signer)
+}
+
+/// The thief of a revoked key could forge a backup, so the backup's own policy cannot clear its signer.
+fn ensure_not_revoked(cluster: &Cluster, signer: &DocumentVerifier) -> Result<()> {
+    let policy = Answers::gather(cluster, None).and_then(|it| it.merged(cluster));
+    let doubt = match policy.map(|it| it.is_revoked(signer.certificate.serial)) {
+        Ok(false) => return Ok(()),
+        Ok(true) => "that certificate has been revoked",
+        Err(_) => "no node answers to confirm that the certificate is not revoked",
+    };
+    bail!(
+        "the backup is signed by {}, but {doubt}. If its key has never been stolen, add --signer {}",
+        signer.certificate.identity,
+        signer.file.display()
+    )
 }
 
 pub fn run(Args { action }: Args) -> Result<Report> {
@@ -202,11 +246,12 @@ fn list(directory: &BackupDirectory) -> Result<Report> {
     Ok(Report::new(&json, if json.is_empty() { "There is no backup.".into() } else { rows }))
 }
 
-pub fn describe(Checked { manifest, contents, .. }: &Checked) -> (Value, String) {
+pub fn describe(Checked { manifest, contents, signer, .. }: &Checked) -> (Value, String) {
     let Contents { accounts, transfers, postings, cutoffs, audit_entries, revocations } = contents;
     let mut json = summary(manifest);
     (json["sound"], json["contents"]) = (true.into(), json!(contents));
-    let text = format!(
+    json["signed_by"] = json!(signer);
+    let mut text = format!(
         "\
 Backup {} is sound. It contains everything that was acknowledged before {}:
   {accounts} accounts, whose balances follow from {postings} postings and add up to zero
@@ -215,6 +260,7 @@ Backup {} is sound. It contains everything that was acknowledged before {}:
 ",
         manifest.number, manifest.begun_at
     );
+    text.extend(signer.iter().map(|it| format!("Signed by {it}.\n")));
     (json, text)
 }
 

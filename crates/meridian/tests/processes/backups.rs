@@ -304,6 +304,27 @@ fn whatever_is_wrong_with_a_backup_is_named_and_nothing_is_restored_from_it() {
     assert_eq!(["a1", "a2"].map(has_data), [true, false]);
 }
 
+#[test]
+fn an_operators_own_files_among_the_backups_are_not_taken_for_backups() {
+    let dir = three_banks();
+    dir.succeed(TAKE);
+    let script = "mkdir 2026 202601 20260108 1 0000009 +00005 lost+found; touch 7 README; \
+        cp -r 000001 20270101; cp -r 000001 000001.old";
+    let made =
+        Command::new("sh").args(["-ec", script]).current_dir(dir.path().join("backups")).status();
+    assert!(made.unwrap().success());
+    assert_eq!(dir.succeed("backup list backups").as_array().unwrap().len(), 1);
+    assert_eq!(dir.succeed(TAKE)["builds_on"], json!([1]));
+    assert_eq!(dir.succeed(CHECK)["backup"], 2);
+    for command in [TAKE, CHECK] {
+        dir.refuse(&command.replace("backups", "backups/000002"), "is a single backup");
+    }
+
+    // A copy that failed must not make the backup before it pass for the newest.
+    fs::create_dir(dir.path().join("backups/000005")).unwrap();
+    assert_eq!(dir.spawn(CHECK).finish().0, Some(1));
+}
+
 fn sha256(bytes: impl AsRef<[u8]>) -> String {
     let hash = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, bytes.as_ref());
     hash.as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
@@ -319,13 +340,22 @@ fn a_forged_backup_is_refused_and_no_later_backup_builds_on_it() {
     };
     let restore = format!("restore --from backups --succeeds lab.json --rehearsal {ELSEWHERE}");
 
-    // Another operator's backup is accepted only on request, and is built on until her revocation.
+    // Another operator's backup is accepted, and is built on, while it is known not to be revoked.
     dir.succeed(&format!("{TAKE} --as alice"));
-    is_refused(CHECK, "is not signed with");
+    assert_eq!(dir.succeed(CHECK)["signed_by"], "operator alice");
+    dir.succeed("lab down --dir .");
+    dir.refuse(&restore, "signed by operator alice, but no node answers");
     dir.succeed(&format!("{CHECK} --signer operator/alice.pem"));
+    dir.succeed("lab up --dir .");
     assert_eq!(dir.succeed(TAKE)["builds_on"], json!([1]));
     dir.succeed(&format!("{TAKE} --as alice"));
     dir.succeed("certs revoke --operator alice --cluster lab.json");
+    dir.refuse(CHECK, "signed by operator alice, but that certificate has been revoked");
+    let alice = dir.path().join("operator/alice.pem");
+    let copy = dir.cluster().issued_file(config::Certificate::load(&alice).unwrap().serial);
+    fs::remove_file(alice).and_then(|()| fs::rename(&copy, dir.path().join("copy"))).unwrap();
+    is_refused(CHECK, "is not signed with");
+    fs::rename(dir.path().join("copy"), copy).unwrap();
     assert_eq!(dir.succeed(TAKE)["builds_on"], json!([]));
 
     // The forger takes the revocation out, and mends the checksum.
@@ -599,7 +629,10 @@ fn what_the_deployment_guide_puts_in_the_vault_is_enough_for_a_restore() {
     assert!(ran.unwrap().success(), "{script}");
     fs::remove_dir_all(dir.path().join("operator")).unwrap();
 
-    dir.refuse(&format!("restore --from backups --succeeds lab.json {ELSEWHERE}"), "--any-signer");
+    let at_the_host = format!("restore --from backups --succeeds lab.json {ELSEWHERE}");
+    dir.refuse(&at_the_host, "add --signer");
+    fs::remove_dir_all(dir.path().join("issued")).unwrap();
+    dir.refuse(&at_the_host, "--any-signer");
     dir.succeed(&format!("restore --from backups --succeeds vault/cluster.json {ELSEWHERE}"));
 }
 

@@ -13,12 +13,22 @@ use std::path::PathBuf;
 
 use crate::error::OfFile;
 use crate::files::{PUBLIC, replace};
-use crate::{Certificate, Cluster, Error, Generations, Serial};
+use crate::{Certificate, Cluster, DocumentVerifier, Error, Generations, Identity, Serial};
 
 impl Cluster {
     /// The copy of the certificate with this serial number, if it was issued from this directory.
     pub fn issued_file(&self, serial: Serial) -> PathBuf {
         self.issued_dir().join(format!("{serial}.pem"))
+    }
+
+    /// This host's copy of an operator's certificate, from `issued/` or `operator/`.
+    pub fn operators_certificate(&self, serial: Serial) -> Option<DocumentVerifier> {
+        let operators = fs::read_dir(self.directory().join("operator")).into_iter().flatten();
+        let files = operators.flatten().map(|it| it.path()).chain([self.issued_file(serial)]);
+        files.filter_map(|it| DocumentVerifier::load(&it).ok()).find(|it| {
+            it.certificate.serial == serial
+                && matches!(it.certificate.identity, Identity::Operator(_))
+        })
     }
 
     /// Returns every certificate that this directory records, sorted by holder and then by expiry.

@@ -1,6 +1,6 @@
 //! Signs a document with the key of a certificate, and checks such a signature.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crate::cert_reload::{self, provider};
 use crate::error::OfFile;
@@ -18,6 +18,7 @@ pub struct DocumentSigner {
 #[derive(Clone, Debug)]
 pub struct DocumentVerifier {
     pub certificate: Certificate,
+    pub file: PathBuf,
     public_key: Vec<u8>,
 }
 
@@ -41,7 +42,7 @@ impl DocumentVerifier {
         let parsed = x509_parser::parse_x509_certificate(&bytes);
         let (_, parsed) = parsed.of_file("read the certificate", file)?;
         let public_key = parsed.public_key().subject_public_key.data.to_vec();
-        Ok(Self { certificate: Certificate::load(file)?, public_key })
+        Ok(Self { certificate: Certificate::load(file)?, file: file.to_owned(), public_key })
     }
 
     pub fn accepts(&self, kind: &str, document: &[u8], signature: &[u8]) -> bool {
