@@ -524,7 +524,11 @@ fn a_recovery_stops_and_seals_the_lost_machines_that_its_shell_reaches() {
     let machines = Installation::after_the_loss_of_the_holder();
     machines.systemctl("start", &SITE_A);
     assert_eq!(machines.pay(1)["outcome"], "settled");
+    // A witness that ran while its directory was moved would write into the new one's.
+    machines.systemctl("stop", &["witness"]);
     machines.replace_the_witness(8);
+    machines.systemctl("start", &["old"]);
+    assert_eq!(machines.pay(2)["outcome"], "settled");
     let mut cut_off = machines.operators_file();
     for node in cut_off.nodes.iter_mut().filter(|node| SITE_A.contains(&node.name.as_str())) {
         node.api = format!("{}:1", node.api.rsplit_once(':').unwrap().0);
