@@ -1,7 +1,8 @@
 //! A replica's older copy of its partition, which it kept before it began to catch up. See
-//! [`replication::disk::Fallbacks`].
+//! [`node::fallbacks`].
 
 use ledger::Epoch;
+use node::fallbacks::FallbackId;
 use replication::Applied;
 use replication::disk::StoredGroup;
 use replication::offline::LogSummary;
@@ -11,7 +12,8 @@ use crate::{Epochs, Folder};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Fallback {
-    /// The number of the grant under which it was made.
+    /// These two are those of its [`FallbackId`].
+    pub number: u64,
     pub grant: u64,
     pub log: LogSummary,
     pub epochs: Epochs,
@@ -21,7 +23,7 @@ impl Folder {
     /// Adds a fallback, unless the folder has no topology by which to read it.
     pub fn add_fallback(
         &mut self,
-        grant: u64,
+        FallbackId { number, grant, .. }: FallbackId,
         stored: StoredGroup,
         checkpoint: Option<(Applied, Epoch)>,
     ) {
@@ -30,6 +32,6 @@ impl Folder {
         let log = LogSummary::of(topology, group, applied, Some(stored.clone()));
         let epochs =
             Epochs::of(epoch.unwrap_or_default(), &log, &stored.entries, topology.log_cuts());
-        self.fallbacks.entry(group).or_default().push(Fallback { grant, log, epochs });
+        self.fallbacks.entry(group).or_default().push(Fallback { number, grant, log, epochs });
     }
 }

@@ -57,28 +57,14 @@ pub struct LogRead {
     pub bytes_max: usize,
 }
 
-/// Which fallbacks a disk must keep.
-///
-/// A site that has fallen behind catches up one partition at a time, and a checkpoint of one
-/// partition is of no use without the others' logs up to the same epoch. If the other site were lost
-/// in between, no consistent state would be left. So before a replica there replaces its
-/// checkpoint, the disk keeps the old one and the log after it as a *fallback*. Only a disaster
-/// recovery reads that.
-///
-/// The witness may renew a grant after the site has caught up, or before it has, and a node cannot
-/// always tell which. The older fallbacks would lack what both sites have saved in the first case, and
-/// newer ones would not add up in the second. So a partition gets one more under each grant.
-///
-/// Invariant: a running node deletes a fallback only once the witness has released its grant.
+/// Whether a disk must keep fallbacks, which are the older copies that a disaster recovery needs if
+/// its site lacks commits. The `node` crate decides which ones.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub struct Fallbacks {
     /// The number of the first grant of the present outage, or of the next. The fallbacks of earlier
     /// grants may be deleted, because the site has caught up since.
     pub outage: u64,
-    /// The number of the present grant, after which a new fallback is named.
-    pub grant: u64,
-    /// Whether a partition must have a fallback of that grant, or of a later one, before its checkpoint
-    /// is replaced.
+    /// Whether this node's site may lack commits.
     pub are_needed: bool,
 }
 

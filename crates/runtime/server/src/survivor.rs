@@ -43,8 +43,8 @@ impl Survivor<'_> {
         if let Step::Inspect | Step::Seal { .. } = step {
             store::offline::verify_checkpoints(self.data)?;
             for fallback in store::offline::read_fallbacks(self.data)? {
-                let store::offline::Fallback { grant, log, checkpoint } = fallback;
-                folder.add_fallback(grant, log, checkpoint);
+                let store::offline::Fallback { id, log, checkpoint } = fallback;
+                folder.add_fallback(id, log, checkpoint);
             }
         }
         if self.is_witness()? {
@@ -109,15 +109,15 @@ impl Survivor<'_> {
                 let me =
                     plan.start.topology.find(self.name).context("the plan has no such machine")?;
                 if !folder.has_written(plan) {
-                    for (group, grant) in plan.reversions(self.name) {
-                        claim.revert(PartitionId(group.0), grant)?;
+                    for (group, number) in plan.reversions(self.name) {
+                        claim.revert(PartitionId(group.0), number)?;
                     }
                     let disk = self.describe(claim.read()?)?.disk;
                     claim.write_log(disk.conversion(me, &plan.start), self.is_witness()?)?;
                 }
                 // The older ones stay, for a later recovery that has fewer survivors.
-                for (group, grant) in plan.reversions(self.name) {
-                    claim.remove_fallbacks(PartitionId(group.0), grant)?;
+                for (group, number) in plan.reversions(self.name) {
+                    claim.remove_fallbacks(PartitionId(group.0), number)?;
                 }
                 for group in plan.start.emptied_at(me) {
                     claim.remove_fallbacks(PartitionId(group.0), 0)?;

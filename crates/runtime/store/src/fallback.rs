@@ -1,10 +1,13 @@
 //! The older copies of a partition that a replica keeps while its site catches up.
-//! [`replication::disk::Fallbacks`] says why.
+//! [`node::fallbacks`] says why, and which.
 //!
 //! ```text
-//! fallback/GRANT/PARTITION/PARTITION[.N]   hard links to the files of the old checkpoint, if any
-//! fallback/GRANT/PARTITION/log             the group's state and its entries
+//! fallback/GRANT/NAME/PARTITION[.N]   hard links to the files of the old checkpoint, if any
+//! fallback/GRANT/NAME/log             the group's state and its entries
 //! ```
+//!
+//! `NAME` is `PARTITION-NUMBER-EPOCH-EPOCH`, from the [`FallbackId`]. Data format 16 made one fallback
+//! under each grant, and named it `PARTITION`.
 //!
 //! A checkpoint's file never changes, and the reaper spares one that still has a name. The log's
 //! files are shared and reused, so the entries are copied. The archive needs no copy, because it only
@@ -17,8 +20,9 @@ use std::path::{Path, PathBuf};
 
 use fs_err::File;
 use ledger::{Epoch, PartitionId};
+use node::fallbacks::{Changes, FallbackId, Retention};
 use parking_lot::Mutex;
-use replication::disk::{Entry, EntryType, Fallbacks, StoredGroup};
+use replication::disk::{Entry, EntryType, StoredGroup};
 use replication::offline::UpToDate;
 use replication::{Applied, GroupId};
 use serde::de::DeserializeOwned;
@@ -37,8 +41,7 @@ const LOG: &str = "log";
 /// A fallback, without its accounts.
 #[derive(Debug)]
 pub struct Fallback {
-    /// The number of the grant under which it was made.
-    pub grant: u64,
+    pub id: FallbackId,
     pub log: StoredGroup,
     pub checkpoint: Option<(Applied, Epoch)>,
 }
@@ -59,30 +62,46 @@ type EntryItem = (u64, u64, bool, Vec<u8>, Vec<u8>);
 /// A running store's part in keeping fallbacks.
 #[derive(Default)]
 pub struct Keeper {
-    pub wanted: Mutex<Fallbacks>,
+    pub wanted: Mutex<Retention>,
     /// Held while one is made or deleted.
     changing: Mutex<()>,
 }
 
-/// Makes a fallback of a checkpoint that is about to be replaced, if one is needed. The caller
-/// keeps the checkpoint from changing meanwhile, and so the log from being compacted beyond it.
+/// Makes a fallback of a checkpoint that is about to be replaced, if one is needed, and deletes the
+/// partition's needless ones. The caller keeps the checkpoint from changing meanwhile, and so the log
+/// from being compacted beyond it.
 pub fn keep(
     storage: &Storage,
     partition: PartitionId,
     old: Option<&Stack>,
-    new_index: u64,
+    (new_index, new_epoch): (u64, Epoch),
 ) -> io::Result<()> {
-    let Fallbacks { grant, are_needed, .. } = *storage.fallbacks.wanted.lock();
-    if !are_needed {
-        return Ok(());
-    }
     let (data_dir, _changing) = (&storage.data_dir, storage.fallbacks.changing.lock());
-    for later in grants(data_dir)?.into_iter().filter(|&it| it >= grant) {
-        if let Some(dir) = finished(data_dir, partition, later)? {
+    let wanted = storage.fallbacks.wanted.lock().clone();
+    let mut stored = Vec::new();
+    for (id, dir) in list(data_dir, partition)? {
+        if is_finished(&dir)? {
             // A killed process may have renamed its log into place, and not yet made that durable.
-            return sync_dir(&dir);
+            sync_dir(&dir)?;
+            stored.push(id);
+        } else {
+            remove_dir(&dir)?;
         }
     }
+    let old_epoch = old.map(|stack| stack.header().epoch).unwrap_or_default();
+    let Changes { make: new, delete } = wanted.before_replacing(&stored, (old_epoch, new_epoch));
+    delete.into_iter().try_for_each(|id| remove_dir(&dir_of(data_dir, partition, id)))?;
+    new.map_or(Ok(()), |id| make(storage, partition, id, old, new_index))
+}
+
+fn make(
+    storage: &Storage,
+    partition: PartitionId,
+    id: FallbackId,
+    old: Option<&Stack>,
+    new_index: u64,
+) -> io::Result<()> {
+    let data_dir = &storage.data_dir;
     let checkpoint_index = old.map(|stack| stack.header().applied.index);
     // A log that follows a gap is of use only with the checkpoint that is about to close it. A fallback
     // without its entries would keep that one from being made. But if the new checkpoint is beyond the
@@ -90,8 +109,7 @@ pub fn keep(
     let copy = storage.log.copy(GroupId(partition.0), checkpoint_index, new_index)?;
     let Some(StoredGroup { state, entries, .. }) = copy else { return Ok(()) };
 
-    let dir = dir_of(data_dir, partition, grant);
-    remove_dir(&dir)?;
+    let dir = dir_of(data_dir, partition, id);
     create_dir(&dir)?;
     link(&data_dir.checkpoints(), &dir, partition, old)?;
     let header = Header { checkpoint_index, reserved: None, state, entries: entries.len() };
@@ -128,7 +146,7 @@ fn write_log(
 /// Deletes the fallbacks of the outages that have ended.
 pub fn remove_outdated(storage: &Storage) -> io::Result<()> {
     let _changing = storage.fallbacks.changing.lock();
-    let present = storage.fallbacks.wanted.lock().outage;
+    let present = storage.fallbacks.wanted.lock().fallbacks.outage;
     for grant in grants(&storage.data_dir)?.into_iter().filter(|&grant| grant < present) {
         let dir = dir_of_grant(&storage.data_dir, grant);
         fs_err::read_dir(&dir)?.try_for_each(|entry| remove_dir(&entry?.path()))?;
@@ -143,19 +161,19 @@ pub fn release(storage: &Storage, partition: PartitionId) -> io::Result<()> {
     remove(&storage.data_dir, partition, 0)
 }
 
-/// Deletes a partition's fallbacks of the grant `first` and of all later ones.
+/// Deletes a partition's fallback with the number `first`, and all later ones.
 pub fn remove(data_dir: &DataDir, partition: PartitionId, first: u64) -> io::Result<()> {
-    let mut later = grants(data_dir)?.into_iter().filter(|&grant| grant >= first);
-    later.try_for_each(|grant| remove_dir(&dir_of(data_dir, partition, grant)))
+    let mut later = list(data_dir, partition)?.into_iter().filter(|(id, _)| id.number >= first);
+    later.try_for_each(|(_, dir)| remove_dir(&dir))
 }
 
-/// Reads a partition's fallback of this grant, and checks all that a start would need of it.
+/// Reads a partition's fallback with this number, and checks all that a start would need of it.
 pub fn read(
     data_dir: &DataDir,
     partition: PartitionId,
-    grant: u64,
+    number: u64,
 ) -> io::Result<Option<Fallback>> {
-    let Some(dir) = finished(data_dir, partition, grant)? else { return Ok(None) };
+    let Some((id, dir)) = finished(data_dir, partition, number)? else { return Ok(None) };
     let mut frames = FrameReader::new(BufReader::new(File::open(dir.join(LOG))?))?;
     let Header { checkpoint_index, state, entries, .. } = read_item(&mut frames)?;
     let read_entry = |_| {
@@ -178,15 +196,15 @@ pub fn read(
         stack.files().iter().try_for_each(|file| file.verify_checksums())?;
     }
     Ok(Some(Fallback {
-        grant,
+        id,
         log: StoredGroup { group: GroupId(partition.0), state, entries },
         checkpoint: header.map(|header| (header.applied.clone(), header.epoch)),
     }))
 }
 
 /// Makes the fallback's checkpoint the partition's own again. The partition must have none.
-pub fn link_back(data_dir: &DataDir, partition: PartitionId, grant: u64) -> io::Result<()> {
-    let Some(dir) = finished(data_dir, partition, grant)? else { return Ok(()) };
+pub fn link_back(data_dir: &DataDir, partition: PartitionId, number: u64) -> io::Result<()> {
+    let Some((_, dir)) = finished(data_dir, partition, number)? else { return Ok(()) };
     link(&dir, &data_dir.checkpoints(), partition, Stack::open(&dir, partition, None)?.as_ref())
 }
 
@@ -198,14 +216,54 @@ fn link(from: &Path, to: &Path, partition: PartitionId, stack: Option<&Stack>) -
     sync_dir(to)
 }
 
-/// The directory of a partition's fallback of this grant, if there is a whole one.
-fn finished(data_dir: &DataDir, partition: PartitionId, grant: u64) -> io::Result<Option<PathBuf>> {
-    let dir = dir_of(data_dir, partition, grant);
-    Ok(dir.join(LOG).try_exists()?.then_some(dir))
+/// A partition's fallback with this number and its directory, if there is a whole one.
+fn finished(
+    data_dir: &DataDir,
+    partition: PartitionId,
+    number: u64,
+) -> io::Result<Option<(FallbackId, PathBuf)>> {
+    for (id, dir) in list(data_dir, partition)? {
+        if id.number == number && is_finished(&dir)? {
+            return Ok(Some((id, dir)));
+        }
+    }
+    Ok(None)
 }
 
-fn dir_of(data_dir: &DataDir, partition: PartitionId, grant: u64) -> PathBuf {
-    dir_of_grant(data_dir, grant).join(partition.0.to_string())
+fn is_finished(dir: &Path) -> io::Result<bool> {
+    dir.join(LOG).try_exists()
+}
+
+/// A partition's fallbacks and their directories, oldest first, with the unfinished ones.
+pub fn list(data_dir: &DataDir, partition: PartitionId) -> io::Result<Vec<(FallbackId, PathBuf)>> {
+    let mut found = Vec::new();
+    for grant in grants(data_dir)? {
+        for entry in fs_err::read_dir(dir_of_grant(data_dir, grant))? {
+            let entry = entry?;
+            let id = parse_name(&entry.file_name().to_string_lossy(), partition, grant);
+            found.extend(id.map(|id| (id, entry.path())));
+        }
+    }
+    found.sort();
+    Ok(found)
+}
+
+fn parse_name(name: &str, partition: PartitionId, grant: u64) -> Option<FallbackId> {
+    let numbers: Vec<u64> = name.split('-').map(|it| it.parse().ok()).collect::<Option<_>>()?;
+    match *numbers.strip_prefix(&[partition.0.into()])? {
+        [] => Some(FallbackId { number: grant, grant, epochs: None }),
+        [number, own, next] => {
+            Some(FallbackId { number, grant, epochs: Some((Epoch(own), Epoch(next))) })
+        }
+        _ => None,
+    }
+}
+
+fn dir_of(data_dir: &DataDir, PartitionId(partition): PartitionId, id: FallbackId) -> PathBuf {
+    dir_of_grant(data_dir, id.grant).join(match id.epochs {
+        Some((own, next)) => format!("{partition}-{}-{own}-{next}", id.number),
+        None => partition.to_string(),
+    })
 }
 
 fn dir_of_grant(data_dir: &DataDir, grant: u64) -> PathBuf {
@@ -213,7 +271,7 @@ fn dir_of_grant(data_dir: &DataDir, grant: u64) -> PathBuf {
 }
 
 /// The numbers of the grants under which fallbacks were made, oldest first.
-pub fn grants(data_dir: &DataDir) -> io::Result<Vec<u64>> {
+fn grants(data_dir: &DataDir) -> io::Result<Vec<u64>> {
     let mut grants = Vec::new();
     if data_dir.fallbacks().try_exists()? {
         for entry in fs_err::read_dir(data_dir.fallbacks())? {

@@ -83,10 +83,10 @@ pub fn verify_checkpoints(dir: &Path) -> Result<(), Error> {
 pub fn read_fallbacks(dir: &Path) -> Result<Vec<Fallback>, Error> {
     let data_dir = DataDir::unlocked(dir);
     let (in_use, mut whole) = (data_dir.is_in_use(), Vec::new());
-    let grants = fallback::grants(&data_dir).map_err(|cause| Error::disk(dir, cause))?;
     for partition in data_dir.partitions().map_err(|cause| Error::disk(dir, cause))? {
-        for &grant in &grants {
-            match retry_if(in_use, || fallback::read(&data_dir, partition, grant)) {
+        let listed = retry_if(in_use, || fallback::list(&data_dir, partition));
+        for (id, _) in listed.map_err(|cause| Error::disk(dir, cause))? {
+            match retry_if(in_use, || fallback::read(&data_dir, partition, id.number)) {
                 Ok(fallback) => whole.extend(fallback),
                 Err(error) if is_damage(&error) => {
                     tracing::warn!(partition = partition.0, %error, "a fallback is damaged")
@@ -222,25 +222,25 @@ impl Claim {
         self.change(|data_dir| checkpoint::remove_files(&data_dir.checkpoints(), partition, 0))
     }
 
-    /// Replaces a partition's checkpoint and log with its fallback of this grant, or with nothing if
+    /// Replaces a partition's checkpoint and log with its fallback of this number, or with nothing if
     /// that has been deleted. Each step leaves a directory that can be read, and the whole can be done
     /// again.
     ///
     /// The later fallbacks go first, because the part of the archive that they need may be overwritten.
-    pub fn revert(&self, partition: PartitionId, grant: u64) -> Result<(), Error> {
+    pub fn revert(&self, partition: PartitionId, number: u64) -> Result<(), Error> {
         let write =
             |group| self.write_log(LogWrite { node_state: None, groups: vec![group] }, false);
-        let fallback = self.change(|data_dir| fallback::read(data_dir, partition, grant))?;
-        self.remove_fallbacks(partition, grant + 1)?;
+        let fallback = self.change(|data_dir| fallback::read(data_dir, partition, number))?;
+        self.remove_fallbacks(partition, number + 1)?;
         write(clearing(GroupId(partition.0)))?;
         self.remove_checkpoint(partition)?;
-        self.change(|data_dir| fallback::link_back(data_dir, partition, grant))?;
+        self.change(|data_dir| fallback::link_back(data_dir, partition, number))?;
         fallback.map_or(Ok(()), |fallback| write(fallback.log.into_write()))
     }
 
-    /// Deletes a partition's fallbacks of this grant and of all later ones.
-    pub fn remove_fallbacks(&self, partition: PartitionId, grant: u64) -> Result<(), Error> {
-        self.change(|data_dir| fallback::remove(data_dir, partition, grant))
+    /// Deletes a partition's fallback with this number, and all later ones.
+    pub fn remove_fallbacks(&self, partition: PartitionId, number: u64) -> Result<(), Error> {
+        self.change(|data_dir| fallback::remove(data_dir, partition, number))
     }
 
     /// Gives the directory to another ledger and removes the seal, in one atomic step.

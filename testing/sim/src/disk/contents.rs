@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::rc::Rc;
 
-use ledger::{ArchiveOffset, CheckpointImage, Partition, PartitionId};
+use ledger::{ArchiveOffset, CheckpointImage, Epoch, Partition, PartitionId};
 use node::disk::{Checkpoint, Stored};
+use node::fallbacks::{FallbackId, Retention};
 use replication::disk::{
-    Entry, Fallbacks, GroupWrite, LogRead, LogWrite, StoredGroup, StoredLog, UNKNOWN_END,
+    Entry, GroupWrite, LogRead, LogWrite, StoredGroup, StoredLog, UNKNOWN_END,
 };
 use replication::offline::clearing;
 use replication::simulation::{Grant, stored_grant};
@@ -56,11 +57,10 @@ pub struct PartitionFiles {
     pub checkpoint: Option<Rc<CheckpointFile>>,
     /// Only the part below the checkpoint's `archive_end` is certain to survive a crash.
     pub archive: Archive,
-    /// By the number of the grant under which each was made.
-    pub fallbacks: BTreeMap<u64, Rc<Fallback>>,
+    pub fallbacks: BTreeMap<FallbackId, Rc<Fallback>>,
 }
 
-/// An older checkpoint and the log after it. See [`Fallbacks`].
+/// An older checkpoint and the log after it. See [`node::fallbacks`].
 #[derive(Clone)]
 pub struct Fallback {
     pub checkpoint: Option<Rc<CheckpointFile>>,
@@ -69,6 +69,7 @@ pub struct Fallback {
 
 pub struct CheckpointFile {
     pub applied: Applied,
+    pub epoch: Epoch,
     pub archive_end: ArchiveOffset,
     pub image: Vec<u8>,
 }
@@ -103,31 +104,36 @@ impl Contents {
         &mut self,
         partition: PartitionId,
         file: Rc<CheckpointFile>,
-        wanted: Fallbacks,
+        wanted: &Retention,
     ) -> bool {
         let group = GroupId(partition.0);
         self.files(partition).archive.publish(file.archive_end);
         if self.checkpoint_index(group) > file.applied.index {
             return false;
         }
-        let has_one = self.files(partition).fallbacks.keys().any(|&grant| grant >= wanted.grant);
-        if wanted.are_needed && !has_one && !self.has_gap_in(group) {
+        let old_epoch = self.checkpoint(partition).map(|it| it.epoch).unwrap_or_default();
+        let fallbacks = &mut self.files(partition).fallbacks;
+        let stored: Vec<_> = fallbacks.keys().copied().collect();
+        let changes = wanted.before_replacing(&stored, (old_epoch, file.epoch));
+        fallbacks.retain(|id, _| !changes.delete.contains(id));
+        if let Some(id) = changes.make.filter(|_| !self.has_gap_in(group)) {
             let fallback = Fallback {
                 checkpoint: self.checkpoint(partition).cloned(),
                 log: self.load_group(group),
             };
-            self.files(partition).fallbacks.insert(wanted.grant, fallback.into());
+            self.files(partition).fallbacks.insert(id, fallback.into());
         }
         self.files(partition).checkpoint = Some(file);
         true
     }
 
-    /// Replaces a partition's checkpoint and log with its fallback of this grant, or with nothing if it
+    /// Replaces a partition's checkpoint and log with its fallback of this number, or with nothing if it
     /// has none. The later fallbacks are deleted.
-    pub fn revert(&mut self, group: GroupId, grant: u64) {
+    pub fn revert(&mut self, group: GroupId, number: u64) {
         let files = self.files(PartitionId(group.0));
-        files.fallbacks.retain(|&it, _| it <= grant);
-        let fallback = files.fallbacks.get(&grant).cloned();
+        files.fallbacks.retain(|id, _| id.number <= number);
+        let fallback = files.fallbacks.iter().find(|(id, _)| id.number == number);
+        let fallback = fallback.map(|(_, it)| it.clone());
         files.checkpoint = fallback.as_ref().and_then(|it| it.checkpoint.clone());
         let write = fallback.map_or_else(|| clearing(group), |it| it.log.clone().into_write());
         self.write(LogWrite { node_state: None, groups: vec![write] });
@@ -345,7 +351,12 @@ impl PartitionFiles {
 
 impl CheckpointFile {
     pub fn new(applied: Applied, image: CheckpointImage) -> Self {
-        Self { applied, archive_end: image.archive_end(), image: bytes_of(image) }
+        Self {
+            applied,
+            epoch: image.epoch(),
+            archive_end: image.archive_end(),
+            image: bytes_of(image),
+        }
     }
 
     pub fn load(&self) -> Checkpoint {

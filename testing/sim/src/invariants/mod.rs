@@ -59,9 +59,10 @@ pub struct Invariants {
     commits: BTreeMap<(PartitionId, Time), LogId>,
     /// For each epoch, when every log had committed it, in this ledger or in the one that it came from.
     executed_at: Vec<Time>,
-    /// For each site, each partition's last commit as of when both sites last served. It is empty if
-    /// the site has had a bad disk since.
+    /// For each site, each partition's last commit as of when that site was last caught up. It is empty
+    /// if the site has had a bad disk since.
     pub saved_in_site: [Vec<LogId>; 2],
+    pub caught_up: Option<crate::recovery::CaughtUp>,
     /// For each partition, the last entry that committed while the witness had stored no grant.
     committed_without_grant: BTreeMap<PartitionId, u64>,
     pub protocol: protocol::ProtocolChecks,
@@ -86,6 +87,7 @@ impl Invariants {
             commits: BTreeMap::new(),
             executed_at: Vec::new(),
             saved_in_site: Default::default(),
+            caught_up: None,
             committed_without_grant: BTreeMap::new(),
             leaders: BTreeMap::new(),
             views: setup.possible_nodes.iter().map(|_| NodeView::default()).collect(),
@@ -192,7 +194,7 @@ impl World<'_> {
             Message::Replication(packet) if W.has(*to) => {
                 check!(packet.payload_bytes() == 0, "{} sent the witness a payload", name(*from));
             }
-            Message::Replication(_) | Message::Copying(_) => {}
+            Message::Replication(_) | Message::Copying(_) | Message::SiteEvidence(..) => {}
             _ => check!(!W.has(*to), "{} sent the witness {message:?}", name(*from)),
         }
     }

@@ -118,9 +118,9 @@ impl World<'_> {
                 self.note_conversion(node, plan);
                 self.metadata(node).plan = Some(Rc::new(Plan::clone(plan)));
                 if !folder.has_written(plan) {
-                    for (group, grant) in plan.reversions(name(node)) {
+                    for (group, number) in plan.reversions(name(node)) {
                         begin(self, Stage::WriteLog)?;
-                        self.machine_mut(node).disk.contents.revert(group, grant);
+                        self.machine_mut(node).disk.contents.revert(group, number);
                     }
                     begin(self, Stage::WriteLog)?;
                     let conversion =
@@ -130,7 +130,7 @@ impl World<'_> {
                 let emptied = plan.start.emptied_at(node).map(|group| (group, 0));
                 for (group, first) in plan.reversions(name(node)).chain(emptied) {
                     let files = self.machine_mut(node).disk.contents.files(PartitionId(group.0));
-                    files.fallbacks.retain(|&grant, _| grant < first);
+                    files.fallbacks.retain(|id, _| id.number < first);
                 }
                 for group in plan.start.emptied_at(node) {
                     begin(self, Stage::WriteLog)?;
@@ -166,10 +166,10 @@ impl World<'_> {
             key: (!W.has(node)).then(|| SitesKey(self.setup.placement.sites_key())),
             ..Folder::of_logs(stored.log, &checkpoints, W.has(node), initial_topology)
         };
-        for (&grant, fallback) in disk.contents.partitions.values().flat_map(|it| &it.fallbacks) {
+        for (&id, fallback) in disk.contents.partitions.values().flat_map(|it| &it.fallbacks) {
             let checkpoint = fallback.checkpoint.as_ref().map(|file| file.load());
             let checkpoint = checkpoint.map(|it| (it.applied, it.ledger.epoch()));
-            folder.add_fallback(grant, fallback.log.clone(), checkpoint);
+            folder.add_fallback(id, fallback.log.clone(), checkpoint);
         }
         folder
     }

@@ -61,15 +61,14 @@ impl World<'_> {
     /// Notes, after a commit, which sites must have every commit so far. They both must unless a
     /// site holds the grant, or a recovery has left some group that has not committed since.
     pub fn note_what_both_sites_have(&mut self) {
-        let has_committed = |it| self.invariants.committed_before(it, Time::MAX).is_some();
-        if self.disks_of(W.id()).all(|disk| disk.grant().released)
-            && self.partitions().all(has_committed)
-        {
-            let lasts: Vec<_> = self
-                .partitions()
-                .filter_map(|it| self.invariants.committed_before(it, Time::MAX))
-                .collect();
-            self.invariants.saved_in_site = [lasts.clone(), lasts];
+        let last = |it| self.invariants.committed_before(it, Time::MAX);
+        if let Some(lasts) = self.partitions().map(last).collect::<Option<Vec<_>>>() {
+            if self.disks_of(W.id()).all(|disk| disk.grant().released) {
+                self.invariants.saved_in_site = [lasts.clone(), lasts];
+                self.invariants.caught_up = None;
+            } else {
+                self.note_what_a_caught_up_site_has(lasts);
+            }
         }
         self.excuse_sites_with_bad_disks();
     }
@@ -98,7 +97,7 @@ impl World<'_> {
     }
 
     /// If all the disks of a site survive, a recovery must keep every entry that was committed while
-    /// both sites served, whatever has happened since.
+    /// both sites served, or while that site was caught up, whatever has happened since.
     fn check_keeps_what_both_sites_saved(
         &mut self,
         plan: &Result<Plan, Refusal>,

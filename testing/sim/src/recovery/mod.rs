@@ -14,6 +14,7 @@
 //! | `dry_runs` | Checks of what a recovery would report at any moment |
 //! | `operator` | The operators who run the command during the faults, and at the end |
 
+mod caught_up;
 mod command;
 mod directory;
 mod dry_runs;
@@ -25,3 +26,4 @@ mod succession;
 pub use self::command::{Attempt, Failed, Stage, roster};
 pub use self::directory::Metadata;
 pub use self::ledgers::{FIRST_LEDGER, Ledgers};
+pub use caught_up::CaughtUp;

@@ -441,7 +441,7 @@ fn lose_site_b_under_a_renewed_grant(world: &mut World) {
     world.expect_service();
 }
 
-fn lose_site_a_once_site_b_is_uneven(world: &mut World, saved: &[LogId]) {
+pub fn lose_site_a_once_site_b_is_uneven(world: &mut World, saved: &[LogId]) {
     await_later_checkpoints(world);
     world.kill(A);
     world.wait_about_a_second();
@@ -655,16 +655,17 @@ fn site_b(world: &World) -> Nodes {
 
 /// The grant of each machine's oldest fallback.
 fn oldest_fallbacks(world: &World, partition: PartitionId) -> [u64; 3] {
-    let oldest = |node| world.disk(node).partitions[&partition].fallbacks.keys().next().copied();
+    let oldest =
+        |node| world.disk(node).partitions[&partition].fallbacks.keys().next().map(|it| it.grant);
     [B1, B2, B3].map(|node| oldest(node).unwrap_or(0))
 }
 
-fn hold_first_partition(world: &mut World) {
+pub fn hold_first_partition(world: &mut World) {
     world.hold(|packet| packet.goes(A, B) && packet.partition() == Some(P0));
 }
 
 /// Lets site B catch up in every partition but the first.
-fn catch_up_in_part(world: &mut World) {
+pub fn catch_up_in_part(world: &mut World) {
     world.wait(500..=600);
     world.repair_links();
     hold_first_partition(world);

@@ -47,6 +47,7 @@ pub(super) struct Storage {
     archived: ArchiveOffset,
     /// The log index of the last entry that the executor has been given.
     last_index: u64,
+    stored_epochs: StoredEpochs,
     checkpoint: Checkpoint,
     /// When the last checkpoint was asked for, if it has not been written.
     checkpoint_asked_at: Option<Time>,
@@ -54,6 +55,16 @@ pub(super) struct Storage {
     /// The number of accounts in the last checkpoint.
     accounts_checkpointed: u64,
     backup_cut: Option<Arc<BackupCut>>,
+}
+
+/// The epochs whose receipts this replica has written to its log, one after another.
+#[derive(Clone, Copy, Debug, Default)]
+struct StoredEpochs {
+    /// The epoch of the checkpoint that it started from, or that it last fetched.
+    after: Epoch,
+    through: Epoch,
+    /// A log index that is not durable yet, and what `through` becomes once it is.
+    next: (u64, Epoch),
 }
 
 /// Places in the log, in bytes since this replica started.
@@ -101,6 +112,7 @@ impl Storage {
             submitted: ledger.archive_end(),
             archived: ledger.archive_end(),
             last_index: 0,
+            stored_epochs: StoredEpochs { after: ledger.epoch(), ..StoredEpochs::default() },
             checkpoint: Checkpoint::None,
             checkpoint_asked_at: None,
             log_bytes: LogBytes::default(),
@@ -117,6 +129,25 @@ impl Replica {
         let replaced = mem::replace(&mut self.storage, Storage::new(ledger));
         if matches!(replaced.checkpoint, Checkpoint::Writing) {
             self.storage.checkpoint = Checkpoint::Writing;
+        }
+    }
+
+    /// The disk has installed a peer's checkpoint of this epoch, perhaps before the log reached it.
+    pub fn note_unused_fetch(&mut self, epoch: Epoch) {
+        self.storage.stored_epochs.after = epoch;
+    }
+
+    /// A recovery could start this replica from any epoch after the first of these and through the
+    /// second, if its disk kept every copy that it replaced.
+    pub fn stored_epochs(&self) -> (Epoch, Epoch) {
+        (self.storage.stored_epochs.after, self.storage.stored_epochs.through)
+    }
+
+    pub(super) fn note_stored_epochs(&mut self, replicator: &Replicator) {
+        let Storage { stored_epochs: stored, last_index, .. } = &mut self.storage;
+        let (index, epoch) = stored.next;
+        if index <= replicator.committed_and_durable(group(self.id)) {
+            (stored.through, stored.next) = (epoch, (*last_index, self.executor.receipted()));
         }
     }
 

@@ -89,9 +89,9 @@ impl Fetch<'_> {
         if !archive.confirm_copy(draft.header().archive_end, self.generation) {
             return Err(Peer(overtaken()));
         }
-        let index = draft.header().applied.index;
+        let new = (draft.header().applied.index, draft.header().epoch);
         let installed = checkpoints
-            .install(draft, archive, |old| fallback::keep(storage, archive.partition, old, index))
+            .install(draft, archive, |old| fallback::keep(storage, archive.partition, old, new))
             .map_err(Disk)?;
         if installed { Ok(checkpoint) } else { Err(Peer(outdated())) }
     }

@@ -3,18 +3,19 @@
 
 use meridian_store::offline::{self, Claim};
 use node::disk::{Job, LookupResult};
+use node::fallbacks::Retention;
 use replication::disk::{Fallbacks, GroupWrite};
 
 use crate::books::Books;
 use crate::machine::{Machine, PARTITION, entries, files_in, flip, len_of, wait_until};
 
 fn keep(machine: &Machine, outage: u64, are_needed: bool) {
-    machine.submit(Job::KeepFallbacks(Fallbacks { outage, grant: outage, are_needed }));
+    machine.submit(Job::KeepFallbacks(Fallbacks { outage, are_needed }.into()));
 }
 
-/// The index of the fallback's checkpoint, and of its last entry.
+/// The index of the oldest fallback's checkpoint, and of its last entry.
 fn fallback_of(machine: &Machine) -> Option<(u64, u64)> {
-    let fallback = offline::read_fallbacks(&machine.path("")).unwrap().pop()?;
+    let fallback = offline::read_fallbacks(&machine.path("")).unwrap().into_iter().next()?;
     Some((fallback.checkpoint.unwrap().0.index, fallback.log.entries.last().unwrap().index))
 }
 
@@ -79,30 +80,51 @@ fn a_fallback_outlasts_checkpoints_and_restarts_until_its_outage_has_ended() {
     wait_until("the later one is deleted", || !machine.path("fallback/7").exists());
 }
 
+/// Each fallback's number, and the index of its checkpoint.
+fn kept(machine: &Machine) -> Vec<(u64, u64)> {
+    let fallbacks = offline::read_fallbacks(&machine.path("")).unwrap().into_iter();
+    fallbacks.map(|it| (it.id.number, it.checkpoint.unwrap().0.index)).collect()
+}
+
+/// The directory of the only fallback.
+fn dir_of(machine: &Machine) -> std::path::PathBuf {
+    std::fs::read_dir(machine.path("fallback/5")).unwrap().next().unwrap().unwrap().path()
+}
+
 #[test]
-fn each_renewal_adds_a_fallback_and_a_recovery_keeps_those_before_the_one_that_it_uses() {
+fn each_replaced_copy_is_kept_and_a_recovery_keeps_those_before_the_one_that_it_uses() {
     let (mut machine, books) = falling_behind();
-    let kept = |machine: &Machine| {
-        let fallbacks = offline::read_fallbacks(&machine.path("")).unwrap().into_iter();
-        fallbacks.map(|it| (it.grant, it.checkpoint.unwrap().0.index)).collect::<Vec<_>>()
-    };
-    // The last is the grant that a restarted node has stored, if it never stored the renewals.
-    for (grant, index) in [(5, 100), (7, 200), (7, 300), (8, 400), (6, 500)] {
-        machine.submit(Job::KeepFallbacks(Fallbacks { outage: 5, grant, are_needed: true }));
-        machine.checkpoint(&books, index);
-    }
+    [100, 300, 400].into_iter().for_each(|index| machine.checkpoint(&books, index));
     machine.crash();
-    assert_eq!(kept(&machine), [(5, 20), (7, 100), (8, 300)]);
+    assert_eq!(kept(&machine), [(5, 20), (6, 100), (7, 300)]);
 
     let claim = Claim::new(&machine.path("")).unwrap();
     for _ in ["the first run", "a run after a kill"] {
-        claim.revert(PARTITION, 7).unwrap();
-        assert_eq!(kept(&machine), [(5, 20), (7, 100)]);
+        claim.revert(PARTITION, 6).unwrap();
+        assert_eq!(kept(&machine), [(5, 20), (6, 100)]);
     }
-    claim.remove_fallbacks(PARTITION, 7).unwrap();
+    claim.remove_fallbacks(PARTITION, 6).unwrap();
     drop(claim);
     assert_eq!(machine.start().checkpoints[0].applied.index, 100);
     assert_eq!(kept(&machine), [(5, 20)]);
+}
+
+#[test]
+fn the_fallbacks_between_the_first_and_a_recoverable_epoch_are_deleted_even_after_a_restart() {
+    let (mut machine, mut books) = falling_behind();
+    let mut advance = |machine: &Machine, index| {
+        machine.settle(&mut books, 1);
+        machine.checkpoint(&books, index);
+        books.ledger.epoch()
+    };
+    let epochs = [100, 200, 300, 400].map(|index| advance(&machine, index));
+    machine.restart();
+    let mut retention = Retention::from(Fallbacks { outage: 5, are_needed: true });
+    retention.recoverable = Some(epochs[2]);
+    machine.submit(Job::KeepFallbacks(retention));
+    advance(&machine, 500);
+    assert_eq!(kept(&machine), [(5, 20), (8, 300), (9, 400)]);
+    assert_eq!(std::fs::read_dir(machine.path("fallback/5")).unwrap().count(), 3);
 }
 
 #[test]
@@ -110,13 +132,13 @@ fn a_damaged_fallback_is_passed_over() {
     let (mut machine, books) = falling_behind();
     machine.checkpoint(&books, 2000);
     machine.crash();
-    for file in ["log", "0", "0.1"].map(|name| machine.path("fallback/5/0").join(name)) {
+    for file in ["log", "0", "0.1"].map(|name| dir_of(&machine).join(name)) {
         assert!(fallback_of(&machine).is_some());
         flip(&file, len_of(&file) - 12);
         assert_eq!(fallback_of(&machine), None);
         flip(&file, len_of(&file) - 12);
     }
-    std::fs::remove_file(machine.path("fallback/5/0/0.1")).unwrap();
+    std::fs::remove_file(dir_of(&machine).join("0.1")).unwrap();
     assert_eq!(fallback_of(&machine), None);
 }
 
