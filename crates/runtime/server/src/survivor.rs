@@ -42,10 +42,7 @@ impl Survivor<'_> {
         // on a log that the node cannot use, because the checkpoint before it is damaged.
         if let Step::Inspect | Step::Seal { .. } = step {
             store::offline::verify_checkpoints(self.data)?;
-            for fallback in store::offline::read_fallbacks(self.data)? {
-                let store::offline::Fallback { id, log, checkpoint } = fallback;
-                folder.add_fallback(id, log, checkpoint);
-            }
+            folder.add_fallbacks(store::offline::read_fallbacks(self.data)?);
         }
         if self.is_witness()? {
             folder.statements = statements::stored(self.data)?;
@@ -110,7 +107,11 @@ impl Survivor<'_> {
                     plan.start.topology.find(self.name).context("the plan has no such machine")?;
                 if !folder.has_written(plan) {
                     for (group, number) in plan.reversions(self.name) {
-                        claim.revert(PartitionId(group.0), number)?;
+                        claim.revert(
+                            PartitionId(group.0),
+                            number,
+                            folder.disk.topology.is_none(),
+                        )?;
                     }
                     let disk = self.describe(claim.read()?)?.disk;
                     claim.write_log(disk.conversion(me, &plan.start), self.is_witness()?)?;

@@ -3,6 +3,7 @@
 //!
 //! ```text
 //! fallback/GRANT/NAME/PARTITION[.N]   hard links to the files of the old checkpoint, if any
+//! fallback/GRANT/NAME/node-state      the topology and the grant, in case the node loses its log
 //! fallback/GRANT/NAME/log             the group's state and its entries
 //! ```
 //!
@@ -20,11 +21,11 @@ use std::path::{Path, PathBuf};
 
 use fs_err::File;
 use ledger::{Epoch, PartitionId};
-use node::fallbacks::{Changes, FallbackId, Retention};
+use node::fallbacks::{Changes, FallbackId, Retention, StoredFallback};
 use parking_lot::Mutex;
+use replication::GroupId;
 use replication::disk::{Entry, EntryType, StoredGroup};
 use replication::offline::UpToDate;
-use replication::{Applied, GroupId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -32,19 +33,13 @@ use crate::archive::Archive;
 use crate::checkpoint::{self, Stack};
 use crate::data_dir::DataDir;
 use crate::error::damage;
-use crate::files::{create_dir, sync_dir};
+use crate::files::{checked, create_dir, replace, sync_dir, with_checksum};
 use crate::frame::{FrameReader, FrameWriter};
+use crate::offline::read_if_present;
 use crate::partitions::Storage;
 
 const LOG: &str = "log";
-
-/// A fallback, without its accounts.
-#[derive(Debug)]
-pub struct Fallback {
-    pub id: FallbackId,
-    pub log: StoredGroup,
-    pub checkpoint: Option<(Applied, Epoch)>,
-}
+const NODE_STATE: &str = "node-state";
 
 /// The start of the file `log`. The entries follow it.
 #[derive(Deserialize, Serialize)]
@@ -112,6 +107,10 @@ fn make(
     let dir = dir_of(data_dir, partition, id);
     create_dir(&dir)?;
     link(&data_dir.checkpoints(), &dir, partition, old)?;
+    // This is read after the entries, so that its topology has every machine that they name.
+    if let Some(node_state) = storage.log.node_state() {
+        replace(&dir.join(NODE_STATE), &with_checksum(&node_state))?;
+    }
     let header = Header { checkpoint_index, reserved: None, state, entries: entries.len() };
     write_log(&dir, &header, |frames| {
         for Entry { index, term, entry_type, context, data, .. } in &entries {
@@ -172,7 +171,7 @@ pub fn read(
     data_dir: &DataDir,
     partition: PartitionId,
     number: u64,
-) -> io::Result<Option<Fallback>> {
+) -> io::Result<Option<StoredFallback>> {
     let Some((id, dir)) = finished(data_dir, partition, number)? else { return Ok(None) };
     let mut frames = FrameReader::new(BufReader::new(File::open(dir.join(LOG))?))?;
     let Header { checkpoint_index, state, entries, .. } = read_item(&mut frames)?;
@@ -195,8 +194,11 @@ pub fn read(
         Archive::verify_len(data_dir, partition, stack.header().archive_end)?;
         stack.files().iter().try_for_each(|file| file.verify_checksums())?;
     }
-    Ok(Some(Fallback {
+    // The rest is of use without this file, as long as the node has its log.
+    let node_state = read_if_present(&dir.join(NODE_STATE))?;
+    Ok(Some(StoredFallback {
         id,
+        node_state: node_state.as_deref().and_then(checked).map(Vec::from),
         log: StoredGroup { group: GroupId(partition.0), state, entries },
         checkpoint: header.map(|header| (header.applied.clone(), header.epoch)),
     }))
@@ -205,6 +207,8 @@ pub fn read(
 /// Makes the fallback's checkpoint the partition's own again. The partition must have none.
 pub fn link_back(data_dir: &DataDir, partition: PartitionId, number: u64) -> io::Result<()> {
     let Some((_, dir)) = finished(data_dir, partition, number)? else { return Ok(()) };
+    // A start that cannot read the log sets this whole directory aside.
+    create_dir(&data_dir.checkpoints())?;
     link(&dir, &data_dir.checkpoints(), partition, Stack::open(&dir, partition, None)?.as_ref())
 }
 

@@ -11,6 +11,7 @@ use std::path::Path;
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
 use ledger::{Epoch, PartitionId};
+use node::fallbacks::StoredFallback;
 use raft_engine::LogBatch;
 use replication::disk::{LogWrite, StoredLog};
 use replication::offline::{UpToDate, clearing};
@@ -22,7 +23,6 @@ use crate::control::Control;
 use crate::data_dir::DataDir;
 use crate::error::{damage, is_damage};
 use crate::fallback;
-pub use crate::fallback::Fallback;
 use crate::files::{Reaper, checked, replace, sync_dir, with_checksum};
 use crate::frame::{FrameReader, FrameWriter, read_value, write_value};
 use crate::log::{LOG_FILE_LEN, Log, WITNESS_LOG_FILE_LEN};
@@ -80,7 +80,7 @@ pub fn verify_checkpoints(dir: &Path) -> Result<(), Error> {
 
 /// Returns the fallbacks that are whole. A damaged one is passed over, since the recovery may not
 /// need it. Like [`read`], it changes nothing, and works while a node is using the directory.
-pub fn read_fallbacks(dir: &Path) -> Result<Vec<Fallback>, Error> {
+pub fn read_fallbacks(dir: &Path) -> Result<Vec<StoredFallback>, Error> {
     let data_dir = DataDir::unlocked(dir);
     let (in_use, mut whole) = (data_dir.is_in_use(), Vec::new());
     for partition in data_dir.partitions().map_err(|cause| Error::disk(dir, cause))? {
@@ -227,15 +227,23 @@ impl Claim {
     /// again.
     ///
     /// The later fallbacks go first, because the part of the archive that they need may be overwritten.
-    pub fn revert(&self, partition: PartitionId, number: u64) -> Result<(), Error> {
+    ///
+    /// A directory that `lacks_topology` gets the fallback's, because no log can be read without one.
+    pub fn revert(
+        &self,
+        partition: PartitionId,
+        number: u64,
+        lacks_topology: bool,
+    ) -> Result<(), Error> {
         let write =
-            |group| self.write_log(LogWrite { node_state: None, groups: vec![group] }, false);
+            |node_state, group| self.write_log(LogWrite { node_state, groups: vec![group] }, false);
         let fallback = self.change(|data_dir| fallback::read(data_dir, partition, number))?;
         self.remove_fallbacks(partition, number + 1)?;
-        write(clearing(GroupId(partition.0)))?;
+        write(None, clearing(GroupId(partition.0)))?;
         self.remove_checkpoint(partition)?;
         self.change(|data_dir| fallback::link_back(data_dir, partition, number))?;
-        fallback.map_or(Ok(()), |fallback| write(fallback.log.into_write()))
+        let Some(StoredFallback { log, node_state, .. }) = fallback else { return Ok(()) };
+        write(node_state.filter(|_| lacks_topology), log.into_write())
     }
 
     /// Deletes a partition's fallback with this number, and all later ones.
@@ -316,7 +324,7 @@ fn read_checked(path: &Path) -> io::Result<Option<Vec<u8>>> {
     read_if_present(path)?.map(check).transpose()
 }
 
-fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {
+pub(crate) fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {
     path.try_exists()?.then(|| fs_err::read(path)).transpose()
 }
 

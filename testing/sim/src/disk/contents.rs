@@ -65,6 +65,7 @@ pub struct PartitionFiles {
 pub struct Fallback {
     pub checkpoint: Option<Rc<CheckpointFile>>,
     pub log: StoredGroup,
+    pub node_state: Option<Vec<u8>>,
 }
 
 pub struct CheckpointFile {
@@ -120,6 +121,7 @@ impl Contents {
             let fallback = Fallback {
                 checkpoint: self.checkpoint(partition).cloned(),
                 log: self.load_group(group),
+                node_state: self.node_state.clone(),
             };
             self.files(partition).fallbacks.insert(id, fallback.into());
         }
@@ -129,14 +131,18 @@ impl Contents {
 
     /// Replaces a partition's checkpoint and log with its fallback of this number, or with nothing if it
     /// has none. The later fallbacks are deleted.
-    pub fn revert(&mut self, group: GroupId, number: u64) {
+    pub fn revert(&mut self, group: GroupId, number: u64, lacks_topology: bool) {
         let files = self.files(PartitionId(group.0));
         files.fallbacks.retain(|id, _| id.number <= number);
         let fallback = files.fallbacks.iter().find(|(id, _)| id.number == number);
         let fallback = fallback.map(|(_, it)| it.clone());
         files.checkpoint = fallback.as_ref().and_then(|it| it.checkpoint.clone());
+        let node_state = fallback.as_ref().and_then(|it| it.node_state.clone());
         let write = fallback.map_or_else(|| clearing(group), |it| it.log.clone().into_write());
-        self.write(LogWrite { node_state: None, groups: vec![write] });
+        self.write(LogWrite {
+            node_state: node_state.filter(|_| lacks_topology),
+            groups: vec![write],
+        });
         self.reopen();
     }
 

@@ -4,6 +4,7 @@
 use std::rc::Rc;
 
 use ledger::PartitionId;
+use node::fallbacks::StoredFallback;
 use recovery::{Folder, Plan, Step};
 use replication::{GroupId, NodeId, SitesKey};
 use uuid::Uuid;
@@ -120,7 +121,11 @@ impl World<'_> {
                 if !folder.has_written(plan) {
                     for (group, number) in plan.reversions(name(node)) {
                         begin(self, Stage::WriteLog)?;
-                        self.machine_mut(node).disk.contents.revert(group, number);
+                        self.machine_mut(node).disk.contents.revert(
+                            group,
+                            number,
+                            folder.disk.topology.is_none(),
+                        );
                     }
                     begin(self, Stage::WriteLog)?;
                     let conversion =
@@ -166,11 +171,19 @@ impl World<'_> {
             key: (!W.has(node)).then(|| SitesKey(self.setup.placement.sites_key())),
             ..Folder::of_logs(stored.log, &checkpoints, W.has(node), initial_topology)
         };
-        for (&id, fallback) in disk.contents.partitions.values().flat_map(|it| &it.fallbacks) {
-            let checkpoint = fallback.checkpoint.as_ref().map(|file| file.load());
-            let checkpoint = checkpoint.map(|it| (it.applied, it.ledger.epoch()));
-            folder.add_fallback(id, fallback.log.clone(), checkpoint);
-        }
+        // The store passes over a fallback whose archive has been cut short.
+        let fallbacks = disk.contents.partitions.values().flat_map(|files| {
+            files.fallbacks.iter().filter(|(_, it)| {
+                it.checkpoint.as_ref().is_none_or(|file| file.archive_end <= files.archive.end())
+            })
+        });
+        let fallbacks = fallbacks.map(|(&id, it)| StoredFallback {
+            id,
+            log: it.log.clone(),
+            checkpoint: it.checkpoint.as_ref().map(|file| (file.applied.clone(), file.epoch)),
+            node_state: it.node_state.clone(),
+        });
+        folder.add_fallbacks(fallbacks.collect());
         folder
     }
 

@@ -361,8 +361,8 @@ impl World<'_> {
             .expect("the plan keeps a survivor's log");
         let (mut disk, summary) =
             (sealed.disks[&source].clone(), summary(source).expect("it is a survivor"));
-        if let Some((_, grant)) = plan.reversions(name(source)).find(|&(of, _)| of == group) {
-            disk.revert(group, grant);
+        if let Some((_, number)) = plan.reversions(name(source)).find(|&(of, _)| of == group) {
+            disk.revert(group, number, false);
         }
         disk.write(summary.conversion(source, &plan.start));
 

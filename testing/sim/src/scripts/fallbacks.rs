@@ -1,6 +1,8 @@
 //! Scripts in which the site that serves alone is lost while the other catches up. Whatever both
 //! sites had saved must survive, so the other site needs its fallbacks.
 
+use std::rc::Rc;
+
 use ledger::PartitionId;
 use node::Time;
 use recovery::Refusal;
@@ -43,6 +45,8 @@ scripts![
     only_some_machines_get_entries_after_a_close_that_committed_in_one_site: SixMachines,
     holder_is_lost_after_a_closed_grant_has_been_renewed_twice: SixMachines,
     site_copies_checkpoints_while_its_logs_hang_and_then_restarts,
+    recovery_keeps_the_commits_in_the_fallback_of_a_machine_that_has_lost_its_logs,
+    recovery_keeps_those_commits_after_that_machine_has_started_again,
     second_recovery_passes_over_a_fallback_whose_commits_the_first_gave_up,
     recovery_that_has_passed_the_grant_on_ends_with_both_sites_serving,
     holder_is_lost_while_a_stopped_machine_is_being_removed,
@@ -469,11 +473,43 @@ fn serve_in_both_sites(world: &mut World) -> Vec<LogId> {
     world.partitions().map(last).collect()
 }
 
+fn recovery_keeps_the_commits_in_the_fallback_of_a_machine_that_has_lost_its_logs(
+    world: &mut World,
+) {
+    recover_from_a_fallback_beside_lost_logs(world, |_, _| {});
+}
+
+/// Its empty log then has the initial topology beside it.
+fn recovery_keeps_those_commits_after_that_machine_has_started_again(world: &mut World) {
+    recover_from_a_fallback_beside_lost_logs(world, |world, damaged| {
+        world.start(damaged);
+        world.wait_about_a_second();
+    });
+}
+
+fn recover_from_a_fallback_beside_lost_logs(world: &mut World, before: fn(&mut World, Nodes)) {
+    let damaged = lose_site_a_and_the_logs_beside_the_only_fallback(world);
+    let fallback = world.disk(damaged).partitions[&P1].fallbacks.values().next_back();
+    let last = fallback.and_then(|it| Some(it.log.entries.last()?.index));
+    world.require("the fallback has entries", last.is_some());
+    let saved = world.invariants.saved_in_site[Site::B as usize][1].index;
+    before(world, damaged);
+    let (last, kept) = (last.min(Some(saved)), Some(recover(world, A).start.groups[1].after.index));
+    check!(last <= kept, "the recovery gives up commits that a fallback has");
+    world.repair_links();
+    world.expect_service();
+}
+
 /// One machine's fallback has site B's only copy of the second partition's last commits. That machine
-/// loses its logs, so the first recovery gives those commits up, and the fallback stays. The second
-/// recovery cannot use the machine's new copy, and must not take the fallback for a second history.
+/// loses its logs, and the fallback has no topology, as in data format 16. So the first recovery gives
+/// those commits up, and the fallback stays. The second recovery cannot use the machine's new copy, and
+/// must not take the fallback for a second history.
 fn second_recovery_passes_over_a_fallback_whose_commits_the_first_gave_up(world: &mut World) {
     let damaged = lose_site_a_and_the_logs_beside_the_only_fallback(world);
+    let partitions = world.machine_mut(damaged.id()).disk.contents.partitions.values_mut();
+    for fallback in partitions.flat_map(|it| it.fallbacks.values_mut()) {
+        Rc::make_mut(fallback).node_state = None;
+    }
     let others = site_b(world) - damaged;
     let plan = recover(world, A);
     world.repair_links();
@@ -498,7 +534,7 @@ fn second_recovery_passes_over_a_fallback_whose_commits_the_first_gave_up(world:
 
 /// Returns the machine of site B whose fallback has that site's only copy of the second partition's last
 /// commits.
-pub fn lose_site_a_and_the_logs_beside_the_only_fallback(world: &mut World) -> Nodes {
+fn lose_site_a_and_the_logs_beside_the_only_fallback(world: &mut World) -> Nodes {
     world.reach("it has a leader", |world| world.voters(P1).is_some());
     let voters = world.voters(P1).unwrap_or_default() & B;
     let damaged = Nodes::from(voters.iter().next().expect("site B votes"));

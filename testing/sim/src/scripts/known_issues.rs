@@ -5,7 +5,6 @@
 //! module of its subject. `--script NAME` runs these scripts, and `--script all` leaves them out.
 
 use node::Message;
-use replication::Site;
 use service::{Call, Caller};
 
 use super::corruptions::expect_no_wrong_balance;
@@ -13,10 +12,8 @@ use super::duplicates::{
     clone_with_memory, quiesce_and_take_snapshot, revert, revert_a2_after_only_b3_has_heard_of_it,
     settle_on_three_voters_and_freeze_two,
 };
-use super::fallbacks::lose_site_a_and_the_logs_beside_the_only_fallback;
 use super::helpers::{P0, P1, append};
 use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
-use super::recoveries::recover;
 use super::slowness::{expect_every_read_to_be_answered, slow_disks};
 use crate::clock::ms;
 use crate::failure::check;
@@ -56,7 +53,6 @@ known_issues![
     reverted_voters_peers_freeze_before_they_tell_of_its_answers => "without the committed entry",
     reverted_voter_votes_before_the_news_of_its_answers_arrives: ProductionRoles => "without the committed entry",
     reverted_leader_meets_a_quorum_that_it_never_answered_since: ProductionRoles => "differs from the reference",
-    recovery_keeps_the_commits_in_the_fallback_of_a_machine_that_has_lost_its_logs => "gives up commits that a fallback has",
     witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters: ProductionRoles => "partitions settle transfers",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     link_flaps_for_less_than_the_failure_timeout => "flaps have each held a transfer up",
@@ -83,19 +79,6 @@ fn site_has_very_slow_disks_while_the_other_is_not_fast(world: &mut World) {
     slow_disks(world, B, ms(900));
     world.wait(3000..=3100);
     expect_every_read_to_be_answered(world, A3);
-}
-
-/// A recovery looks at a fallback only in the place of a log that it cannot use.
-fn recovery_keeps_the_commits_in_the_fallback_of_a_machine_that_has_lost_its_logs(
-    world: &mut World,
-) {
-    let damaged = lose_site_a_and_the_logs_beside_the_only_fallback(world);
-    let fallback = world.disk(damaged).partitions[&P1].fallbacks.values().next_back();
-    let last = fallback.and_then(|it| Some(it.log.entries.last()?.index));
-    world.require("the fallback has entries", last.is_some());
-    let saved = world.invariants.saved_in_site[Site::B as usize][1].index;
-    let (last, kept) = (last.min(Some(saved)), Some(recover(world, A).start.groups[1].after.index));
-    check!(last <= kept, "the recovery gives up commits that a fallback has");
 }
 
 /// The balance and its check value both follow the amount, so they agree.

@@ -23,7 +23,8 @@
 mod evidence;
 
 use ledger::Epoch;
-use replication::disk::Fallbacks;
+use replication::Applied;
+use replication::disk::{Fallbacks, StoredGroup};
 
 pub use self::evidence::SiteEvidence;
 use self::evidence::Span;
@@ -39,6 +40,16 @@ pub struct FallbackId {
     /// The epochs of its checkpoint, and of the one that replaced it. Data format 16 did not record
     /// them, so such a fallback is kept until its outage ends.
     pub epochs: Option<(Epoch, Epoch)>,
+}
+
+/// A fallback as a recovery reads it, without its accounts.
+#[derive(Debug)]
+pub struct StoredFallback {
+    pub id: FallbackId,
+    pub log: StoredGroup,
+    pub checkpoint: Option<(Applied, Epoch)>,
+    /// The node's own state at that time, with its topology. Data format 16 did not store it here.
+    pub node_state: Option<Vec<u8>>,
 }
 
 /// What a disk must know to decide which fallbacks it keeps.

@@ -4,7 +4,7 @@
 use meridian_store::offline::{self, Claim};
 use node::disk::{Job, LookupResult};
 use node::fallbacks::Retention;
-use replication::disk::{Fallbacks, GroupWrite};
+use replication::disk::{Fallbacks, GroupWrite, LogWrite};
 
 use crate::books::Books;
 use crate::machine::{Machine, PARTITION, entries, files_in, flip, len_of, wait_until};
@@ -44,7 +44,7 @@ fn a_recovery_puts_back_the_checkpoint_and_the_log_that_a_state_transfer_replace
 
     let claim = Claim::new(&machine.path("")).unwrap();
     for _ in ["the first run", "a run after a kill"] {
-        claim.revert(PARTITION, 5).unwrap();
+        claim.revert(PARTITION, 5, false).unwrap();
     }
     claim.remove_fallbacks(PARTITION, 5).unwrap();
     drop(claim);
@@ -100,7 +100,7 @@ fn each_replaced_copy_is_kept_and_a_recovery_keeps_those_before_the_one_that_it_
 
     let claim = Claim::new(&machine.path("")).unwrap();
     for _ in ["the first run", "a run after a kill"] {
-        claim.revert(PARTITION, 6).unwrap();
+        claim.revert(PARTITION, 6, false).unwrap();
         assert_eq!(kept(&machine), [(5, 20), (6, 100)]);
     }
     claim.remove_fallbacks(PARTITION, 6).unwrap();
@@ -125,6 +125,42 @@ fn the_fallbacks_between_the_first_and_a_recoverable_epoch_are_deleted_even_afte
     advance(&machine, 500);
     assert_eq!(kept(&machine), [(5, 20), (8, 300), (9, 400)]);
     assert_eq!(std::fs::read_dir(machine.path("fallback/5")).unwrap().count(), 3);
+}
+
+#[test]
+fn a_directory_that_has_lost_its_log_gets_its_state_back_with_a_fallback() {
+    let (mut machine, books) = falling_behind();
+    let state = Some(b"the topology".to_vec());
+    machine.run(Job::WriteLog(LogWrite { node_state: state.clone(), groups: Vec::new() }));
+    machine.checkpoint(&books, 2000);
+    machine.crash();
+    let log_files = files_in(&machine.path("log"));
+    log_files.iter().for_each(|file| std::fs::remove_file(file).unwrap());
+    drop(std::fs::remove_file(machine.path("log/node-state")));
+    assert_eq!(machine.start().log.node_state, None);
+    machine.crash();
+
+    Claim::new(&machine.path("")).unwrap().revert(PARTITION, 5, true).unwrap();
+    let stored = machine.start();
+    assert_eq!((stored.log.node_state, stored.checkpoints[0].applied.index), (state, 20));
+    assert!(stored.log.groups[0].entries == entries(0, 20..3000, 1).entries);
+}
+
+/// That format differs only in the directory's name, and in having no `node-state`.
+#[test]
+fn a_fallback_of_data_format_16_outlasts_later_ones_and_can_be_put_back() {
+    let (mut machine, books) = falling_behind();
+    machine.checkpoint(&books, 100);
+    drop(std::fs::remove_file(dir_of(&machine).join("node-state")));
+    std::fs::create_dir(machine.path("fallback/7")).unwrap();
+    std::fs::rename(dir_of(&machine), machine.path("fallback/7/0")).unwrap();
+    machine.checkpoint(&books, 200);
+    machine.crash();
+    assert_eq!(kept(&machine), [(7, 20), (8, 100)]);
+
+    Claim::new(&machine.path("")).unwrap().revert(PARTITION, 7, false).unwrap();
+    assert_eq!(machine.start().checkpoints[0].applied.index, 20);
+    assert_eq!(kept(&machine), [(7, 20)]);
 }
 
 #[test]
