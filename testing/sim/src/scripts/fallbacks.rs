@@ -306,7 +306,7 @@ fn only_some_machines_get_entries_after_a_close_that_committed_in_one_site(world
     return_with_entries_only_for(world, world.replicas_of(P0) & B, &saved);
 }
 
-/// The oldest fallbacks lack what both sites saved, and the newest do not add up.
+/// The oldest fallbacks lack what both sites saved, and the present copies do not add up.
 fn holder_is_lost_after_a_closed_grant_has_been_renewed_twice(world: &mut World) {
     let (_, saved) = close_the_grant_unheard(world);
     lose_site_b_under_a_renewed_grant(world);

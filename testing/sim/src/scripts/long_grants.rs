@@ -25,6 +25,7 @@ scripts![
     evicted_site_whose_halves_are_cut_apart_keeps_few_fallbacks: SixMachines,
     site_that_stays_behind_in_one_partition_keeps_few_fallbacks,
     renewals_add_no_fallbacks,
+    recovery_goes_back_past_the_fallback_of_a_change_of_leader,
 ];
 
 /// The first of the outage, the one with the last recoverable epoch, and two whose news is on its way.
@@ -94,7 +95,7 @@ fn evicted_site_whose_halves_are_cut_apart_keeps_few_fallbacks(world: &mut World
     evict_site_b(world);
     let half = B & world.replicas_of(P0);
     world.cut(half, B - half);
-    expect_few_fallbacks_through_many_checkpoints(world);
+    expect_few_fallbacks_through_many_checkpoints(world, FALLBACKS_MAX);
     follow_and_fail_again(world);
 }
 
@@ -103,7 +104,7 @@ fn site_that_stays_behind_in_one_partition_keeps_few_fallbacks(world: &mut World
     let saved = follow(world);
     hold_first_partition(world);
     world.wait_about_a_second();
-    expect_few_fallbacks_through_many_checkpoints(world);
+    expect_few_fallbacks_through_many_checkpoints(world, FALLBACKS_MAX);
     lose_site_a_once_site_b_is_uneven(world, &saved);
 }
 
@@ -126,6 +127,20 @@ fn renewals_add_no_fallbacks(world: &mut World) {
     }
     let after = world.disk(B1).partitions[&P1].fallbacks.len();
     check!(after < before + 2, "b1 had {before} fallbacks, and has {after}");
+    lose_site_a_once_site_b_is_uneven(world, &saved);
+}
+
+/// Site B cannot rule out that it caught up between the two leaders, so it keeps a copy that does not add up.
+fn recovery_goes_back_past_the_fallback_of_a_change_of_leader(world: &mut World) {
+    evict_site_b(world);
+    let saved = follow(world);
+    hold_first_partition(world);
+    world.wait_about_a_second();
+    await_checkpoints(world, 2);
+    world.restart(A1);
+    world.wait_about_a_second();
+    // The lead passes to another node and back, and a checkpoint may fall into either gap.
+    expect_few_fallbacks_through_many_checkpoints(world, FALLBACKS_MAX + 2 * 2);
     lose_site_a_once_site_b_is_uneven(world, &saved);
 }
 
@@ -182,10 +197,10 @@ fn await_checkpoints(world: &mut World, count: usize) {
     }
 }
 
-fn expect_few_fallbacks_through_many_checkpoints(world: &mut World) {
-    await_checkpoints(world, 3 * FALLBACKS_MAX);
+fn expect_few_fallbacks_through_many_checkpoints(world: &mut World, at_most: usize) {
+    await_checkpoints(world, 12);
     for node in (world.replicas_of(P1) & B).iter() {
         let kept: Vec<_> = world.disk(node.into()).partitions[&P1].fallbacks.keys().collect();
-        check!(kept.len() <= FALLBACKS_MAX, "{} keeps {kept:?}", name(node));
+        check!(kept.len() <= at_most, "{} keeps {kept:?}", name(node));
     }
 }
