@@ -1,6 +1,6 @@
 # operations-49: Fallbacks outlasted a grant that was closed but not released, and a recovery went back to them
 
-**Status:** Fixed.
+**Status:** Fixed. The fix below left [operations-91](operations-91-one-grant-covers-two-outages.md) open, and the rule in [139](../decisions/139-a-fallback-is-kept-unless-it-is-known-to-be-needless.md) has replaced it.
 
 **Found by:** The author of operations-43, by reading. The reviewer of the first fix suspected the case of the hung log.
 

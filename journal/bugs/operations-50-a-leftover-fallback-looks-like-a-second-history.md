@@ -1,6 +1,6 @@
 # operations-50: A fallback that one recovery had left behind made the next refuse, as if there were two histories
 
-**Status:** Partly fixed. The first recovery still gives up what only that fallback has, and a test of that is expected to fail.
+**Status:** Fixed, in two steps. [The second](#the-second-fix) lets the first recovery use that fallback.
 
 **Found by:** The author of the fix of operations-43.
 
@@ -55,3 +55,10 @@ A version with those guards would thus keep the commits in some cases only, and 
 A complete fix needs each fallback to store the node's topology. The script `second_recovery_passes_over_a_fallback_whose_commits_the_first_gave_up` would need another setup too, because under the attempt it found no leftover fallback in 8 of 8 runs.
 
 We also considered a refusal, and did not build it. Its only way out would be to give that fallback up, which the operator already accepts with the verdict's warning.
+
+## The second fix
+Each fallback stores the node's topology, and a replica that has lost its log goes back to its newest fallback before the plan chooses its logs: see [140](../decisions/140-a-fallback-stores-its-topology.md).
+
+The expected failure is an ordinary script, which also demands service afterwards. It failed in 6 of 6 runs without the fix, and passed 6 of 6. A second script starts that machine first.
+Four tests of the plan cover the two attacks above, an earlier recovery and another ledger. `a_machine_that_has_lost_its_log_is_recovered_from_its_fallback_too` runs on real processes.
+The script of the first fix removes the topology from its fallbacks, as in data format 16, so that one is still left behind.
