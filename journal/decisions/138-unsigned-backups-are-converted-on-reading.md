@@ -19,3 +19,4 @@ A forger could write format 1 to avoid the signature, so it is read only with `-
 - It does not say in which cut-off an account was opened. The neighbouring postings give only a lower bound, so we did not guess. Statements about earlier cut-offs answer as `eb8aab4` did.
 
 `testing/frozen/eb8aab4` holds a full and an incremental backup that a build of that commit took, and the test compares every answer after the restore.
+We had not expected the feed cursors to differ too. That test showed it, and the gateway accepts the older kind, so that no member must read its whole feed again.

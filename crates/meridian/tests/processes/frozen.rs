@@ -72,7 +72,7 @@ fn feed_of(frozen: &Value) -> Option<&str> {
 }
 
 /// A page may interleave the partitions in any way. So the first page's cursor must lead to the same
-/// postings, in the same order for each account, and to the same last page.
+/// postings, in the same order for each account, and to the same cut-off.
 fn expect_the_rest_of_a_feed(cluster: &Cluster, node: &str, frozen: &[&Value]) {
     let get = |path: &str| {
         https(cluster, Caller::Operator, node, &format!("GET {path}"), &Value::Null).unwrap().1
@@ -86,7 +86,7 @@ fn expect_the_rest_of_a_feed(cluster: &Cluster, node: &str, frozen: &[&Value]) {
         let mut postings: Vec<_> =
             pages.iter().flat_map(|page| page["postings"].as_array().unwrap()).collect();
         postings.sort_by_key(|posting| posting["account"].as_str());
-        json!({ "postings": postings, "last": pages.last() })
+        json!({ "postings": postings, "complete_through": pages.last().unwrap()["complete_through"] })
     };
     let now = summary(pages.iter().collect());
     let then = summary(frozen.iter().map(|it| &it["answer"]).collect());

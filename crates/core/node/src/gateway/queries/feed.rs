@@ -47,7 +47,13 @@ impl Feed {
         }
         let codec = CursorCodec::new(placement, "feed 2", member);
         let partitions = placement.all().count();
-        let (completed, mut places): (_, Vec<_>) = codec.decode(&after)?.unwrap_or_default();
+        // A ledger that was restored from an unsigned backup meets cursors that name no cut-off.
+        let decode_older = |_| {
+            let places = CursorCodec::new(placement, "feed 1", member).decode(&after);
+            places.map(|it| it.map(|places| (CutoffNumber::default(), places)))
+        };
+        let (completed, mut places): (_, Vec<_>) =
+            codec.decode(&after).or_else(decode_older)?.unwrap_or_default();
         places.resize(partitions, FeedCursor::default());
         Ok(Self {
             member,
