@@ -19,6 +19,8 @@ const RETRY_GAP: Duration = Duration::from_millis(50);
 pub struct Upgraded {
     pub rules: u8,
     pub before: Option<u8>,
+    /// From the request's arrival at that node until the rules were in force there.
+    pub ms: u64,
 }
 
 /// The reason why the rules are not known to be in force.

@@ -28,8 +28,10 @@ pub struct UpgradeFigures {
     /// From the signal that stops the earlier release until every node reports normal service.
     pub stop_s: f64,
     pub migrate_s: f64,
-    /// From the start of `meridian upgrade` until a node has confirmed the new rules.
+    /// From the request's arrival at a node until the new rules are in force there.
     pub switch_ms: u64,
+    /// The whole of `meridian upgrade`, with the start of its process and its TLS handshake.
+    pub upgrade_command_ms: u64,
 }
 
 pub(crate) fn run(mut testbed: Testbed) -> Result<Figures> {
@@ -78,6 +80,7 @@ fn script(run: &mut Run, figures: &mut UpgradeFigures) -> Result<()> {
     let switched_at = run.now();
     run.mark("switched the rules");
     let output = lab.operator_command(&["upgrade", "--json"]).output()?;
+    figures.upgrade_command_ms = (run.now() - switched_at).as_millis() as u64;
     let report: Value = serde_json::from_slice(&output.stdout)?;
     ensure!(report["switched"] == true, "`meridian upgrade` switched nothing: {report}");
     figures.switch_ms = report["ms"].as_u64().context("`meridian upgrade` gave no time")?;
@@ -88,10 +91,11 @@ fn script(run: &mut Run, figures: &mut UpgradeFigures) -> Result<()> {
 
 impl Display for UpgradeFigures {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let Self { stop_s, migrate_s, switch_ms } = self;
+        let Self { stop_s, migrate_s, switch_ms, upgrade_command_ms } = self;
         write!(
             out,
-            "stopped for {stop_s:.1} s, with {migrate_s:.1} s to migrate; switched in {switch_ms} ms"
+            "stopped for {stop_s:.1} s, with {migrate_s:.1} s to migrate; switched in {switch_ms} ms, \
+             by a command that took {upgrade_command_ms} ms"
         )
     }
 }

@@ -1,6 +1,6 @@
 //! `meridian upgrade`
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use client::{UpgradeError, Upgraded};
 use ledger::Rules;
@@ -34,10 +34,9 @@ pub struct Args {
 
 pub fn run(Args { cluster, timeout }: Args) -> anyhow::Result<Report> {
     let (cluster, timeout) = (cluster.load()?, Duration::from_secs(timeout.into()));
-    let started = Instant::now();
     match block_on(client::upgrade(&cluster, Rules::NEWEST, timeout))? {
-        Ok(Upgraded { rules, before }) => {
-            let (switched, ms) = (before != Some(rules), started.elapsed().as_millis() as u64);
+        Ok(Upgraded { rules, before, ms }) => {
+            let switched = before != Some(rules);
             let text = match switched {
                 true => format!("Rules {rules} are in force. The switch took {ms} ms."),
                 false => format!("Rules {rules} are in force already."),

@@ -35,18 +35,19 @@ pub(super) async fn upgrade(
     let wanted = request::object::<Fields>(&body?)?.rules;
     let rules = Rules::try_from(wanted).map_err(|unknown| refused(unknown.to_string()))?;
 
-    let (mut view, deadline) = (status(session.clone()).await?, Instant::now() + PATIENCE);
+    let (started, mut view) = (Instant::now(), status(session.clone()).await?);
     let before = view.rules;
     if before < Some(wanted) {
         view.obstacle_to_rules(wanted).map_or(Ok(()), |why| Err(refused(why)))?;
         backend.upgrade(Upgrade { rules, attribution: Some(session.attribution()) });
     }
     while view.rules < Some(wanted) {
-        if Instant::now() > deadline {
+        if started.elapsed() > PATIENCE {
             return Err(Problem::from(RetryReason::OutcomeUnknown).into());
         }
         sleep(POLL_EVERY).await;
         view = status(session.clone()).await?;
     }
-    Ok(Json(json!({ "rules": view.rules, "before": before })))
+    let ms = started.elapsed().as_millis() as u64;
+    Ok(Json(json!({ "rules": view.rules, "before": before, "ms": ms })))
 }
