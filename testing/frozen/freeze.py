@@ -51,8 +51,8 @@ class Lab:
         self.cutoffs = 0
 
     def run(self, *words: object) -> None:
-        where = ["--dir", self.dir] if words[0] == "lab" else ["--cluster", self.dir / "lab.json"]
-        subprocess.run([self.program, *map(str, words), *where], check=True, stdout=subprocess.DEVNULL)
+        where = f"--dir={self.dir}" if words[0] == "lab" else f"--cluster={self.dir}/lab.json"
+        subprocess.run([self.program, *map(str, words), where], check=True, stdout=subprocess.DEVNULL)
 
     def call_once(self, path: str, body: Json | None) -> tuple[int, Json] | None:
         address = json.loads((self.dir / "lab.json").read_text())["nodes"][0]["api"]
@@ -201,7 +201,7 @@ class Lab:
         The nodes are killed first, so the logs are as a crash leaves them, and lack the questions.
         """
         self.run("lab", "down")
-        tar = ["tar", "--sort=name", "--owner=0", "--group=0", "--numeric-owner", "-C", self.dir, "-rf"]
+        tar = ["tar", "--sort=name", "--owner=0", "--group=0", "--numeric-owner", f"-C{self.dir}", "-rf"]
         for archive, folder in archives.items():
             subprocess.run([*tar, archive, *CLUSTER_FILES, folder], check=True)
         self.run("lab", "start", "all")
