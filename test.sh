@@ -14,7 +14,7 @@ cd "$(dirname "$0")"
 
 # The parts start in this order, so the longest come first. `rust` stands for all of RUST_PARTS.
 RUST_PARTS=(processes scripts seeds crates core)
-PARTS=("${RUST_PARTS[@]}" promises audit java python faultdisk console guide alerts)
+PARTS=(java "${RUST_PARTS[@]}" promises audit python faultdisk console guide alerts)
 PARTS_AT_ONCE=${PARTS_AT_ONCE:-$(($(nproc) < 5 ? 1 : $(nproc) / 5))}
 TOOLS=$PWD/target/tools
 LOGS=$PWD/target/test-logs
