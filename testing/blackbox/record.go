@@ -241,8 +241,10 @@ func readCalls(path string, limit int) (calls []*Call) {
 			line, err := text.ReadBytes('\n')
 			if hasEnded = err == io.EOF && len(line) == 0; hasEnded {
 				break
+			} else if err != nil {
+				check(fmt.Errorf("%s is not the record of a whole run: %w", path, err))
 			}
-			lines = append(lines, must(line, err))
+			lines = append(lines, line)
 		}
 		decoded := make([]Call, len(lines))
 		for i := range decoded {
