@@ -5,7 +5,10 @@ package main
 // that `declined` and `conflict` then mean what the guide says. If a cancelled transfer moved money and no answer
 // showed that, the rules on balances and feeds would catch it.
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 const (
 	cancellationIsAnswered = "cancellation: it is declined, or it is a conflict"
@@ -21,6 +24,12 @@ func (c *Call) isCancellationIn(recovery Recovery) bool {
 // account.
 func (c *Call) hasLostItsAccount(isMissing map[key]bool) bool {
 	return c.HTTP == 403 && isMissing[key{false, fmt.Sprint(c.Ask.Debit)}]
+}
+
+// lostItsIDTo reports whether an answer shows that the ID belongs to a declined transfer from another account. Only its
+// payer may look that up, which judgeLookups checks.
+func (c *Call) lostItsIDTo(other *Call) bool {
+	return other.HTTP == 200 && other.Got.Outcome == "declined" && other.content().Debit != c.Ask.Debit
 }
 
 func (v *Verdict) judgeCancellations(recovery Recovery, history []*Call, oldAnswers map[key]*Call, isMissing map[key]bool) {
@@ -57,7 +66,8 @@ func (v *Verdict) judgeCancellations(recovery Recovery, history []*Call, oldAnsw
 				v.require(c.HTTP != 404, cancellationIsFinal, c, answer)
 			case c.Kind == "lookup" && c.Label == cancellation:
 				isDecided := c.Got.Outcome == "settled" || c.Got.Outcome == "declined"
-				v.require(c.HTTP == 200 && isDecided && c.content() != answer.Ask, conflictHasAnOutcome, c, answer)
+				isHidden := c.HTTP == 403 && slices.ContainsFunc(later[id], answer.lostItsIDTo)
+				v.require(isHidden || c.HTTP == 200 && isDecided && c.content() != answer.Ask, conflictHasAnOutcome, c, answer)
 				wasLookedUp = true
 			}
 		}

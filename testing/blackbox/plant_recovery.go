@@ -74,6 +74,9 @@ var recoveryPlantings = []Planting{
 		}).Got.Balance -= cancelled.Amount
 	}},
 	{conflictHasAnOutcome, func(p *EditedRecord) { p.edit("lookup", cancels(200)).HTTP = 404 }},
+	{conflictHasAnOutcome, func(p *EditedRecord) {
+		p.edit("lookup", func(c *Call) bool { return cancels(200)(c) && c.Got.Outcome == "settled" }).HTTP = 403
+	}},
 	{decidesAnew, func(p *EditedRecord) {
 		lost := p.lostTransfer()
 		for i, c := range p.calls {
