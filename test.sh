@@ -33,6 +33,7 @@ needs_rust() {
   need "Rust, from rustup" cargo --version
   need "a C compiler (Debian: gcc)" cc --version
   need "OpenSSL (Debian: openssl)" openssl version
+  need "xz (Debian: xz-utils)" xz --version
   need "chrt (Debian: util-linux)" chrt --version
   builds=true
 }
@@ -126,6 +127,7 @@ test_console() {
 
 needs_faultdisk() {
   needs_lab
+  need "xz (Debian: xz-utils)" xz --version
   need "a C compiler (Debian: gcc)" cc --version
 }
 
