@@ -18,6 +18,7 @@ scripts![
     recovery_keeps_a_switch_that_both_sites_have: FirstRules,
     recovery_that_loses_the_switch_leaves_the_first_rules: FirstRules,
     recovery_that_cuts_off_a_surviving_switch_leaves_the_first_rules: FirstRules,
+    recovery_that_cuts_just_before_the_switch_leaves_the_first_rules: FirstRules,
     restore_from_before_the_switch_leaves_the_first_rules: FirstRules,
 ];
 
@@ -44,13 +45,22 @@ fn recovery_that_loses_the_switch_leaves_the_first_rules(world: &mut World) {
     recover_site_b_with(Rules::V1, world);
 }
 
-/// Site B has the entry with the switch, but another log ends before its epoch.
 fn recovery_that_cuts_off_a_surviving_switch_leaves_the_first_rules(world: &mut World) {
+    cut_off_a_surviving_switch(3, world);
+}
+
+/// The first entry after a recovery's cut is still executed, without its commands.
+fn recovery_that_cuts_just_before_the_switch_leaves_the_first_rules(world: &mut World) {
+    cut_off_a_surviving_switch(0, world);
+}
+
+/// Site B has the entry with the switch, but another log ends this many transfers before its epoch.
+fn cut_off_a_surviving_switch(transfers: usize, world: &mut World) {
     let_site_a_serve_alone(world);
     world.hold(|packet| {
         append(packet, A, B) && packet.partition() == Some(P1) || delivery(packet, P1, P0)
     });
-    (0..3).for_each(|_| world.pay_until_settled(A1));
+    (0..transfers).for_each(|_| world.pay_until_settled(A1));
     world.upgrade();
     let index = world.invariants.reference(P0).last_index();
     world.reach("site B has the switch", |world| world.p0_replica(B1).known_committed >= index);
