@@ -5,10 +5,10 @@
 use std::time::Duration;
 
 use checker::{AdminAttempt, Answer, Attempt, Checker, Event, Request, Verdict};
-use ledger::{DeclineReason, OpeningResult, Outcome, Refusal, Transfer};
+use ledger::{AdminAction, DeclineReason, OpeningResult, Outcome, Refusal, Transfer};
 use node::{CallId, Input, Time};
 use replication::NodeId;
-use service::{Call, Caller, Chain, Reply, RetryReason};
+use service::{Call, Caller, Chain, PaymentCall, Reply, RetryReason};
 use uuid::Uuid;
 
 use crate::clock::ms;
@@ -16,6 +16,7 @@ use crate::coverage::Seen;
 use crate::failure::check;
 use crate::invariants::Predecessors;
 use crate::nodes::{self, A, DATA, name};
+use crate::payment_workload::{PaymentWorkload, for_the_checker, is_party};
 use crate::recovery::FIRST_LEDGER;
 use crate::rng::{Purpose, SimRng};
 use crate::setup::Setup;
@@ -29,6 +30,7 @@ const PENDING_MAX: usize = 24;
 
 pub struct Clients {
     pub workload: Workload,
+    pub payments: Option<PaymentWorkload>,
     /// The newest ledger from which the clients have had an answer.
     pub ledger: Uuid,
     /// Every call to the active ledger. A call's ID is its index here. A chain is recorded as one
@@ -68,6 +70,7 @@ impl Clients {
     pub fn new(setup: &Setup, rng: &mut SimRng) -> Self {
         Self {
             workload: Workload::new(setup.placement, rng),
+            payments: None,
             ledger: FIRST_LEDGER,
             calls: Vec::new(),
             predecessors: Predecessors::default(),
@@ -132,13 +135,19 @@ impl Clients {
 
 impl Sent {
     fn admin_attempt(&self) -> Option<AdminAttempt> {
-        let reply = self.reply.as_ref().map(|(at, reply)| ((*at).into(), reply));
+        if let Call::AdminOp(op) = &self.call
+            && matches!(op.action, AdminAction::Change(it) if it.account().is_some_and(is_party))
+        {
+            return None;
+        }
+        let shown = self.reply.clone().map(|(at, reply)| (at, for_the_checker(reply)));
+        let reply = shown.as_ref().map(|(at, reply)| ((*at).into(), reply));
         AdminAttempt::of(self.caller, &self.call, self.at.into(), reply)
     }
 
     fn attempt(&self) -> Option<Attempt> {
         let request = match self.call {
-            Call::Transfer(transfer) => Request::Transfer(transfer),
+            Call::Transfer(transfer) if !is_party(transfer.debit) => Request::Transfer(transfer),
             Call::Balance(account) => Request::Balance(account),
             _ => return None,
         };
@@ -206,6 +215,10 @@ impl World<'_> {
 
     /// Makes several requests in the same instant, so that they contend.
     pub fn request(&mut self, count: usize) {
+        for _ in 0..count.min((2 * PENDING_MAX / 3).saturating_sub(self.clients.pending.len())) {
+            let Some((caller, call)) = self.next_payment() else { break };
+            self.clients.send_until_answered(self.now, caller, call);
+        }
         let Self { clients, streams, now, .. } = self;
         let rng = streams.of(Purpose::Requests);
         for _ in 0..count.min(PENDING_MAX.saturating_sub(clients.pending.len())) {
@@ -322,6 +335,10 @@ impl World<'_> {
             }
             (Call::Balance(_), Reply::Account(_) | Reply::UnknownAccount)
             | (Call::Lookup(_), Reply::UnknownTransfer) => self.check_read(node, sent),
+            (Call::Payment(call), reply) => self.check_payment_reply(caller, **call, sent, reply),
+            (&Call::Lookup(id), Reply::Payment(_)) => {
+                self.check_payment_reply(caller, PaymentCall::Steps(id), sent, &reply)
+            }
             (Call::AdminOp(operation), reply) => self.check_admin_reply(operation, reply),
             _ => {}
         }
@@ -336,7 +353,9 @@ impl World<'_> {
         } else {
             self.clients.pending.retain(|request| !same(request));
         }
-        self.check_reply_as_reader(caller, &call, sent, &reply);
+        if !matches!(reply, Reply::Payment(_)) {
+            self.check_reply_as_reader(caller, &call, sent, &reply);
+        }
         self.clients.calls[id.0 as usize].reply = Some((self.now, reply));
         self.clients.find_due();
     }

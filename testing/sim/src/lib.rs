@@ -11,7 +11,7 @@
 //! | `world`, `rng` | The event loop, and the random streams |
 //! | `machine`, `clock`, `network`, `disk` | The simulated hardware |
 //! | `setup`, `nodes` | The cluster's size and tuning, and the names of its machines |
-//! | `workload`, `admin_workload`, `clients`, `readers` | What banks and operators send |
+//! | `workload`, `admin_workload`, `payment_workload`, `clients`, `readers` | What banks and operators send |
 //! | `faults`, `volumes`, `zombie`, `corruption` | The faults that can be injected |
 //! | `maintenance`, `machine_changes` | Stops, drains, evictions and changes of machines |
 //! | `schedule`, `triggers`, `scripts` | Faults at random, just after an event, or scripted |
@@ -35,6 +35,7 @@ mod maintenance;
 mod network;
 mod nodes;
 mod observe;
+mod payment_workload;
 mod readers;
 mod recovery;
 mod rng;

@@ -57,6 +57,7 @@ impl World<'_> {
         // given up.
         self.await_quiet();
         self.resolve_transfers();
+        self.await_expiries();
         self.repeat_admin_operations();
         self.retries_write_nothing();
         self.read_accounts();

@@ -69,6 +69,11 @@ struct Args {
     /// Put all leaders on one machine, as in production; `--script all` tries both placements
     #[arg(long)]
     production_roles: bool,
+    // This tests holds, returns and linked legs under random faults. It is off because no real ledger has
+    // their rules. Use it after a change to them. See journal/decisions/157-a-step-at-the-gateway.md.
+    /// Switch the draft rules for payments on, and have the clients use them
+    #[arg(long, conflicts_with = "script")]
+    payments: bool,
     /// How many runs to do at once [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -127,7 +132,12 @@ fn run(args: &Args) -> Report {
         let names: Vec<_> = Script::all().map(|script| script.name).collect();
         return Report::new(&names, names.join("\n"), true);
     }
-    let plan = |script| Plan { script, production_roles: args.production_roles, ..Plan::default() };
+    let plan = |script| Plan {
+        script,
+        production_roles: args.production_roles,
+        payments: args.payments,
+        ..Plan::default()
+    };
     let plans = match args.script.as_deref() {
         None => vec![plan(None)],
         Some("all") if args.seed.is_none() => Script::all()

@@ -31,6 +31,8 @@ pub enum Purpose {
     Arrivals,
     /// What those requests are.
     Requests,
+    /// The calls of payments that go with them, in a run that has payments.
+    Payments,
     /// The lookups, feed pages and statements that are asked for beside them.
     Reads,
     /// Which node a call goes to.

@@ -28,6 +28,8 @@ pub struct Plan {
     /// Whether the roles are placed as in production. Otherwise they rotate from partition to
     /// partition in a script, and in half of the random runs.
     pub production_roles: bool,
+    /// Whether a random run has the draft rules, and clients who make payments.
+    pub payments: bool,
 }
 
 #[derive(Debug, Eq, PartialEq)]
@@ -50,6 +52,9 @@ impl Plan {
         }
         setup.rotates_roles &=
             !self.production_roles && !self.script.is_some_and(Script::needs_production_roles);
+        if self.payments {
+            setup.first_rules = ledger::Rules::PAYMENTS;
+        }
         setup.tuning.replication.removed = self.removed;
         let mut world = World::new(setup, seed, &mut trace);
         say!(world, Events, "{:?}", world.setup);
@@ -64,6 +69,9 @@ impl Plan {
                         world.setup.first_rules = ledger::Rules::V1;
                     }
                     world.begin();
+                    if self.payments {
+                        world.begin_payments();
+                    }
                     let tasks = OperatorTasks {
                         recoveries: seed % 5 == 4,
                         cuts: seed % 4 >= 2,
@@ -89,8 +97,9 @@ impl Plan {
         let removed = self.removed.iter().map(|rule| format!(" --without {}", rule_name(*rule)));
         let machines = self.machines.iter().map(|machines| format!(" --machines {machines}"));
         let roles = if self.production_roles { " --production-roles" } else { "" };
+        let payments = if self.payments { " --payments" } else { "" };
         format!(
-            "meridian-sim --seed {seed}{}{roles}",
+            "meridian-sim --seed {seed}{}{roles}{payments}",
             script.chain(removed).chain(machines).collect::<String>()
         )
     }

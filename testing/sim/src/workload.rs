@@ -266,7 +266,7 @@ fn opening(number: u64, balance: i64, limit: u64) -> Opening {
         .expect("within its limit")
 }
 
-fn account(number: u64) -> AccountId {
+pub fn account(number: u64) -> AccountId {
     number.try_into().expect("a valid account")
 }
 
@@ -274,7 +274,7 @@ fn member(from_zero: u64) -> MemberId {
     (from_zero + 1).try_into().expect("a valid member")
 }
 
-fn amount(units: u64) -> Amount {
+pub fn amount(units: u64) -> Amount {
     units.try_into().expect("a valid amount")
 }
 

@@ -7,7 +7,7 @@
 use std::iter::Sum;
 use std::ops::{Add, AddAssign};
 
-use ledger::{ArchiveOffset, Command, Transfer};
+use ledger::{ArchiveOffset, Command, StepRequest, Transfer};
 use serde::{Deserialize, Serialize};
 
 /// The check value of several things is the sum of theirs, so batches can be split and joined.
@@ -29,7 +29,15 @@ impl CheckValue {
 
     pub(crate) fn of_commands(commands: &[Command]) -> Self {
         let requests = commands.iter().filter_map(Command::request);
-        requests.map(|it| Self::of(&[it.transfer]).absent_below(it.absent_below)).sum()
+        let steps = commands.iter().filter_map(Command::step).map(Self::of_step);
+        requests.map(|it| Self::of(&[it.transfer]).absent_below(it.absent_below)).chain(steps).sum()
+    }
+
+    /// A step's value begins when its gateway has made the request.
+    fn of_step(request: &StepRequest) -> Self {
+        let mut bytes = Vec::with_capacity(size_of::<StepRequest>());
+        ledger::append_encoded(request, &mut bytes);
+        Self::mix([crc32fast::hash(&bytes).into()])
     }
 
     /// Each step is a bijection, so a change to any one word always changes the result.

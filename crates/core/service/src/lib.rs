@@ -7,6 +7,7 @@
 mod batch;
 mod machines;
 mod pages;
+mod payments;
 mod status;
 mod verification;
 mod versions;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 pub use batch::{Batch, Chain};
 pub use machines::MachineChange;
 pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
+pub use payments::{PaymentCall, PaymentReply};
 pub use status::{CatchUp, DrainState, MachineStatus, Mode, NodeStatus, PartitionStatus, Status};
 pub use verification::{
     Damage, OtherVerification, ReplicaCheck, StoredPart, Verification, VerifyRequest,
@@ -84,6 +86,7 @@ pub enum Call {
         after: u64,
         limit: u32,
     },
+    Payment(Box<PaymentCall>),
 }
 
 impl Call {
@@ -163,6 +166,7 @@ pub enum Reply {
     UnknownCutoff,
     /// Entries of the audit log, oldest first.
     Audit(Vec<AuditEntry>),
+    Payment(Box<PaymentReply>),
     /// The caller does not own the account, or the call is for operators only. A forbidden transfer
     /// does not use up its ID.
     Forbidden,

@@ -65,7 +65,9 @@ impl Node {
         let ends = archived.clone();
         let on_done = move |done| match done {
             Done::LogWritten(_) => written.0.send(()).unwrap(),
-            Done::LookedUp(findings) => looked_up.0.send((Instant::now(), findings[0].1)).unwrap(),
+            Done::LookedUp(findings) => {
+                looked_up.0.send((Instant::now(), findings[0].1.clone())).unwrap()
+            }
             Done::Archived(partition, end) => {
                 ends[partition.index()].store(end.0, Ordering::Relaxed)
             }
@@ -95,7 +97,7 @@ impl Node {
         let (lookup, asked) = (
             Lookup {
                 partition,
-                id: TransferId(rand::random()),
+                key: ledger::StepKey::first(TransferId(rand::random())),
                 caller: service::Caller::Operator,
                 token: 0,
             },

@@ -42,45 +42,46 @@ pub fn encode_call(call: &Call) -> call::Kind {
             call::Kind::Cutoff(proto::CutoffQuery { cutoff: number.unwrap_or_default().0 })
         }
         &Call::Audit { after, limit } => call::Kind::Audit(proto::AuditQuery { after, limit }),
+        Call::Payment(_) => unreachable!("only the simulator makes this call"),
     }
 }
 
+fn unknown_call() -> Problem {
+    Problem::invalid("unknown_call", "this node does not support that kind of call")
+}
+
 pub fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
-    Ok(
-        match call.ok_or_else(|| {
-            Problem::invalid("unknown_call", "this node does not support that kind of call")
-        })? {
-            call::Kind::Transfer(transfer) => Call::Transfer(decode_transfer(transfer)?),
-            call::Kind::Batch(proto::Batch { transfers, ordered }) => {
-                let transfers = transfers.into_iter().map(decode_transfer);
-                Call::Batch(Batch { transfers: transfers.collect::<Result<_, _>>()?, ordered })
+    Ok(match call.ok_or_else(unknown_call)? {
+        call::Kind::Transfer(transfer) => Call::Transfer(decode_transfer(transfer)?),
+        call::Kind::Batch(proto::Batch { transfers, ordered }) => {
+            let transfers = transfers.into_iter().map(decode_transfer);
+            Call::Batch(Batch { transfers: transfers.collect::<Result<_, _>>()?, ordered })
+        }
+        call::Kind::Account(query) => Call::Balance(query.account.try_into()?),
+        call::Kind::Openings(proto::Openings { openings, id }) => {
+            let mut call = open_accounts(openings, decode_opening)?;
+            if id != 0 {
+                call.identify_openings(|| id);
             }
-            call::Kind::Account(query) => Call::Balance(query.account.try_into()?),
-            call::Kind::Openings(proto::Openings { openings, id }) => {
-                let mut call = open_accounts(openings, decode_opening)?;
-                if id != 0 {
-                    call.identify_openings(|| id);
-                }
-                call
-            }
-            call::Kind::Lookup(query) => Call::Lookup(decode_id(&query.id)?),
-            call::Kind::Feed(query) => Call::Feed(pages::decode_feed_query(query)?),
-            call::Kind::Statement(query) => pages::decode_statement_query(query)?,
-            call::Kind::Status(_) => Call::Status,
-            call::Kind::MachineChange(change) => machine_change(change.json.as_bytes())?,
-            call::Kind::TakeCutoff(operation) => {
-                Call::AdminOp(AdminOp::new(decode_id(&operation.id)?, AdminAction::CutOff).into())
-            }
-            call::Kind::Cutoff(query) => {
-                Call::Cutoff((query.cutoff > 0).then_some(CutoffNumber(query.cutoff)))
-            }
-            call::Kind::Change(change) => {
-                let (id, change) = admin::decode_change(change)?;
-                Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into())
-            }
-            call::Kind::Audit(proto::AuditQuery { after, limit }) => Call::Audit { after, limit },
-        },
-    )
+            call
+        }
+        call::Kind::Lookup(query) => Call::Lookup(decode_id(&query.id)?),
+        call::Kind::Feed(query) => Call::Feed(pages::decode_feed_query(query)?),
+        call::Kind::Statement(query) => pages::decode_statement_query(query)?,
+        call::Kind::Status(_) => Call::Status,
+        call::Kind::MachineChange(change) => machine_change(change.json.as_bytes())?,
+        call::Kind::TakeCutoff(operation) => {
+            Call::AdminOp(AdminOp::new(decode_id(&operation.id)?, AdminAction::CutOff).into())
+        }
+        call::Kind::Cutoff(query) => {
+            Call::Cutoff((query.cutoff > 0).then_some(CutoffNumber(query.cutoff)))
+        }
+        call::Kind::Change(change) => {
+            let (id, change) = admin::decode_change(change)?;
+            Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into())
+        }
+        call::Kind::Audit(proto::AuditQuery { after, limit }) => Call::Audit { after, limit },
+    })
 }
 
 fn encode_transfer(&Transfer { id, debit, credit, amount, .. }: &Transfer) -> proto::Transfer {
@@ -193,6 +194,7 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
         Reply::Audit(entries) => reply::Kind::Audit(proto::AuditPage {
             entries: entries.into_iter().map(admin::encode_entry).collect(),
         }),
+        Reply::Payment(_) => reply::Kind::Invalid(unknown_call().into()),
         Reply::Forbidden => reply::Kind::Forbidden(Problem::forbidden().into()),
         Reply::BatchStopped => reply::Kind::Forbidden(Problem::batch_stopped().into()),
         Reply::Retry(reason) => reply::Kind::Retry(proto::Retry {

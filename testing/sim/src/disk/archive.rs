@@ -11,7 +11,7 @@
 use std::collections::HashMap;
 use std::rc::Rc;
 
-use ledger::{ArchiveBatch, ArchiveOffset, Record, TransferId};
+use ledger::{ArchiveBatch, ArchiveOffset, Record, StepKey};
 use node::disk::LookupResult;
 
 /// A clone shares the bytes until one side changes them, so snapshots and copies are cheap.
@@ -27,7 +27,7 @@ pub struct Archive {
 #[derive(Clone, Default)]
 struct Records {
     bytes: Vec<u8>,
-    decisions: HashMap<TransferId, ArchiveOffset>,
+    decisions: HashMap<StepKey, ArchiveOffset>,
 }
 
 /// The bytes that were offered differ from bytes that are confirmed here.
@@ -96,11 +96,11 @@ impl Archive {
         }
     }
 
-    pub fn find(&self, id: TransferId) -> LookupResult {
+    pub fn find(&self, id: StepKey) -> LookupResult {
         let position =
             self.records.decisions.get(&id).filter(|&&position| position < self.searchable);
-        match position.map(|&position| self.record(position)) {
-            Some(Some(Record::Decided(decision))) => LookupResult::Decided(decision),
+        match position.map(|&at| (self.record(at).and_then(|it| it.decision()), at)) {
+            Some((Some(decision), at)) => LookupResult::Decided(decision.into(), at),
             Some(other) => panic!("the index has {id:?} at {other:?}"),
             None => LookupResult::AbsentBelow(self.searchable),
         }
@@ -127,8 +127,8 @@ impl Archive {
             && let rest = &bytes[records.bytes.len() - start..]
             && let Ok((record, len)) = Record::decode(rest, at)
         {
-            if let Record::Decided(decision) = record {
-                records.decisions.entry(decision.transfer.id).or_insert(at);
+            if let Some(key) = record.decided_key() {
+                records.decisions.entry(key).or_insert(at);
             }
             records.bytes.extend(&rest[..len]);
         }
@@ -147,16 +147,20 @@ mod tests {
 
     use super::*;
 
-    const ID: TransferId = TransferId(1);
+    const ID: StepKey = StepKey { id: ledger::TransferId(1), number: 0 };
     const DECLINED: Outcome = Outcome::Declined(DeclineReason::InsufficientFunds);
 
     fn decision(outcome: Outcome) -> Decision {
         let [debit, credit] = [1, 2].map(|account: u64| account.try_into().unwrap());
         Decision {
-            transfer: Transfer::new(ID, debit, credit, 5.try_into().unwrap()).unwrap(),
+            transfer: Transfer::new(ID.id, debit, credit, 5.try_into().unwrap()).unwrap(),
             outcome,
             time: Default::default(),
         }
+    }
+
+    fn found(outcome: Outcome) -> LookupResult {
+        LookupResult::Decided(Box::new(decision(outcome).into()), ArchiveOffset(0))
     }
 
     fn batch(outcome: Outcome) -> ArchiveBatch {
@@ -177,8 +181,8 @@ mod tests {
         let (mut ours, theirs) = (archive_of(Outcome::Settled), archive_of(DECLINED));
         assert_eq!(ours.append(&batch(DECLINED)), Err(OtherHistory));
         assert_eq!(ours.copy(&theirs, theirs.end()), Err(OtherHistory));
-        assert_eq!(ours.find(ID), LookupResult::Decided(decision(Outcome::Settled)));
-        assert_eq!(theirs.find(ID), LookupResult::Decided(decision(DECLINED)));
+        assert_eq!(ours.find(ID), found(Outcome::Settled));
+        assert_eq!(theirs.find(ID), found(DECLINED));
     }
 
     #[test]
@@ -191,6 +195,6 @@ mod tests {
 
         ours.append(&batch(Outcome::Settled)).unwrap();
         ours.publish(ours.end());
-        assert_eq!(ours.find(ID), LookupResult::Decided(decision(Outcome::Settled)));
+        assert_eq!(ours.find(ID), found(Outcome::Settled));
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use ledger::{
     AccountId, AdminAction, AdminOp, AuditAction, AuditEntry, AuditLog, Change, Cutoff,
-    CutoffNumber, MemberId, OverdraftLimit, Position, Posting, Record, Rules, TransferId,
+    CutoffNumber, MemberId, OverdraftLimit, Position, Posting, Record, Rules, StepKey, TransferId,
 };
 use node::Time;
 use service::{Call, Caller, Reply};
@@ -41,9 +41,7 @@ pub fn highest_limit(
 
 fn postings(references: &[Reference]) -> impl Iterator<Item = Posting> {
     let records = references.iter().flat_map(Reference::records);
-    records.filter_map(
-        |(_, record)| if let Record::Posted(posting) = record { Some(posting) } else { None },
-    )
+    records.filter_map(|(_, record)| Some(*record.posting()?.0))
 }
 
 impl World<'_> {
@@ -89,8 +87,14 @@ impl World<'_> {
 
         let postings: Vec<_> = postings(references).collect();
         let mut cutoff_of = BTreeMap::new();
-        for leg in postings.iter().filter(|posting| posting.counterparty.is_some()) {
-            let epoch = *cutoff_of.entry(leg.transfer).or_insert(leg.cutoff);
+        for (_, record) in references.iter().flat_map(Reference::records) {
+            let Some((leg, detail)) = record.posting().filter(|it| it.0.counterparty.is_some())
+            else {
+                continue;
+            };
+            let key =
+                StepKey { id: leg.transfer, number: detail.map_or(0, |it| it.cause.step_number()) };
+            let epoch = *cutoff_of.entry(key).or_insert(leg.cutoff);
             check!(
                 epoch == leg.cutoff,
                 "a cut-off separates {leg:?} from its other leg, which is in cut-off {epoch}"
@@ -98,7 +102,8 @@ impl World<'_> {
         }
         if self.setup.first_rules >= Rules::V2 {
             let mut fundings = postings.iter().filter(|posting| posting.counterparty.is_none());
-            let shared = fundings.find(|funding| cutoff_of.contains_key(&funding.transfer));
+            let shared =
+                fundings.find(|funding| cutoff_of.contains_key(&StepKey::first(funding.transfer)));
             check!(shared.is_none(), "a transfer has the ID of the funding {shared:?}");
         }
         for entry in entries {
@@ -139,7 +144,7 @@ impl World<'_> {
         &self,
         operation: AdminOp,
         cutoff: CutoffNumber,
-        cutoff_of: &BTreeMap<TransferId, CutoffNumber>,
+        cutoff_of: &BTreeMap<StepKey, CutoffNumber>,
     ) {
         let operation = Call::AdminOp(operation.into());
         let submissions = self.clients.calls.iter().filter(|sent| sent.call == operation);
@@ -151,7 +156,7 @@ impl World<'_> {
         let mut first_sent = BTreeMap::new();
         for sent in &self.clients.calls {
             let Call::Transfer(transfer) = sent.call else { continue };
-            let Some(&epoch) = cutoff_of.get(&transfer.id) else { continue };
+            let Some(&epoch) = cutoff_of.get(&StepKey::first(transfer.id)) else { continue };
             let came_before = matches!(sent.reply, Some((at, Reply::Decided { .. })) if at < asked);
             let came_after = *first_sent.entry(transfer.id).or_insert(sent.at) > answered;
             check!(

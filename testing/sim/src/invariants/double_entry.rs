@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use ledger::{
-    AccountId, ArchiveOffset, Balance, Change, Decision, Opening, Outcome, Record, Timestamp,
-    TransferId,
+    AccountId, ArchiveOffset, Balance, Change, Opening, Record, StepDecision, StepOutcome,
+    Timestamp, TransferId,
 };
 
 use super::{Reference, admin};
@@ -20,21 +20,18 @@ type Leg = (TransferId, AccountId, i64, Option<Timestamp>);
 pub fn check_double_entry(references: &[Reference]) {
     let (mut posted, mut owed) = (Vec::<Leg>::new(), Vec::<Leg>::new());
     for (_, record) in references.iter().flat_map(Reference::records) {
-        match record {
-            Record::Posted(posting) => posted.push((
-                posting.transfer,
-                posting.account,
-                posting.change,
-                posting.counterparty.map(|_| posting.time),
-            )),
-            Record::Decided(Decision { transfer, outcome: Outcome::Settled, time }) => {
-                let amount = transfer.amount.get() as i64;
+        if let Some((it, _)) = record.posting() {
+            posted.push((it.transfer, it.account, it.change, it.counterparty.map(|_| it.time)));
+        }
+        if let Some(StepDecision { step, outcome: StepOutcome::Settled, time }) = record.decision()
+        {
+            for leg in step.payment.legs.as_slice() {
+                let (id, amount) = (step.payment.id, leg.amount.get() as i64);
                 owed.extend([
-                    (transfer.id, transfer.debit, -amount, Some(time)),
-                    (transfer.id, transfer.credit, amount, Some(time)),
+                    (id, step.payment.debit, -amount, Some(time)),
+                    (id, leg.credit, amount, Some(time)),
                 ]);
             }
-            _ => {}
         }
     }
     for (id, change) in admin::changes(references) {

@@ -53,7 +53,7 @@ impl World<'_> {
 
     /// Checks that an epoch is durable in every log, since any log's entry can change an outcome.
     /// Returns true if it is so in both sites.
-    fn check_epoch_is_durable(&self, epoch: Epoch) -> bool {
+    pub(super) fn check_epoch_is_durable(&self, epoch: Epoch) -> bool {
         let in_both_sites = |partition| {
             let Some(index) = self.invariants.reference(partition).index_closing(epoch) else {
                 fail!(Unsafe, "P1: epoch {epoch} is answered, and p{} lacks it", partition.0)

@@ -13,6 +13,7 @@
 //! | `double_entry` | That the archives balance, at the end of a run |
 //! | `times` | That settlement times never go back, and that one wrong clock cannot push them far |
 //! | `order` | That the transfers of a chain take effect in their order |
+//! | `payments` | The replies to the steps of payments |
 //! | `admin` | The cut-offs and the audit log |
 //! | `backups` | What a backup would hold |
 //! | `verify` | What `meridian verify` would report |
@@ -24,6 +25,7 @@ mod durability;
 mod execution;
 mod logs;
 mod order;
+mod payments;
 mod protocol;
 mod quorums;
 mod reference;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::query::feed::FAN_OUT;
 use crate::{
     AccountId, AccountStatus, Balance, CutoffNumber, Decision, Decline, FeedChecksum, MemberId,
-    Notice, Opening, OverdraftLimit, PostingDetail, StepDecision, Timestamp, TransferId,
+    Notice, Opening, OverdraftLimit, PostingDetail, StepDecision, StepKey, Timestamp, TransferId,
     UnknownFormat, append_encoded, decode_exact,
 };
 
@@ -96,6 +96,15 @@ impl Record {
         }
     }
 
+    /// The key under which the ID index must find this record, if it is a decision.
+    pub fn decided_key(&self) -> Option<StepKey> {
+        match self {
+            Self::Decided(decision) => Some(StepKey::first(decision.transfer.id)),
+            Self::StepDecided(decision) => Some(decision.step.key()),
+            _ => None,
+        }
+    }
+
     /// Reads the record with which `bytes` begin, and returns it with its framed length.
     pub fn decode(bytes: &[u8], at: ArchiveOffset) -> Result<(Self, usize), DamagedRecord> {
         let decode = |body| Some((decode_exact(body).ok()?, 1 + body.len() + CHECKSUM_LEN));
@@ -149,7 +158,7 @@ pub struct ArchiveBatch {
     pub start: ArchiveOffset,
     pub bytes: Vec<u8>,
     /// Where the decisions among these records are, for the ID index.
-    pub decisions: Vec<(TransferId, ArchiveOffset)>,
+    pub decisions: Vec<(StepKey, ArchiveOffset)>,
 }
 
 impl ArchiveBatch {
@@ -170,8 +179,8 @@ impl ArchiveBatch {
         framed[0] = (framed.len() - 1) as u8;
         let checksum = checksum(framed, at);
         self.bytes.extend_from_slice(&checksum);
-        if let Record::Decided(decision) = record {
-            self.decisions.push((decision.transfer.id, at));
+        if let Some(key) = record.decided_key() {
+            self.decisions.push((key, at));
         }
         at
     }

@@ -82,6 +82,12 @@ pub struct RecentStep {
     pub origin: Option<CallRef>,
 }
 
+impl From<DecisionNotice> for RecentStep {
+    fn from(DecisionNotice { decision, origin }: DecisionNotice) -> Self {
+        Self { decision: decision.into(), origin }
+    }
+}
+
 impl Remembered for RecentStep {
     type Key = StepKey;
 
@@ -133,9 +139,7 @@ impl Partition {
     /// The step's decision, if that lies at or after [`Self::dedup_window_start`] in the archive.
     pub fn recent_step(&self, key: StepKey) -> Option<RecentStep> {
         let plain = (key.number == 0).then(|| self.recent_decision(key.id)).flatten();
-        let widen =
-            |DecisionNotice { decision, origin }| RecentStep { decision: decision.into(), origin };
-        plain.map(widen).or_else(|| self.state.payments.window.get(key))
+        plain.map(RecentStep::from).or_else(|| self.state.payments.window.get(key))
     }
 
     /// Runs once an epoch has written its last record, and has switched the rules if it does.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, CutoffNumber, DeclineReason, Leg, PaymentStep, ReasonCode, Reference,
-    ReturnLabel, StepAction, StepDecision, StepOutcome, Timestamp, TransferId,
+    ReturnLabel, StepAction, StepDecision, StepKey, StepOutcome, Timestamp, TransferId,
 };
 
 /// What a step's posting has besides the fields of a plain one.
@@ -23,6 +23,16 @@ pub enum PostingCause {
     Pay { leg: u8 },
     Post { leg: u8 },
     Return(ReturnLabel),
+}
+
+impl PostingCause {
+    pub fn step_number(self) -> u8 {
+        match self {
+            Self::Pay { .. } => 0,
+            Self::Post { .. } => StepKey::ENDING,
+            Self::Return(label) => label.number,
+        }
+    }
 }
 
 impl PaymentStep {

@@ -13,8 +13,10 @@ use crate::{
     StepDigest, Timestamp, Transfer, TransferId,
 };
 
-/// The idempotency key of a step.
+/// The idempotency key of a step. It is packed so that, with an offset, it takes no more room in an index
+/// than an ID would.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+#[repr(Rust, packed(8))]
 pub struct StepKey {
     pub id: TransferId,
     pub number: u8,
@@ -225,6 +227,19 @@ pub struct StepDecision {
 }
 
 impl StepDecision {
+    /// The plain decision from which this one can be made, if there is one. A reservation's counts.
+    pub fn as_plain(&self) -> Option<Decision> {
+        let Payment { id, debit, legs, .. } = self.step.payment;
+        let Leg { credit, amount } = legs.first();
+        let outcome = match self.outcome {
+            StepOutcome::Declined(reason) => Outcome::Declined(reason),
+            _ => Outcome::Settled,
+        };
+        let plain =
+            Decision { transfer: Transfer { id, debit, credit, amount }, outcome, time: self.time };
+        (Self::from(plain) == *self).then_some(plain)
+    }
+
     /// If this granted a hold, the settlement time from which it cannot be posted.
     pub fn expires(&self) -> Option<Timestamp> {
         let (StepAction::Hold(deadline, seconds), StepOutcome::Held) =

@@ -237,6 +237,23 @@ fn a_declined_step_is_listed_only_for_the_member_that_it_would_have_debited() {
 }
 
 #[test]
+fn a_fundings_reservation_is_no_members_decline() {
+    let reservation = meridian_ledger::Transfer::reservation(meridian_ledger::TransferId(9));
+    let (mut bank, owner) = (Bank::with_payments(&[]), member(1));
+    let opening = Opening::new(reservation.debit, owner, Balance(0), Default::default()).unwrap();
+    let partition = bank.placement.of_account(reservation.debit);
+    bank.queue(partition, Command::Open(CallRef(0), vec![opening], Default::default()));
+    bank.change(1, Change::ListDeclines(owner));
+    assert!(bank.submit(reservation).is_some());
+    assert!(
+        !bank
+            .archive(partition)
+            .iter()
+            .any(|it| matches!(it, meridian_ledger::Record::Declined(..)))
+    );
+}
+
+#[test]
 fn p3_a_withdrawal_takes_only_available_funds_and_takes_them_once() {
     let mut bank = Bank::with_payments(&[(100, 10), (0, 0)]);
     bank.begin(hold(1, 1, &[(2, 60)]));

@@ -1,13 +1,15 @@
 //! The steps of each kind of call.
 
 use ledger::{
-    AccountId, AuditLog, CallRef, Command, Opening, OpeningBatch, OpeningResult, PartitionId,
+    AccountId, AuditLog, CallRef, Command, MemberId, Opening, OpeningBatch, OpeningResult,
+    PartitionId, Placement,
 };
-use service::{Call, Caller, Reply, RetryReason};
+use service::{Call, Caller, PaymentCall, PaymentReply, Reply, RetryReason};
 
 use super::admin::AdminTask;
 use super::funding::FundingTask;
-use super::queries::{Feed, HistoryQuery, Lookup, Statement};
+use super::queries::{Feed, HistoryQuery, Lookup, Statement, Steps};
+use super::step::StepTask;
 use super::transfer::TransferTask;
 use crate::Config;
 use crate::message::{Query, Response};
@@ -32,6 +34,9 @@ pub(super) enum Task {
     },
     Admin(AdminTask),
     Funding(Box<FundingTask>),
+    Step(Box<StepTask>),
+    /// Any partition can log the question. Each member has its own, which spreads the load.
+    Position(MemberId, PartitionId),
 }
 
 /// One partition's openings, and their indexes in the call.
@@ -88,10 +93,25 @@ impl Task {
             Call::AdminOp(op) => Ok(Self::Admin(AdminTask::Op(op))),
             Call::Cutoff(number) => Ok(Self::Admin(AdminTask::cutoff(number, caller))),
             Call::Audit { after, limit } => Ok(Self::Admin(AdminTask::audit(after, limit))),
+            Call::Payment(call) => Self::of_payment(*call, caller, *placement),
             Call::Status | Call::ChangeMachines(_) => {
                 unreachable!("the node answers these itself")
             }
         }
+    }
+
+    fn of_payment(call: PaymentCall, caller: Caller, placement: Placement) -> Result<Self, Reply> {
+        Ok(match call {
+            PaymentCall::Begin(step) => Self::Step(StepTask::first(step, caller, placement).into()),
+            PaymentCall::FollowUp(id, it) => {
+                Self::Step(StepTask::later(id, it, caller, placement).into())
+            }
+            PaymentCall::Steps(id) => Self::Query(Box::new(Steps::new(id, caller, placement))),
+            PaymentCall::Position(member) if caller.acts_for(member) => {
+                Self::Position(member, PartitionId(member.get() % placement.partitions))
+            }
+            PaymentCall::Position(_) => return Err(Reply::Forbidden),
+        })
     }
 
     /// Returns how many calls the task counts as, against the gateway's limits.
@@ -118,6 +138,8 @@ impl Task {
             Self::Open { shares, .. } => shares.iter().any(|share| test(share.partition)),
             Self::Admin(_) => test(AuditLog::ADMIN_PARTITION),
             Self::Funding(task) => task.involves(test),
+            Self::Step(task) => task.involves(test),
+            Self::Position(_, partition) => test(*partition),
         }
     }
 
@@ -136,6 +158,10 @@ impl Task {
             }
             Self::Admin(task) => task.start(origin, outbox),
             Self::Funding(task) => task.start(origin, outbox),
+            Self::Step(task) => task.start(origin, outbox),
+            &mut Self::Position(member, partition) => {
+                outbox.log(partition, Command::Position(origin, member))
+            }
         }
     }
 
@@ -143,6 +169,7 @@ impl Task {
     pub fn give_up(&mut self, reason: RetryReason) -> Reply {
         match self {
             Self::Transfer(task) => task.give_up(reason),
+            Self::Step(task) => task.give_up(reason),
             _ => Reply::Retry(reason),
         }
     }
@@ -172,6 +199,10 @@ impl Task {
                 shares.is_empty().then(|| Reply::Opened(std::mem::take(results)))
             }
             (Self::Funding(task), response) => task.on_response(response, origin, outbox),
+            (Self::Step(task), response) => task.on_response(response, origin, outbox),
+            (Self::Position(..), Response::Position(position, time)) => {
+                Some(PaymentReply::Position(*position, time).into())
+            }
             (Self::Admin(task), response) => task.on_response(response, origin),
             _ => None,
         }

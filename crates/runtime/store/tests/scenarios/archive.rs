@@ -5,7 +5,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use ledger::{ArchiveOffset, CallRef, FeedRequest, Record, Scan, ScanResult};
+use ledger::{
+    ArchiveBatch, ArchiveOffset, CallRef, FeedRequest, Record, Scan, ScanResult, StepAction,
+    StepDecision, StepKey,
+};
 use node::disk::{ArchiveRead, Done, Job, Lookup, LookupResult};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use service::Caller;
@@ -156,9 +159,9 @@ fn an_index_that_leads_to_the_decisions_of_other_ids_is_rebuilt() {
 
     machine.start();
     assert_eq!(machine.look_up([theirs[0].0.transfer.id]), [LookupResult::Unreadable]);
-    let (first, _) = ours[0];
+    let (first, at) = ours[0];
     wait_until("the index is rebuilt", || {
-        machine.look_up([first.transfer.id]) == [LookupResult::Decided(first)]
+        machine.look_up([first.transfer.id]) == [LookupResult::Decided(Box::new(first.into()), at)]
     });
     machine.expect_to_recall(&sample(&ours, 101));
 }
@@ -183,8 +186,8 @@ fn a_lookup_or_a_scan_that_has_waited_too_long_is_reported_and_not_made() {
         machine.store().submit_within(job, Duration::ZERO);
         machine.next().unwrap()
     };
-    let (member, id) = (1.try_into().unwrap(), decisions[0].0.transfer.id);
-    let lookup = Lookup { partition: PARTITION, id, caller: Caller::Member(member), token: 0 };
+    let (member, key) = (1.try_into().unwrap(), StepKey::first(decisions[0].0.transfer.id));
+    let lookup = Lookup { partition: PARTITION, key, caller: Caller::Member(member), token: 0 };
     let done = at_once(Job::LookUp(vec![lookup]));
     assert!(matches!(&done, Done::LookedUp(it) if it[0].1 == LookupResult::Expired), "{done:?}");
     for live in [true, false] {
@@ -383,5 +386,37 @@ fn the_scrub_comes_back_to_the_beginning_of_an_archive_that_keeps_growing() {
             machine.settle(&mut books, 1);
             machine.archive_bytes()[100] == intact
         });
+    }
+}
+
+#[test]
+fn each_step_of_a_payment_is_found_under_its_own_key_in_memory_and_in_a_run() {
+    let (machine, books, decisions) = Machine::with_history(1);
+    let mut batch = ArchiveBatch::at(books.ledger.archive_end());
+    let mut expected = Vec::new();
+    for number in 0..MANY as u128 {
+        let mut step = StepDecision::from(decisions[0].0);
+        step.step.payment.id.0 = 1 + number / 2;
+        step.step.action =
+            [StepAction::Hold(Default::default(), 9.try_into().unwrap()), StepAction::Post]
+                [number as usize % 2];
+        let at = batch.push(&Record::StepDecided(step));
+        expected.extend((number % 101 == 0).then_some((step, at)));
+        if number == 1_000 || number + 1 == MANY as u128 {
+            let next = ArchiveBatch::at(batch.end());
+            machine.submit(Job::Archive(PARTITION, std::mem::replace(&mut batch, next)));
+            if number > 1_000 {
+                wait_for_a_run(&machine);
+            }
+            machine.expect_archive_end(batch.end());
+            for &(step, at) in &expected {
+                let keys = [step.step.key(), StepKey { number: 2, ..step.step.key() }];
+                let results = [
+                    LookupResult::Decided(step.into(), at),
+                    LookupResult::AbsentBelow(batch.end()),
+                ];
+                assert_eq!(machine.look_up_steps(keys.into_iter()), results);
+            }
+        }
     }
 }

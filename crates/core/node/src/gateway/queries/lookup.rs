@@ -7,7 +7,7 @@ use ledger::{
 };
 use service::{Caller, Reply};
 
-use super::HistoryQuery;
+use super::{HistoryQuery, Steps};
 use crate::message::{Query, Response};
 use crate::outbox::Outbox;
 
@@ -18,11 +18,13 @@ pub(in crate::gateway) struct Lookup {
     decision: Option<Decision>,
     /// The transfer's accounts whose owners have not been read yet.
     parties: Vec<AccountId>,
+    /// Takes the call over if the ID was used by a payment that is no plain transfer.
+    steps: Option<Steps>,
 }
 
 impl Lookup {
     pub fn new(id: TransferId, caller: Caller, placement: Placement) -> Self {
-        Self { id, caller, placement, decision: None, parties: Vec::new() }
+        Self { id, caller, placement, decision: None, parties: Vec::new(), steps: None }
     }
 
     fn open_queries(&self) -> impl Iterator<Item = (PartitionId, Query)> {
@@ -41,6 +43,9 @@ impl HistoryQuery for Lookup {
     }
 
     fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
+        if let Some(steps) = &mut self.steps {
+            return steps.start(origin, outbox);
+        }
         self.open_queries().for_each(|(partition, query)| outbox.read(partition, origin, query));
     }
 
@@ -50,8 +55,17 @@ impl HistoryQuery for Lookup {
         origin: CallRef,
         outbox: &mut Outbox,
     ) -> Option<Reply> {
+        if let Some(steps) = &mut self.steps {
+            return steps.on_response(response, origin, outbox);
+        }
         let tell = |decision| Some(Reply::Decision(Box::new(decision)));
         match (response, self.decision) {
+            (Response::Step(_), None) => {
+                self.steps
+                    .insert(Steps::new(self.id, self.caller, self.placement))
+                    .start(origin, outbox);
+                None
+            }
             (Response::Unused(..), None) => Some(Reply::UnknownTransfer),
             (Response::Decided(notice), None) if notice.decision.transfer.is_reservation() => {
                 Some(Reply::UnknownTransfer)

@@ -7,6 +7,7 @@ mod cursor;
 mod feed;
 mod lookup;
 mod statement;
+mod steps;
 
 use ledger::{CallRef, PartitionId};
 use service::Reply;
@@ -14,6 +15,7 @@ use service::Reply;
 pub(super) use self::feed::Feed;
 pub(super) use self::lookup::Lookup;
 pub(super) use self::statement::Statement;
+pub(super) use self::steps::Steps;
 use crate::message::Response;
 use crate::outbox::Outbox;
 

@@ -2,6 +2,8 @@
 //! log-structured merge (LSM) tree: new IDs go into a memtable, which is flushed to immutable
 //! sorted `runs` that have Bloom filters.
 //!
+//! Each step of a payment counts as an ID of its own here.
+//!
 //! Invariant: every decision below `Memtable::through` is in the memtable or in a run, and an entry
 //! leaves memory only after lookups can see it on disk. Otherwise a lookup could report a used ID
 //! as absent, and the transfer could settle twice.
@@ -25,7 +27,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use foldhash::{HashMap, HashMapExt};
-use ledger::{ArchiveBatch, ArchiveOffset, TransferId};
+use ledger::{ArchiveBatch, ArchiveOffset, StepKey};
 use parking_lot::{Mutex, RwLock};
 
 pub use runs::Runs;
@@ -43,7 +45,7 @@ pub struct Candidates {
     pub through: ArchiveOffset,
 }
 
-type Positions = HashMap<TransferId, ArchiveOffset>;
+type Positions = HashMap<StepKey, ArchiveOffset>;
 
 struct Memtable {
     through: ArchiveOffset,
@@ -62,7 +64,7 @@ impl Memtable {
         Self { through, flushed_through: through, flush_at_ids, filling, flushing, unmerged }
     }
 
-    fn get(&self, id: TransferId) -> Option<ArchiveOffset> {
+    fn get(&self, id: StepKey) -> Option<ArchiveOffset> {
         self.filling.get(&id).or_else(|| self.flushing.get(&id)).copied()
     }
 }
@@ -92,12 +94,12 @@ impl Index {
         self.memtable.lock().filling.len() >= MEMTABLE_IDS_MAX
     }
 
-    pub fn prefetch(&self, id: TransferId) {
+    pub fn prefetch(&self, id: StepKey) {
         self.runs.try_read().inspect(|runs| runs.prefetch(id));
     }
 
     /// `None` if the index cannot say.
-    pub fn find(&self, id: TransferId) -> Option<Candidates> {
+    pub fn find(&self, id: StepKey) -> Option<Candidates> {
         let runs = self.runs.try_read()?;
         let memtable = self.memtable.lock();
         let (position, through) = (memtable.get(id), memtable.through);
@@ -110,7 +112,7 @@ impl Index {
     }
 
     /// Whether two IDs have the same hash, so that a search for one rightly leads to the other.
-    pub fn collides(&self, one: TransferId, other: TransferId) -> bool {
+    pub fn collides(&self, one: StepKey, other: StepKey) -> bool {
         let runs = self.runs.read();
         runs.hash(one) == runs.hash(other)
     }
@@ -119,8 +121,8 @@ impl Index {
     /// `is_not_stored` rules out the runs.
     pub fn rule_out(
         &self,
-        id: TransferId,
-        is_not_stored: fn(&Runs, TransferId) -> bool,
+        id: StepKey,
+        is_not_stored: fn(&Runs, StepKey) -> bool,
     ) -> Option<ArchiveOffset> {
         let runs = self.runs.try_read()?;
         let through =

@@ -3,7 +3,7 @@
 
 use std::os::unix::fs::FileExt;
 
-use ledger::{ArchiveOffset, TransferId};
+use ledger::{ArchiveOffset, StepKey, TransferId};
 use tempfile::TempDir;
 
 use super::Runs;
@@ -20,16 +20,14 @@ fn open(dir: &TempDir, filter_bytes_max: u64) -> Runs {
 fn grow(runs: &Runs) {
     let numbers = runs.through().0..runs.through().0 + RUN_IDS;
     let through = ArchiveOffset(numbers.end);
-    runs.add(numbers.map(|number| (TransferId(number.into()), ArchiveOffset(number))), through)
-        .unwrap();
+    runs.add(numbers.map(|number| (key(number.into()), ArchiveOffset(number))), through).unwrap();
     runs.merge(RUN_IDS).unwrap();
 }
 
 fn expect_exactly(runs: &Runs, ids: u64) {
     assert_eq!(runs.through().0, ids);
     for number in (0..ids + RUN_IDS).step_by(31) {
-        let (id, position) =
-            (TransferId(number.into()), (number < ids).then_some(ArchiveOffset(number)));
+        let (id, position) = (key(number.into()), (number < ids).then_some(ArchiveOffset(number)));
         assert_eq!(runs.search(id).unwrap(), position.as_slice());
         assert!(position.is_none() || !runs.rules_out(id));
         assert!(position.is_none() || !runs.rules_out_reading_filters(id));
@@ -61,8 +59,7 @@ fn every_id_is_found_through_merges_and_crashes_whatever_the_memory() {
             files(&dir).into_iter().filter(is_run).count() <= 20,
             "the merges have fallen behind"
         );
-        let ruled_out =
-            (0..1_000).filter(|number| runs.rules_out(TransferId(u128::MAX - number))).count();
+        let ruled_out = (0..1_000).filter(|number| runs.rules_out(key(u128::MAX - number))).count();
         assert!(if filter_bytes_max == u64::MAX { ruled_out > 950 } else { ruled_out == 0 });
     }
 }
@@ -80,9 +77,7 @@ fn a_history_that_has_outgrown_memory_stays_in_few_runs() {
     }
     expect_exactly(&runs, 1_000 * RUN_IDS);
     assert!(
-        (0..1_000)
-            .filter(|number| runs.rules_out_reading_filters(TransferId(u128::MAX - number)))
-            .count()
+        (0..1_000).filter(|number| runs.rules_out_reading_filters(key(u128::MAX - number))).count()
             > 950
     );
 }
@@ -94,7 +89,7 @@ fn a_damaged_filter_on_disk_rules_nothing_out() {
     grow(&runs);
     let file = std::fs::File::options().write(true).open(&files(&dir)[0]).unwrap();
     file.write_all_at(&[0; 4096], 4096).unwrap();
-    assert!(!runs.rules_out_reading_filters(TransferId(7)) && runs.search(TransferId(7)).is_err());
+    assert!(!runs.rules_out_reading_filters(key(7)) && runs.search(key(7)).is_err());
 }
 
 #[test]
@@ -132,4 +127,8 @@ fn hashes_that_are_equal_or_crowd_one_page_are_all_found() {
             assert_eq!(found, Vec::from_iter((step * 170..1_020).take(170).map(ArchiveOffset)));
         }
     }
+}
+
+fn key(id: u128) -> StepKey {
+    StepKey::first(TransferId(id))
 }

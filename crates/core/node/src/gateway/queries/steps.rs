@@ -1,0 +1,121 @@
+//! Looks up every step of a payment. The first lookup waits for a barrier, and the others reuse its epoch.
+//!
+//! A decline tells of its debit account's funds. So a member sees a declined payment only if it is the
+//! payer, and a declined return only if it is the payee.
+
+use ledger::{
+    AccountId, CallRef, Epoch, PartitionId, Placement, StepDecision, StepKey, StepOutcome,
+    TransferId,
+};
+use service::{Caller, PaymentReply, Reply};
+
+use super::HistoryQuery;
+use crate::message::{Finding, Query, Request, Response, StepFinding};
+use crate::outbox::Outbox;
+
+pub(in crate::gateway) struct Steps {
+    caller: Caller,
+    placement: Placement,
+    /// `None` once the last step has been found.
+    wanted: Option<StepKey>,
+    fresh_after: Option<Epoch>,
+    steps: Vec<StepDecision>,
+    /// The payment's accounts whose owners have not been read yet, and those that are the caller's.
+    unread: Vec<AccountId>,
+    own: Vec<AccountId>,
+}
+
+impl Steps {
+    pub fn new(id: TransferId, caller: Caller, placement: Placement) -> Self {
+        let (fresh_after, steps, unread, own) = Default::default();
+        Self {
+            caller,
+            placement,
+            wanted: Some(StepKey::first(id)),
+            fresh_after,
+            steps,
+            unread,
+            own,
+        }
+    }
+
+    fn look_up(&self, origin: CallRef, outbox: &mut Outbox) {
+        let Some(key) = self.wanted else { return };
+        let (home, query) = (self.placement.of_id(key.id), Query::Step(key, self.caller));
+        match self.fresh_after {
+            None => outbox.read(home, origin, query),
+            after => outbox.send_request(home, Request { origin, after, query }),
+        }
+    }
+
+    fn read_owners(&self, origin: CallRef, outbox: &mut Outbox) {
+        for &account in &self.unread {
+            outbox.read(self.placement.of_account(account), origin, Query::Account(account));
+        }
+    }
+
+    fn take_finding(&mut self, found: StepFinding, origin: CallRef, outbox: &mut Outbox) {
+        if self.wanted.take_if(|wanted| *wanted == found.key).is_some()
+            && let Finding::Decided(step, _) = found.finding
+            && step.decision.as_plain().is_none_or(|it| !it.transfer.is_reservation())
+        {
+            let payment = step.decision.step.payment;
+            if self.steps.is_empty() && self.caller != Caller::Operator {
+                self.unread = payment.legs.as_slice().iter().map(|leg| leg.credit).collect();
+                self.unread.push(payment.debit);
+                self.read_owners(origin, outbox);
+            }
+            self.steps.push(step.decision);
+            self.wanted = Some(StepKey { number: step.decision.next_number(), ..found.key });
+            self.fresh_after = found.after;
+            self.look_up(origin, outbox);
+        }
+    }
+
+    fn reply(&self) -> Reply {
+        let is_shown = |it: &StepDecision| match it.outcome {
+            _ if self.caller == Caller::Operator => true,
+            StepOutcome::Declined(_) if it.step.key().number != StepKey::ENDING => {
+                self.own.contains(&it.step.payment.debit)
+            }
+            _ => !self.own.is_empty(),
+        };
+        match self.steps.first() {
+            None => Reply::UnknownTransfer,
+            Some(first) if !is_shown(first) => Reply::Forbidden,
+            Some(_) => {
+                PaymentReply::Steps(self.steps.iter().copied().filter(is_shown).collect()).into()
+            }
+        }
+    }
+}
+
+impl HistoryQuery for Steps {
+    fn involves(&self, test: &dyn Fn(PartitionId) -> bool) -> bool {
+        self.placement.all().any(test)
+    }
+
+    fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
+        self.look_up(origin, outbox);
+        self.read_owners(origin, outbox);
+    }
+
+    fn on_response(
+        &mut self,
+        response: Response,
+        origin: CallRef,
+        outbox: &mut Outbox,
+    ) -> Option<Reply> {
+        if let Response::Account(id, account) = response {
+            self.unread.retain(|&it| it != id);
+            self.own.extend(account.filter(|it| self.caller.acts_for(it.member)).map(|it| it.id));
+        } else {
+            let found = *response.into_finding()?;
+            if matches!(found.finding, Finding::NotEnabled) {
+                return Some(PaymentReply::NotEnabled.into());
+            }
+            self.take_finding(found, origin, outbox);
+        }
+        (self.wanted.is_none() && self.unread.is_empty()).then(|| self.reply())
+    }
+}

@@ -1,0 +1,252 @@
+//! The gateway's part in one step of a payment.
+//!
+//! As for a transfer, it checks the caller's rights and looks the step's key up before it logs anything. A
+//! later step first looks up the ones before it, as [`Preparation`] directs. The nearest replica will do
+//! for all that, so a step normally crosses the link once. Only if that replica lacks something that
+//! the caller says exists is it asked again, after a barrier.
+//!
+//! Invariant: nothing about a payment is revealed, and nothing is logged, until the caller is known to own
+//! the account on whose behalf the step is taken.
+
+use ledger::{
+    AccountId, ArchiveOffset, BadStep, CallRef, Epoch, FollowUp, Foregone, PartitionId,
+    PaymentStep, Placement, Preparation, RecentStep, StepKey, StepOutcome, StepRequest, TransferId,
+};
+use service::{Caller, PaymentReply, Reply, RetryReason};
+
+use super::transfer::may_debit;
+use crate::CheckValue;
+use crate::message::{Finding, Query, Request, Response, StepFinding};
+use crate::outbox::Outbox;
+
+pub(super) struct StepTask {
+    /// What was asked for, and how far its lookups have come.
+    asked: Goal,
+    goal: Goal,
+    stage: Stage,
+    caller: Caller,
+    placement: Placement,
+    /// The account that the caller must own. A later step learns it from the first.
+    account: Option<AccountId>,
+    is_permitted: bool,
+    has_logged: bool,
+    /// A replica that has finished this epoch has every step that was acknowledged before the call.
+    fresh_after: Option<Epoch>,
+    needs_barrier: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Goal {
+    First(PaymentStep),
+    Later(Preparation),
+}
+
+enum Stage {
+    LookingUp,
+    /// The lookups are done, and only the caller's rights are awaited.
+    Ready(Box<Result<StepRequest, Reply>>),
+    Logged,
+}
+
+impl Goal {
+    fn wanted(&self) -> StepKey {
+        match self {
+            Self::First(step) => step.key(),
+            Self::Later(preparation) => preparation.wanted(),
+        }
+    }
+}
+
+impl StepTask {
+    pub fn first(step: PaymentStep, caller: Caller, placement: Placement) -> Self {
+        Self {
+            account: Some(step.payment.debit),
+            ..Self::new(Goal::First(step), caller, placement)
+        }
+    }
+
+    pub fn later(
+        id: TransferId,
+        follow_up: FollowUp,
+        caller: Caller,
+        placement: Placement,
+    ) -> Self {
+        Self::new(Goal::Later(Preparation::new(id, follow_up)), caller, placement)
+    }
+
+    fn new(goal: Goal, caller: Caller, placement: Placement) -> Self {
+        Self {
+            asked: goal,
+            goal,
+            stage: Stage::LookingUp,
+            caller,
+            placement,
+            account: None,
+            is_permitted: caller == Caller::Operator,
+            has_logged: false,
+            fresh_after: None,
+            needs_barrier: false,
+        }
+    }
+
+    /// A later step's partitions are not known in advance, and no epoch finishes without all of them.
+    pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
+        self.placement.all().any(test)
+    }
+
+    /// Sends the requests, for the first time or again.
+    pub fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
+        self.ask_for_owner(origin, outbox);
+        self.look_up(origin, outbox);
+    }
+
+    /// Clients take any other reason to mean that this attempt can no longer take effect.
+    pub fn give_up(&self, reason: RetryReason) -> Reply {
+        Reply::Retry(if self.has_logged { RetryReason::OutcomeUnknown } else { reason })
+    }
+
+    fn ask_for_owner(&self, origin: CallRef, outbox: &mut Outbox) {
+        if let Some(account) = self.account.filter(|_| !self.is_permitted) {
+            outbox.ask(self.placement.of_account(account), origin, Query::Owner(account));
+        }
+    }
+
+    fn look_up(&mut self, origin: CallRef, outbox: &mut Outbox) {
+        self.stage = Stage::LookingUp;
+        let (key, after) = (self.goal.wanted(), self.fresh_after);
+        let (home, query) = (self.placement.of_id(key.id), Query::Step(key, self.caller));
+        if self.needs_barrier && after.is_none() {
+            outbox.read(home, origin, query);
+        } else {
+            outbox.send_request(home, Request { origin, after, query });
+        }
+    }
+
+    /// Returns the reply to the caller, if this response completes the call.
+    pub fn on_response(
+        &mut self,
+        response: Response,
+        origin: CallRef,
+        outbox: &mut Outbox,
+    ) -> Option<Reply> {
+        match response {
+            // The replica may be behind.
+            Response::Owner(None) => {
+                let account = self.account.filter(|_| !self.is_permitted)?;
+                outbox.read(self.placement.of_account(account), origin, Query::Account(account));
+            }
+            Response::Owner(owner) if may_debit(self.caller, owner) => self.is_permitted = true,
+            Response::Account(_, it) if may_debit(self.caller, it.map(|it| it.member)) => {
+                self.is_permitted = true
+            }
+            Response::Owner(_) | Response::Account(..) => return Some(Reply::Forbidden),
+            // The step was logged after the call arrived, so its epoch serves as a barrier's would.
+            Response::Undecided(_, epoch) if Some(epoch) > self.fresh_after => {
+                (self.goal, self.fresh_after) = (self.asked, Some(epoch));
+                self.look_up(origin, outbox);
+            }
+            response => self.take_finding(*response.into_finding()?, origin, outbox),
+        }
+        // Only the answer that there is no such payment needs no rights.
+        let Stage::Ready(next) = &self.stage else { return None };
+        match **next {
+            _ if !self.is_permitted && self.account.is_some() => None,
+            Err(ref reply) => Some(reply.clone()),
+            Ok(request) => {
+                let command = request.into_command(false);
+                let check = CheckValue::of_commands(std::slice::from_ref(&command));
+                outbox.log_checked(
+                    self.placement.of_account(request.step.payment.debit),
+                    command,
+                    check,
+                );
+                (self.stage, self.has_logged) = (Stage::Logged, true);
+                None
+            }
+        }
+    }
+
+    fn take_finding(&mut self, found: StepFinding, origin: CallRef, outbox: &mut Outbox) {
+        let StepFinding { key, after, finding } = found;
+        // A decision is true whenever it arrives. An absence is of use only as the latest lookup's result.
+        let is_awaited = matches!(self.stage, Stage::LookingUp)
+            && after >= self.fresh_after
+            && (after.is_some() || !self.needs_barrier);
+        let next = match finding {
+            _ if key != self.goal.wanted() => return,
+            Finding::Decided(step, at) => self.take_decision(step, at, origin, outbox).map(Err),
+            _ if !is_awaited => return,
+            Finding::AbsentBelow(offset) => self.unless_stale(self.request(offset, origin), after),
+            Finding::NotEnabled => self.unless_stale(Err(PaymentReply::NotEnabled), after),
+        };
+        self.fresh_after = self.fresh_after.max(after);
+        match next {
+            Some(next) => self.stage = Stage::Ready(next.into()),
+            None => self.look_up(origin, outbox),
+        }
+    }
+
+    /// Returns the reply, unless the next step must be looked up.
+    fn take_decision(
+        &mut self,
+        RecentStep { decision, origin: cause }: RecentStep,
+        at: Option<ArchiveOffset>,
+        origin: CallRef,
+        outbox: &mut Outbox,
+    ) -> Option<Reply> {
+        if self.account.is_none() {
+            if decision.as_plain().is_some_and(|it| it.transfer.is_reservation()) {
+                return Some(PaymentReply::Invalid(BadStep::UnknownTransfer).into());
+            }
+            // The payee is no party to a declined payment, which would tell it about the payer's funds.
+            if matches!(decision.outcome, StepOutcome::Declined(_)) && !self.is_permitted {
+                return Some(Reply::Forbidden);
+            }
+            self.account = Some(decision.step.payment.legs.first().credit);
+            self.ask_for_owner(origin, outbox);
+        }
+        let foregone = match &mut self.goal {
+            Goal::First(step) if *step == decision.step => Foregone::Replay,
+            Goal::First(_) => Foregone::Conflict,
+            Goal::Later(preparation) => preparation.found(decision, at)?,
+        };
+        Some(match foregone {
+            Foregone::Replay => {
+                PaymentReply::Decided { decision: decision.into(), replayed: cause != Some(origin) }
+                    .into()
+            }
+            Foregone::Conflict => Reply::Conflict,
+            Foregone::Invalid(reason) => PaymentReply::Invalid(reason).into(),
+        })
+    }
+
+    fn request(
+        &self,
+        absent_below: ArchiveOffset,
+        origin: CallRef,
+    ) -> Result<StepRequest, PaymentReply> {
+        match self.goal {
+            Goal::First(step) => Ok(StepRequest { step, origin, absent_below, basis: None }),
+            Goal::Later(preparation) => preparation
+                .absent(absent_below, origin, &self.placement)
+                .map_err(PaymentReply::Invalid),
+        }
+    }
+
+    /// Returns `None` for a refusal that may only mean that the replica is behind.
+    fn unless_stale(
+        &mut self,
+        next: Result<StepRequest, PaymentReply>,
+        after: Option<Epoch>,
+    ) -> Option<Result<StepRequest, Reply>> {
+        use BadStep::{NotSettled, UnknownTransfer};
+        use PaymentReply::{Invalid, NotEnabled};
+        if after.is_none()
+            && matches!(next, Err(NotEnabled | Invalid(UnknownTransfer | NotSettled)))
+        {
+            self.needs_barrier = true;
+            return None;
+        }
+        Some(next.map_err(Reply::from))
+    }
+}

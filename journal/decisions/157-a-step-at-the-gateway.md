@@ -1,0 +1,1 @@
+# 157 A step at the gateway

@@ -1,0 +1,250 @@
+//! Judges each reply to a payment's call against the reference's decisions (P1, P2, P4, P10, P11, P13).
+//!
+//! A reply must be right for the payment as it stood at some instant during the call. What is right is
+//! worked out here from the steps alone, without the gateway's code.
+
+use ledger::StepAction::{Expire, Hold, Pay, Post, Return, Void};
+use ledger::StepOutcome::{Declined, Expired, Held, Settled};
+use ledger::{
+    AccountId, BadStep, Epoch, FollowUp, LivePosition, MemberId, Partition, Rules, StepDecision,
+    Timestamp, TransferId,
+};
+use node::Time;
+use service::{Caller, PaymentCall, PaymentReply, Reply};
+
+use crate::clock::WallClock;
+use crate::failure::check;
+use crate::payment_workload::party;
+use crate::world::World;
+
+/// Wrong clocks can have pushed the ledger's time further ahead than a run can wait.
+const EXPIRY_AWAITED_MS: i64 = 30_000;
+
+/// The first leg's amount.
+fn units(it: &StepDecision) -> u64 {
+    it.step.payment.legs.first().amount.get()
+}
+
+fn invalid(reason: BadStep) -> Option<Reply> {
+    Some(PaymentReply::Invalid(reason).into())
+}
+
+fn replay_if(is_same: bool, &decision: &StepDecision) -> Option<Reply> {
+    let replay = PaymentReply::Decided { decision: decision.into(), replayed: true };
+    Some(if is_same { replay.into() } else { Reply::Conflict })
+}
+
+/// The reply to the payee of a payment with these steps, or `None` if another must be decided first.
+fn follow_up_reply(follow_up: FollowUp, steps: &[StepDecision]) -> Option<Reply> {
+    let (first, ending) = (&steps[0], steps.get(1).filter(|_| steps[0].outcome == Held));
+    match (follow_up, ending) {
+        (FollowUp::Return(id, amount, code), _) => {
+            let settled = ending.unwrap_or(first);
+            if settled.outcome != Settled {
+                return invalid(BadStep::NotSettled);
+            }
+            let mut left = units(settled);
+            for it in steps {
+                let Return { label, .. } = it.step.action else { continue };
+                check!(units(it) <= left, "P11: {it:?} returns more than the {left} that is left");
+                if label.return_id == id {
+                    return replay_if((units(it), label.code) == (amount.get(), code), it);
+                }
+                left -= if it.outcome == Settled { units(it) } else { 0 };
+            }
+            invalid(BadStep::ExceedsOriginal).filter(|_| amount.get() > left)
+        }
+        _ if first.outcome != Held => invalid(BadStep::NotHeld),
+        (_, Some(it)) if it.step.action == Expire => replay_if(true, it),
+        (FollowUp::Void(code), Some(it)) => replay_if(it.step.action == Void(code), it),
+        (FollowUp::Post(amount), Some(it)) => replay_if(
+            it.step.action == Post && units(it) == amount.map_or(units(first), |it| it.get()),
+            it,
+        ),
+        (FollowUp::Post(Some(amount)), None) if amount.get() > units(first) => {
+            invalid(BadStep::ExceedsHold)
+        }
+        (FollowUp::Post(Some(amount)), None) if amount.get() < units(first) => {
+            invalid(BadStep::Legs).filter(|_| first.step.payment.legs.as_slice().len() > 1)
+        }
+        _ => None,
+    }
+}
+
+/// Checks the promises that a payment's steps must keep among themselves.
+fn check_steps(steps: &[StepDecision]) {
+    let mut return_ids = Vec::new();
+    for it in steps {
+        match it.step.action {
+            Pay(deadline) | Hold(deadline, _) => {
+                let is_late = deadline.get().is_some_and(|deadline| it.time >= deadline);
+                check!(!is_late || matches!(it.outcome, Declined(_)), "P13: {it:?} is too late");
+            }
+            Post | Void(_) | Expire => {
+                let is_overdue = steps[0].expires().map(|expires| it.time >= expires);
+                check!(
+                    is_overdue == Some(it.outcome == Expired),
+                    "P10: {it:?} ends {:?}",
+                    steps[0]
+                );
+            }
+            Return { label, .. } => {
+                check!(!return_ids.contains(&label.return_id), "P11: {it:?} is decided twice");
+                return_ids.push(label.return_id);
+            }
+        }
+    }
+}
+
+impl World<'_> {
+    /// The steps of a payment that the logs have decided, each with its epoch.
+    pub fn steps(&self, id: TransferId) -> (Vec<Epoch>, Vec<StepDecision>) {
+        self.invariants.reference(self.setup.placement.of_id(id)).steps(id).unzip()
+    }
+
+    pub fn check_payment_reply(
+        &self,
+        caller: Caller,
+        call: PaymentCall,
+        sent: Time,
+        reply: &Reply,
+    ) {
+        let told = if let Reply::Payment(told) = reply { Some(&**told) } else { None };
+        let id = match (call, told) {
+            _ if matches!(reply, Reply::Retry(_)) => return,
+            (_, Some(PaymentReply::NotEnabled)) => {
+                let rules = self.invariants.references()[0].ledger().rules();
+                return check!(rules < Rules::PAYMENTS, "{call:?} is refused under rules {rules}");
+            }
+            (PaymentCall::Position(member), Some(&PaymentReply::Position(position, time)))
+                if caller.acts_for(member) =>
+            {
+                return self.check_position(member, (position, time), sent);
+            }
+            (PaymentCall::Position(member), _) => {
+                return check!(
+                    !caller.acts_for(member) && *reply == Reply::Forbidden,
+                    "{call:?} gets {reply:?}"
+                );
+            }
+            (PaymentCall::Begin(step), _) => step.payment.id,
+            (PaymentCall::FollowUp(id, _) | PaymentCall::Steps(id), _) => id,
+        };
+        let ((epochs, steps), mut as_replay) = (self.steps(id), Some(reply.clone()));
+        check_steps(&steps);
+        if let Some(PaymentReply::Decided { decision, replayed }) = told {
+            as_replay = replay_if(true, decision);
+            let first_answers =
+                self.answered_steps(Time::MAX).filter(|it| *it == (&**decision, false));
+            check!(
+                *replayed || first_answers.count() == 0,
+                "P2: two calls have caused {decision:?}"
+            );
+            if let Some(place) = steps.iter().position(|it| *it == **decision) {
+                self.check_epoch_is_durable(epochs[place]);
+            }
+        }
+        let known = epochs.partition_point(|&epoch| epoch <= self.last_acknowledged(sent));
+        check!(
+            (known..=steps.len())
+                .any(|len| self.right_reply(caller, call, &steps[..len]) == as_replay),
+            "{call:?} by {caller:?} gets {reply:?}, after {known} or more of {steps:?}"
+        );
+    }
+
+    fn right_reply(
+        &self,
+        caller: Caller,
+        call: PaymentCall,
+        steps: &[StepDecision],
+    ) -> Option<Reply> {
+        let owns = |id: AccountId| {
+            let account =
+                self.invariants.reference(self.setup.placement.of_account(id)).ledger().account(id);
+            caller == Caller::Operator || account.is_some_and(|it| caller.acts_for(it.member))
+        };
+        let is_declined = |it: &StepDecision| matches!(it.outcome, Declined(_));
+        match (call, steps.first()) {
+            (PaymentCall::Begin(step), _) if !owns(step.payment.debit) => Some(Reply::Forbidden),
+            (PaymentCall::Begin(step), first) => replay_if(first?.step == step, first?),
+            (PaymentCall::FollowUp(..), None) => invalid(BadStep::UnknownTransfer),
+            (PaymentCall::FollowUp(_, follow_up), Some(first)) => {
+                let is_payee = owns(first.step.payment.legs.first().credit) && !is_declined(first);
+                if is_payee || caller == Caller::Operator {
+                    follow_up_reply(follow_up, steps)
+                } else {
+                    Some(Reply::Forbidden)
+                }
+            }
+            (_, None) => Some(Reply::UnknownTransfer),
+            (_, Some(first)) => {
+                let is_credited =
+                    first.step.payment.legs.as_slice().iter().any(|it| owns(it.credit));
+                let is_party = owns(first.step.payment.debit) || is_credited && !is_declined(first);
+                let mut shown = steps.to_vec();
+                shown.retain(|it| {
+                    !is_declined(it) || it.step.action == Post || owns(it.step.payment.debit)
+                });
+                Some(if is_party { PaymentReply::Steps(shown).into() } else { Reply::Forbidden })
+            }
+        }
+    }
+
+    /// The decisions that clients were told before this time, and whether as a replay.
+    fn answered_steps(&self, before: Time) -> impl Iterator<Item = (&StepDecision, bool)> {
+        self.clients.calls.iter().filter_map(move |sent| match sent.reply.as_ref()? {
+            (at, Reply::Payment(told)) if *at < before => match &**told {
+                PaymentReply::Decided { decision, replayed } => Some((&**decision, *replayed)),
+                _ => None,
+            },
+            _ => None,
+        })
+    }
+
+    fn last_acknowledged(&self, before: Time) -> Epoch {
+        let latest = self.answered_steps(before).map(|(it, _)| it).max_by_key(|it| it.time);
+        let epoch = |decision: &StepDecision| {
+            let (epochs, steps) = self.steps(decision.step.payment.id);
+            let place = steps.iter().position(|it| it == decision);
+            check!(place.is_some(), "P1: {decision:?} was acknowledged, and is lost");
+            Some(epochs[place?])
+        };
+        latest.and_then(epoch).unwrap_or_default()
+    }
+
+    /// A position must be the sum of the member's accounts as an epoch with its time began.
+    fn check_position(&self, member: MemberId, told: (LivePosition, Timestamp), sent: Time) {
+        let references = self.invariants.references();
+        let sums_after = |epoch| {
+            let images = references.iter().filter_map(|it| it.state_at(Epoch(epoch)));
+            let (mut balance, mut held) = (0, 0);
+            for ledger in images.map(|(_, image)| Partition::from(image.clone())) {
+                for it in (0..9)
+                    .filter_map(|it| ledger.account(party(it)))
+                    .filter(|it| it.member == member)
+                {
+                    (balance, held) =
+                        (balance + i128::from(it.balance.0), held + ledger.held(it.id));
+                }
+            }
+            (balance, held)
+        };
+        let times =
+            (0..).zip(&references[0].times[1..]).skip(self.last_acknowledged(sent).0 as usize);
+        let mut sums =
+            times.filter(|(_, time)| **time == told.1).map(|(epoch, _)| sums_after(epoch));
+        check!(
+            sums.any(|it| it == (told.0.balance, told.0.held)),
+            "P4: member {member} is told {told:?}"
+        );
+    }
+
+    /// Nobody calls any more, so the leaders must end the holds by themselves.
+    pub fn await_expiries(&mut self) {
+        self.await_that("every hold has ended", |world| {
+            let mut expiries =
+                world.invariants.references().iter().filter_map(|it| it.ledger().next_expiry());
+            expiries.all(|time| WallClock::lead_ms(time, world.now) > EXPIRY_AWAITED_MS)
+        });
+    }
+}

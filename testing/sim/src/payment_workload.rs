@@ -1,0 +1,149 @@
+//! The payments that clients make, in a run that has them. They have accounts and members of their own,
+//! because the `checker` crate knows no steps. `invariants::payments` judges their replies instead.
+
+use ledger::{
+    AccountId, Amount, Balance, Deadline, FollowUp, Leg, MemberId, Opening, Payment, PaymentStep,
+    ReturnId, Timestamp, TransferId,
+};
+use service::{Call, Caller, PaymentCall, Reply};
+
+use crate::clock::WallClock;
+use crate::rng::{Purpose, SimRng};
+use crate::workload::{account, amount, open_new_accounts};
+use crate::world::World;
+
+const FIRST_ACCOUNT: u64 = 1 << 35;
+const FIRST_MEMBER: u16 = 11;
+/// No transfer or admin operation of the rest of the load has such an ID.
+const FIRST_ID: u128 = 1 << 90;
+/// The last account has room for only 100 more.
+const BALANCES: [i64; 6] = [1_000, 1_000, 1_000, 200, 0, i64::MAX - 100];
+
+#[derive(Default)]
+pub struct PaymentWorkload {
+    begun: Vec<PaymentStep>,
+}
+
+/// One of the accounts, numbered from 0.
+pub fn party(number: u64) -> AccountId {
+    account(FIRST_ACCOUNT + number)
+}
+
+pub fn owner(account: AccountId) -> MemberId {
+    (u64::from(FIRST_MEMBER) + (account.get() - FIRST_ACCOUNT) % 3)
+        .try_into()
+        .expect("a valid member")
+}
+
+pub fn is_party(account: AccountId) -> bool {
+    (party(0)..party(BALANCES.len() as u64)).contains(&account)
+}
+
+/// Shows the payments' members as one in a cut-off, so that nothing moves that the checker was not told
+/// of. `invariants::admin` checks their separate positions.
+pub fn for_the_checker(mut reply: Reply) -> Reply {
+    if let Reply::Cutoff(report) = &mut reply {
+        let (positions, first) = (&mut report.cutoff.positions, owner(party(0)));
+        for (member, part) in positions.split_off(&first) {
+            let sum = positions.entry(first).or_default();
+            sum.balance += part.balance;
+            sum.opening_balance += part.opening_balance;
+            let previous = report.previous_balances.remove(&member).unwrap_or(0);
+            *report.previous_balances.entry(first).or_default() += previous;
+        }
+    }
+    reply
+}
+
+impl PaymentWorkload {
+    /// A payment with a new ID. Each leg has a party's number and an amount.
+    pub fn payment(&self, payer: u64, legs: &[(u64, u64)]) -> Payment {
+        let leg =
+            |&(payee, units): &(u64, u64)| Leg { credit: party(payee), amount: amount(units) };
+        Payment {
+            id: TransferId(FIRST_ID + self.begun.len() as u128),
+            debit: party(payer),
+            legs: Vec::from_iter(legs.iter().map(leg)).try_into().expect("valid legs"),
+            reference: Default::default(),
+        }
+    }
+
+    /// A pay if `seconds` is 0, and otherwise a hold.
+    pub fn begin(&mut self, payment: Payment, deadline: Deadline, seconds: u32) -> PaymentStep {
+        let step = PaymentStep::first(payment, deadline, seconds.try_into().ok());
+        *self.begun.push_mut(step.expect("no leg credits the payer"))
+    }
+
+    fn next(&mut self, now: Timestamp, rng: &mut SimRng) -> (Caller, PaymentCall) {
+        let lately = &self.begun[self.begun.len().saturating_sub(rng.pick(&[1, 3, 6, 999]))..];
+        let earlier = (!lately.is_empty() && rng.percent(75)).then(|| rng.pick(lately));
+        let Some(step @ PaymentStep { payment, .. }) = earlier else {
+            let step = self.first_step(now, rng);
+            return (caller(step.payment.debit, rng), PaymentCall::Begin(step));
+        };
+        let Leg { credit: payee, amount: whole } = payment.legs.first();
+        let part: Amount = amount(rng.within(1..=whole.get() + 2));
+        let code = rng.pick(&["", "AC04"]).parse().unwrap_or_default();
+        let third = amount(whole.get().div_ceil(3));
+        let give_back =
+            FollowUp::Return(ReturnId([rng.within(0..5); 16]), rng.pick(&[third, part]), code);
+        let follow = |follow_up| (payee, PaymentCall::FollowUp(payment.id, follow_up));
+        let either = rng.pick(&[payment.debit, payee]);
+        let (account, call) = rng.weighted(&[
+            (2, (payment.debit, PaymentCall::Begin(step))),
+            (4, follow(FollowUp::Post(None))),
+            (2, follow(FollowUp::Post(Some(part)))),
+            (2, follow(FollowUp::Void(code))),
+            (8, follow(give_back)),
+            (3, (either, PaymentCall::Steps(payment.id))),
+            (2, (either, PaymentCall::Position(owner(either)))),
+        ]);
+        (caller(account, rng), call)
+    }
+
+    /// Some credit an account that does not exist, and some reuse an ID.
+    fn first_step(&mut self, now: Timestamp, rng: &mut SimRng) -> PaymentStep {
+        let (parties, legs) =
+            (BALANCES.len() as u64 + u64::from(rng.percent(10)), rng.pick(&[1, 1, 1, 2, 4]));
+        let payer = rng.within(0..parties);
+        let leg = |_| ((payer + rng.within(1..parties)) % parties, rng.within(1..=90));
+        let mut payment = self.payment(payer, &Vec::from_iter((0..legs).map(leg)));
+        payment.reference = rng.pick(&["", "INV 7"]).parse().unwrap_or_default();
+        if rng.percent(8) {
+            payment.id.0 =
+                rng.within(FIRST_ID..=payment.id.0).max(payment.id.0 - rng.pick(&[1, 999]));
+        }
+        let deadline = Deadline::at(Timestamp(now.0 + rng.within(1..300))).ok();
+        let deadline = deadline.filter(|_| rng.percent(25)).unwrap_or_default();
+        self.begin(payment, deadline, rng.within(0..=1))
+    }
+}
+
+fn caller(account: AccountId, rng: &mut SimRng) -> Caller {
+    let [own, any] = [account, party(rng.within(0..3))].map(|it| Caller::Member(owner(it)));
+    rng.weighted(&[(75, own), (10, Caller::Operator), (15, any)])
+}
+
+impl World<'_> {
+    /// Opens the payments' accounts. From then on, a payment's call goes with each request of the load.
+    pub fn begin_payments(&mut self) {
+        let open = |(number, balance)| {
+            Opening::new(party(number), owner(party(number)), Balance(balance), Default::default())
+        };
+        let openings = (0..).zip(BALANCES).map(open).collect::<Result<_, _>>();
+        let call = open_new_accounts(openings.expect("they are within their limits"));
+        self.clients.send_until_answered(self.now, Caller::Operator, call);
+        self.stop_load();
+        self.await_that("the payments' accounts are open", |world| world.clients.are_done());
+        self.back_up();
+        self.clients.payments = Some(PaymentWorkload::default());
+        self.start_load();
+    }
+
+    pub fn next_payment(&mut self) -> Option<(Caller, Call)> {
+        let (payments, now) =
+            (self.clients.payments.as_mut()?, WallClock::synchronized(0).shows(self.now));
+        let (caller, call) = payments.next(now, self.streams.of(Purpose::Payments));
+        Some((caller, Call::Payment(call.into())))
+    }
+}

@@ -1,0 +1,312 @@
+//! Scripts for payments. Each switches to their rules under load. `invariants::payments` judges every
+//! reply, so a script need only bring its race about, and say which side must win.
+
+use ledger::DeclineReason::{AccountBlocked, AccountClosed, InsufficientFunds, Overflow};
+use ledger::StepOutcome::{self, Declined, Expired, Held, Settled, Voided};
+use ledger::{
+    AdminAction, AdminOp, BadStep, Change, Deadline, FollowUp, Payment, PaymentStep, Refusal,
+    ReturnId, Rules, Transfer, TransferId, Upgrade,
+};
+use node::{CallId, Input, Message};
+use service::{Call, Caller, PaymentCall, PaymentReply, Reply};
+
+use super::helpers::{P0, append};
+use super::scripts;
+use crate::clock::{WallClock, ms};
+use crate::failure::check;
+use crate::network::Envelope;
+use crate::nodes::*;
+use crate::payment_workload::{owner, party};
+use crate::workload::amount;
+use crate::world::World;
+
+scripts![
+    payment_is_refused_until_the_switch,
+    post_and_void_race_through_two_gateways,
+    post_races_its_expiry,
+    post_is_delayed_until_its_hold_has_expired,
+    post_comes_before_its_hold,
+    post_meets_a_replica_that_lacks_its_hold,
+    returns_race_for_one_number,
+    accounts_change_under_their_holds,
+    posts_compete_for_the_room_in_an_account,
+    many_holds_expire_at_once_in_an_idle_cluster,
+    hold_outlasts_a_power_loss_and_a_site,
+    old_transfer_is_returned_from_the_archive,
+    plain_transfer_and_lookup_meet_the_id_of_a_hold,
+];
+
+const POST: FollowUp = FollowUp::Post(None);
+
+fn payment_is_refused_until_the_switch(world: &mut World) {
+    let call = follow(world, B1, TransferId(1), POST);
+    expect_reply(world, call, PaymentReply::NotEnabled.into());
+    switch(world);
+    world.wait_about_a_second();
+}
+
+fn post_and_void_race_through_two_gateways(world: &mut World) {
+    switch_and_quiesce(world);
+    for _ in 0..10 {
+        let id = begin(world, 0, &[(1, 10), (2, 1)], 9);
+        let post = follow(world, A2, id, POST);
+        world.wait(0..=2);
+        let calls = [
+            post,
+            follow(world, B1, id, FollowUp::Void(Default::default())),
+            follow(world, B2, id, POST),
+        ];
+        let outcomes = calls.map(|call| outcome(world, call));
+        let fair = [[Some(Settled), None, Some(Settled)], [None, Some(Voided), None]];
+        check!(fair.contains(&outcomes), "the rivals get {outcomes:?}");
+    }
+}
+
+/// The posts span the instant at which their holds expire, so some must win and some must lose.
+fn post_races_its_expiry(world: &mut World) {
+    switch_and_quiesce(world);
+    let ids = holds_with_one_deadline(world, 40);
+    let expires = world.steps(ids[0]).1[0].expires().expect("it is held");
+    world.reach("the holds are about to expire", |it| WallClock::lead_ms(expires, it.now) < 80);
+    let mut calls = Vec::new();
+    for id in ids {
+        calls.push(follow(world, B1, id, POST));
+        world.run(ms(4));
+    }
+    let mut outcomes = Vec::from_iter(calls.into_iter().map(|call| outcome(world, call)));
+    outcomes.sort_by_key(|&it| it != Some(Settled));
+    outcomes.dedup();
+    check!(outcomes == [Some(Settled), Some(Expired)], "the posts get {outcomes:?}");
+}
+
+fn post_is_delayed_until_its_hold_has_expired(world: &mut World) {
+    switch_and_quiesce(world);
+    let id = begin(world, 0, &[(1, 1_000)], 1);
+    let leader = world.leader(world.setup.placement.of_account(party(0)));
+    let gateway = if leader == Some(B1.id()) { B2 } else { B1 };
+    let commands = |packet: &Envelope| matches!(packet.message, Message::Commands(..));
+    world.wait(700..=800);
+    world.hold(commands);
+    let call = follow(world, gateway, id, POST);
+    world.expect("the hold expires", |world| world.steps(id).1.len() == 2);
+    let delayed = world.release(commands);
+    world.require("the post was on its way", delayed > 0);
+    expect_outcome(world, call, Expired);
+}
+
+fn post_comes_before_its_hold(world: &mut World) {
+    switch_and_quiesce(world);
+    let hold = first_step(world, 0, &[(1, 10)], Deadline::default(), 9);
+    let early = follow(world, B1, hold.payment.id, POST);
+    expect_reply(world, early, PaymentReply::Invalid(BadStep::UnknownTransfer).into());
+    let call = send(world, A1, PaymentCall::Begin(hold));
+    expect_outcome(world, call, Held);
+    let call = follow(world, B1, hold.payment.id, POST);
+    expect_outcome(world, call, Settled);
+}
+
+/// The gateway's own replica is behind, and would say that there is no such transfer, or that it has not
+/// settled.
+fn post_meets_a_replica_that_lacks_its_hold(world: &mut World) {
+    switch_and_quiesce(world);
+    let leaders = Nodes::from_iter(world.partitions().filter_map(|it| world.leader(it)));
+    let behind = Nodes::from(
+        ((B & world.running()) - leaders).iter().last().expect("some node of site B does not lead"),
+    );
+    let appends = move |packet: &Envelope| append(packet, ALL, behind);
+    let hold = first_step(world, 0, &[(1, 10)], Deadline::default(), 9);
+    let other = begin(world, 0, &[(1, 10)], 9);
+    for (earlier, id, later) in [
+        (PaymentCall::Begin(hold), hold.payment.id, POST),
+        (PaymentCall::FollowUp(other, POST), other, give_back(1, 10)),
+    ] {
+        world.quiesce();
+        world.hold(appends);
+        let call = send(world, A1, earlier);
+        outcome(world, call);
+        let call = follow(world, behind, id, later);
+        world.wait(8..=12);
+        world.repair_links();
+        expect_outcome(world, call, Settled);
+    }
+}
+
+/// Three of the four fit. One of them is sent to two gateways.
+fn returns_race_for_one_number(world: &mut World) {
+    switch_and_quiesce(world);
+    let id = begin(world, 0, &[(1, 100)], 0);
+    let rivals = [(A1, 1), (B1, 2), (A2, 3), (B2, 4), (B3, 1)];
+    let calls =
+        rivals.map(|(gateway, return_id)| follow(world, gateway, id, give_back(return_id, 30)));
+    let outcomes = calls.map(|call| outcome(world, call));
+    let settled = outcomes[..4].iter().filter(|&&it| it == Some(Settled)).count();
+    check!(settled == 3 && outcomes[0] == outcomes[4], "the returns get {outcomes:?}");
+}
+
+fn accounts_change_under_their_holds(world: &mut World) {
+    switch_and_quiesce(world);
+    let limit = |units: u64| Change::SetLimit(party(4), units.try_into().expect("a valid limit"));
+    change(world, limit(50), None);
+    let [posted, voided, to_closed] =
+        [(4, 1), (4, 1), (0, 4)].map(|(payer, payee)| begin(world, payer, &[(payee, 20)], 9));
+    change(world, limit(39), Some(Refusal::FundsHeld));
+    change(world, Change::Close(party(4)), Some(Refusal::FundsHeld));
+    change(world, Change::Block(party(4)), None);
+    let calls = [
+        follow(world, B1, posted, POST),
+        follow(world, A2, voided, FollowUp::Void(Default::default())),
+    ];
+    expect_outcome(world, calls[0], Declined(AccountBlocked));
+    expect_outcome(world, calls[1], Voided);
+    change(world, Change::Close(party(4)), None);
+    let call = follow(world, B1, to_closed, POST);
+    expect_outcome(world, call, Declined(AccountClosed));
+}
+
+/// Whichever post is postponed must get a final answer from the same call.
+fn posts_compete_for_the_room_in_an_account(world: &mut World) {
+    switch_and_quiesce(world);
+    let ids = [70, 60].map(|units| begin(world, 0, &[(5, units)], 9));
+    let outcomes = ids.map(|id| follow(world, B1, id, POST)).map(|call| outcome(world, call));
+    let has_both = [Settled, Declined(Overflow)].iter().all(|&it| outcomes.contains(&Some(it)));
+    check!(has_both, "the posts get {outcomes:?}");
+}
+
+fn many_holds_expire_at_once_in_an_idle_cluster(world: &mut World) {
+    switch_and_quiesce(world);
+    let ids = holds_with_one_deadline(world, 120);
+    world.expect("every hold expires", |world| ids.iter().all(|&id| world.steps(id).1.len() == 2));
+    let mut epochs = Vec::from_iter(ids.iter().map(|&id| world.steps(id).0[1]));
+    epochs.dedup();
+    check!(epochs.len() == 2, "120 expiries, at 80 a tick, take the epochs {epochs:?}");
+}
+
+fn hold_outlasts_a_power_loss_and_a_site(world: &mut World) {
+    switch_and_quiesce(world);
+    let id = begin(world, 3, &[(1, 200)], 60);
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.kill(A);
+    world.expect_service_at(B);
+    let step = first_step(world, 3, &[(1, 1)], Deadline::default(), 0);
+    let call = send(world, B1, PaymentCall::Begin(step));
+    expect_outcome(world, call, Declined(InsufficientFunds));
+    let call = follow(world, B2, id, POST);
+    expect_outcome(world, call, Settled);
+}
+
+/// The transfer is a plain one, and has left the dedup window. Its ID cannot be used for a hold either.
+fn old_transfer_is_returned_from_the_archive(world: &mut World) {
+    switch_and_quiesce(world);
+    let id = begin(world, 0, &[(1, 100)], 0);
+    let home = world.setup.placement.of_id(id);
+    while world.invariants.reference(home).ledger().recent_decision(id).is_some() {
+        begin(world, 2, &[(1, 1)], 0);
+    }
+    world.quiesce();
+    let payment = Payment { id, ..world.steps(id).1[0].step.payment };
+    let hold = PaymentStep::first(payment, Deadline::default(), 1.try_into().ok());
+    let call = send(world, A2, PaymentCall::Begin(hold.expect("it is valid")));
+    expect_reply(world, call, Reply::Conflict);
+    let call = follow(world, B1, id, give_back(1, 100));
+    expect_outcome(world, call, Settled);
+}
+
+fn plain_transfer_and_lookup_meet_the_id_of_a_hold(world: &mut World) {
+    switch_and_quiesce(world);
+    let id = begin(world, 0, &[(1, 10)], 9);
+    let transfer = Transfer::new(id, party(0), party(1), amount(10)).expect("the accounts differ");
+    let steps = PaymentReply::Steps(world.steps(id).1).into();
+    for (call, expected) in [(Call::Transfer(transfer), Reply::Conflict), (Call::Lookup(id), steps)]
+    {
+        let call = world.call(B1.id(), Caller::Member(owner(party(0))), call);
+        expect_reply(world, call, expected);
+    }
+}
+
+fn switch(world: &mut World) {
+    world.give(A1.id(), Input::Upgrade(Upgrade::of_new_ledger(Rules::PAYMENTS).into()));
+    world.reach("the ledger has payments", |world| {
+        world.invariants.reference(P0).ledger().rules() == Rules::PAYMENTS
+    });
+    world.begin_payments();
+}
+
+/// The load makes no payment, so the accounts have their opening balances.
+fn switch_and_quiesce(world: &mut World) {
+    switch(world);
+    world.quiesce();
+}
+
+fn give_back(return_id: u8, units: u64) -> FollowUp {
+    FollowUp::Return(ReturnId([return_id; 16]), amount(units), Default::default())
+}
+
+fn first_step(
+    world: &mut World,
+    payer: u64,
+    legs: &[(u64, u64)],
+    deadline: Deadline,
+    seconds: u32,
+) -> PaymentStep {
+    let payments = world.clients.payments.as_mut().expect("the script has switched");
+    payments.begin(payments.payment(payer, legs), deadline, seconds)
+}
+
+/// Pays if `seconds` is 0, and otherwise holds. That must succeed.
+fn begin(world: &mut World, payer: u64, legs: &[(u64, u64)], seconds: u32) -> TransferId {
+    let step = first_step(world, payer, legs, Deadline::default(), seconds);
+    let call = Call::Payment(PaymentCall::Begin(step).into());
+    let call = world.call(A1.id(), Caller::Member(owner(party(payer))), call);
+    expect_outcome(world, call, if seconds == 0 { Settled } else { Held });
+    step.payment.id
+}
+
+fn holds_with_one_deadline(world: &mut World, count: usize) -> Vec<TransferId> {
+    let deadline = Deadline::at(WallClock::synchronized(0).shows(world.now + ms(900)));
+    let deadline = deadline.expect("a valid deadline");
+    let steps = Vec::from_iter((0..count).map(|_| first_step(world, 0, &[(1, 1)], deadline, 9)));
+    for call in Vec::from_iter(steps.iter().map(|&it| send(world, A1, PaymentCall::Begin(it)))) {
+        expect_outcome(world, call, Held);
+    }
+    steps.iter().map(|step| step.payment.id).collect()
+}
+
+fn send(world: &mut World, gateway: Nodes, call: PaymentCall) -> CallId {
+    world.call(gateway.id(), Caller::Operator, Call::Payment(call.into()))
+}
+
+fn follow(world: &mut World, gateway: Nodes, id: TransferId, follow_up: FollowUp) -> CallId {
+    send(world, gateway, PaymentCall::FollowUp(id, follow_up))
+}
+
+fn change(world: &mut World, change: Change, refusal: Option<Refusal>) {
+    let id = TransferId(u128::MAX - world.clients.calls.len() as u128);
+    let call = Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into());
+    let call = world.call(A1.id(), Caller::Operator, call);
+    expect_reply(world, call, Reply::Changed { refusal, replayed: false });
+}
+
+/// The call must get a final answer, without a `retry`.
+fn reply(world: &mut World, call: CallId) -> Reply {
+    world.expect("the call is answered", |world| world.clients.reply(call).is_some());
+    let reply = world.clients.reply(call).expect("it is answered").clone();
+    check!(!matches!(reply, Reply::Retry(_)), "call {} gets {reply:?}", call.0);
+    reply
+}
+
+/// `None` for a conflict, or for a step that is invalid.
+fn outcome(world: &mut World, call: CallId) -> Option<StepOutcome> {
+    let Reply::Payment(told) = reply(world, call) else { return None };
+    if let PaymentReply::Decided { decision, .. } = *told { Some(decision.outcome) } else { None }
+}
+
+fn expect_reply(world: &mut World, call: CallId, expected: Reply) {
+    let reply = reply(world, call);
+    check!(reply == expected, "call {} gets {reply:?}, and not {expected:?}", call.0);
+}
+
+fn expect_outcome(world: &mut World, call: CallId, expected: StepOutcome) {
+    let is_right = outcome(world, call) == Some(expected);
+    check!(is_right, "call {} gets {:?}, and not {expected:?}", call.0, reply(world, call));
+}
