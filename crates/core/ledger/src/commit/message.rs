@@ -133,9 +133,16 @@ impl Body {
 
     pub fn is_empty(&self) -> bool {
         match self {
-            Self::Requests(it) => *it == Requests::default(),
-            Self::Votes(it) => *it == Votes::default(),
-            Self::Verdicts(it) => *it == Verdicts::default(),
+            Self::Requests(Requests { ids, credits, receipts: None, steps: None }) => {
+                ids.is_empty() && credits.is_empty()
+            }
+            Self::Votes(Votes { ids, credits, directives, stable: None, reports, steps: None }) => {
+                ids.is_empty() && credits.is_empty() && directives.is_empty() && reports.is_empty()
+            }
+            Self::Verdicts(Verdicts { ids, credits, steps: None }) => {
+                ids.is_empty() && credits.is_empty()
+            }
+            _ => false,
         }
     }
 

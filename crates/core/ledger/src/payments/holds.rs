@@ -115,6 +115,9 @@ impl HeldFunds {
 
     pub fn get(&self, account: AccountId) -> i128 {
         let [one, other] = &self.copies;
+        if one.is_empty() && other.is_empty() {
+            return 0;
+        }
         let held = one.get(&account);
         self.alarm.raise_unless(held == other.get(&account));
         held.copied().unwrap_or(0)
