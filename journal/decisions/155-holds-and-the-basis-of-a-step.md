@@ -34,6 +34,7 @@ A post tests no funds, and is therefore compared with the hold itself.
 - **Every checkpoint writes all open holds,** even an incremental one. That is about 30 MB a partition when the slots are full (calculated).
 - **Two clocks that are far ahead delay expiries for as long.** The ledger's time never goes back. A hold that is granted afterwards lasts until the true time has caught up,
   and the payer cannot cancel it. The payee can still post or void it. Every deadline before that time has passed.
+  While half of the clocks are behind, the ledger's time stands still, and no hold expires either.
 - **`verify` reads an archive that has returns again,** once for each four million of them, in up to 250 MB. A return is met only after the step before it, and no
   sketch can check a few decisions among all. Lookups in the ID index would do, but a backup has no index.
 

@@ -10,7 +10,8 @@ A post should cross the link once, but it must first read its hold, and the near
 |---|---|
 | A barrier before every lookup | Two trips for each step |
 | Never a barrier | A false `unknown_transfer`. As a planted bug, it fails 2 of 40 random runs |
-| **A barrier only before a refusal that staleness could cause** | Chosen |
+| A barrier only before `unknown_transfer` and `not_settled` | Our first version. In 6 of 1,800 random runs, a replica that lacked the last step called an amount too large, when the answer was `conflict` or `expired` |
+| **A barrier before every refusal that rests on a missing step** | Chosen. Only invalid calls pay for it, and those that meet a replica that is behind |
 
 Each answer repeats the epoch that its lookup waited for. Otherwise a late answer to the first lookup could pass for the fresh one. A step that stays undecided is
 prepared again from step 0, because its basis may have left the window and then needs an offset. The 64th return of a payment makes up to 66 lookups, one after another.
@@ -42,3 +43,4 @@ Random runs have them only with `--payments`, so no existing seed has changed.
 | A basis in the window is not compared | **0.** Only the ledger's own tests catch it |
 
 Its first failures were its own. One check took two steps of a payment for two legs of a transfer, and the payments' IDs ran into those of the fundings.
+In 4 of 1,800 runs it waited for an expiry although half of the wall clocks stood still or ran backwards for ever. It now sets those right first.

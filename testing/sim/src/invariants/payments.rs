@@ -14,6 +14,7 @@ use service::{Caller, PaymentCall, PaymentReply, Reply};
 
 use crate::clock::WallClock;
 use crate::failure::check;
+use crate::nodes::DATA;
 use crate::payment_workload::party;
 use crate::world::World;
 
@@ -240,7 +241,17 @@ impl World<'_> {
     }
 
     /// Nobody calls any more, so the leaders must end the holds by themselves.
+    ///
+    /// Healing leaves the wall clocks alone. If half of them are behind, the ledger's time may stand still for
+    /// ever, so an operator then sets those right.
     pub fn await_expiries(&mut self) {
+        let data = self.setup.nodes & DATA;
+        let lead =
+            |node| WallClock::lead_ms(self.machine(node).wall_clock.shows(self.now), self.now);
+        let behind = data.those(|node| lead(node) < -WallClock::ERROR_MAX_MS);
+        if self.clients.payments.is_some() && 2 * behind.count() >= data.count() {
+            behind.iter().for_each(|node| self.set_wall_clock(node, 0, 100));
+        }
         self.await_that("every hold has ended", |world| {
             let mut expiries =
                 world.invariants.references().iter().filter_map(|it| it.ledger().next_expiry());

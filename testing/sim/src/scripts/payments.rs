@@ -105,8 +105,8 @@ fn post_comes_before_its_hold(world: &mut World) {
     expect_outcome(world, call, Settled);
 }
 
-/// The gateway's own replica is behind, and would say that there is no such transfer, or that it has not
-/// settled.
+/// The gateway's own replica is behind. It would say that there is no such transfer, that it has not
+/// settled, or that a rival post is for too much.
 fn post_meets_a_replica_that_lacks_its_hold(world: &mut World) {
     switch_and_quiesce(world);
     let leaders = Nodes::from_iter(world.partitions().filter_map(|it| world.leader(it)));
@@ -116,9 +116,11 @@ fn post_meets_a_replica_that_lacks_its_hold(world: &mut World) {
     let appends = move |packet: &Envelope| append(packet, ALL, behind);
     let hold = first_step(world, 0, &[(1, 10)], Deadline::default(), 9);
     let other = begin(world, 0, &[(1, 10)], 9);
+    let (third, too_much) = (begin(world, 0, &[(1, 10)], 9), FollowUp::Post(Some(amount(11))));
     for (earlier, id, later) in [
         (PaymentCall::Begin(hold), hold.payment.id, POST),
         (PaymentCall::FollowUp(other, POST), other, give_back(1, 10)),
+        (PaymentCall::FollowUp(third, POST), third, too_much),
     ] {
         world.quiesce();
         world.hold(appends);
@@ -127,7 +129,11 @@ fn post_meets_a_replica_that_lacks_its_hold(world: &mut World) {
         let call = follow(world, behind, id, later);
         world.wait(8..=12);
         world.repair_links();
-        expect_outcome(world, call, Settled);
+        if later == too_much {
+            expect_reply(world, call, Reply::Conflict);
+        } else {
+            expect_outcome(world, call, Settled);
+        }
     }
 }
 

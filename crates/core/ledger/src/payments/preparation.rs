@@ -82,8 +82,8 @@ impl Preparation {
 
     /// The request to log, given that the wanted key has no decision below this offset.
     ///
-    /// [`BadStep::UnknownTransfer`] and [`BadStep::NotSettled`] may only mean that the replica was
-    /// behind. They are answers only if the lookup waited for a barrier.
+    /// An error is an answer only if the lookup waited for a barrier. A replica that is behind may lack a
+    /// step that would give another.
     pub fn absent(
         &self,
         absent_below: ArchiveOffset,

@@ -2,8 +2,8 @@
 //!
 //! As for a transfer, it checks the caller's rights and looks the step's key up before it logs anything. A
 //! later step first looks up the ones before it, as [`Preparation`] directs. The nearest replica will do
-//! for all that, so a step normally crosses the link once. Only if that replica lacks something that
-//! the caller says exists is it asked again, after a barrier.
+//! for all that, so a step normally crosses the link once. But a missing step may only mean that the replica
+//! is behind, so no call is refused for that until the replica has been asked again, after a barrier.
 //!
 //! Invariant: nothing about a payment is revealed, and nothing is logged, until the caller is known to own
 //! the account on whose behalf the step is taken.
@@ -239,11 +239,7 @@ impl StepTask {
         next: Result<StepRequest, PaymentReply>,
         after: Option<Epoch>,
     ) -> Option<Result<StepRequest, Reply>> {
-        use BadStep::{NotSettled, UnknownTransfer};
-        use PaymentReply::{Invalid, NotEnabled};
-        if after.is_none()
-            && matches!(next, Err(NotEnabled | Invalid(UnknownTransfer | NotSettled)))
-        {
+        if after.is_none() && next.is_err() {
             self.needs_barrier = true;
             return None;
         }
