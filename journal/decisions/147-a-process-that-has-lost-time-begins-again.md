@@ -43,6 +43,7 @@ On real processes, with SIGSTOP, a debug build and an overloaded machine, one ru
 | With site B dead, the rest wake 1.5 s apart | 3 | 0.22 s |
 
 The third row shows the price of the guard: a machine that keeps freezing ends up ignoring every clock, until it has run undisturbed for 10 s.
+That guard [let a revert through](../bugs/replication-64-the-pause-for-a-snapshot-hid-the-revert.md), so a clock is believed five times in a row before it is ignored. The table is from before that.
 
 ## The seven older rules stay
 `PassOnAnswers`, `RelayAnswers`, `StoreAnswers`, `RemindInElections`, `DisputeWitness`, `FreshAcknowledgements` and `FreshAppends` each still have scripts that fail without them, with the new rule in force.

@@ -6,8 +6,9 @@
 use super::degraded::{cut_off_site_b, lose_site_b};
 use super::duplicates::{
     Snapshot, clone_with_memory, quiesce_and_take_snapshot, revert,
-    settle_on_three_voters_and_freeze_two,
+    settle_on_three_voters_and_freeze_two, take_snapshot_after,
 };
+use super::helpers::P0;
 use super::scripts;
 use crate::clock::ms;
 use crate::failure::check;
@@ -22,6 +23,7 @@ scripts![
     slowly_reverted_leader_meets_a_quorum_that_it_never_answered_since: ProductionRoles,
     witness_is_cloned_from_an_older_snapshot_during_a_cut,
     reverted_voter_has_only_its_own_clock_to_go_by: ProductionRoles,
+    voter_is_reverted_to_just_after_the_pause_for_its_snapshot: ProductionRoles,
     frozen_node_begins_again_once,
     node_is_frozen_again_and_again,
     every_machine_is_frozen,
@@ -103,9 +105,25 @@ fn witness_is_cloned_from_an_older_snapshot_during_a_cut(world: &mut World) {
     world.expect_service_at(A);
 }
 
-/// The peers that a2 meets have been frozen since the snapshot. The hypervisor moves a2's clock on.
 fn reverted_voter_has_only_its_own_clock_to_go_by(world: &mut World) {
-    let (snapshot, others) = (quiesce_and_take_snapshot(world, A2), A3 | B2 | B3 | W);
+    let snapshot = quiesce_and_take_snapshot(world, A2);
+    revert_a2_beside_frozen_peers(world, snapshot);
+}
+
+/// The process in the snapshot has just seen its clock jump, and must believe the next jump too.
+fn voter_is_reverted_to_just_after_the_pause_for_its_snapshot(world: &mut World) {
+    let snapshot = take_snapshot_after(world, A2, |world| {
+        freeze(world, A2, 1100);
+        world.wait_about_a_second();
+        world.expect_voters(world.usual_voters(P0));
+        world.quiesce();
+    });
+    revert_a2_beside_frozen_peers(world, snapshot);
+}
+
+/// The peers that a2 meets have been frozen since the snapshot. The hypervisor moves a2's clock on.
+fn revert_a2_beside_frozen_peers(world: &mut World, snapshot: Snapshot) {
+    let others = A3 | B2 | B3 | W;
     world.cut(A1 | A2 | B1, others);
     settle_on_three_voters_and_freeze_two(world);
     // The others notice the cut first, so that they do not begin again themselves.

@@ -5,7 +5,7 @@
 //! run, and a process that has fallen behind begins again, as if it had crashed.
 //!
 //! A wrong clock can only cause a needless restart recovery, or fail to cause one. So that it cannot
-//! cause one after another, a clock that has been ahead is ignored until it has kept in step for a while.
+//! cause them for ever, a clock that is ahead again and again is ignored until it has kept in step for a while.
 //!
 //! See "A process that has lost time" in docs/design/replication.md.
 
@@ -19,15 +19,19 @@ use crate::topology::NodeId;
 
 /// Sound clocks differ by less than one part in this many.
 const DRIFT: u32 = 1000;
-/// How long a clock that has been ahead must keep in step. Restart recovery takes far less.
+/// How often in a row one clock is believed. Once would not do, because taking a snapshot may pause a
+/// machine, and the snapshot would then hold a process that ignores that clock.
+const BELIEVED_MAX: u32 = 5;
+/// How long a clock must keep in step to end such a row. Restart recovery takes far less.
 const IN_STEP_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct LostTime {
     /// The last round trip of this incarnation with each data peer.
     round_trips: BTreeMap<NodeId, RoundTrip>,
-    /// When each node's clock, this one's included, last said that this process had lost time.
-    last_ahead: BTreeMap<NodeId, Time>,
+    /// When each node's clock, this one's included, last said that this process had lost time, and how
+    /// often in a row.
+    last_ahead: BTreeMap<NodeId, (Time, u32)>,
 }
 
 struct RoundTrip {
@@ -64,7 +68,10 @@ impl LostTime {
 
     /// Records that the clock of `node` shows lost time, and returns whether to believe it.
     pub fn believes(&mut self, node: NodeId, now: Time) -> bool {
-        self.last_ahead.insert(node, now).is_none_or(|last| now >= last + IN_STEP_FOR)
+        let (last, count) = self.last_ahead.entry(node).or_default();
+        *count = if now < *last + IN_STEP_FOR { count.saturating_add(1) } else { 1 };
+        *last = now;
+        *count <= BELIEVED_MAX
     }
 
     /// Restart recovery makes up for all the time that has been lost so far.
