@@ -18,7 +18,7 @@ We rejected raising the witness's stored position instead. That would take an fs
 
 ## What remains
 At first the witness took that second of silence for an answer, on the argument that the site must resume after a power loss. It may wait, and it does: see [decision 146](../decisions/146-silence-is-no-answer.md).
-The old logs still pass if a witness or a replica has run throughout and missed everything, or if the only machines of site B that answer have missed it too, or have old or empty disks.
+The old logs still pass if a witness or a replica has run throughout and missed everything, or if the only machines of site B that answer have missed it too or have old disks, or if [all of site B is empty](replication-65-an-empty-machine-answered-for-its-site.md).
 Site A [stops](replication-62-a-site-serves-on-after-the-release-of-its-grant.md) if the witness later hears of the `Close` and releases the grant. With an empty witness, that is a [quorum of lost disks](../../docs/failures.md#the-fault-model), and no fix is possible.
 
 With a witness that only missed the release, one is: no transfer would be answered after the change of voters until the witness had stored it. A witness that died at that moment would then stop a ledger whose two sites are healthy.

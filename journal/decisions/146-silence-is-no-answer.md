@@ -16,6 +16,7 @@ The first start after a disaster recovery is exempt, because the operator has ju
 
 ## Cost
 If one site is dead, and the other site and the witness all restart, the ledger waits for one machine of the dead site, or for `meridian recover`. That holds after a recovery too, until the lost site has been installed again.
+At first one empty machine ended the wait, [which lost transfers](../bugs/replication-65-an-empty-machine-answered-for-its-site.md).
 
 ## The tests that relied on resuming
 21 scripts and one scenario failed. In three scripts the resuming was the subject, and they demand the wait, its reason, and then service. One showed a given-up site serving with a second witness, and demands a refusal.

@@ -336,11 +336,15 @@ fn a_site_and_the_witness_are_lost_together_and_a_new_witness_at_another_address
     machines.systemctl("stop", &SURVIVORS);
     machines.empty("witness");
     machines.systemctl("start", &SURVIVORS);
-    // They wait for a machine of site A, and those of the old ledger do not count.
+    // They wait for site A, and its machines of the old ledger do not count.
     let waiting_for = || machines.run("status").1["waiting_for"].to_string();
     until(|| waiting_for().contains("site a to say what it has"));
     assert_ne!(machines.run("balance 2 --timeout 3").0, Some(0));
+    // Nor can one empty machine speak for the other two.
     machines.start_empty(&["a3"]);
+    until(|| waiting_for().contains("a1, a2 to come back"));
+    assert_ne!(machines.run("balance 2 --timeout 3").0, Some(0));
+    machines.start_empty(&["a1", "a2"]);
     assert_eq!(machines.pay(1)["outcome"], "settled");
     machines.rejoin(&SITE_A);
 

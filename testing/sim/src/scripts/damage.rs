@@ -422,7 +422,8 @@ fn expect_a_wait_after_truncation(world: &mut World, truncated: Nodes, started: 
     truncated.iter().for_each(|node| world.swap_disk(node, Truncated));
     start_after_news_of_site_b(world, started);
     world.expect_refusal_at(A & started);
-    world.restart(truncated);
+    world.kill(truncated);
+    start_after_news_of_site_b(world, started);
     world.expect_refusal_at(A & started);
     world.expect_reason(A1, "Mount their volumes");
     mount_volumes(world, truncated);

@@ -39,6 +39,7 @@ scripts![
     power_fails_in_the_only_site_and_at_the_witness,
     only_site_and_the_witness_restart_and_only_the_site_reaches_the_other,
     only_site_and_the_witness_restart_and_the_other_is_given_up,
+    only_site_and_the_witness_restart_and_the_other_returns_empty,
     three_voters_restart_without_the_witness,
     three_voters_restart_but_for_one,
     one_of_two_voters_restarts,
@@ -400,6 +401,16 @@ fn only_site_and_the_witness_restart_and_only_the_site_reaches_the_other(world: 
     world.restart(A | W);
     world.cut(B, W);
     world.start(B1);
+    world.expect_service_at(A);
+}
+
+fn only_site_and_the_witness_restart_and_the_other_returns_empty(world: &mut World) {
+    lose_site_b(world);
+    world.restart(A | W);
+    (B & world.setup.nodes).iter().for_each(|node| world.swap_disk(node, BadDisk::Empty));
+    world.start(B1 | B2);
+    world.expect_refusal_at(A);
+    world.start(B3);
     world.expect_service_at(A);
 }
 

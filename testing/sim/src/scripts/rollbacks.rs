@@ -27,6 +27,7 @@ scripts![
     site_gets_back_its_old_disks_and_the_witness_an_empty_one,
     site_gets_back_its_old_disks_and_reaches_the_witness_first,
     site_gets_back_its_old_disks_and_the_witness_has_heard_nothing_since,
+    site_gets_back_its_old_disks_and_meets_only_an_empty_machine_of_the_other,
 ];
 
 fn site_gets_back_its_disks_from_when_it_served_alone(world: &mut World) {
@@ -54,6 +55,8 @@ fn site_gets_back_its_old_disks_while_the_other_site_holds_the_grant(world: &mut
     world.kill(W);
     world.cut(B, W);
     roll_back_site_a(world);
+    world.expect_refusal_at(A);
+    end_the_wait_for_site_b_without_news(world);
     world.expect_refusal_at(A);
 }
 
@@ -83,6 +86,7 @@ fn site_gets_back_those_disks_and_then_loses_the_witness(world: &mut World) {
     back_up_site_a_after_a_recovery_with_a_new_witness(world);
     world.kill(ALL);
     start_site_a_on_its_backups(world);
+    end_the_wait_for_site_b_without_news(world);
     world.expect_refusal_at(A);
     world.kill(W);
     world.wait(1000..=1100);
@@ -126,6 +130,22 @@ fn site_gets_back_its_old_disks_and_the_witness_has_heard_nothing_since(world: &
     world.expect_reason(A1, "site b to say what it has");
 }
 
+/// b1 and b2 have the later transfers, and b3 cannot speak for them.
+fn site_gets_back_its_old_disks_and_meets_only_an_empty_machine_of_the_other(world: &mut World) {
+    commit_in_both_sites_while_the_witness_is_down(world);
+    world.kill(ALL);
+    world.swap_disk(B3.id(), BadDisk::Empty);
+    start_site_a_on_its_backups(world);
+    world.repair_links();
+    let out_of_reach = world.rng.pick(&[A, W, Nodes::default()]);
+    world.cut(B3, out_of_reach);
+    world.start(B3);
+    world.expect_refusal_at(A);
+    world.expect_reason(A1, "site b to say what it has");
+    world.repair_links();
+    mount_volumes(world, A & world.setup.nodes);
+}
+
 /// That is a quorum of bad disks, so site B waits too.
 fn site_gets_back_its_old_disks_and_the_witness_an_empty_one(world: &mut World) {
     back_up_site_a_while_it_serves_alone(world);
@@ -136,6 +156,21 @@ fn site_gets_back_its_old_disks_and_the_witness_an_empty_one(world: &mut World) 
     world.expect_reason(A1, "newest disks back");
     world.repair_links();
     mount_volumes(world, (A | W) & world.setup.nodes);
+}
+
+/// The witness hears site B on empty disks, so that only its own disk can still hold site A back.
+/// Site B then dies, and gets its volumes back.
+fn end_the_wait_for_site_b_without_news(world: &mut World) {
+    let site_b = B & world.setup.nodes;
+    site_b.iter().for_each(|node| world.swap_disk(node, BadDisk::Empty));
+    world.reconnect(B, W);
+    world.start(B);
+    world.reach("the witness has heard from site B", |world| {
+        site_b.iter().all(|node| world.replicator(W.id()).is_alive(node))
+    });
+    for node in site_b.iter() {
+        world.swap_disk(node, BadDisk::Earlier(world.machine(node).volumes.len() - 1));
+    }
 }
 
 /// The backups are from just before site B gets its votes back.
