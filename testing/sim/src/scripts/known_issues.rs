@@ -8,6 +8,7 @@ use node::Message;
 use service::{Call, Caller};
 
 use super::corruptions::expect_no_wrong_balance;
+use super::degraded::lose_site_b;
 use super::duplicates::{
     clone_with_memory, quiesce_and_take_snapshot, revert, revert_a2_after_only_b3_has_heard_of_it,
     settle_on_three_voters_and_freeze_two,
@@ -56,7 +57,20 @@ known_issues![
     witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters: ProductionRoles => "partitions settle transfers",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     link_flaps_for_less_than_the_failure_timeout => "flaps have each held a transfer up",
+    only_site_and_the_witness_freeze_in_turn => "partitions settle transfers",
 ];
+
+/// Each has lost time against a peer, so they all begin again. They then wait for site B, as if their
+/// disks could be old.
+fn only_site_and_the_witness_freeze_in_turn(world: &mut World) {
+    lose_site_b(world);
+    for frozen in [(A | W) - A1, A1] {
+        world.pause(frozen, ms(1500));
+        world.run(ms(1490));
+    }
+    world.wait_about_a_second();
+    world.expect_service();
+}
 
 /// No cut lasts long enough for a site to get the grant. A flapping link should cost 200 ms in all.
 fn link_flaps_for_less_than_the_failure_timeout(world: &mut World) {
