@@ -178,6 +178,56 @@ fn an_admin_host_that_knows_nothing_of_a_holder_revokes_it_and_issues_a_valid_re
 }
 
 #[test]
+fn a_holder_that_nobody_knows_of_is_revoked_only_by_force() {
+    let dir = TestDir::with_lab();
+    let alice = "alice".parse().unwrap();
+    let serial = rotate_elsewhere(&dir, &Identity::Operator(alice));
+    fs::remove_file(dir.path().join("operator/alice.pem")).unwrap();
+    for holders in ["--operator alcie", "--member 1 --member 7001"] {
+        dir.refuse(&format!("certs revoke {holders} --cluster lab.json"), "nothing is revoked");
+    }
+    let policy = || config::PolicyFile::open(&dir.cluster().nodes[0].data).unwrap().current();
+    assert!(policy().revoked.is_empty());
+    dir.succeed("certs revoke --operator alice --force --cluster lab.json");
+    assert!(policy().is_revoked(serial));
+}
+
+/// Returns the cluster file, `stale.json`, of an admin host that has not heard of the recovery.
+fn miss_a_recovery(dir: &TestDir) -> Cluster {
+    let stale = Cluster { file: dir.path().join("stale.json"), ..dir.cluster() };
+    stale.save().unwrap();
+    dir.succeed("recover --announce-loss --yes --accept-loss any --cluster lab.json");
+    dir.succeed("lab up --dir .");
+    stale
+}
+
+#[test]
+fn a_rotation_that_began_with_a_former_ledgers_file_revokes_the_present_ledgers_certificates() {
+    let dir = TestDir::with_lab();
+    let (mut stale, holder) = (miss_a_recovery(&dir), Identity::Member(1.try_into().unwrap()));
+    rotate_elsewhere(&dir, &holder);
+    let superseded = steal(&dir);
+    stale.issue(&[holder].into(), None).unwrap();
+    let old = superseded_in(&dir.cluster(), "--member 1");
+    dir.succeed(&format!("certs revoke {old} --cluster lab.json"));
+    assert_eq!(reason_at(&superseded, "a1"), "certificate_revoked");
+    assert_eq!(reason_at(&dir.cluster(), "a1"), Value::Null);
+}
+
+#[test]
+fn no_certificate_is_issued_with_a_cluster_file_that_the_nodes_show_to_be_a_former_ledgers() {
+    let dir = TestDir::with_lab();
+    miss_a_recovery(&dir);
+    dir.succeed("certs revoke --member 1 --cluster lab.json");
+    forget_revocations(&dir);
+    let rotate = "certs rotate --member 1 --cluster stale.json";
+    dir.refuse(rotate, "meridian machines refresh");
+    dir.succeed("machines refresh --cluster stale.json");
+    dir.succeed(rotate);
+    assert_eq!(reason_at(&dir.cluster(), "a1"), Value::Null);
+}
+
+#[test]
 fn a_ledger_that_revocations_have_stopped_resumes_with_certificates_from_any_admin_host() {
     let dir = TestDir::with_lab();
     let voters = "--node a1 --node a2 --node b1 --node b2 --cluster lab.json";

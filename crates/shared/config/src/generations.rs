@@ -40,6 +40,12 @@ impl Generations {
         Serial::range(holder, self.of(holder) + 1)
     }
 
+    /// The range that ends a rotation. `kept` may have been issued with an earlier ledger's file, and so
+    /// have an earlier generation than a certificate that it replaces.
+    pub fn all_but(&self, kept: Serial) -> Serial {
+        kept.sparing_range(self.first.max(kept.generation()) + 1)
+    }
+
     pub(crate) fn of(&self, holder: &Identity) -> u64 {
         let own = self.known.iter().filter(|it| it.is_of(holder));
         own.map(|it| it.generation()).fold(self.first, u64::max)

@@ -55,8 +55,12 @@ impl Serial {
 
     /// The range of the holder's other certificates, of this one's generation and of earlier ones.
     pub fn predecessors(self) -> Self {
-        let next = generation_bits(FIRST_GENERATION.max(self.generation() + 1));
-        Self(RANGE | self.0 & !GENERATION | next)
+        self.sparing_range(FIRST_GENERATION.max(self.generation() + 1))
+    }
+
+    /// The range of the holder's other certificates from before `generation`.
+    pub(crate) fn sparing_range(self, generation: u64) -> Self {
+        Self(RANGE | self.0 & !GENERATION | generation_bits(generation))
     }
 
     /// The range of every node's certificates from before this number's generation.

@@ -35,8 +35,11 @@ pub fn issue(
     is_rotation: bool,
 ) -> Result<Report> {
     let (mut cluster, holders) = (cluster.load()?, holders.identities());
-    // The authority's key may be on a host that has no operator's key, or no network.
-    let survey = block_on(CertificateSurvey::quick(&cluster))?.unwrap_or_default();
+    let survey = match block_on(CertificateSurvey::quick(&cluster))? {
+        Err(stale @ config::Error::LedgerChanged(_)) => return Err(stale.into()),
+        // The authority's key may be on a host that has no operator's key, or no network.
+        survey => survey.unwrap_or_default(),
+    };
     if !survey.knows_every_revocation() {
         remark(
             "note: no serving node could be asked what has been revoked. If another admin host has \

@@ -30,8 +30,8 @@ pub struct Revoking {
     // certificate. There is no gain to measure. See
     // journal/bugs/security-5-revoking-nodes-stops-the-ledger.md and
     // journal/bugs/security-28-superseded-shuts-out-a-node-that-is-out-of-touch.md.
-    /// Revoke each holder's certificates from before the one named with --keep, which is the last
-    /// step of a rotation
+    /// Revoke each holder's certificates except the one named with --keep, which is the last step of a
+    /// rotation
     #[arg(long, conflicts_with = "serials")]
     superseded: bool,
     /// The serial number of a holder's new certificate, as `certs rotate` printed it. --superseded
@@ -42,8 +42,8 @@ pub struct Revoking {
     // revocation can stop the ledger until the offline key issues new certificates. Use it when a
     // stolen key is worse than an outage. There is no gain to measure. See
     // journal/bugs/security-5-revoking-nodes-stops-the-ledger.md.
-    /// Revoke even if the remaining nodes could not serve, or a member or an operator still uses a
-    /// superseded certificate
+    /// Revoke even if the remaining nodes could not serve, a member or an operator still uses a
+    /// superseded certificate, or no certificate of a holder is known
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -70,7 +70,7 @@ pub fn revoke(
     for holder in &holders {
         let kept = kept.iter().find(|it| it.identity == *holder).map(|it| it.serial);
         // The range also covers what other admin hosts have issued, and no node has seen.
-        let range = kept.map_or_else(|| generations.all_of(holder), Serial::predecessors);
+        let range = kept.map_or_else(|| generations.all_of(holder), |it| generations.all_but(it));
         // The oldest serial numbers are random, so no range covers them.
         let is_old = |it: Serial| kept.is_none() || range.covers(it) || !it.is_of(holder);
         let seen = survey.certificates().filter(|it| is_old(it.serial));
@@ -82,13 +82,15 @@ pub fn revoke(
                 "{kept} is itself revoked, so {holder} would be left with nothing; rotate again"
             );
             notes += &format!("\n{holder} keeps {kept}.");
-        } else if known.is_empty() {
+        } else if known.is_empty() && !cluster.has_issued_to(holder) {
             if let Identity::Node(name) = holder {
                 cluster.node(name)?;
             }
-            notes += &format!(
-                "\nNeither this host nor any node knows of a certificate of {holder}, so check \
-                 that name against `meridian certs list`."
+            ensure!(
+                force,
+                "neither this host nor any node that answers knows of a certificate of {holder}, so \
+                 nothing is revoked. Check that name against `meridian certs list`. If it is right, \
+                 add --force, which revokes whatever another admin host has issued to it"
             );
         }
         serials.extend(known.iter().map(|it| it.serial).chain([range]));
