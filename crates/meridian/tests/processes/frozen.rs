@@ -59,11 +59,12 @@ fn expect_the_frozen_answers(dir: &TestDir, node: &str) {
             https(&cluster, Caller::Operator, node, &request, &then["body"]).unwrap();
         assert!(then["status"] == status && keeps(&now, &then["answer"]), "{now:#}\nwas {then:#}");
     }
-    let reads = |number| {
+    let read = |number| {
         let request = format!("GET /v1/members/{number}/feed");
-        matches!(https(&cluster, member(number), node, &request, &Value::Null), Ok((200, _)))
+        https(&cluster, member(number), node, &request, &Value::Null).unwrap()
     };
-    assert!(reads(1) && !reads(3), "only member 3 is revoked");
+    assert_eq!(read(1).0, 200);
+    assert_eq!(read(3).1["reason"], "certificate_revoked");
     dir.succeed("verify --cluster lab.json");
 }
 
@@ -201,4 +202,25 @@ fn an_intact_policy_that_does_not_parse_stops_the_node_and_is_kept() {
     fs::write(&file, &policy).unwrap();
     dir.refuse("node --name a1 --cluster lab.json", "another release's");
     assert_eq!(fs::read_to_string(file).unwrap(), policy);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The earlier release's `recover` was interrupted when it had sealed only the witness.
+    #[test]
+    #[should_panic(expected = "an earlier release has not finished")]
+    fn a_recovery_can_be_finished_although_the_survivors_that_it_had_not_sealed_were_migrated() {
+        let dir = thaw("d1827beb/young.tar.xz");
+        let file = dir.path().join("nodes/witness/data/identity");
+        let identity = fs::read_to_string(&file).unwrap();
+        let sealed = format!("{}\nsealed", identity.split_once("\nchecksum").unwrap().0);
+        let checksum = crc32fast::hash(sealed.as_bytes());
+        fs::write(file, format!("{sealed}\nchecksum {checksum:08x}\n")).unwrap();
+
+        for name in ["a1", "a2", "a3", "witness"] {
+            dir.spawn(&format!("migrate --name {name} --cluster lab.json")).finish();
+        }
+        dir.succeed("recover --lost b --yes --accept-loss any --cluster lab.json");
+    }
 }
