@@ -142,6 +142,7 @@ var operatorsRequests = []string{
 	`POST /v1/policy {"evict":"b"}`,
 	`POST /v1/verification {"id":1,"begin":true,"mb_per_s":1}`,
 	`POST /v1/backup/cuts {"tag":"1"}`,
+	`POST /v1/upgrade {"rules":2}`,
 	`POST /v1/machines {"action":"add","name":"a9","site":"a","api":"127.0.0.1:1","peer":"127.0.0.1:2"}`,
 	`POST /v1/machines {"action":"replace","name":"a2","since":0,"api":"127.0.0.1:1","peer":"127.0.0.1:2"}`,
 	`POST /v1/machines {"action":"remove","name":"a2","since":0}`,
@@ -175,7 +176,7 @@ func (a *Attacker) poseAsOperator() {
 
 func (a *Attacker) badOrders() {
 	var requests []string
-	for _, path := range []string{"verification", "backup/cuts", "machines", "changes"} {
+	for _, path := range []string{"verification", "backup/cuts", "machines", "changes", "upgrade"} {
 		for _, body := range badBodies {
 			requests = append(requests, "POST /v1/"+path+" "+body)
 		}
@@ -199,6 +200,9 @@ func (a *Attacker) badOrders() {
 		`POST /v1/policy {"drain":{"a1":true,"a2":true,"b1":true,"b2":true}}`,
 		`POST /v1/policy {"drain":{"nobody":true}}`,
 		`POST /v1/policy {"evict":"witness"}`,
+		`POST /v1/upgrade {"rules":254}`,
+		`POST /v1/upgrade {"rules":255}`,
+		`POST /v1/upgrade {"rules":-1}`,
 		`POST /v1/verification {"id":1,"begin":true,"mb_per_s":0}`,
 		"GET /v1/backup/partitions/65535/snapshot",
 		"GET /v1/backup/partitions/-1/snapshot",
