@@ -21,7 +21,7 @@ HERE = Path(__file__).resolve().parent
 # These parts of ./test.sh cover promises that the checker cannot reach over HTTP.
 SUITES = ["python", "java", "guide", "alerts", "console", "faultdisk"]
 # Errors are planted in the records of these runs, to show that every rule can fail.
-PLANTED = ["upkeep-3", "disasters-3", "long-pause-3"]
+PLANTED = ["upkeep-3", "disasters-3", "long-pause-3", "upgrade-3"]
 
 
 def parse_options():
@@ -29,6 +29,7 @@ def parse_options():
     add = parser.add_argument
     add("names", nargs="*", help="run only these, such as `table` or `upkeep-6`")
     add("--meridian", default=os.environ.get("MERIDIAN", HERE.parent / "target/release/meridian"))
+    add("--older", type=os.path.abspath, help="a build of an earlier release, which `upgrade` needs")
     add("--dir", help="where to keep each run's output, and the records of those that fail")
     add("--seed", type=int, default=int(time.time()), help="the first run's seed, from which the rest count")
     add("--seconds", type=int, default=120, help="how long each run goes on starting new faults")
@@ -40,7 +41,7 @@ def commands(options, root, name, machines, seed):
     """Returns the command of one run, and the one that plants errors in its record."""
     here = root / f"{name}-{machines}"
     flags = ["-meridian", options.meridian, "-dir", here, "-seed", seed, "-seconds", options.seconds]
-    flags += ["-machines", machines]
+    flags += ["-machines", machines, "-older", options.older or ""]
     if name == "suites":
         return [HERE.parent / "test.sh", *SUITES], None
     return [root / "blackbox", name, *flags], [root / "blackbox", "plant", "-dir", here]

@@ -6,6 +6,7 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -77,6 +78,29 @@ func (d *Driver) payFullPayroll(ordered bool) func() {
 		}
 		d.finishBatchAtBothSites(payroll, ordered)
 		d.order(payment(staff, employer, funds), d.anyNode())
+	}
+}
+
+// payPastAnUnopenedAccount returns a function that sends an ordered batch with a debit of an account that is not open.
+// The later transfers must leave their IDs unused. The batch is then corrected, and sent again.
+func (d *Driver) payPastAnUnopenedAccount() func() {
+	from, to := d.open(pick(banks), 1<<30, 0), d.open(pick(banks), 0, 0)
+	return func() {
+		if runsOlder.Load() { // Release d1827beb went on with the later transfers.
+			return
+		}
+		var batch []Call
+		for range 2 + rand.IntN(5) {
+			batch = append(batch, d.payment(from, to, 2))
+		}
+		wrong, stop, node := slices.Clone(batch), rand.IntN(len(batch)-1), d.anyNode()
+		wrong[stop].Ask.Debit = nobodysAccount
+		for i := stop + 1; i < len(wrong); i++ {
+			wrong[i].Label = pastTheStop
+		}
+		d.attemptBatch(wrong, true, node)
+		d.tryOnce(lookup(from.member, pick(batch[stop:]).Ask.ID), d.across(node))
+		d.finishBatch(batch, true, d.anyNode())
 	}
 }
 

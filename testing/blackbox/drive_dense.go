@@ -27,7 +27,7 @@ var denseTraffic, heavyTraffic = denseWith(1500, 10_000), denseWith(100, 400)
 // denseWith is given the mean ms between the ordered batches of a stream, and between openings.
 func denseWith(batchMs, openingMs float64) Traffic {
 	start := func(d *Scene) { d.startDense(batchMs, openingMs) }
-	return Traffic{accounts: denseAccounts, start: start, commandMax: 2 * time.Minute, answersMax: grace, verifyMax: 5 * time.Minute}
+	return Traffic{accounts: denseAccounts, start: start, withoutHTTP2: 2, commandMax: 2 * time.Minute, answersMax: grace, verifyMax: 5 * time.Minute}
 }
 
 var denseAccounts = func() (accounts []Ask) {

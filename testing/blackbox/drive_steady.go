@@ -10,7 +10,8 @@ import (
 )
 
 var steadyTraffic = Traffic{
-	accounts: steadyAccounts(), start: (*Scene).startSteady, commandMax: 200 * time.Second, answersMax: 20 * time.Second, verifyMax: 200 * time.Second,
+	accounts: steadyAccounts(), start: (*Scene).startSteady, withoutHTTP2: operator,
+	commandMax: 200 * time.Second, answersMax: 20 * time.Second, verifyMax: 200 * time.Second,
 }
 
 func steadyAccounts() (accounts []Ask) {

@@ -19,6 +19,8 @@ const (
 	everyNodeServes   = "P7: every node serves at the end"
 )
 
+const hidesDeclines = "lookup: a payee never sees a decline"
+
 type Verdict struct {
 	broken  map[string][]string // the evidence for the first few violations of each rule
 	counts  map[string]int
@@ -33,7 +35,7 @@ type Verdict struct {
 	unbooked   map[int]int64 // for each member, the opening balances of the accounts that have no Book
 }
 
-// A key identifies a request. Transfers and admin operations have separate spaces of IDs.
+// A key identifies a request. Transfers and admin operations have separate spaces of IDs, but see judgeSharedIDs.
 type key struct {
 	isTransfer bool
 	id         string
@@ -109,6 +111,7 @@ func judgeQuickly(calls []*Call, cuts []Cut) *Verdict {
 	v.judgeAuditLog()
 	v.judgePolicy()
 	v.judgeUpkeep(cuts)
+	v.judgeUpgrade()
 	v.judgeRestores()
 	return v
 }
@@ -197,6 +200,7 @@ func (v *Verdict) judgeIDs(cuts []Cut) {
 			attempts[key{isTransfer, c.Ask.ID}] = append(attempts[key{isTransfer, c.Ask.ID}], c)
 		}
 	}
+	v.judgeSharedIDs(attempts)
 	for id, calls := range attempts {
 		if v.fates[id] = v.judgeID(calls); v.fates[id].acked == never {
 			v.allowRivals(id, calls)
@@ -279,10 +283,23 @@ func (v *Verdict) judgeLookups() {
 		case c.HTTP == 404:
 			v.require(fate == nil || fate.acked >= c.Sent, "lookup: it finds all that was acknowledged", c, fate)
 		case !v.require(fate != nil && fate.sent <= c.Answered, "lookup: it returns the real transfer and outcome", c, fate):
-		case v.permitted(c, v.owns(c.Who, fate.Ask.Debit) || fate.Got.Outcome == "settled" && v.owns(c.Who, fate.Ask.Credit)):
+		case v.permitted(c, v.mayLookUp(c, fate)):
 			told := Ask{ID: c.Got.ID, Debit: c.Got.Debit, Credit: c.Got.Credit, Amount: c.Got.Amount}
 			same := told == fate.Ask && c.Got.Outcome == fate.Got.Outcome && c.Got.Reason == fate.Got.Reason
 			v.require(same, "lookup: it returns the real transfer and outcome", c, fate)
 		}
 	}
+}
+
+// mayLookUp reports whether a lookup's caller may see the transfer. Release d1827beb showed a payee its declines too.
+func (v *Verdict) mayLookUp(c *Call, fate *Fate) bool {
+	isPayer, isPayee := v.owns(c.Who, fate.Ask.Debit), v.owns(c.Who, fate.Ask.Credit)
+	if isPayer || !isPayee || fate.Got.Outcome == "settled" {
+		return isPayer || isPayee
+	}
+	if v.isFromOlder(c) {
+		return c.HTTP == 200
+	}
+	v.require(c.HTTP == 403 && c.Got.Debit == 0 && c.Got.Amount == 0 && c.Got.Reason == "forbidden", hidesDeclines, c, fate)
+	return false
 }

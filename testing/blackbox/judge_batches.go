@@ -12,6 +12,7 @@ const (
 	isPostedInOrder     = "batch: ordered transfers of one account are posted in order"
 	firstUseOfAnIDWins  = "batch: the first of two transfers with one ID gets it"
 	isDecidedTogether   = "batch: a full payroll is decided in a few rounds"
+	stopsAtAnUnopened   = "batch: an ordered one stops at a debit account that is not open"
 
 	// A payroll that took one round for each transfer would have as many settlement times as transfers.
 	payrollTimesMax = batchMax / 10
@@ -22,6 +23,11 @@ func isInSequence(id string) bool { return strings.HasPrefix(id, sequencePrefix)
 func (v *Verdict) judgeBatches() {
 	for _, refusal := range v.byKind["batch"] {
 		v.permitted(refusal, true)
+	}
+	for _, c := range v.byKind[pastTheStop+" transfer"] {
+		if c.final() {
+			v.require(c.HTTP == 403 && c.Got.Reason == "batch_stopped", stopsAtAnUnopened, c)
+		}
 	}
 	v.judgeSequence()
 	for _, book := range v.books {

@@ -176,20 +176,38 @@ func (v *Verdict) judgeCutoffs() {
 				positions = slices.DeleteFunc(slices.Clone(positions), func(it Position) bool { return it.Member != c.Who })
 				issuer = ""
 			}
-			same := slices.Equal(c.Got.Positions, positions) && c.Got.Issuer == issuer && c.Got.Total == f.Got.Total
+			same := samePositions(c.Got.Positions, positions) && c.Got.Issuer == issuer && c.Got.Total == f.Got.Total
 			v.require(same, "cut-off: it never changes", c, positions)
 		}
 	}
 	cutoffs := slices.SortedFunc(maps.Values(taken), func(a, b *Fate) int { return a.Got.Cutoff - b.Got.Cutoff })
 	v.judgeSides(cutoffs)
 	v.judgePositions(cutoffs)
+	v.judgePreviousBalances(taken)
+}
+
+const showsThePreviousBalance = "cut-off: previous_balance is the position in the cut-off before"
+
+func (v *Verdict) judgePreviousBalances(taken map[int]*Fate) {
+	for _, c := range slices.Concat(v.byKind["cutoff"], v.byKind["positions"], v.byKind["restored cutoff"]) {
+		if v.isFromOlder(c) {
+			continue
+		}
+		for _, it := range c.Got.Positions {
+			if before := taken[c.Got.Cutoff-1]; before != nil {
+				v.require(it.Previous == before.position(it.Member).Balance, showsThePreviousBalance, it, c, before)
+			} else { // The background load may have taken the one before.
+				v.require(it.Previous == "0" || it.Previous != "" && c.Got.Cutoff > 1, showsThePreviousBalance, it, c)
+			}
+		}
+	}
 }
 
 func (f *Fate) position(member int) Position {
 	if i := slices.IndexFunc(f.Got.Positions, func(it Position) bool { return it.Member == member }); i >= 0 {
 		return f.Got.Positions[i]
 	}
-	return Position{member, "0", "0"}
+	return Position{member, "0", "0", "0"}
 }
 
 // judgeSides checks each posting's cut-off number against the times at which its transfer was sent and acknowledged.

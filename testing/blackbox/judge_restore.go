@@ -146,7 +146,7 @@ func (r Restored) judgeOutcomes() {
 	}
 	for _, c := range slices.Concat(r.calls("transfer"), r.calls("change"), r.calls("cutoff")) {
 		if f := r.fates[key{c.Kind == "transfer", c.Ask.ID}]; c.Kind != "transfer" || known[c.Ask.ID] {
-			same := c.Got.Outcome == f.Got.Outcome && c.Got.Reason == f.Got.Reason && slices.Equal(c.Got.Positions, f.Got.Positions)
+			same := c.Got.Outcome == f.Got.Outcome && c.Got.Reason == f.Got.Reason && samePositions(c.Got.Positions, f.Got.Positions)
 			r.require(same && (c.Got.Replayed || c.Kind == "cutoff"), keepsOutcome, r.backup, c, f)
 		} else {
 			r.require(c.HTTP == 200 || c.HTTP == 403, "restore: a lost ID can be used again", c)

@@ -11,6 +11,7 @@ import (
 const resumesByItself = "P7: service resumes although a machine or the link stays down"
 const waitsForVoters = "P1: after a power loss, nothing is answered until every voter is back"
 const needsWitness = "P5: a site that reaches neither the witness nor the other site answers no transfer and no read"
+const answersNoQuestion = "P5: a site that reaches neither the witness nor the other site answers no lookup, feed or statement"
 const saysWhyItWaits = "status: while the cluster waits, it says so, and names an absent node"
 
 // judgeRefusal requires that a period in which the cluster must wait had transfers and reads, and that all were refused.
@@ -44,6 +45,13 @@ func (c Cut) statusIsTrue() bool {
 
 // judgeService requires that each period in which service is promised saw a new transfer settle, and a balance read.
 func (v *Verdict) judgeService(cuts []Cut) {
+	for _, kind := range []string{"lookup", "feed", "statement"} {
+		for _, c := range v.byKind[isolated+" "+kind] {
+			if c.HTTP != 0 {
+				v.require(!c.final(), answersNoQuestion, c)
+			}
+		}
+	}
 	for i, cut := range cuts {
 		if cut.MustRefuse != "" {
 			v.judgeRefusal(cut)

@@ -24,6 +24,7 @@ These commands start a lab on this machine:
   disks      the same, while two nodes at a time restart with empty disks or earlier copies of their disks
   outages    the same, while everything loses power and one machine stays down
   disasters  the same, while machines are lost for good, the ledger is recovered, and the old machines return
+  upgrade    the same as accidents, while an older program's lab is migrated and its rules are switched
 
 So do the scenarios:
 %s
@@ -55,6 +56,7 @@ Options:
 var (
 	dir         = flag.String("dir", "", "the directory for the record, which is never deleted (default: a new temporary one)")
 	program     = flag.String("meridian", "../../target/release/meridian", "the program under test")
+	older       = flag.String("older", "", "for upgrade: the program of an earlier release")
 	seed        = flag.Uint64("seed", uint64(time.Now().Unix()), "the random seed that chooses the faults")
 	load        = flag.Int("load", 1000, "transfers a second that `meridian bench` adds to a lab, or 0")
 	seconds     = flag.Int("seconds", 180, "how long the traffic lasts, and new faults are started")
@@ -87,6 +89,7 @@ func main() {
 		"disks":     func() bool { return runWithFaults(*dir, (*Lab).badDisks) },
 		"outages":   func() bool { return runWithFaults(*dir, (*Lab).outages) },
 		"disasters": func() bool { return runWithFaults(*dir, (*Lab).disasters) },
+		"upgrade":   func() bool { return runUpgrade(*dir) },
 		"recovered": func() bool { recordRecoveryByHand(); return true },
 		"drive":     func() bool { drive(*cluster, *dir, length(), func() {}); return true },
 		"restore":   func() bool { restoreBackups(*cluster, *dir, *restores); return true },
@@ -122,6 +125,7 @@ func list() bool {
 	for _, it := range scenarios {
 		fmt.Println(it.name)
 	}
+	fmt.Println("upgrade")
 	return true
 }
 
@@ -134,6 +138,11 @@ func recordRecoveryByHand() {
 }
 
 func runWithFaults(dir string, faults func(*Lab) []Fault) bool {
+	return runWithScript(dir, func(lab *Lab, until time.Time) { lab.injectFaults(faults(lab), until) })
+}
+
+// runWithScript sends the mixed traffic until the given time, and for as long as the script runs.
+func runWithScript(dir string, script func(lab *Lab, until time.Time)) bool {
 	fmt.Fprintf(os.Stderr, "%d s of faults from seed %d; the record and the lab are in %s\n", *seconds, *seed, dir)
 	accounts := ""
 	for member := 1; member <= revokedMember; member++ { // The background load uses members 1 to 140.
@@ -143,7 +152,7 @@ func runWithFaults(dir string, faults func(*Lab) []Fault) bool {
 	var injecting sync.WaitGroup
 	injecting.Go(func() {
 		time.Sleep(5 * time.Second)
-		lab.injectFaults(faults(lab), until)
+		script(lab, until)
 	})
 	together(
 		func() { drive(lab.file(), dir, length(), injecting.Wait) },

@@ -33,6 +33,14 @@ func (p *EditedRecord) edit(kind string, fits func(*Call) bool) *Call {
 	panic(noPlace(kind))
 }
 
+func (p *EditedRecord) editAll(kind string, fits func(*Call) bool, change func(*Call)) {
+	for i, c := range p.calls {
+		if c.kind() == kind && fits(c) {
+			change(p.own(i))
+		}
+	}
+}
+
 func (p *EditedRecord) own(i int) *Call {
 	c := *p.calls[i]
 	c.Got.Postings, c.Got.Positions = slices.Clone(c.Got.Postings), slices.Clone(c.Got.Positions)
@@ -120,6 +128,23 @@ func (p *EditedRecord) stallService(kind string) {
 	}
 }
 
+func (p *EditedRecord) showADeclineToItsPayee() {
+	p.edit("lookup", func(c *Call) bool {
+		return c.HTTP == 403 && p.fate(c) != nil && p.clean.owns(c.Who, p.fate(c).Ask.Credit)
+	}).HTTP = 200
+}
+
+// hasATwin reports whether a funding with this transfer's ID was answered.
+func (p *EditedRecord) hasATwin(c *Call) bool {
+	return c.final() && p.clean.fates[key{false, c.Ask.ID}] != nil
+}
+
+// followsAKnownCutoff reports whether the answer has a `previous_balance`, and the record has the cut-off before it.
+func (p *EditedRecord) followsAKnownCutoff(c *Call) bool {
+	return len(c.Got.Positions) > 0 && !p.clean.isFromOlder(c) &&
+		slices.ContainsFunc(p.clean.byKind["cutoff"], func(it *Call) bool { return it.HTTP == 200 && it.Got.Cutoff == c.Got.Cutoff-1 })
+}
+
 // plantIn returns an error if the record has no call on which to plant this one.
 func (it Planting) plantIn(record *EditedRecord) (err error) {
 	defer func() {
@@ -136,15 +161,15 @@ func (it Planting) plantIn(record *EditedRecord) (err error) {
 }
 
 // plant plants each error in turn, and reports whether all were caught. It uses scenarioPlantings for a scenario's
-// record, recoveryPlantings if a recovery in the record lost something, and plantings otherwise. If an error has no
-// place in the record, the others are still tried, and the program then ends with status 2.
+// record, upgradePlantings for an upgrade's, recoveryPlantings if a recovery in the record lost something, and plantings
+// otherwise. If an error has no place in the record, the others are still tried, and the program then ends with status 2.
 func plant(calls []*Call, cuts []Cut) bool {
 	clean := judgeQuickly(calls, cuts)
 	if len(clean.broken) > 0 {
 		return clean.print()
 	}
 	for rule := range clean.judged {
-		if !slices.ContainsFunc(slices.Concat(plantings, recoveryPlantings, scenarioPlantings), func(it Planting) bool { return it.rule == rule }) {
+		if !slices.ContainsFunc(slices.Concat(plantings, recoveryPlantings, scenarioPlantings, upgradePlantings), func(it Planting) bool { return it.rule == rule }) {
 			fmt.Println("No error is planted for the rule", rule)
 			return false
 		}
@@ -152,6 +177,8 @@ func plant(calls []*Call, cuts []Cut) bool {
 	plantings := plantings
 	if clean.isScenario {
 		plantings = scenarioPlantings
+	} else if len(clean.byKind["migrate"]) > 0 {
+		plantings = upgradePlantings
 	} else if clean.counts[lostAndAcknowledged] > 0 {
 		plantings = recoveryPlantings
 	}
@@ -223,6 +250,8 @@ func (p *EditedRecord) restoredBackup() *Call {
 }
 
 func status(code int) func(*Call) bool { return func(c *Call) bool { return c.HTTP == code } }
+
+func hasID(id string) func(*Call) bool { return func(c *Call) bool { return c.Ask.ID == id } }
 
 func says(text string) func(*Call) bool {
 	return func(c *Call) bool {

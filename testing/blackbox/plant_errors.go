@@ -26,7 +26,17 @@ var plantings = []Planting{
 		p.edit("read", func(c *Call) bool { return c.Label == "last" && c.HTTP == 200 }).Got.Balance++
 	}},
 	{"P2: a retry gets the first outcome", func(p *EditedRecord) { p.edit("transfer", p.isRepeat).Got.Outcome = "declined" }},
-	{"P2: a retry gets the first outcome", func(p *EditedRecord) { p.edit("transfer", status(409)).HTTP = 200 }},
+	{"P2: a retry gets the first outcome", func(p *EditedRecord) {
+		p.edit("transfer", func(c *Call) bool { return c.HTTP == 409 && !p.hasATwin(c) }).HTTP = 200
+	}},
+	{sharesNoID, func(p *EditedRecord) { p.edit("change", status(409)).HTTP = 200 }},
+	{sharesNoID, func(p *EditedRecord) { p.edit("transfer", p.hasATwin).HTTP = 200 }},
+	{sharesNoID, func(p *EditedRecord) { // Each is a conflict.
+		p.editAll("change", hasID(p.edit("transfer", p.hasATwin).Ask.ID), func(c *Call) { c.HTTP = 409 })
+	}},
+	{hidesDeclines, (*EditedRecord).showADeclineToItsPayee},
+	{showsThePreviousBalance, func(p *EditedRecord) { p.edit("positions", p.followsAKnownCutoff).Got.Positions[0].Previous += "1" }},
+	{stopsAtAnUnopened, func(p *EditedRecord) { p.edit(pastTheStop+" transfer", status(403)).HTTP = 200 }},
 	{"P2: a retry gets the first outcome", func(p *EditedRecord) { p.edit("change", says("done")).Got.Outcome = "refused" }},
 	{"P2: a conflict is reported only for different content", func(p *EditedRecord) { p.edit("transfer", p.isRepeat).HTTP = 409 }},
 	{"P3: no account exceeds its overdraft limit", func(p *EditedRecord) { p.edit("read", p.isExact).Got.Balance = -math.MaxInt64 - 1 }},

@@ -36,11 +36,14 @@ var scenarioPlantings = []Planting{
 	{"P5: one site serves during a cut", func(p *EditedRecord) { p.cuts = []Cut{{To: never, Site: "any"}} }},
 	{"P5: one site serves during a cut", func(p *EditedRecord) { p.cuts = []Cut{{To: 1, Site: "any"}} }},
 	{resumesByItself, func(p *EditedRecord) { p.cuts = []Cut{{To: 1, MustServe: "planted"}} }},
-	{waitsForVoters, func(p *EditedRecord) { p.demandRefusal(forVoters, p.edit("transfer", isPaidByHot)) }},
-	{waitsForVoters, func(p *EditedRecord) { p.demandRefusal(forVoters, p.edit("read", status(200))) }},
-	{needsWitness, func(p *EditedRecord) { p.demandRefusal(forTheWitness, p.edit("transfer", isPaidByHot)) }},
-	{needsWitness, func(p *EditedRecord) { p.demandRefusal(forTheWitness, p.edit("read", status(200))) }},
+	{waitsForVoters, func(p *EditedRecord) { p.answerAmidRefusals(forVoters, p.edit("transfer", isPaidByHot)) }},
+	{waitsForVoters, func(p *EditedRecord) { p.answerAmidRefusals(forVoters, p.edit("read", status(200))) }},
+	{needsWitness, func(p *EditedRecord) { p.answerAmidRefusals(forTheWitness, p.edit("transfer", isPaidByHot)) }},
+	{needsWitness, func(p *EditedRecord) { p.answerAmidRefusals(forTheWitness, p.edit("read", status(200))) }},
 	{needsWitness, func(p *EditedRecord) { p.demandRefusal(forTheWitness, &Call{}) }}, // Nothing is sent meanwhile.
+	{answersNoQuestion, func(p *EditedRecord) { p.edit("lookup", status(200)).Label = isolated }},
+	{answersNoQuestion, func(p *EditedRecord) { p.edit("feed", status(200)).Label = isolated }},
+	{answersNoQuestion, func(p *EditedRecord) { p.edit("statement", status(200)).Label = isolated }},
 	{saysWhyItWaits, func(p *EditedRecord) { p.demandRefusal(forVoters, &Call{}).Status = "normal: a1" }},
 	{saysWhyItWaits, func(p *EditedRecord) { p.demandRefusal(forVoters, &Call{}).Status = "unavailable: a2" }},
 	{everyIDIsAnswered, func(p *EditedRecord) { p.rewrite(isPaidByHot, func(c *Call) { c.HTTP, c.Got = 0, Got{} }) }},
@@ -111,4 +114,15 @@ func (p *EditedRecord) demandRefusal(waitsFor string, during *Call) *Cut {
 		From: during.Sent - 1, To: during.Answered + 1, MustRefuse: "planted", WaitsFor: waitsFor, Absent: []string{"a1"}, Status: "unavailable: a1",
 	}}
 	return &p.cuts[0]
+}
+
+// answerAmidRefusals makes the given answer the only thing that is wrong with such a period. The same rule would
+// otherwise fail because no read or no new transfer was sent in it.
+func (p *EditedRecord) answerAmidRefusals(waitsFor string, answer *Call) {
+	period := p.demandRefusal(waitsFor, answer)
+	p.calls = slices.DeleteFunc(p.calls, func(c *Call) bool { return c != answer && c.Sent > period.From && c.Answered < period.To })
+	for _, refused := range append(transferCalls("", []Ask{fromHot()}), balanceOf(hot)) {
+		refused.Node, refused.Sent, refused.Answered, refused.HTTP = answer.Node, answer.Sent, answer.Answered, 503
+		p.calls = append(p.calls, &refused)
+	}
 }

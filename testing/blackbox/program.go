@@ -3,11 +3,11 @@ package main
 // Runs the program under test.
 
 import (
-	"context"
 	"io"
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -20,6 +20,16 @@ type CommandResult struct {
 
 const commandMax = 10 * time.Minute
 
+// Whether an upgrade has yet to install the program under test.
+var runsOlder atomic.Bool
+
+func installed() string {
+	if runsOlder.Load() {
+		return *older
+	}
+	return *program
+}
+
 func meridian(words ...string) CommandResult { return meridianWithin(commandMax, words...) }
 
 func meridianWithin(limit time.Duration, words ...string) CommandResult {
@@ -28,12 +38,11 @@ func meridianWithin(limit time.Duration, words ...string) CommandResult {
 
 // meridianWatched also copies the command's standard error to the watcher, as it is printed.
 func meridianWatched(limit time.Duration, watcher io.Writer, words ...string) CommandResult {
-	deadline, cancel := context.WithTimeout(context.Background(), limit)
-	defer cancel()
 	var output, stderr strings.Builder
-	command := exec.CommandContext(deadline, *program, words...)
+	command := exec.Command(installed(), words...)
 	command.Stdout, command.Stderr = &output, io.MultiWriter(&stderr, watcher)
 	check(command.Start())
+	defer time.AfterFunc(limit, func() { command.Process.Kill() }).Stop()
 	command.Wait()
 	return CommandResult{command.ProcessState.ExitCode(), output.String(), tail(stderr.String())}
 }

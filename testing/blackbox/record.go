@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,8 +22,8 @@ const (
 	operator   = 0 // stands for the operator wherever a member's number is expected
 	callsFile  = "calls.jsonl.gz"
 	faultsFile = "faults.txt"
-	// This file has what each recovery printed, and what the old machines answered afterwards. It has the same format
-	// as the file of calls.
+	// This file has what each recovery printed, and what the old machines answered afterwards, or the steps of an
+	// upgrade. It has the same format as the file of calls.
 	recoveriesFile = "recoveries.jsonl.gz"
 )
 
@@ -32,6 +33,12 @@ const (
 	oldMachine   = "old machine"  // The call goes to a machine that was given up as lost, and was then restarted.
 	oldCursor    = "old cursor"   // The call continues a statement that was begun in an earlier ledger.
 	cancellation = "cancellation" // The call uses up a transfer's ID in a new ledger, or looks it up after a conflict.
+)
+
+// The labels of calls that must be refused, and so must have no effect.
+const (
+	pastTheStop = "past the stop" // The transfer follows a debit of an unopened account in an ordered batch.
+	isolated    = "isolated"      // The question is asked while the site that serves alone reaches no witness.
 )
 
 // Call is one attempt at one node.
@@ -106,9 +113,20 @@ type Posting struct {
 }
 
 type Position struct {
-	Member  int    `json:"member"`
-	Balance string `json:"balance"`
-	Opening string `json:"opening_balance"`
+	Member   int    `json:"member"`
+	Balance  string `json:"balance"`
+	Opening  string `json:"opening_balance"`
+	Previous string `json:"previous_balance,omitempty"`
+}
+
+// samePositions allows an older program's answer to lack `previous_balance`. judgePreviousBalances demands it of the others.
+func samePositions(a, b []Position) bool {
+	return slices.EqualFunc(a, b, func(x, y Position) bool {
+		if x.Previous == "" || y.Previous == "" {
+			x.Previous = y.Previous
+		}
+		return x == y
+	})
 }
 
 type Entry struct {
@@ -169,13 +187,13 @@ var statuses = map[string][]int{
 	"settled": {200}, "declined": {200}, "conflict": {409}, "invalid": {400}, "forbidden": {403}, "retry": {503, 429},
 }
 
-// kind returns the group in which the checker puts the call. Calls to restored clusters, and calls that examine a
-// recovery, get groups of their own, so that the ordinary rules do not see them.
+// kind returns the group in which the checker puts the call. Calls to restored clusters, calls that examine a
+// recovery, and calls that must be refused get groups of their own, so that the ordinary rules do not see them.
 func (c *Call) kind() string {
 	if c.Backup > 0 && c.Kind != "backup" {
 		return "restored " + c.Kind
 	}
-	if c.Label == survey || c.Label == oldMachine || c.Label == oldCursor {
+	if c.Label == survey || c.Label == oldMachine || c.Label == oldCursor || c.Label == pastTheStop || c.Label == isolated {
 		return c.Label + " " + c.Kind
 	}
 	return c.Kind

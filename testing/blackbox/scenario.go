@@ -48,8 +48,9 @@ var sceneMembers = []int{1, 2, 3, 4}
 
 // Traffic is what a scenario runs under.
 type Traffic struct {
-	accounts []Ask
-	start    func(*Scene)
+	accounts     []Ask
+	start        func(*Scene)
+	withoutHTTP2 int // the caller that uses HTTP/1.1
 	// How long a command may take, the last open transfers, and the final verification.
 	commandMax, answersMax, verifyMax time.Duration
 }
@@ -89,7 +90,7 @@ func newScene(traffic Traffic) *Scene {
 			}
 		})}
 	}
-	d.client, d.patient = connect(2*time.Second, 2), connect(80*time.Second)
+	d.client, d.patient = connect(2*time.Second, traffic.withoutHTTP2), connect(80*time.Second)
 	return d
 }
 
@@ -239,6 +240,9 @@ func (d *Scene) awaitRefusal(situation, waitsFor string, absent ...string) {
 				sleep(100)
 			}
 			d.client.send(labelled("probe", balanceOf(hot)), node)
+			if waitsFor == forTheWitness {
+				d.questionIsolated(node, it.ID)
+			}
 			d.work.Go(func() { d.pay(d.client, node, it) })
 		})
 	}
@@ -250,4 +254,21 @@ func (d *Scene) awaitRefusal(situation, waitsFor string, absent ...string) {
 	}
 	period.To = now()
 	d.logPeriod(period)
+}
+
+// questionIsolated asks a node for a feed, a statement, a transfer that is not decided, and one that was decided long ago.
+func (d *Scene) questionIsolated(node, undecided string) {
+	questions := []Call{
+		{Kind: "feed", Who: 1, Ask: Ask{Member: 1, PageSize: 1}}, statement(Account{hot, operator}, 1), lookup(operator, undecided),
+	}
+	d.memory.Lock()
+	if len(d.answered) > 0 {
+		questions = append(questions, lookup(operator, d.answered[0].ID))
+	}
+	d.memory.Unlock()
+	var all sync.WaitGroup
+	for _, question := range questions {
+		all.Go(func() { d.client.send(labelled(isolated, question), node) })
+	}
+	all.Wait()
 }

@@ -1,0 +1,84 @@
+package main
+
+// An upgrade from an older program, as docs/upgrading.md describes it, with faults before, during and after it.
+
+import (
+	"errors"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// The label of a `meridian upgrade` that was run before any other, while a machine was down.
+const withoutAMachine = "without a machine"
+
+func runUpgrade(dir string) bool {
+	if *older == "" {
+		check(errors.New("upgrade needs -older PROGRAM, which is a build of an earlier release"))
+	}
+	runsOlder.Store(true)
+	return runWithScript(dir, (*Lab).upgrade)
+}
+
+// upgrade spends a third of the time on the older program, and a sixth on the new one with the old rules.
+func (l *Lab) upgrade(until time.Time) {
+	l.injectFaults(l.accidents(), time.Now().Add(length()/3))
+	steps := []*Call{l.migrate()}
+	l.injectFaults(l.accidents(), time.Now().Add(length()/6))
+	steps = append(steps, l.switchRules()...)
+	record := openRecorder(filepath.Dir(l.dir), recoveriesFile)
+	record.add(steps...)
+	record.close()
+	l.briefly("kill", "start", "all")
+	l.injectFaults(l.accidents(), time.Now().Add(max(length()/4, time.Until(until))))
+}
+
+// migrate returns a call that lasts for as long as every node was stopped. Each node's first migration is killed at a
+// random moment, which may be after its end.
+func (l *Lab) migrate() *Call {
+	l.do("stop", "all")
+	stop := &Call{Kind: "migrate", Sent: now()}
+	runsOlder.Store(false)
+	unmigrated := meridianWithin(recoveryMax, nodeCommand(l.file(), l.nodeIn("a"))...)
+	isRefused := unmigrated.Status > 0 && strings.Contains(unmigrated.Stderr, "meridian migrate")
+	l.require(isRefused, "upgrade: the new program refuses data that was not migrated", unmigrated)
+	for _, name := range l.machines() {
+		meridianWithin(time.Duration(20+l.random.IntN(100))*time.Millisecond, "migrate", "--name", name, "--cluster", l.file())
+		l.order("migrate", "--name", name)
+	}
+	stop.Answered = now()
+	l.do("start", "all")
+	return stop
+}
+
+// switchRules runs `meridian upgrade` while a machine is down, then amid faults until it succeeds, and then once more.
+func (l *Lab) switchRules() (attempts []*Call) {
+	attempt := func(label string) (isDone bool) {
+		call := &Call{Kind: "upgrade", Label: label, Sent: now()}
+		result := l.command("upgrade")
+		call.Answered, call.Got.Message = now(), result.Output+result.Stderr
+		call.Got.Outcome = map[int]string{0: "done", 1: "refused", 2: "unknown"}[result.Status]
+		attempts = append(attempts, call)
+		return result.Status == 0
+	}
+	absent := l.machines()[l.random.IntN(len(l.machines()))]
+	l.do("kill", absent)
+	l.expectService("without-" + absent)
+	attempt(withoutAMachine)
+	l.do("start", absent)
+	for isDone, tries := false, 0; !isDone && tries < 10; tries++ {
+		l.leader()
+		target := l.nodeIn("a")
+		if seen := l.status(); len(seen.Partitions) > 0 && seen.Partitions[0].Leader != "" {
+			target = seen.Partitions[0].Leader // It logs the switch.
+		}
+		faults := append(l.faultsOfOneNode(), l.faultsOfSites(false)...)
+		together(func() { isDone = attempt("amid a fault") }, func() {
+			sleep(l.random.IntN(20 + 30*tries))
+			faults[l.random.IntN(len(faults))](target)
+		})
+	}
+	l.leader()
+	attempt("last")
+	return attempts
+}

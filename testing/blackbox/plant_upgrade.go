@@ -1,0 +1,27 @@
+package main
+
+// The errors that are planted in a record of an upgrade, each with the rule that must catch it.
+
+var upgradePlantings = []Planting{
+	{needsEveryMachine, func(p *EditedRecord) { p.edit("upgrade", isLabelled(withoutAMachine)).Got.Outcome = "done" }},
+	{switchesAndIsShown, func(p *EditedRecord) { p.edit("upgrade", isLabelled("last")).Got.Outcome = "refused" }},
+	{switchesAndIsShown, func(p *EditedRecord) {
+		p.editAll("log", isAny, func(c *Call) { c.Got.Entries = nil })
+	}},
+	{decidesAsBefore, func(p *EditedRecord) {
+		id := p.edit("transfer", func(c *Call) bool { return p.hasATwin(c) && p.clean.isFromOlder(c) }).Ask.ID
+		p.editAll("transfer", hasID(id), func(c *Call) { c.HTTP = 409 })
+	}},
+	// What is excused in the older program, and under its rules, is not excused afterwards.
+	{sharesNoID, func(p *EditedRecord) { p.edit("change", status(409)).HTTP = 200 }},
+	{hidesDeclines, (*EditedRecord).showADeclineToItsPayee},
+	{showsThePreviousBalance, func(p *EditedRecord) { p.edit("cutoff", p.followsAKnownCutoff).Got.Positions[0].Previous = "" }},
+	// The migration forgets an ID.
+	{"P1: an acknowledged request is never executed again", func(p *EditedRecord) {
+		p.edit("transfer", func(c *Call) bool {
+			return p.isRepeat(c) && p.clean.isFromOlder(p.fate(c).Call) && !p.clean.isFromOlder(c)
+		}).Got.Replayed = false
+	}},
+}
+
+func isLabelled(label string) func(*Call) bool { return func(c *Call) bool { return c.Label == label } }
