@@ -145,7 +145,9 @@ func (r Restored) judgeOutcomes() {
 		}
 	}
 	for _, c := range slices.Concat(r.calls("transfer"), r.calls("change"), r.calls("cutoff")) {
-		if f := r.fates[key{c.Kind == "transfer", c.Ask.ID}]; c.Kind != "transfer" || known[c.Ask.ID] {
+		if f := r.fates[key{c.Kind == "transfer", c.Ask.ID}]; f == nil {
+			r.require(false, keepsOutcome, r.backup, c, "had no outcome in the original cluster")
+		} else if c.Kind != "transfer" || known[c.Ask.ID] {
 			same := c.Got.Outcome == f.Got.Outcome && c.Got.Reason == f.Got.Reason && samePositions(c.Got.Positions, f.Got.Positions)
 			r.require(same && (c.Got.Replayed || c.Kind == "cutoff"), keepsOutcome, r.backup, c, f)
 		} else {
