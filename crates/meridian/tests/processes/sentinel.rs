@@ -57,7 +57,7 @@ fn the_sentinel_closes_the_ports_and_connections_of_a_node_that_cannot() {
     let mut connections: Vec<_> = (0..20).map(|_| connect(&dir)).collect();
     until(|| open_files(sentinel) >= before + 10);
     dir.lab().pause(a1()).unwrap();
-    kill_process(sentinel, Signal::USR2).unwrap();
+    kill_process(sentinel, Signal::VTALARM).unwrap();
     connections[0].read_to_end(&mut Vec::new()).unwrap();
     for port in [&node.api, &node.peer] {
         assert_eq!(TcpStream::connect(port).unwrap_err().kind(), ErrorKind::ConnectionRefused);
