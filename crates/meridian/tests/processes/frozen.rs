@@ -1,6 +1,7 @@
 //! The data and the backups of earlier releases open whole. testing/frozen/README.md describes them.
 
 use std::fs;
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -8,7 +9,7 @@ use config::Cluster;
 use serde_json::{Value, json};
 use service::Caller;
 
-use crate::harness::{TestDir, https, member};
+use crate::harness::{TestDir, https, member, until};
 
 const FROZEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/frozen");
 
@@ -126,6 +127,7 @@ fn a_ledger_with_a_restore_a_recovery_and_a_grant_behind_it_opens_whole() {
     for dir in every("seasoned") {
         dir.lab().migrate().unwrap();
         dir.succeed("lab start all --dir .");
+        until(|| TcpStream::connect(&dir.cluster().node("a1").unwrap().api).is_ok());
         let read =
             https(&dir.cluster(), Caller::Operator, "a1", "GET /v1/accounts/1", &Value::Null);
         assert_eq!(read.unwrap().0, 200);
