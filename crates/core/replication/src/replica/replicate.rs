@@ -37,6 +37,8 @@ pub struct FollowerStream {
     /// Whether the leader is still looking for the point where the two logs diverge. It sends only
     /// empty appends until it has found it.
     probing: bool,
+    /// The index of the checkpoint that the follower last reported.
+    checkpoint: u64,
     /// The last index and the size of each unacknowledged append.
     in_flight: VecDeque<(u64, u64)>,
     in_flight_bytes: u64,
@@ -70,6 +72,7 @@ impl FollowerStream {
             matched: 0,
             next: log.last().index + 1,
             probing: false,
+            checkpoint: 0,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
             catch_up_budget: 0,
@@ -94,6 +97,15 @@ impl FollowerStream {
         (self.next, self.probing, self.reading, self.in_flight_bytes) = (next, true, false, 0);
         self.in_flight.clear();
         self.read.clear();
+    }
+
+    /// A follower that has rejected the start of the log is probed again as soon as it reports a newer
+    /// checkpoint, because commits may be waiting for it.
+    fn note_checkpoint(&mut self, checkpoint: u64, log: &Log) {
+        if checkpoint > self.checkpoint && self.probing && self.next == log.base().index + 1 {
+            self.sent_at = None;
+        }
+        self.checkpoint = checkpoint;
     }
 
     fn send_entries(&mut self, cluster: &mut ClusterView, source: &Source, throttled: bool) {
@@ -218,13 +230,11 @@ impl Replica {
             if !leader.listening.has(follower.node) {
                 continue;
             }
-            let has_room = || {
-                cluster
-                    .status(follower.node, self.group)
-                    .is_some_and(|status| status.backlog != Backlog::Full)
-            };
-            if !follower.probing && has_room() {
-                follower.send_entries(cluster, &source, !starved);
+            if let Some(status) = cluster.status(follower.node, self.group) {
+                follower.note_checkpoint(status.checkpoint, log);
+                if !follower.probing && status.backlog != Backlog::Full {
+                    follower.send_entries(cluster, &source, !starved);
+                }
             }
             follower.send_empty_append(cluster, &source);
         }
