@@ -49,6 +49,7 @@ scripts![
     two_voters_and_the_witness_lose_all_that_their_site_logged_alone,
     last_two_machines_and_the_witness_lose_the_ends_of_their_logs,
     witness_admits_its_loss_until_its_disk_has_reached_its_floor,
+    witness_counts_as_a_bad_disk_for_as_long_as_its_disk_admits_a_loss,
     witness_forgets_its_loss_in_an_idle_ledger_and_beside_a_site_that_serves_alone,
     emptied_witness_has_rejoined_without_a_position_when_two_voters_lose_their_disks: ProductionRoles,
     truncated_voter_has_half_caught_up_when_the_other_two_lose_their_disks: ProductionRoles,
@@ -456,6 +457,22 @@ fn witness_admits_its_loss_until_its_disk_has_reached_its_floor(world: &mut Worl
     check!(world.p0_replica(W).lost_end.is_none(), "the witness still counts as lost");
     world.kill(ALL);
     (A1 | B1).iter().for_each(|node| world.swap_disk(node, Truncated));
+    world.start(ALL);
+    world.expect_service();
+}
+
+/// Its position reaches its floor as soon as it rejoins, but a crash before its next write would bring the
+/// loss back. Random runs must not yet spend its share of the bad disks on other nodes.
+fn witness_counts_as_a_bad_disk_for_as_long_as_its_disk_admits_a_loss(world: &mut World) {
+    world.quiesce();
+    world.wait_about_a_second();
+    world.kill(ALL);
+    world.back_up();
+    world.swap_disk(W.id(), Truncated);
+    world.start(ALL);
+    world.reach("the witness's disk counts as sound", |world| world.bad_disks().is_empty());
+    world.kill(ALL);
+    (A1 | A2).iter().for_each(|node| world.swap_disk(node, Empty));
     world.start(ALL);
     world.expect_service();
 }
