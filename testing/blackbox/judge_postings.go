@@ -19,6 +19,8 @@ type leg struct {
 
 func (v *Verdict) fateOf(p Posting) *Fate { return v.fates[key{!p.Funding, p.Transfer}] }
 
+const concludesInTime = "P7: every ID is resent, and the feeds are read again, before the driver gives up"
+
 func (v *Verdict) judgeFeeds() {
 	type reader struct {
 		name   string
@@ -54,6 +56,8 @@ func (v *Verdict) judgeFeeds() {
 	}
 	for _, member := range map[bool][]int{false: banks, true: sceneMembers}[v.isScenario] {
 		v.require(followed[member], "feed: no gap", "no feed was read for member", member)
+		// That reader starts once every ID has been resent, and only if the driver has not given up by then.
+		v.require(pages[reader{"afterwards", member}] != nil, concludesInTime, "the feed of member", member, "was not read again")
 	}
 }
 

@@ -88,6 +88,7 @@ var plantings = []Planting{
 	{"feed: no gap", func(p *EditedRecord) {
 		p.edit("feed", func(c *Call) bool { return c.Label == "stream" && len(c.Got.Postings) > 0 }).Got.Postings = nil
 	}},
+	{concludesInTime, func(p *EditedRecord) { p.editAll("feed", isLabelled("afterwards"), func(c *Call) { c.HTTP = 0 }) }},
 	{"feed: no duplicate", func(p *EditedRecord) { page, first := p.posting(); page.Got.Postings[1] = *first }},
 	{"feed: a posting matches its transfer", func(p *EditedRecord) { _, it := p.posting(); it.Counterparty++ }},
 	{"feed: the running balances are right", func(p *EditedRecord) { _, it := p.posting(); it.Balance-- }},
