@@ -29,7 +29,7 @@ var scenarioPlantings = []Planting{
 	{"P6: no false decline", func(p *EditedRecord) { p.rule("transfer", isPaidByHot, "declined", "insufficient_funds") }},
 	{actsOneAfterAnother, func(p *EditedRecord) { p.rule("transfer", isOrdered(says("declined")), "settled", "") }},
 	{orderedTimesGoOn, func(p *EditedRecord) { p.rewrite(isOrdered(says("declined")), shift(-100*time.Second)) }},
-	{timeNeverGoesBack, func(p *EditedRecord) { p.rewrite(p.isPromptlyPaidByHot, shift(-5*time.Second)) }},
+	{timeNeverGoesBack, func(p *EditedRecord) { p.rewrite(hasID(p.lastAmidTraffic()), shift(-5*time.Second)) }},
 	{timeIsAccurate, func(p *EditedRecord) { p.rewrite(p.isPromptlyPaidByHot, shift(-100*time.Second)) }},
 	{timeIsAccurate, func(p *EditedRecord) { p.rewrite(p.isPromptlyPaidByHot, shift(100*time.Second)) }},
 	// Both sites serve during a cut. In the second error, neither does.
@@ -74,6 +74,20 @@ func (p *EditedRecord) lastOfHot() Posting {
 		panic(noPlace("feed"))
 	}
 	return book.postings[len(book.postings)-1]
+}
+
+// lastAmidTraffic returns the ID of a debit of the hot account that was first sent after the answer to another, whose
+// time is less than 5 s earlier. The very last debits can follow a longer silence.
+func (p *EditedRecord) lastAmidTraffic() string {
+	const apart = 500
+	postings := p.clean.books[hot].postings
+	for i := len(postings) - 1; i >= apart; i-- {
+		earlier, later := postings[i-apart], postings[i]
+		if p.clean.fateOf(earlier).acked < p.clean.fateOf(later).sent && millis(later.Time)-millis(earlier.Time) < 5000 {
+			return later.Transfer
+		}
+	}
+	panic(noPlace("feed"))
 }
 
 func (p *EditedRecord) hotBalanceBeforeTheLast() int64 {
