@@ -258,9 +258,8 @@ fn complete<M: Machines>(
         .filter(|(_, folder)| !folder.has_heard_from_its_ledger())
         .collect();
     seal(machines, &emptied, plan.old_ledger)?;
-    // With other survivors this ledger is not started, and may never serve. The recovery that follows
-    // fences the lost machines.
-    let lost = if folders.keys().eq(plan.survivors.keys()) { lost } else { &Folders::new() };
+    // The lost machines are fenced even if a second recovery is to follow. That one may be refused, and a
+    // converted node runs as soon as its machine restarts.
     let converted =
         convert(machines, plan, &remaining.into_keys().collect::<Vec<_>>(), lost, true)?;
     Ok(folders.clone().into_iter().chain(converted).collect())

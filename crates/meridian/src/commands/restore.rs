@@ -95,8 +95,8 @@ pub fn run(
                 .to_owned()
         } else {
             format!(
-                "3. {certificates}.\n4. Tell the members to resend everything that they sent since \
-                 shortly before the backup began."
+                "3. {certificates}.\n4. Tell every member the new ID and the time of the backup. \
+                 docs/ledger-change.md says what they must do. Merely resending can pay twice."
             )
         };
         let text = format!(
