@@ -103,10 +103,14 @@ impl<const N: usize> CsvFile<N> {
         let records = Records::new(Box::new(Cursor::new(start).chain(text)) as _, delimiter);
         let mut file = Self { path: path.to_owned(), records, header, columns };
         while file.advance()? && file.records.line < line {
-            // Sorting a sheet can move its header down among the rows.
-            if file.records.cells().filter(|cell| !cell.is_empty()).count() >= N {
+            // Sorting a sheet, or joining two files, can leave rows above the header. Such a row may
+            // lack a cell, or have another delimiter.
+            let cells: Vec<_> = file.records.cells().filter(|cell| !cell.is_empty()).collect();
+            let pieces = cells.iter().flat_map(|cell| cell.split(DELIMITERS.map(char::from)));
+            let numbers = pieces.filter(|it| it.trim_matches([' ', '"']).parse::<i128>().is_ok());
+            if cells.len() >= N || numbers.count() >= 2 {
                 return Err(file.bad(format!(
-                    "this has too many cells for a title, but is above the header on line {line}"
+                    "this looks like a row and not a title, but is above the header on line {line}"
                 )));
             }
         }

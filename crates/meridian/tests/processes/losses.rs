@@ -206,7 +206,11 @@ fn a_recovery_without_the_witness_lists_the_declined_transfer_that_it_pays() {
         .into_iter()
         .flat_map(|node| decoded(&log_of(node).entries))
         .flat_map(|it| it.commands);
-    let commands = vec![at_b.find(is_invoice).unwrap()];
+    let mut commands = vec![at_b.find(is_invoice).unwrap()];
+    // A funding's reservation is decided again too, but is no bank's transfer.
+    let transfer = ledger::Transfer::reservation(ledger::TransferId(!INVOICE));
+    let reservation = ledger::Request { transfer, ..*commands[0].request().unwrap() };
+    commands.push(ledger::Command::Transfer(reservation));
     let logs = ["a1", "a2", "a3"].into_iter().map(|node| (node, log_of(node)));
     let (leader, mut log) =
         logs.max_by_key(|(_, log)| log.entries.last().map(|it| (it.term, it.index))).unwrap();

@@ -187,6 +187,20 @@ fn an_unopened_debit_account_stops_the_later_parts_of_an_ordered_file() {
 }
 
 #[test]
+fn a_payment_above_the_header_does_not_pass_for_a_title() {
+    let world = World::start();
+    let file = world.cluster.directory().join("joined.csv");
+    for above in
+        [format!("id;debit;credit;amount\n{ID};1;2;5"), format!("\n{ID},1,,5"), "\n,1,2,5".into()]
+    {
+        fs::write(&file, format!("{above}\nid,debit,credit,amount\n")).unwrap();
+        let (status, report) = spawn(&world, "batch joined.csv").finish();
+        assert_eq!(status, Some(2), "{above}: {report}");
+        assert!(report["message"].as_str().unwrap().contains("line 2: "), "{report}");
+    }
+}
+
+#[test]
 fn only_a_person_at_a_terminal_may_move_money_without_an_id() {
     let world = World::start();
     for words in [PAYMENT, "accounts fund 2 --amount 5"] {
