@@ -25,7 +25,7 @@ in `has_cluster_data`. Waiting is right, and the status also names the absent ma
 
 ## Tests
 `a_second_recovery_states_a_time_although_no_survivor_has_the_entries_of_the_first` failed without the fix. The scripts in `fallbacks.rs` now demand a time after an earlier recovery too.
-The scripts about recoveries and 300 random seeds passed. The case was then [repeated on real processes](../../testing/audit.md#further-runs-by-hand), and the verdict named a true time in all three runs in which site B was still behind.
+The scripts about recoveries and 300 random seeds passed. The case was then [repeated on real processes](../reports/159-the-checks-of-the-promises-run-by-run.md#further-runs-by-hand), and the verdict named a true time in all three runs in which site B was still behind.
 
 ## Cost
 None. No format changed. A replica that stopped before it had stored the commit of its noted index still gives no time.

@@ -122,7 +122,7 @@ A further reader, who wrote none of them, checked five changes to the outside ch
 | `533454d2`, the audit fails if its bench does | **Stricter.** The history is still checked as before. A missed pace is excused, so a slow machine does not fail the new rule |
 
 None of the five adds a dependence on timing to `./test.sh`, whose short runs use only the first and the last. Two older ones remain. Both short runs allow 90 s for the mode `normal`, and
-[a starved machine exceeds that](../../testing/audit.md#the-check-of-1d2c90ad). And `short` leaves a leader down and demands a wait, which would be wrong if that leader lost its vote between the status and the kill. That needs a stall of 300 ms
+[a starved machine exceeds that](159-the-checks-of-the-promises-run-by-run.md#the-check-of-1d2c90ad). And `short` leaves a leader down and demands a wait, which would be wrong if that leader lost its vote between the status and the kill. That needs a stall of 300 ms
 at that moment, and has not been seen.
 
 A full run of the tests at `892e5779` failed in two scripts' setups, with one seed each. A second reader found each test wrong, and its replacement as strict.
