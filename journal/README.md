@@ -3,6 +3,7 @@
 The journal records why Meridian is built as it is. Each **decision** gives the problem, the options with their numbers,
 the choice, and what we got wrong. Each **report** gives the results of a benchmark, a failure drill, an audit or a review.
 Every entry opens with its present status and a summary. For the system as it is today, read [ARCHITECTURE.md](../ARCHITECTURE.md).
+The code, and every review, test and audit that is recorded here, were made by models.
 
 ## Start here
 
@@ -39,6 +40,10 @@ These ten decisions explain the system, and are best read in this order.
 - [90 In single-site mode, check the grant against the logs, replicate at once and allow removals](decisions/90-three-rules-for-single-site-mode.md)
 - [102 Put plain data below the logic, so that modules form layers](decisions/102-modules-in-layers.md)
 - [107 Every replica learns of a commit from the voters, without waiting for the leader](decisions/107-every-replica-learns-commits-from-the-voters.md)
+- [144: Every call to a site that serves alone waits for a round trip outside it](decisions/144-reads-wait-for-the-witness.md)
+- [145: A lone site's new leader waits for the witness, and for nobody in its place](decisions/145-a-new-leader-waits-for-the-witness-alone.md)
+- [146: A restarted witness does not take a site's silence for an answer](decisions/146-silence-is-no-answer.md)
+- [147: A process that has lost over a second begins again](decisions/147-a-process-that-has-lost-time-begins-again.md)
 
 ### Transfers and reads
 
@@ -48,6 +53,11 @@ These ten decisions explain the system, and are best read in this order.
 - [35 Acknowledge a transfer after one Raft round](decisions/35-acknowledge-after-one-raft-round.md) (superseded by 113)
 - [113 Log each transfer once, and execute the logs deterministically in epochs](decisions/113-deterministic-commit-in-epochs.md)
 - [110 Each epoch has one settlement time, which is the greatest that any leader has logged](decisions/110-one-settlement-time-for-each-epoch.md)
+- [153 Payments are built behind draft rules that no ledger reaches](decisions/153-payments-behind-draft-rules.md)
+- [154 Plain transfers and steps travel in two lanes of fixed-width rows](decisions/154-two-lanes-for-requests.md)
+- [155 Holds live with their payer, and a later step proves what it was derived from](decisions/155-holds-and-the-basis-of-a-step.md)
+- [156 A member's day and the house's: positions, listings, own accounts, declines, totals and withdrawals](decisions/156-a-members-day-and-the-houses.md)
+- [157 A step at the gateway, in the ID index and in the simulator](decisions/157-a-step-at-the-gateway.md)
 
 ### Feeds, lookups, cut-offs and account changes
 
@@ -70,6 +80,7 @@ These ten decisions explain the system, and are best read in this order.
 - [76 For a long history, merge old index runs eagerly and prefetch their pages](decisions/76-merge-old-runs-and-prefetch-reads.md)
 - [77 Skip needless full checkpoints, and grow log files a page at a time](decisions/77-fewer-full-checkpoints-and-true-write-counts.md)
 - [96 Tell log corruption from a torn write, and verify checkpoints before a recovery](decisions/96-tell-log-corruption-from-a-torn-write.md)
+- [163 Old history moves to object storage](decisions/163-old-history-in-object-storage.md)
 
 ### Threads and latency
 
@@ -98,6 +109,11 @@ These ten decisions explain the system, and are best read in this order.
 - [88 Every answer carries an ordered ledger ID, and a client stops when it changes](decisions/88-ordered-ledger-id-in-every-answer.md)
 - [98 The client shares a `wire` crate with the API, and links no server code](decisions/98-the-client-links-no-server-code.md)
 - [111 Batches are independent by default, and an ordered payroll is logged as one chain](decisions/111-batches-are-independent-and-chains-keep-order.md)
+- [148 A revocation by name ends a generation, and the replacement carries its own admission](decisions/148-revoke-generations-and-not-times.md)
+- [149 Nodes' certificates last a year, and nodes report the certificates that they see](decisions/149-node-certificates-last-a-year.md)
+- [150: One CSV reader, and a summary that says what moved](decisions/150-one-csv-reader-and-an-honest-summary.md)
+- [151: An ordered batch stops at a debit account that is not open](decisions/151-an-ordered-batch-stops-at-an-unopened-account.md)
+- [152: Space out the copies of bulky calls](decisions/152-space-out-the-copies-of-bulky-calls.md)
 
 ### Operating a cluster
 
@@ -110,6 +126,10 @@ These ten decisions explain the system, and are best read in this order.
 - [70 Move a replica only while it is a learner](decisions/70-move-only-learners.md)
 - [74 `verify` compares replicas at a marker, and proves balances with multiset hashes](decisions/74-verify-with-markers-and-multiset-hashes.md)
 - [75 Deploy with one install bundle for each machine, and one systemd unit](decisions/75-one-install-bundle-per-machine.md)
+- [135 The log alone sets the ledger's rules](decisions/135-the-log-alone-sets-the-rules.md)
+- [136 Formats change in a planned stop, and CI opens frozen data](decisions/136-a-planned-stop-and-frozen-data.md)
+- [137 Bytes that are intact but unknown stop the node](decisions/137-intact-but-unknown-is-not-damage.md)
+- [138 The backups of `eb8aab4` are converted as they are read](decisions/138-unsigned-backups-are-converted-on-reading.md)
 
 ### Backup and disaster recovery
 
@@ -121,6 +141,11 @@ These ten decisions explain the system, and are best read in this order.
 - [101 A disaster recovery requires a witness, which may be empty](decisions/101-recovery-requires-a-witness.md)
 - [108 A disaster recovery cuts all logs at one epoch, and records the cut in the topology](decisions/108-recovery-cuts-the-logs-at-one-epoch.md)
 - [116 A recovery skips ahead in the topology's versions, and changes the operator's file last](decisions/116-recovery-skips-versions-and-records-last.md)
+- [139 A replaced checkpoint is kept as a fallback, unless it is known to be needless](decisions/139-a-fallback-is-kept-unless-it-is-known-to-be-needless.md)
+- [140 A fallback stores the node's topology, and can stand in for a lost log](decisions/140-a-fallback-stores-its-topology.md)
+- [141 A recovery states its loss by settlement time](decisions/141-resend-by-settlement-time.md)
+- [142 Every known loss gets a new ledger ID](decisions/142-every-known-loss-gets-a-new-ledger-id.md)
+- [143 A recovery fences the lost machines that it can reach](decisions/143-fence-the-machines-that-are-given-up.md)
 
 ### Testing
 
@@ -138,6 +163,10 @@ These ten decisions explain the system, and are best read in this order.
 - [106 The simulator checks the epoch commit against reference executors](decisions/106-simulate-epochs-against-reference-executors.md)
 - [109 Test the executors against a naive ledger, and check a checkpoint's accounts against running sums](decisions/109-test-the-executors-against-a-naive-ledger.md)
 - [121 Test with fourteen unlike days of traffic, over gRPC and HTTP](decisions/121-fourteen-days-of-traffic.md)
+- [132: The simulator has one random stream for each purpose](decisions/132-one-random-stream-for-each-purpose.md)
+- [133: Build once, and run the tests side by side](decisions/133-tests-side-by-side.md)
+- [134: A somewhat cheaper simulator, in the one build](decisions/134-a-cheaper-simulator.md)
+- [158 One Go checker](decisions/158-one-go-checker.md)
 
 ## Reports
 
@@ -164,6 +193,9 @@ These ten decisions explain the system, and are best read in this order.
 - [131 What the last fixes cost, without a fault and in a cut link](reports/131-cost-of-the-last-fixes.md)
 - [118 Drills and benchmarks of the epoch commit](reports/118-drills-and-benchmarks-of-the-epoch-commit.md)
 - [119 The old and the new commit on separate machines](reports/119-old-and-new-commit-on-separate-machines.md)
+- [160 Performance before and after the fixes of the first review](reports/160-performance-before-and-after-the-fixes.md)
+- [161 More machines, with the two-phase commit](reports/161-more-machines-with-the-two-phase-commit.md)
+- [170 What the fixes to wrong answers cost, and drills at full size](reports/170-cost-of-the-fixes-to-wrong-answers.md)
 
 ### Independent audits
 
@@ -175,6 +207,7 @@ These ten decisions explain the system, and are best read in this order.
 - [103 The audits run by run, and every bug that they found](reports/103-audit-run-by-run.md)
 - [105 The audit after a recovery began to require a witness](reports/105-audit-after-the-witness-rule.md)
 - [120 The audit of the commit in epochs](reports/120-audit-of-the-epoch-commit.md)
+- [159 The checks of the promises, run by run](reports/159-the-checks-of-the-promises-run-by-run.md)
 
 ### Simulator runs
 
@@ -194,15 +227,29 @@ These ten decisions explain the system, and are best read in this order.
 - [117 A review of the tests that the epoch commit replaced](reports/117-review-of-the-replaced-tests.md)
 - [115 Attacks on the epoch commit: four faults, and what held](reports/115-attacks-on-the-epoch-commit.md)
 - [123 A review of the tests that the fixes changed](reports/123-review-of-the-tests-that-the-fixes-changed.md)
+- [162: A model's review of the fixes to replication](reports/162-review-of-the-fixes-to-replication.md)
+- [164: A model's review of the fixes to recovery](reports/164-review-of-the-fixes-to-recovery.md)
+- [165 A model's review of upgrades and of certificates' generations](reports/165-review-of-upgrades-and-generations.md)
+- [166 A review of the fixes to lookups, fundings, batches and clients](reports/166-review-of-the-fixes-to-answers.md)
+- [167: A model's second look at late fixes and changed tests](reports/167-a-second-look-at-late-fixes-and-changed-tests.md)
+
+## Experiments
+
+These patches are not part of the product.
+
+- [Old history in object storage: the storage layer](experiments/object-storage/README.md)
+- [What payments cost the ledger, in instructions](experiments/payments-cost/README.md)
+- [A replica in three parts](experiments/replica-in-three-parts/README.md)
+- [One table of calls and routes](experiments/table-of-calls/README.md)
 
 ## Bugs
 
 A review of `eb8aab4` found 62 bugs, and the reviews of their fixes found more. Each file says how the bug showed, its cause, the fix, the tests and the cost.
-Those that are not fixed are among the README's [known issues](../docs/known-issues.md).
+Those that are not fixed are among the [known issues](../docs/known-issues.md), or within [the fault model](../docs/failures.md#the-fault-model).
 
 | Bug | What happened | Status |
 |---|---|---|
-| [clients-1](bugs/clients-1-paying-into-an-obsolete-site.md) | A client went on paying into an obsolete site, although it could reach the new ledger | Partly fixed |
+| [clients-1](bugs/clients-1-paying-into-an-obsolete-site.md) | A client went on paying into an obsolete site, although it could reach the new ledger | Narrowed |
 | [clients-2](bugs/clients-2-the-guide-pays-twice.md) | A bank that followed the guide's steps after a restore paid an invoice twice | Fixed |
 | [clients-3](bugs/clients-3-a-rejected-transfer-settles.md) | A client returned the final `Rejected`, and an earlier attempt of that call then settled | Fixed |
 | [clients-4](bugs/clients-4-an-empty-key-file-aborts-python.md) | The Python client aborted the bank's process during a certificate rotation | Fixed |
@@ -228,10 +275,21 @@ Those that are not fixed are among the README's [known issues](../docs/known-iss
 | [clients-25](bugs/clients-25-invalid-beside-another-attempt.md) | Python and Java returned `Rejected` for a malformed transfer while an earlier attempt could settle | Fixed |
 | [clients-30](bugs/clients-30-a-late-settlement-cleared-the-doubt.md) | Python returned `Rejected` for a transfer that an earlier attempt of the same call had settled | Fixed |
 | [clients-31](bugs/clients-31-a-callers-thread-changed-the-links.md) | In Java, a caller's thread could change the maps that only the router's thread may touch | Fixed |
-| [clients-36](bugs/clients-36-an-ordered-batch-passes-a-row-in-doubt.md) | An ordered batch went on past a row whose outcome was unknown, and that row then settled after the later ones | Partly fixed |
+| [clients-36](bugs/clients-36-an-ordered-batch-passes-a-row-in-doubt.md) | An ordered batch went on past a row whose outcome was unknown, and that row then settled after the later ones | Fixed |
 | [clients-37](bugs/clients-37-the-examples-misread-a-malformed-file.md) | The example banks paid the wrong amount, paid in the wrong direction or skipped a payment, and exited with 0 | Fixed |
 | [clients-38](bugs/clients-38-batch-calls-a-row-forbidden-without-a-warning.md) | `meridian batch` called a row forbidden, and did not warn that an earlier run could still settle it | Fixed |
 | [clients-45](bugs/clients-45-a-run-of-transfers-reports-a-replaced-ledger.md) | A run of transfers went on reporting the old ledger's outcomes after the client had accepted a new one | Fixed |
+| [clients-46](bugs/clients-46-batch-counts-unpaid-rows.md) | `meridian batch` counted rows that paid nothing as settled | Fixed |
+| [clients-47](bugs/clients-47-ordinary-and-long-files.md) | Spreadsheets' files were refused, and a long file aborted `meridian batch` | Fixed |
+| [clients-48](bugs/clients-48-clients-forget-the-ledger-id.md) | The clients forgot the ledger ID by default | Fixed |
+| [clients-49](bugs/clients-49-a-retried-script-pays-twice.md) | A script that ran `transfer` or `accounts fund` again paid twice | Fixed |
+| [clients-50](bugs/clients-50-a-slow-line-fills-with-copies.md) | On a slow line, the clients filled it with copies of their large calls | Fixed |
+| [clients-51](bugs/clients-51-keys-that-fail-only-at-the-first-call.md) | The Java client took a traditional key, and could not use it | Fixed |
+| [clients-52](bugs/clients-52-a-second-event-loop.md) | In a second event loop, the clients blamed healthy nodes | Fixed |
+| [clients-53](bugs/clients-53-the-source-package-cannot-build.md) | The Python client's source package could not build | Fixed |
+| [clients-54](bugs/clients-54-a-member-cannot-use-the-commands.md) | A member could not use the commands with its three files | Fixed |
+| [clients-55](bugs/clients-55-a-typo-makes-a-member.md) | A mistyped `--owner` made a permanent new member | Fixed |
+| [clients-60](bugs/clients-60-a-payment-passed-for-a-title.md) | A payment above a file's header passed for a title | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -239,7 +297,7 @@ Those that are not fixed are among the README's [known issues](../docs/known-iss
 | [ledger-4](bugs/ledger-4-a-settlement-time-before-the-transfer.md) | After a freeze or a cut, a settlement time was up to a minute before the transfer was sent | Fixed |
 | [ledger-5](bugs/ledger-5-statement-shows-money-before-the-opening.md) | A statement through a cut-off showed money in an account that was opened later | Fixed |
 | [ledger-6](bugs/ledger-6-opening-balance-reaches-a-suspended-member.md) | An opening balance moved money to a suspended member | Fixed |
-| [ledger-7](bugs/ledger-7-flipped-bit-is-answered.md) | A node with one flipped bit in a balance answers from it | Partly fixed |
+| [ledger-7](bugs/ledger-7-flipped-bit-is-answered.md) | A node with one flipped bit in a balance answers from it | Fixed as far as the fault model goes |
 | [ledger-8](bugs/ledger-8-corrupt-epoch-number-is-believed.md) | A corrupt epoch number is believed, and stops the ledger for good | Fixed |
 | [ledger-9](bugs/ledger-9-a-leader-without-a-time-looks-healthy.md) | A leader without a second clock logged no transfer, while every node said `normal` and ready | Fixed |
 | [ledger-10](bugs/ledger-10-a-flipped-bit-makes-a-used-id-seem-new.md) | One flipped bit in the dedup window made a used ID seem new | Fixed |
@@ -247,6 +305,8 @@ Those that are not fixed are among the README's [known issues](../docs/known-iss
 | [ledger-21](bugs/ledger-21-a-wrong-result-is-logged.md) | One corrupt machine gets a wrong result logged, and the runbook did not cover the wait that follows | Partly fixed |
 | [ledger-23](bugs/ledger-23-a-scan-took-new-records-for-damage.md) | A feed's scan could take a newly appended record for damage | Fixed |
 | [ledger-35](bugs/ledger-35-a-jump-of-the-monotonic-clock-moves-the-time.md) | A jump of the leader's monotonic clock put settlement times up to a second ahead | Fixed |
+| [ledger-36](bugs/ledger-36-a-payee-reads-why-the-payer-was-declined.md) | A payee reads why the payer was declined | Fixed |
+| [ledger-37](bugs/ledger-37-a-funding-and-a-transfer-share-an-id.md) | A funding and a transfer share an ID in one feed | Fixed |
 | [liveness-1](bugs/liveness-1-old-retries-stop-all-old-lookups.md) | One member's old retries on a cold disk stopped all old lookups at that node | Fixed |
 | [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Fixed |
 | [liveness-3](bugs/liveness-3-a-returning-site-never-voted-again.md) | A site that returned never voted again, if only the usual leader lacked one link | Fixed |
@@ -270,6 +330,7 @@ Those that are not fixed are among the README's [known issues](../docs/known-iss
 | [liveness-32](bugs/liveness-32-each-short-flap-costs-a-pause.md) | Each flap of the link that is shorter than the failure timeout costs its own pause | Open |
 | [liveness-37](bugs/liveness-37-stalls-of-the-witness-restart-the-hold-down.md) | Short stalls of the witness kept a healthy site from voting again | Fixed |
 | [liveness-38](bugs/liveness-38-one-congested-machine-stops-the-ledger.md) | A long queue into one machine can stop the ledger | Open |
+| [liveness-39](bugs/liveness-39-ordinary-hosts-stop-a-node.md) | Ordinary signals and limits stop a node | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -297,7 +358,7 @@ Those that are not fixed are among the README's [known issues](../docs/known-iss
 | [operations-1](bugs/operations-1-catching-up-destroys-the-only-consistent-copy.md) | A site that was catching up overwrote its only consistent copy, so losing the other site lost what both had saved | Fixed |
 | [operations-2](bugs/operations-2-a-given-up-site-goes-on-settling.md) | A site that was given up went on settling, although it had met the new ledger | Fixed |
 | [operations-3](bugs/operations-3-recover-gives-up-a-site-that-has-returned.md) | `recover` gave up a site that came back while the command waited at its prompt | Fixed |
-| [operations-4](bugs/operations-4-one-fast-clock-falsifies-the-time-to-resend-from.md) | One fast clock made the time from which members must resend false | Partly fixed |
+| [operations-4](bugs/operations-4-one-fast-clock-falsifies-the-time-to-resend-from.md) | One fast clock made the time from which members must resend false | Fixed |
 | [operations-5](bugs/operations-5-a-long-audit-log-stops-all-backups.md) | Once the audit log passed 64 MiB, no backup ever succeeded again | Fixed |
 | [operations-6](bugs/operations-6-a-truncated-witness-log-hides-the-grant.md) | `recover` said that nothing can be lost after the witness's log was truncated | Fixed |
 | [operations-7](bugs/operations-7-a-recovery-waits-for-the-empty-site.md) | A recovery gave the grant to the site with empty disks, and service waited for a full copy | Fixed |
@@ -327,7 +388,7 @@ Those that are not fixed are among the README's [known issues](../docs/known-iss
 | [operations-47](bugs/operations-47-a-recovery-trusted-the-outbid-copy-of-a-disk.md) | A recovery saw no risk, although a survivor's machine had run on with another copy of its disk | Fixed |
 | [operations-48](bugs/operations-48-a-recovery-misread-the-claims.md) | A recovery's comparison of claims missed an old disk by a tie-break, and named sound ones | Fixed |
 | [operations-49](bugs/operations-49-fallbacks-outlast-a-closed-grant.md) | Fallbacks outlasted a grant that was closed but not released, and a recovery went back to them | Fixed |
-| [operations-50](bugs/operations-50-a-leftover-fallback-looks-like-a-second-history.md) | A fallback that one recovery had left behind made the next refuse, as if there were two histories | Partly fixed |
+| [operations-50](bugs/operations-50-a-leftover-fallback-looks-like-a-second-history.md) | A fallback that one recovery had left behind made the next refuse, as if there were two histories | Fixed |
 | [operations-51](bugs/operations-51-a-false-witness-inflates-the-plan.md) | A false witness's statements could make a recovery's plan as large as it liked | Fixed |
 | [operations-52](bugs/operations-52-a-second-recovery-states-no-time.md) | A second recovery said that transfers of any age may be lost, although the survivors had been caught up | Fixed |
 | [operations-58](bugs/operations-58-the-status-called-disks-empty-that-were-behind.md) | The status spoke of empty disks, although the replicas were only behind a recovery | Fixed |
@@ -339,7 +400,7 @@ Those that are not fixed are among the README's [known issues](../docs/known-iss
 | [operations-64](bugs/operations-64-a-delayed-request-undoes-a-later-drain.md) | A delayed request of an earlier command undid a later rate limit or drain, at every node | Fixed |
 | [operations-65](bugs/operations-65-two-recoveries-each-convert-some-directories.md) | Two runs of `recover` at once converted directories to two different ledgers | Fixed |
 | [operations-66](bugs/operations-66-a-fallback-keeps-epochs-that-were-given-up.md) | A second recovery put back a checkpoint with transfers that the first had given up | Fixed |
-| [operations-67](bugs/operations-67-recoveries-with-different-witnesses.md) | Two runs of `recover` with different witnesses each convert some directories | Partly fixed |
+| [operations-67](bugs/operations-67-recoveries-with-different-witnesses.md) | Two runs of `recover` with different witnesses each convert some directories | Fixed |
 | [operations-70](bugs/operations-70-an-absurd-time-keeps-changes-from-being-undone.md) | After one change with an absurd time, no command could undo a drain or clear a limit | Fixed |
 | [operations-74](bugs/operations-74-a-late-removal-revoked-a-new-machine.md) | A removal that ended late revoked the certificate of a new machine with the same name | Fixed |
 | [operations-76](bugs/operations-76-a-rehearsals-backup-becomes-a-real-ledger.md) | A rehearsal's backup could be restored as a real ledger | Fixed |
@@ -348,6 +409,13 @@ Those that are not fixed are among the README's [known issues](../docs/known-iss
 | [operations-86](bugs/operations-86-a-congested-link-falsifies-the-time-to-resend-from.md) | After a congested link, `recover` named too late a time, and transfers from before it were lost | Fixed |
 | [operations-87](bugs/operations-87-the-status-did-not-name-a-late-node.md) | The status showed nothing wrong while a node behind a congested link refused every call | Fixed |
 | [operations-90](bugs/operations-90-an-abandoned-run-blocks-a-resumed-recovery.md) | A directory that an abandoned run had converted blocked a resumed recovery, which named no way out | Fixed |
+| [operations-91](bugs/operations-91-one-grant-covers-two-outages.md) | A recovery lost transfers that both sites had saved, if one grant covered two outages | Fixed |
+| [operations-95](bugs/operations-95-the-runbook-could-pay-twice.md) | Three procedures of the runbook could pay twice | Fixed |
+| [operations-96](bugs/operations-96-a-recovery-changed-outcomes-in-silence.md) | `recover` reported no loss although outcomes could change | Fixed |
+| [operations-97](bugs/operations-97-yes-accepted-any-loss.md) | `recover --yes` accepted a loss of any age | Fixed |
+| [operations-100](bugs/operations-100-a-resumed-recovery-fenced-nothing.md) | A resumed recovery with other survivors converted them without fencing the lost machines | Fixed |
+| [operations-101](bugs/operations-101-the-advice-after-a-restore-could-pay-twice.md) | The advice after a restore could pay twice | Fixed |
+| [operations-102](bugs/operations-102-a-recovery-can-miss-a-wrong-result.md) | A recovery misses a wrong result unless every partition has that epoch's receipt | Open |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Partly fixed |
@@ -358,6 +426,7 @@ Those that are not fixed are among the README's [known issues](../docs/known-iss
 | [promises-12](bugs/promises-12-two-plants-escaped-their-tests.md) | Two planted bugs escaped the tests that were named for them | Fixed |
 | [promises-13](bugs/promises-13-a-test-of-the-log-raced-with-the-grant.md) | A test of the log failed now and then | Fixed |
 | [promises-14](bugs/promises-14-a-script-no-longer-reached-its-situation.md) | A script passed without reaching its situation | Fixed |
+| [promises-15](bugs/promises-15-a-verification-spans-a-migration.md) | A verification that spans a migration calls a sound cluster unsound | Open |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |
 | [replication-3](bugs/replication-3-running-learners-had-the-transfer.md) | A leader was elected without a transfer that running learners held | Fixed |
@@ -385,8 +454,13 @@ Those that are not fixed are among the README's [known issues](../docs/known-iss
 | [replication-44](bugs/replication-44-a-false-hash-from-the-witness-blocks-an-election.md) | A false hash from the witness blocks an election, even after that witness has been stopped | Fixed |
 | [replication-47](bugs/replication-47-restarts-kept-an-idle-log-growing.md) | The log of an idle node kept growing if the node often restarted | Fixed |
 | [replication-53](bugs/replication-53-a-commit-is-announced-late-after-a-restart.md) | After a restart behind a partial cut, one site learnt of every commit a tick late | Fixed |
-| [replication-61](bugs/replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md) | A site on disks from when it served alone served again, if the witness had missed the release or lost its disk | Partly fixed |
+| [replication-61](bugs/replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md) | A site on disks from when it served alone served again, if the witness had missed the release or lost its disk | Fixed |
 | [replication-62](bugs/replication-62-a-site-serves-on-after-the-release-of-its-grant.md) | A site that had resumed on old disks went on settling after the release of its grant | Fixed |
+| [replication-63](bugs/replication-63-a-given-up-site-answers-stale-reads.md) | A site that a recovery had given up went on answering reads | Fixed |
+| [replication-64](bugs/replication-64-the-pause-for-a-snapshot-hid-the-revert.md) | The pause for a snapshot hid a later revert to that snapshot | Fixed |
+| [replication-65](bugs/replication-65-an-empty-machine-answered-for-its-site.md) | One empty machine answered for its whole site, and old disks served | Fixed |
+| [replication-66](bugs/replication-66-freezes-in-turn-make-a-lone-site-wait.md) | Freezes in turn make a lone site wait for the dead one | Open |
+| [replication-67](bugs/replication-67-a-leader-was-slow-to-notice-a-fetched-checkpoint.md) | A leader was slow to notice that a follower had fetched a checkpoint | Fixed |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
@@ -427,9 +501,18 @@ Those that are not fixed are among the README's [known issues](../docs/known-iss
 | [security-48](bugs/security-48-an-expired-certificate-outlasts-a-clocks-correction.md) | An expired certificate went on paying on an open connection, after the node's clock had been corrected | Fixed |
 | [security-49](bugs/security-49-superseded-shuts-out-nodes-that-do-not-answer.md) | `certs revoke --superseded` shut out four nodes without `--force`, if another admin host had issued their certificates | Fixed |
 | [security-50](bugs/security-50-superseded-misses-a-rotation-at-another-host.md) | `certs revoke --superseded` succeeds and leaves the old certificate valid, if the last rotation was at another admin host | Fixed |
-| [security-51](bugs/security-51-a-fast-clock-at-a-restore-revokes-later-certificates.md) | After a restore on a host whose clock is ahead, every node's next certificate is revoked from the start | Open |
-| [security-54](bugs/security-54-a-revocation-by-name-misses-a-fast-hosts-certificate.md) | A revocation by name succeeds and misses a certificate, if the admin hosts' clocks differ | Open |
+| [security-51](bugs/security-51-a-fast-clock-at-a-restore-revokes-later-certificates.md) | After a restore on a host whose clock is ahead, every node's next certificate is revoked from the start | Fixed |
+| [security-54](bugs/security-54-a-revocation-by-name-misses-a-fast-hosts-certificate.md) | A revocation by name succeeds and misses a certificate, if the admin hosts' clocks differ | Fixed |
 | [security-56](bugs/security-56-a-revoked-certificate-works-behind-a-congested-link.md) | A revoked certificate still moved money through a node behind a congested link | Fixed |
+| [security-57](bugs/security-57-a-restore-leaves-certificates-unlisted.md) | After a restore, certificates work that cannot be listed or revoked by name | Fixed |
+| [security-58](bugs/security-58-a-rotation-cuts-a-bank-off.md) | The end of a rotation cuts off a bank that uses its old certificate | Fixed |
+| [security-59](bugs/security-59-a-signing-request-gives-an-unusable-certificate.md) | An ordinary signing request gives a certificate that nobody can use | Fixed |
+| [security-60](bugs/security-60-commands-undo-each-others-changes.md) | Commands that run at once drop each other's changes to the cluster file | Fixed |
+| [security-61](bugs/security-61-a-dated-folder-passes-for-a-backup.md) | A folder that is named for a date passes for the newest backup | Fixed |
+| [security-62](bugs/security-62-a-colleagues-backup-is-called-unusable.md) | Another operator's sound backup "cannot be restored" | Fixed |
+| [security-63](bugs/security-63-a-rotation-leaves-an-old-certificate-valid.md) | The end of a rotation leaves an old certificate valid | Fixed |
+| [security-64](bugs/security-64-a-stale-file-gives-a-revoked-certificate.md) | A former ledger's file gives a certificate that is revoked from the start | Fixed |
+| [security-65](bugs/security-65-revoking-a-misspelt-name-succeeds.md) | Revoking a misspelt name succeeds | Fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
@@ -458,6 +541,8 @@ Those that are not fixed are among the README's [known issues](../docs/known-iss
 | [storage-42](bugs/storage-42-a-checkpoint-hid-an-old-disk.md) | A peer's checkpoint hid that a damaged disk was also old, so a transfer could be lost | Fixed |
 | [storage-46](bugs/storage-46-the-scrub-falls-behind.md) | At full load the scrub falls ever further behind the archives | Open |
 | [storage-47](bugs/storage-47-overwritten-entries-came-back.md) | A start brought overwritten entries back, if all the others had been compacted | Fixed |
+| [storage-50](bugs/storage-50-a-migration-strands-a-recovery.md) | A migration strands an interrupted recovery | Open |
+| [storage-60](bugs/storage-60-another-format-passed-for-damage.md) | Another release's files passed for damage | Fixed |
 
 ## How to read an entry
 

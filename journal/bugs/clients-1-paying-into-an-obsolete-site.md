@@ -2,7 +2,7 @@
 
 **Status:** Narrowed. `recover` [stops the old site if its shell reaches it](../decisions/143-fence-the-machines-that-are-given-up.md), and otherwise demands `--stopped` with an empty witness. If that is false, a client still pays into the old site while the new one looks down to it.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 Site a served alone, and the operator recovered the ledger at site b. A client whose home was site a got `Settled` for 50 more transfers, none of
@@ -51,7 +51,7 @@ In three pairs of runs of the Python client, on a lab on an overloaded machine, 
 15 to 42% fewer transfers. Rust and Java were not measured.
 
 ## Review
-Three engineers read the periodic probes, and one ran 280 Python clients of 140 banks against a lab, all of which were served. The late answer to an earlier ping can end a probe, which matters
+Three models read the periodic probes, and one ran 280 Python clients of 140 banks against a lab, all of which were served. The late answer to an earlier ping can end a probe, which matters
 only within one round trip. It made a Python test fail in 1 of 100 runs, so the tests of a broken stream switch the timer's pings off.
 
 A fourth found on a lab that the wait for each payment made a frozen site cost three or four waits: see [clients-21](clients-21-payments-waited-for-each-silent-node.md). By reading, a ping does not count

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 
@@ -32,5 +32,5 @@ An ordered batch takes one round, about 4 ms in the lab, for each change of the 
 The lookups count against the member's limit on reads. If they are refused, the replays run one after another.
 
 ## Review
-A second engineer read the schedule for a way to overtake, with repeated IDs, partly admitted chains and refused lookups, and found none. In a lab, 280 ordered
+A second model read the schedule for a way to overtake, with repeated IDs, partly admitted chains and refused lookups, and found none. In a lab, 280 ordered
 batches that changed the debit account at every row all settled.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 `meridian batch` paid 50 for a file that ended in `"50`, and paid account 1 for the row `ID,12,"1,500"`. An empty `Last-Event-ID` sent the whole feed
@@ -25,4 +25,4 @@ A file that is cut off inside an amount without quotes is still valid CSV, so it
 A caller that adds a query parameter of its own to those routes now gets 400.
 
 ## Review
-A second engineer read the command's CSV reader and the check for parameters, and found no gap.
+A second model read the command's CSV reader and the check for parameters, and found no gap.

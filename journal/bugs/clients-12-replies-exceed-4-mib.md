@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 With 1,000 statements in flight, the Python client got a message of 10 MB. Its stream broke, with any transfers on it.
@@ -23,4 +23,4 @@ Each of the two clients has a test in which a message of replies has 5 MiB, and 
 A node computes each reply's length once more. That was not measured.
 
 ## Review
-A second engineer read the packing of replies, and found no gap.
+A second model read the packing of replies, and found no gap.

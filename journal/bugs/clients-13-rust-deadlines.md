@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 A deadline of `Duration::MAX` panicked. `Follower::next` took 3 s with a deadline of 200 ms.
@@ -24,4 +24,4 @@ With a deadline of a second or less, a quiet feed returns `NoAnswer` between its
 seconds.
 
 ## Review
-A second engineer read the follower together with the new probes, which stay within its deadline, and found no gap.
+A second model read the follower together with the new probes, which stay within its deadline, and found no gap.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 With an empty body, such as a proxy may give with a 4xx, `read_feed` reported success.
@@ -20,4 +20,4 @@ The check uses `--slurp`, so that its filter always runs.
 None.
 
 ## Review
-A second engineer read the filter for an empty, a truncated and an erroneous body, and for an empty cursor, and found nothing.
+A second model read the filter for an empty, a truncated and an erroneous body, and for an empty cursor, and found nothing.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 Against a lab, a Python feed with a cursor of 600,000 characters was retried until its timeout, and the nodes ended its streams with `decoded message length too large`.
@@ -20,4 +20,4 @@ Both clients refuse a cursor of more than 10,000 characters with `invalid_cursor
 None.
 
 ## Review
-A second engineer found by reading that many cursors could still exceed the limit together: see clients-19.
+A second model found by reading that many cursors could still exceed the limit together: see clients-19.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 With 40,000 transfers at once and a timeout of 10 s, the slowest call took 16.7 s on a busy machine, and 6,026 were answered `settled`.
@@ -23,5 +23,5 @@ Each figure is from one run. `transfer_all` and `transfer_batch` are the way to 
 While 4,096 calls wait for an answer, no other call of that client is sent.
 
 ## Review
-A second engineer read the turns for cancellation, closing and a change of ledger, and found no lost turn. No call waits for a turn while it holds one, and an ordered batch has one call at a time, so
+A second model read the turns for cancellation, closing and a change of ledger, and found no lost turn. No call waits for a turn while it holds one, and an ordered batch has one call at a time, so
 its order holds. A call that got no turn is reported as `Unknown`, which is safe. The client's tests passed ten times of ten.

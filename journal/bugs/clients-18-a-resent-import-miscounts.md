@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 An import into an overloaded cluster reported 60,012 new accounts as already open. Every account was opened once and on the right terms.
@@ -30,6 +30,6 @@ Up to 400 kB in each replica's memory, and less in its checkpoints and backups. 
 Speed was not measured.
 
 ## Review
-On a lab, a second engineer got the first answer again after a restore and after a recovery, and `already_open` with another ID or none. `meridian verify` passed after the restore. A caller that used one ID for every batch
+On a lab, a second model got the first answer again after a restore and after a recovery, and `already_open` with another ID or none. `meridian verify` passed after the restore. A caller that used one ID for every batch
 stalled the ledger: see [clients-22](clients-22-a-reused-batch-id-stalled-the-ledger.md). The bound of 16,384 was only read, and has no test.
 The simulator's check failed in 5 of 30 seeds when its batches were sent without IDs.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 An invoice was declined for funds, and paid again under a new ID. After a restore, the bank resent both as the guide said, and both settled.
@@ -27,5 +27,5 @@ The example does not reach a `conflict` in step 3, or a second change of ledger.
 None.
 
 ## Review
-A second engineer walked through the steps on paper. They paid twice if an invoice had been replaced twice and its first attempt had settled, because only one
+A second model walked through the steps on paper. They paid twice if an invoice had been replaced twice and its first attempt had settled, because only one
 replacement was used up. They also did not say what a second change of ledger means for used-up IDs. The text now covers both, but the example reaches neither.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 A Python client paid one transfer after another at site a, and site b was frozen. In three runs, three or four payments in a row took 139 to 174 ms each. A lost site should cost 200 ms in all.
@@ -22,4 +22,4 @@ On the lab, one payment took 142 ms in two runs, and two payments took 160 and 1
 If one node of a new ledger is silent, payments can reach the obsolete site for one more round trip, until another node answers its probe.
 
 ## Review
-A second engineer read the three clients' changes, and found nothing beyond the stated cost.
+A second model read the three clients' changes, and found nothing beyond the stated cost.

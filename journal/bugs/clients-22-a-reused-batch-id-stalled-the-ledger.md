@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 We opened two million accounts over gRPC, in batches that all had the ID 1. A batch of one account then took 52 and 241 ms with that ID, and 13 and 20 ms with another. Every transfer waits while a batch is executed.
@@ -20,4 +20,4 @@ The partition looks up the row of each account that is already open, and checks 
 None known. No format changed.
 
 ## Review
-A second engineer read the change, and found nothing. The ranges ascend and do not overlap, so the search gives the same answers.
+A second model read the change, and found nothing. The ranges ascend and do not overlap, so the search gives the same answers.

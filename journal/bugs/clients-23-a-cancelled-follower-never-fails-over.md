@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 A caller waited for `Follower::next` for 500 ms at a time, as it would in a `select!` beside other work. Its node was paused. A minute later it had still not tried another.
@@ -20,4 +20,4 @@ A wait on an open stream counts however it ends.
 None.
 
 ## Review
-A second engineer read the fix, and found nothing.
+A second model read the fix, and found nothing.

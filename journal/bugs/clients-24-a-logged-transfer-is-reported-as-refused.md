@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 It was found by reading, and is a gap in the fix of [clients-14](clients-14-forbidden-beside-another-attempt.md). If a route changed after a transfer had been sent to the log, the
@@ -25,5 +25,5 @@ Once a transfer has been logged, the only reason that it gets is `outcome_unknow
 The transfers that are in flight at a cut no longer learn that the other site serves. A client tries the other site first all the same.
 
 ## Review
-A second engineer searched the clients, the checkers, the drills and the documents for anything that expects the old reasons for a logged transfer, and found nothing.
+A second model searched the clients, the checkers, the drills and the documents for anything that expects the old reasons for a logged transfer, and found nothing.
 They found [clients-25](clients-25-invalid-beside-another-attempt.md) beside it.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 An attempt had no answer. The bank sent the same ID again with an amount of 0, and got `Rejected`, which promises that no earlier attempt by this client can settle.
@@ -21,4 +21,4 @@ They look after `invalid` too. They now count attempts by their whole content, a
 A malformed transfer is reported as unknown if another malformed one with its ID has had no answer.
 
 ## Review
-A second engineer read the fix and found nothing: a node calls a whole batch invalid only above 1,000 transfers, which neither client sends, so a well-formed attempt stays in doubt.
+A second model read the fix and found nothing: a node calls a whole batch invalid only above 1,000 transfers, which neither client sends, so a well-formed attempt stays in doubt.

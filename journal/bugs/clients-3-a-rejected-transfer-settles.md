@@ -2,7 +2,7 @@
 
 **Status:** Fixed. A client cannot know of an attempt that another process made, so the guide says to keep the ID.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 An attempt waited in a paused node. The next one got `forbidden`, because the debit account did not exist yet. The account was opened, the bank paid
@@ -30,5 +30,5 @@ One more read for a forbidden transfer that is in doubt, and a set entry for eac
 debit account is never opened stays unknown in that client, until it is corrected under the same ID. Speed was not measured.
 
 ## Review
-A second engineer found by reading, and showed in each client, that a concurrent call or a corrected debit account still got a final refusal. That is
+A second model found by reading, and showed in each client, that a concurrent call or a corrected debit account still got a final refusal. That is
 [clients-14](clients-14-forbidden-beside-another-attempt.md), which is fixed.

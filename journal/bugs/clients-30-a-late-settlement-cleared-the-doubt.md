@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 It was found by reading, and shown with a scripted node. A call's first attempt has no answer, and its second gets `forbidden`, because the debit account does not exist yet.
@@ -23,5 +23,5 @@ attempts before it reads the next reply, which [clients-31](clients-31-a-callers
 If both attempts get `forbidden` in the same instant, the outcome is now unknown, as it already was if the second reply came a moment later.
 
 ## Review
-A second engineer read the three clients. The fix leaks nothing new: a decided outcome clears the ID's doubts before the second reply is dropped, and after `forbidden` the doubt stays until the ID is decided,
+A second model read the three clients. The fix leaks nothing new: a decided outcome clears the ID's doubts before the second reply is dropped, and after `forbidden` the doubt stays until the ID is decided,
 as that of any unanswered attempt does. Rust and Java do not have the bug. In all three, one call can still get `Rejected` while another call with the same ID gets `Settled`, so a member must heed every call's outcome.

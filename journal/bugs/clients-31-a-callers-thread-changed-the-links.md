@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 It was found by reading. A counter in `Link.forget` then showed that it ran on another thread in 10 of 300,000 batches, and in 29 of 300,000 reads. We saw no harm come of it.
@@ -23,4 +23,4 @@ The caller gets a future of its own, which is completed after the router's callb
 One more future for each call. Speed was not measured.
 
 ## Review
-A second engineer read the fix and found nothing. Only the router's thread completes the inner future, and nobody else can wait for it.
+A second model read the fix and found nothing. Only the router's thread completes the inner future, and nobody else can wait for it.

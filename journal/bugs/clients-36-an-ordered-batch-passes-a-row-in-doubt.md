@@ -3,7 +3,7 @@
 **Status:** Fixed. The node stops an ordered batch at a debit account that is not open ([decision 151](../decisions/151-an-ordered-batch-stops-at-an-unopened-account.md)).
 That replaced the first fix, which is described below, and `a_resent_batch_keeps_its_order_although_a_debit_account_was_opened_in_between` passes.
 
-**Found by:** A tester of the clients, on real processes.
+**Found by:** A testing model of the clients, on real processes.
 
 ## How it showed
 A bank sent an ordered batch of two rows. The first debited an account that was not open yet, and the first attempt was delayed in the network. The call returned
@@ -32,7 +32,7 @@ crashes before it has stored a row's `forbidden`, and then sends the whole batch
 
 ## Tests
 `an_ordered_batch_stops_at_a_transfer_that_can_still_settle` in each client, and `successive_debits_of_an_account_are_forbidden_together` in the API. Each fails without the fix.
-On processes, the tester's batch now returns `[Unknown, Unknown]`, and row 2 is not sent.
+On processes, the testing model's batch now returns `[Unknown, Unknown]`, and row 2 is not sent.
 `a_resent_batch_keeps_its_order_although_a_debit_account_was_opened_in_between` shows what remains, and is expected to fail.
 
 ## Cost
@@ -42,8 +42,8 @@ A payroll from one account and an independent batch are sent as before.
 A row in doubt holds up the rest of its batch until its account is opened, or the bank corrects the row or leaves it out.
 
 ## Review
-A tester who did not write the fix read the node's schedule and the three clients, and found no row that is forbidden wrongly. `pass_over` takes out only used IDs, and an owner never changes.
-On processes, the tester compared ordered batches with a model, through HTTP, `meridian batch`, Python and Java. They mixed repeated IDs with foreign and unopened accounts, and were sent new, again, two thirds done,
+A testing model who did not write the fix read the node's schedule and the three clients, and found no row that is forbidden wrongly. `pass_over` takes out only used IDs, and an owner never changes.
+On processes, the testing model compared ordered batches with a model, through HTTP, `meridian batch`, Python and Java. They mixed repeated IDs with foreign and unopened accounts, and were sent new, again, two thirds done,
 under a rate limit and while nodes froze. Every final answer matched, and a payroll of 1,000 took 30 ms over HTTP. The one change to an existing test only makes a method of the fake node public.
 
 Two limits are older than the fix:

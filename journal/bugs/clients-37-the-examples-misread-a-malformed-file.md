@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester of the clients, on real processes.
+**Found by:** A testing model of the clients, on real processes.
 
 ## How it showed
 Both examples paid 1 for a row that ended in `1,500`, and paid nothing for a file of one row without a header. The Java example also reversed a payment if the header had the accounts in another order.
@@ -14,10 +14,10 @@ Neither checked the header or counted a row's fields. [clients-11](clients-11-in
 Both read and check the whole file before they pay anything.
 
 ## Tests
-`test_a_malformed_file_pays_nothing` failed for both without the fix. The tester's script no longer shows the bug.
+`test_a_malformed_file_pays_nothing` failed for both without the fix. The testing model's script no longer shows the bug.
 
 ## Cost
 The examples hold the file in memory. The Python one no longer takes the columns in another order.
 
 ## Review
-A tester who did not write the fix read both examples and ran the first script again, and found nothing.
+A testing model who did not write the fix read both examples and ran the first script again, and found nothing.

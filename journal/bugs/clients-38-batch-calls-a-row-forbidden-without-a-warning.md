@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester of the clients, by reading.
+**Found by:** A testing model of the clients, by reading.
 
 ## How it showed
 `meridian transfer --id` has warned of this since [clients-3](clients-3-a-rejected-transfer-settles.md), and `meridian batch` did not, although its rows always have IDs and it is meant to be run again.
@@ -20,4 +20,4 @@ A command knows only of its own attempts. The warning had been added to one of t
 None.
 
 ## Review
-A tester who did not write the fix read it, and ran `meridian batch --json` with forbidden rows on processes. Each row kept its outcome, and the tester found no fault.
+A testing model who did not write the fix read it, and ran `meridian batch --json` with forbidden rows on processes. Each row kept its outcome, and the testing model found no fault.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 While `cp` had left the key file empty, the client reconnected, and the process ended with `Check failed: private_key != nullptr`.
@@ -21,5 +21,5 @@ on to open a channel. The test replaces TLS, so the abort itself is shown only b
 None.
 
 ## Review
-A second engineer replaced each of the three files with its first half, one byte, zeros, a newline and a file that does not match, against a lab. The client never aborted, and was
+A second model replaced each of the three files with its first half, one byte, zeros, a newline and a file that does not match, against a lab. The client never aborted, and was
 served again once the file was whole.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 With room for 4 KiB, `meridian statement` wrote 44 of 100 postings, and exited with 0. `feed --follow` silently stopped.
@@ -22,7 +22,7 @@ reproduction passes.
 A transfer that has settled can exit with 2. Its help says to repeat it only with the same `--id`.
 
 ## Review
-A second engineer sent seven commands' output to `/dev/full`, and each exited with 2. `--help` and `--version` still exit with 0, and so does a command whose stdout was opened only for
+A second model sent seven commands' output to `/dev/full`, and each exited with 2. `--help` and `--version` still exit with 0, and so does a command whose stdout was opened only for
 reading, because Rust's library hides that error. `statement --csv` panics, with the status 101, if stderr is full.
 
 Those three are now fixed. `a_command_fails_if_its_stdout_is_read_only_and_so_does_the_help` and `a_full_stderr_causes_no_panic` failed without that. `statement --csv` exits with 2 if it cannot say
@@ -31,4 +31,4 @@ whether the statement is whole.
 `recover`, and `backup` when it warns, also panicked if stderr was full. They now go on, except that `recover` exits with 2 if it must ask the operator and cannot show what is at stake.
 `a_full_stderr_stops_a_recovery_only_if_the_operator_must_be_asked` covers both, and each exited with 101 without the fix. The shipped program has no other `println!` or `eprintln!`,
 and Clippy now refuses them in the command's crate.
-A third engineer, by reading only, found no write to stderr left in the program that can panic.
+A third model, by reading only, found no write to stderr left in the program that can panic.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 A statement with swapped cut-offs failed only at its deadline. With fifty of them, the same client's transfers took 3 s.
@@ -23,5 +23,5 @@ payment's reply lost. The first two are the reproduction.
 A query is encoded once more. That was not measured.
 
 ## Review
-A second engineer read the checks of both queries, and found no gap in the Rust client. A huge cursor did the same harm in the other two: see
+A second model read the checks of both queries, and found no gap in the Rust client. A huge cursor did the same harm in the other two: see
 [clients-16](clients-16-a-huge-cursor-breaks-streams.md).

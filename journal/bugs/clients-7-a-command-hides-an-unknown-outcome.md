@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 A recovery completed a transfer that the command had in flight. The command said to get the new file, and running it again made a new ID and paid
@@ -23,4 +23,4 @@ outcome nor an ID. The reproduction passes.
 None.
 
 ## Review
-A second engineer read the reports of `transfer`, `batch` and the admin operations for a change of ledger, and found no gap.
+A second model read the reports of `transfer`, `batch` and the admin operations for a change of ledger, and found no gap.

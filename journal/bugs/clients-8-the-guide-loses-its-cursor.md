@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 After a restore, `read_feed` got a 412, stored its body as a page, and left the cursor `null`.
@@ -21,4 +21,4 @@ The reproduction passes.
 None.
 
 ## Review
-A second engineer broke the check with an empty answer: see [clients-15](clients-15-an-empty-answer-loses-the-cursor.md).
+A second model broke the check with an empty answer: see [clients-15](clients-15-an-empty-answer-loses-the-cursor.md).

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 During a link cut, a single transfer settled at the other site. A batch was still `retry` after 20 resends to the same node.
@@ -22,4 +22,4 @@ now demand 503 exactly when every result is `retry`. The reproduction passes.
 The status of such a batch changes from 200 to 503.
 
 ## Review
-A second engineer read how the status is chosen for a mix of refusals, and found no gap.
+A second model read how the status is chosen for a mix of refusals, and found no gap.

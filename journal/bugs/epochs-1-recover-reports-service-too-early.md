@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 With six machines a site and logs that ended about 64,000 epochs apart, the first transfer was answered 32 s after the command had exited with 0.
@@ -23,5 +23,5 @@ in every test of a recovery, and `a_recovery_does_not_report_service_until_a_rea
 A recovered log is read differently, which the data directory's format 14 covers.
 
 ## Review
-A second engineer read `is_spent` for two recoveries, with the second cut before and after the first, and for a start from a checkpoint or a fallback, and found nothing. The unit test
+A second model read `is_spent` for two recoveries, with the second cut before and after the first, and for a start from a checkpoint or a fallback, and found nothing. The unit test
 of the wait was added; no test has real nodes that lead and cannot read.

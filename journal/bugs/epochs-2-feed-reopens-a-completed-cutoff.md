@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 
@@ -33,5 +33,5 @@ The cursor's format and a message between nodes changed. A reader that moves to 
 A member that had read no lost posting may now have to read its feed again.
 
 ## Review
-A second engineer read both checks, and found no gap in them. The guide still said that a feed continues whenever no posting was lost, and not that a posting
+A second model read both checks, and found no gap in them. The guide still said that a feed continues whenever no posting was lost, and not that a posting
 can come back in another cut-off. Both are corrected.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 With no fault, 20 requests at a time got 165 pages a second, and 140 got none. A feed that was behind got 503.
@@ -28,4 +28,4 @@ We did not let a page go out without word from every partition, because one of t
 Under overload a page of a feed may be short. Scans that are not live share cached blocks only within one call. Speed was not measured otherwise.
 
 ## Review
-A second engineer read the queue and the short pages, and found no gap. In a lab, all 140 banks read their whole feeds at once.
+A second model read the queue and the short pages, and found no gap. In a lab, all 140 banks read their whole feeds at once.

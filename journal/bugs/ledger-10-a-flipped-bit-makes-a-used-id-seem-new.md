@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading, and then in a unit test: with one bit of a recent decision's ID flipped, a replica decided that ID a second time, and wrote the corrupt ID into its checkpoint.
@@ -22,4 +22,4 @@ library's control bytes cannot be checked. A mismatch halts the node before it a
 At most 16 more bytes for each of a partition's 65,536 recent decisions, and eight multiplications to store one. No format changed. Speed was not measured.
 
 ## Review
-A second engineer reviewed it by reading only, and found no wrong answer. A lookup that meets corruption and finds nothing still asks the archive, but the next poll halts the node.
+A second model reviewed it by reading only, and found no wrong answer. A lookup that meets corruption and finds nothing still asks the archive, but the next poll halts the node.

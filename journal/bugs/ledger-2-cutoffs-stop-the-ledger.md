@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 With 65,535 members and 60 cut-offs at once, no transfer settled again, even after a restart. The logs said `a frame of 74453484 bytes is too long`.
@@ -31,4 +31,4 @@ A new limit: 21,845 members in a partition if there are six, and 512 if there ar
 entry version 6. Cut-offs that arrive together take one epoch each. A data node, which is trusted anyway, can make a peer buffer a frame of up to 4 GiB.
 
 ## Review
-A second engineer read the limit and the deferring of cut-offs, and found no gap. The lowest limit, 512 members, is well above 140.
+A second model read the limit and the deferring of cut-offs, and found no gap. The lowest limit, 512 members, is well above 140.

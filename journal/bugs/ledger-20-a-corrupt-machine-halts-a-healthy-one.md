@@ -2,7 +2,7 @@
 
 **Status:** Open.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 It was known from the design, and has now been shown in the simulator. b3's replica of partition 1 fell behind, so its replica of partition 0 took that partition's verdicts from b2. b2 reversed one.
@@ -25,5 +25,5 @@ None was built. We considered two.
 None.
 
 ## Review
-A second engineer read the simulator's new fault, and ran the script, which failed for its reason. A misled node is exempt from the comparison of digests, but not from the rule against halting.
+A second model read the simulator's new fault, and ran the script, which failed for its reason. A misled node is exempt from the comparison of digests, but not from the rule against halting.
 Only this script and that of [ledger-21](ledger-21-a-wrong-result-is-logged.md) can mislead a node, so every other run is checked as before. Whoever fixes the bug must remove the exemption.

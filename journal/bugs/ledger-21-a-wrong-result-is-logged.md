@@ -2,7 +2,7 @@
 
 **Status:** Partly fixed. The runbook now has a way out, which is tested. The wrong result can still be logged.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In the simulator, a2 sent the same reversed verdict to a1, which led partition 0, and to b1. b1 confirmed a1's result, and its receipt committed.
@@ -29,4 +29,4 @@ among themselves before any of them logs a receipt, which is a new exchange on t
 None.
 
 ## Review
-A second engineer read the runbook's rows and the tests, and ran the script, which failed for its reason. The checker's rule for receipts is unchanged.
+A second model read the runbook's rows and the tests, and ran the script, which failed for its reason. The checker's rule for receipts is unchanged.

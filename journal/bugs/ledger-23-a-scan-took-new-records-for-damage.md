@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 It was found by reading, and shown with a unit test. The node logs that its intact archive is damaged, and overwrites the record with a peer's identical copy. The scan fails, so its page waits
@@ -22,4 +22,4 @@ A block is read again if the archive has more of the wanted record's place than 
 A round may read the last block again after each append. Speed was not measured.
 
 ## Review
-A second engineer read the fix and found nothing. A block that cannot be read is now tried again for each record, which costs only reads.
+A second model read the fix and found nothing. A block that cannot be read is now tried again for each record, which costs only reads.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed. It is also promises-3.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 A leader that was frozen for 60 s, and still led when it woke, gave a time 59.7 s before the transfer was sent. Every clock was right. The promises had been
@@ -30,5 +30,5 @@ The message with a node's progress is a little longer, within protocol version 1
 A leader that reaches no other data node within a round trip of 200 ms logs none at all. Speed was not measured.
 
 ## Review
-A second engineer slowed the links in the simulator. The ledger waited, as it must, but the status said `normal`. That is
+A second model slowed the links in the simulator. The ledger waited, as it must, but the status said `normal`. That is
 [ledger-9](ledger-9-a-leader-without-a-time-looks-healthy.md), which is fixed.

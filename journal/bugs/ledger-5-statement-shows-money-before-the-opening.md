@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 
@@ -31,5 +31,5 @@ We considered answering `unknown_account`. That would have turned the right answ
 The checkpoint's version, which backups share, is 14. A partition keeps 16 bytes for each cut-off that has an opening. Speed was not measured.
 
 ## Review
-A second engineer read the fix for openings in several periods, and found no gap. An account's statement for the period of its opening begins with its opening
+A second model read the fix for openings in several periods, and found no gap. An account's statement for the period of its opening begins with its opening
 balance, although the one before it ends with zero.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 
@@ -29,4 +29,4 @@ A repeat of an opening that took effect still gets `already_open`. The refusal i
 The API has a new result. A rule of execution changed, so the log entry's version is 6. Speed was not measured.
 
 ## Review
-A second engineer read the rule for repeats and for both signs of the balance, and found no gap.
+A second model read the rule for repeats and for both signs of the balance, and found no gap.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed as far as the fault model goes. A flipped bit in an account, its new balance, its index or a transfer on its way into the log is caught before any answer. One elsewhere can still reach a client.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 
@@ -43,10 +43,10 @@ In the reproduction on processes, the node now halts without an answer to either
 A row has 48 bytes in place of 40, which is 240 MB more at 30 million accounts, by calculation. The second index takes 170 to 340 MB more, and doubles the work of indexing at a start or an opening. No format changed. Speed was not measured.
 
 ## Review
-A second engineer read every path that writes a row, which are an opening, a posting, a change, a funding, a checkpoint's load, a restore and the table's growth, and found none that
+A second model read every path that writes a row, which are an opening, a posting, a change, a funding, a checkpoint's load, a restore and the table's growth, and found none that
 leaves a stale check value. The dedup window now has check values too: see ledger-10.
 
 A later review read the four places that change a balance, which are a debit, a credit, a funding and a restore. Each announces its exact change, even at the limits of the range, so none halts a sound node.
 
-A later reviewer compared the moved tests with their originals. `node_that_has_computed_a_wrong_balance_does_not_report_it` kept its name but got a milder fault, a bit that flips while the balance is computed.
+A later reviewing model compared the moved tests with their originals. `node_that_has_computed_a_wrong_balance_does_not_report_it` kept its name but got a milder fault, a bit that flips while the balance is computed.
 Its original fault is not fixed. It is `node_that_has_posted_a_corrupt_amount_does_not_report_the_balance`, with the same steps, and is still expected to fail. `receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart` moved unchanged.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 
@@ -35,6 +35,6 @@ script is the reproduction.
 One more number in a node's progress message, within protocol version 12. Speed was not measured.
 
 ## Review
-By reading, a second engineer found that no true epoch is lost: each node raises its goals again from its own replicas, and a later commit raises the limit.
+By reading, a second model found that no true epoch is lost: each node raises its goals again from its own replicas, and a later commit raises the limit.
 With the limit lowered to 8, 97 of 120 random runs passed. In the other 23 a node spun, as a leader does while its own uncommitted entries exceed the limit. With the real limit they cannot, because it stops at 2,048.
 A flip that adds 4,096 epochs was believed in the simulator, and the ledger served afterwards. A flip in the committed epoch needs a second flip to do harm.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed. The ledger still waits in that case, as [ledger-4](ledger-4-a-settlement-time-before-the-transfer.md) requires.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In the simulator, the round trip between all data nodes rose slowly to 240 ms. No transfer was decided, and the status named no reason.

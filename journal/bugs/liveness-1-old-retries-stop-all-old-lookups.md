@@ -2,7 +2,7 @@
 
 **Status:** Fixed. It is also ledger-3.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 A member resent 3,000 old transfers a second to a node whose disk could read 1,000. None was answered, nor was any other member's, until 58 s after it had stopped.
@@ -31,4 +31,4 @@ work. A batch, or a backup's read, that is waiting ends with its request. Scans 
 A lookup's request names its caller, within protocol version 12. A node has 15 more threads. Speed was not measured.
 
 ## Review
-A second engineer read the queue's turns and its expiry, and found no gap. The replica's table of lookups was not read again.
+A second model read the queue's turns and its expiry, and found no gap. The replica's table of lookups was not read again.

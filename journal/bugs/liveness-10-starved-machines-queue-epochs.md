@@ -2,7 +2,7 @@
 
 **Status:** Fixed. Only the simulator shows that: real processes were starved again only in the outside check, which has no rule for this.
 
-**Found by:** The reviewer who ran the promise check, on real processes.
+**Found by:** The reviewing model who ran the promise check, on real processes.
 
 ## How it showed
 In three runs of the promise check, thirteen nodes shared one machine with a load average of 150 to 350, and their event loops stalled for 100 to 200 ms at a time.
@@ -40,6 +40,6 @@ If an epoch that a leader logged has not been executed after 1.5 s, every node s
 Two flags in each replica's status, within protocol version 12. Speed was not measured.
 
 ## Review
-A second engineer starved only the leader in the simulator, with three and with six machines. Answers took as long with the bound as without it, and the leadership moved in the same cases.
+A second model starved only the leader in the simulator, with three and with six machines. Answers took as long with the bound as without it, and the leadership moved in the same cases.
 With every disk at up to 700 ms, a gateway stayed ready. With twelve starved machines it was not ready for 45% of one run in three, although it answered 37 of 40 reads. Why was not traced.
 Reading found that the new `unavailable` weakened a check in `recover`: see [liveness-14](liveness-14-recover-gave-up-a-slow-site.md).

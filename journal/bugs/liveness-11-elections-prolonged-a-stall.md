@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 We stalled all disks at once in the simulator, for 300 ms to 2 s. After a stall of under a second, no transfer took much over 50 ms. After a longer one, the first took
@@ -24,4 +24,4 @@ The needless grant that such a stall could cause is [liveness-13](liveness-13-a-
 An election that follows a hung disk may begin 30 ms later. The reported fsync time understates a single stall once it is over.
 
 ## Review
-A second engineer stalled the disks a few milliseconds apart, and found the needless grant in most runs. The script passed 12 of 12 runs after that fix too. The change to the simulated fsync was read, and is right.
+A second model stalled the disks a few milliseconds apart, and found the needless grant in most runs. The script passed 12 of 12 runs after that fix too. The change to the simulated fsync was read, and is right.

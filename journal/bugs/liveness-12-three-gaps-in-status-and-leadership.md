@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 1. Site A held the grant, and was cut from site B and the witness. `meridian status` showed site B's view, in which all of site A was down, although it answered.
@@ -24,4 +24,4 @@ Each of the two scripts failed in 8 of 8 runs without its fix. The unit test was
 Two flags in each replica's status, within protocol version 12.
 
 ## Review
-A second engineer read the three changes, and found nothing. Leadership cannot bounce between two nodes that both lack a second clock.
+A second model read the three changes, and found nothing. Leadership cannot bounce between two nodes that both lack a second clock.

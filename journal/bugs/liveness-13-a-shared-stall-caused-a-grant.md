@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In the simulator, every data node's disk stalled for 1.5 s, each a few milliseconds after the last. In 16 of 24 runs the witness issued a grant. In 11 of 24 runs in which a site died during the stall,
@@ -22,5 +22,5 @@ and one of the other site has a nearly hung one. Disks that stall over 250 ms ap
 A failover from hung disks can wait until a slow write in the other site has ended, and for 130 ms more. A heartbeat has one more flag, within protocol version 12. Speed was not measured.
 
 ## Review
-By reading only, a second engineer found that no one disk can withhold a grant for ever, because a slow write soon either ends or counts as hung, and dead nodes are ignored.
+By reading only, a second model found that no one disk can withhold a grant for ever, because a slow write soon either ends or counts as hung, and dead nodes are ignored.
 The wait also applies to a grant for a cut link, if some disk is hung at the time.

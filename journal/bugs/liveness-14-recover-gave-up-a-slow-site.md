@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 It was found by reading. Suppose that site A serves alone, its epochs outlast their calls, and the operator reaches only site B and the witness. Members still get decisions by retrying.
@@ -22,5 +22,5 @@ Before it seals anything, the command also refuses if a survivor is in contact w
 A machine that still talks to a survivor must be stopped or cut off before it can be given up.
 
 ## Review
-By reading only, a second engineer found no case in the runbook that is now refused for ever. The check sees only survivors that run, so stopping them first gets past it:
+By reading only, a second model found no case in the runbook that is now refused for ever. The check sees only survivors that run, so stopping them first gets past it:
 that is the way out if the lost machine cannot be stopped, but it also leaves a slow site unprotected. We ran that, and docs/recovery.md now says so.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 On real processes we killed site B, and then the witness and a1. The new leader waited for *the witness or the other site to store the change of leader*. `machines replace witness` got no answer until its timeout.
@@ -21,7 +21,7 @@ A change of the topology no longer waits for that. It answers no member's reques
 None that we know of. Speed was not measured.
 
 ## Review
-A second engineer asked whether a site that has been given up can now replace its witness and pay again. In the scenarios, a site that had restarted could not, because it has no leader. One that had never stopped could,
+A second model asked whether a site that has been given up can now replace its witness and pay again. In the scenarios, a site that had restarted could not, because it has no leader. One that had never stopped could,
 but also without a change of leader, so this fix did not cause that. [The failures page](../../docs/failures.md) now says so. By reading, a recovery's topology outranks any that a surviving log has.
 
 In the simulator, reads stopped too while a new leader waited for the witness, in 3 of 3 runs, although that page said that they go on. We corrected the page and left the wait. A read needs an entry in a new epoch,

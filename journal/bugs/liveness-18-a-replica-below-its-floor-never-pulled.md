@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading, and then in the simulator. Site B was down. a2 restarted and rejoined, but had yet to get the entries up to its vote floor. Then a3 was cut from the witness, and a1 died.
@@ -21,4 +21,4 @@ Without the fix, the script `only_replica_with_a_quorum_is_below_its_vote_floor`
 None that we know of. Speed was not measured.
 
 ## Review
-A second engineer read the election and the pull, and found no way for a replica below its floor to campaign or vote. It can delay another candidate by one backoff, since it now has a place in the line.
+A second model read the election and the pull, and found no way for a replica below its floor to campaign or vote. It can delay another candidate by one backoff, since it now has a place in the line.

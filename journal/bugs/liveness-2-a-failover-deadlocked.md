@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 a1 was cut from the witness while a3 was down, or had just been cut from a2. Site B then died. The status said `an election` for ever.
@@ -34,7 +34,7 @@ them (`replica/pull.rs`), from that replica's memory, disk or checkpoint. It tak
 Two new messages, within protocol version 12. A failover that needs the pull takes at least 180 ms longer than others. Speed was not measured.
 
 ## Review
-A second engineer read the rule by which a candidate takes appends, and found no further deadlock. Nothing was run beyond the existing scripts and fresh random seeds. The pull came later.
+A second model read the rule by which a candidate takes appends, and found no further deadlock. Nothing was run beyond the existing scripts and fresh random seeds. The pull came later.
 
-A third engineer read the pull, and found no way for it to replace a committed entry, to pass the vote floor, or to take entries from the witness, from a node that has not rejoined, or from another history.
+A third model read the pull, and found no way for it to replace a committed entry, to pass the vote floor, or to take entries from the witness, from a node that has not rejoined, or from another history.
 That was by reading only. A pulled entry of the current term does count towards a learnt commit once it is fsynced, as an appended one would.

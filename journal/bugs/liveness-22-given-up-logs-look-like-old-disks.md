@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In the simulator, with a throwaway script. It cut the power, damaged checkpoints and logs on any replicas but the one with the longest log, and then restarted nodes at random.
@@ -28,7 +28,7 @@ first showed the bug. We did not run it on real processes.
 A group's stored state has one more field, which usually takes one byte. The format's version was not raised, because it has not been released. Speed was not measured.
 
 ## Review
-A second engineer found no bug. Five new scripts begin where two voters have stored their lost ends. The last copy is then emptied, or the voters' logs lose their last writes,
+A second model found no bug. Five new scripts begin where two voters have stored their lost ends. The last copy is then emptied, or the voters' logs lose their last writes,
 or they go back to those disks later, or the ledger is recovered, or replicas move after they have caught up. The ledger waited in the first three, and nothing was lost. A recovery without
 the last copy was refused, as it should be.
 

@@ -22,7 +22,7 @@ Without the fix, the script `only_replica_with_a_quorum_has_missed_a_change_of_v
 None that we know of. No format changed.
 
 ## Review
-A second engineer read the fix, and ran its script with 12 more seeds and 200 random seeds, which passed. By reading:
+A second model read the fix, and ran its script with 12 more seeds and 200 random seeds, which passed. By reading:
 
 - The borrowed status never reaches the vote floor, so it starts no campaign. It is not sent to any peer, so no other candidate backs off for it.
 - A leader in reach that could commit ends the turn. A pull that replaces entries raises the term once, which can depose a leader that is out of reach, as any pull can.

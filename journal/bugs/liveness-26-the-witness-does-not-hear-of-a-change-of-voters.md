@@ -2,7 +2,7 @@
 
 **Status:** Open.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 In the simulator, in a review of [liveness-25](liveness-25-a-replica-that-missed-a-change-of-voters-never-pulled.md). b2 died, and b3 took over its vote. Site A died when b1 had heard that this change was
@@ -23,4 +23,4 @@ None has been tried. b3 could also pull if b1's voters would let it commit under
 It needs the roles of production. With rotated roles it was stuck even after the repair, presumably because another partition had yet to replace b2. A first version never stopped holding back b3's appends, so it proved nothing.
 
 ## Review
-The engineer who found it wrote the test. Nobody else has read it yet.
+The model who found it wrote the test. Nobody else has read it yet.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester of the promises, on real processes.
+**Found by:** A testing model of the promises, on real processes.
 
 ## How it showed
 With six machines in a site, a3's reads hung, failed or were slow, or its archive could not be written. For as long as that lasted, a6 answered `outcome_unknown` to a third or more
@@ -16,15 +16,15 @@ The gateway repeats a call that has had no answer for 200 ms. The repeats of a f
 the same candidates, and only if it is not behind, not draining and has a working log. Any replica may answer a scan, and a statement waits for its barrier's epoch at either, so no answer changes.
 
 ## Tests
-`disk_that_cannot_read_stops_no_feed_or_statement` asks each of twelve machines, and demands every page within 500 ms. It fails without the fix. The tester's four faults on processes now cause no run of refusals.
+`disk_that_cannot_read_stops_no_feed_or_statement` asks each of twelve machines, and demands every page within 500 ms. It fails without the fix. The testing model's four faults on processes now cause no run of refusals.
 
 ## Cost
 While the fault lasts, each page that needs the bad disk takes 200 ms longer, because the gateway remembers nothing between calls. A scan that is merely slow is repeated on a second disk instead of the same one, and
 that disk can be in the other site. The status still does not name a disk on which only scans fail, and two bad disks can still stop a gateway's pages.
 
 ## Review
-A tester who did not write the fix read how a feed and a statement take late, repeated and lagging responses. A feed takes only a response for its present place, and a statement has its barrier at either replica.
+A testing model who did not write the fix read how a feed and a statement take late, repeated and lagging responses. A feed takes only a response for its present place, and a statement has its barrier at either replica.
 On twelve machines, three disks at a time read slowly while nodes froze, died and were cut off. Readers took each page from a random node, and 1,151 of 9,217 pages took over 200 ms.
 No feed skipped or repeated a posting or completed a cut-off early, and none of 988 statements missed an acknowledged transfer.
 
-The plant `read_has_no_barrier` only follows the new argument, and is as strict as before: every linearizable read still passes the line that it replaces. The tester did not run it.
+The plant `read_has_no_barrier` only follows the new argument, and is as strict as before: every linearizable read still passes the line that it replaces. The testing model did not run it.

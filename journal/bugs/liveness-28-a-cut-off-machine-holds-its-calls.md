@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester of the clients, on real processes.
+**Found by:** A testing model of the clients, on real processes.
 
 ## How it showed
 The leaders were in site A, and b3 was cut off from that site, or only from a1. Each call at b3 hung for 1.01 s while the other nodes served. The promise is `retry` after 150 ms.
@@ -22,5 +22,5 @@ On processes, the longest transfer now takes 0.13 s.
 If the leader is cut off from only some of a site's replicas and is then replaced, those nodes answer `retry` during the election, where they used to hold the calls. A node that is cut off logs `unavailable` after 130 ms instead of a second.
 
 ## Review
-A tester who did not write the fix froze, killed, stopped and restarted the leader with the sites 30 ms apart. A leader that stayed away caused no refusal, and nor did a follower's short freezes.
+A testing model who did not write the fix froze, killed, stopped and restarted the leader with the sites 30 ms apart. A leader that stayed away caused no refusal, and nor did a follower's short freezes.
 One that returned during the election did, which is [liveness-30](liveness-30-a-returning-leader-causes-refusals.md).

@@ -2,7 +2,7 @@
 
 **Status:** Open. No answer was wrong.
 
-**Found by:** The engineer who measured what the fixes cost, on real processes at full size.
+**Found by:** The model who measured what the fixes cost, on real processes at full size.
 
 ## How it showed
 In one of nine runs of `drill site-loss`, service stopped for 301 ms while site B caught up, where 200 ms are allowed. That run had [84 elections](../reports/129-cost-of-the-fixes-in-a-restart-and-a-failover.md#site-b-is-killed), and a p99 of 8 s in its worst 10 s.

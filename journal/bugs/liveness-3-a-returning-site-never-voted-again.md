@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 Site A served alone, and a1 was cut from the witness or from site B. Site B returned, and the status said for ever that it, or the witness, was catching up.
@@ -27,6 +27,6 @@ If no voter does, the site stays out, and the status says which nodes the leader
 A missing link can cause one more transfer of the leadership, which is a pause of a few round trips.
 
 ## Review
-A second engineer ran 30 failbacks in the simulator with many links cut at random, in which at least one voter reached the witness and two nodes of the returning site.
+A second model ran 30 failbacks in the simulator with many links cut at random, in which at least one voter reached the witness and two nodes of the returning site.
 Each released the grant, and the leadership of the first partition then stayed where it was.
 But the leadership could bounce when heartbeats were late: see [liveness-6](liveness-6-the-leadership-bounced.md).

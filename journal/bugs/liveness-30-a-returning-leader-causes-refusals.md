@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester who reviewed [liveness-28](liveness-28-a-cut-off-machine-holds-its-calls.md), on real processes. That fix had brought it.
+**Found by:** A testing model who reviewed [liveness-28](liveness-28-a-cut-off-machine-holds-its-calls.md), on real processes. That fix had brought it.
 
 ## How it showed
 The sites were 30 ms apart, so an election took longer than the failure timeout. The leader was killed and started again at once. In 4 of 12 trials, a healthy machine answered `retry` to the call that it held,
@@ -22,7 +22,7 @@ and the case of liveness-28 still took at most 0.14 s.
 If a machine is cut off from the leader, and all its neighbours also miss the leader for half a failure timeout, it holds its calls for the rest of the second, as it did before liveness-28.
 
 ## Review
-A tester who did not write the fix read it, and found no fault. The test fails without the fix. No existing test was changed.
+A testing model who did not write the fix read it, and found no fault. The test fails without the fix. No existing test was changed.
 
 On real processes, with the sites 30 ms apart and a client at every node, the leader was restarted 10 times, and frozen 10 times for between 60 and 300 ms. No other node refused a call.
 One machine was then cut off from the leader 9 times: from it alone, from its whole site, in one direction, within the leader's site, and while a neighbour was frozen. Only that machine refused calls, each within 0.14 s.

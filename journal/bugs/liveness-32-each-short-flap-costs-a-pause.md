@@ -2,7 +2,7 @@
 
 **Status:** Open.
 
-**Found by:** A tester of the promises, on real processes.
+**Found by:** A testing model of the promises, on real processes.
 
 ## How it showed
 The link was cut eight times for 100 ms. Each cut cost 116 to 137 ms, and no site took over, although a flapping link is promised to cost one pause of 200 ms. That was one run, on a busy machine.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester of the promises, on real processes.
+**Found by:** A testing model of the promises, on real processes.
 
 ## How it showed
 Three cuts had raised the hold-down to 8 s. The witness was then frozen for 200 ms every 3 s. In 2 of 2 runs, the mode was still `recovering` after 53 s, so transfers were saved in one site only. The status blamed site B, which was caught up.
@@ -21,5 +21,5 @@ Only the returning site restarts the hold-down. The witness must still be caught
 A site can get its votes back as soon as a witness has returned. If that witness fails again at once, the grant is released only when it is back.
 
 ## Review
-A tester who did not write the fix reran its case on real processes. With a hold-down of 8 s, the mode was `normal` after 10 s with the stalls, and after 9 s without them.
+A testing model who did not write the fix reran its case on real processes. With a hold-down of 8 s, the mode was `normal` after 10 s with the stalls, and after 9 s without them.
 By reading, the step that gives the votes back still needs the witness to be caught up, and so does the `Close`.

@@ -2,7 +2,7 @@
 
 **Status:** Open. No fix was kept, and no answer is wrong.
 
-**Found by:** A tester who reviewed the fix of [operations-86](operations-86-a-congested-link-falsifies-the-time-to-resend-from.md), on real processes.
+**Found by:** A testing model who reviewed the fix of [operations-86](operations-86-a-congested-link-falsifies-the-time-to-resend-from.md), on real processes.
 
 ## How it showed
 With a queue of 5 s into a2, the death of a1 stopped the ledger for 35 s, before that fix as well as after it. In two other runs, a queue into a1 left the ledger without a usable leader, once until the link was repaired 30 s later.

@@ -2,7 +2,7 @@
 
 **Status:** Partly fixed. The bug remains if a voter of the other site is drained, or its fsyncs take over 125 ms.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 With every fsync of site B at 900 ms, the review saw 9 to 12 s without one answered read, while the status said `normal` or `unavailable`. `meridian evict b` cured it.
@@ -26,7 +26,7 @@ Whether a short stall of all disks becomes a long one is [liveness-11](liveness-
 While a site is that slow, transfers are saved in one site only, with no operator's decision, and the cluster waits if that site then dies. A heartbeat has one more field, within protocol version 12. Speed was not measured.
 
 ## Review
-A second engineer ran the simulator with disks that flap, with drains and with six machines. Flapping did no harm in 6 runs. With site B at 900 ms, some reads went unanswered in 3 of 3 runs each if site A's
+A second model ran the simulator with disks that flap, with drains and with six machines. Flapping did no harm in 6 runs. With site B at 900 ms, some reads went unanswered in 3 of 3 runs each if site A's
 fsyncs took 200 ms, if only a2's did, if a1 and a2 or all of site A were drained, and with six machines if a1 was. `site_has_very_slow_disks_while_the_other_is_not_fast` is expected to fail.
 `very_slow_disks_cause_no_grant_unless_it_helps` failed in 4 of 4 runs without the rule that the other site must be fast.
 

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 The node exited with status 2, after which systemd does not restart it. After a power loss that could strike all of a site's machines together.
@@ -21,4 +21,4 @@ status 1. systemd itself was not run.
 A node with a wrong address now restarts until it is corrected, and reads its data each time.
 
 ## Review
-A second engineer read the order in which the two ports open, also for a node that must ask for the topology, and found that every failure to listen has status 1. Nothing new was run.
+A second model read the order in which the two ports open, also for a node that must ask for the topology, and found that every failure to listen has status 1. Nothing new was run.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 On real processes and an overloaded machine, a1 lacked one link. The leadership went to a2 and back every few seconds, with a pause each time, and the grant was not released in 90 s.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed for a witness that starts. One that is cloned with its memory makes no new claim: see membership-8.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 Site A reached the clone, and site B the original. When the link was cut, both settled transfers, and spent the same money.
@@ -36,6 +36,6 @@ Each packet is about 12 bytes longer, and the node's stored state has a new fiel
 node with a hung disk does not answer its poll. Which of two witnesses survives is chance. Speed was not measured.
 
 ## Review
-A second engineer restarted the witness in the simulator while one data node's disk hung, with and without the grant, and the ledger served. Running also showed
+A second model restarted the witness in the simulator while one data node's disk hung, with and without the grant, and the ledger served. Running also showed
 membership-8, and that the witness's key could make a claim that no later start outbids, so that the true witness exited until it was replaced. Such a claim is now
 ignored: `the_witness_cannot_use_up_the_claims` failed before that.

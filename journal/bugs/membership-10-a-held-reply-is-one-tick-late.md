@@ -21,4 +21,4 @@ The random run, seed 2005 at the time, failed without the fix and passed with it
 None.
 
 ## Review
-A second engineer added that test and ran it both ways. By reading, no other path holds a reply after the expiry in the same tick.
+A second model added that test and ran it both ways. By reading, no other path holds a reply after the expiry in the same tick.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In the simulator, the voters were a1, a2 and the witness. A clone of a2 committed a transfer with a1, and both froze. The witness then elected the original of a2,
@@ -27,4 +27,4 @@ each with a leader that lacked a committed entry. `poll_waits_until_another_vote
 A heartbeat has one more set of nodes. A restarted voter that must poll now waits if no other voter reaches the witness, even if a learner does. Speed was not measured.
 
 ## Review
-A second engineer reviewed it by reading only, and found no way for the witness to forget a claim unless the voter that told it loses its disk too.
+A second model reviewed it by reading only, and found no way for the witness to forget a claim unless the voter that told it loses its disk too.

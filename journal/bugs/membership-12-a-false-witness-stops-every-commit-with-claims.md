@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In a scenario, all six data nodes were healthy, and each got a heartbeat with a new claim of the witness every 250 microseconds. In 200 ms, no partition committed
@@ -22,4 +22,4 @@ Heartbeats that report a new claim go ahead of everything that is queued.
 None. Each such claim still costs every data node a write and a round of heartbeats, which is one way to flood a node: see "A false witness" in docs/security.md.
 
 ## Review
-A second engineer reviewed it by reading only, and found no fault. Only heartbeats move ahead in the queue, and the network may reorder those anyway.
+A second model reviewed it by reading only, and found no fault. Only heartbeats move ahead in the queue, and the network may reorder those anyway.

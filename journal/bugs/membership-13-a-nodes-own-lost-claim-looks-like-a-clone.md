@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In the simulator, a2 started once with its clock half an hour ahead, and only b3 heard of that. a2 then rejoined with the right time and an empty disk, while b3 was away.
@@ -32,5 +32,5 @@ as the status asks. A running node must not step down on the witness's word, or 
 Running it on a node that was reverted with its memory showed that beginning again was not all that a restart does: see membership-16. By reading, votes and acknowledgements in flight are
 dropped at both ends, clones that take turns are as safe as restarts, and the witness cannot make a data node begin again.
 
-A later reviewer compared the two moved scripts with their originals. One is unchanged. The other asks whether a2 runs, where it asked for a flag. That is as strict, because the simulator no longer restarts such a node,
+A later reviewing model compared the two moved scripts with their originals. One is unchanged. The other asks whether a2 runs, where it asked for a flag. That is as strict, because the simulator no longer restarts such a node,
 and fails the run when it stops. The script now also demands that the cluster returns to normal.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 A review of security-1 found it by reading. The guide said that the old machine could do no harm once `replace` had returned, but a node that was cut off still trusted its key.
@@ -21,5 +21,5 @@ then names that node and exits with 1, unless it is given with `--stopped`. `mer
 A script that replaces a machine while another is down must name that one. The Rust client's three functions return the revoked serial numbers.
 
 ## Review
-A second engineer replaced two machines of a dead site, a machine while the witness was down, the witness, and a machine after a recovery, all on processes. Each worked
+A second model replaced two machines of a dead site, a machine while the witness was down, the witness, and a machine after a recovery, all on processes. Each worked
 with `--stopped`, as did repeating a command that had exited with 1. That option was not checked: see security-20.

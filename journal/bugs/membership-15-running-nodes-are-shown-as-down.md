@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 a1 had its disk, b3 was down, and the other five ran with empty disks. Since the fix of membership-7, none of them connects. `meridian status` waited for all six

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In the simulator, every data node restarted after a snapshot of a3, as in an upgrade. a3 was then reverted with its memory. Nothing proved that it had a rival, so it began again in place.
@@ -26,4 +26,4 @@ Each passes 18 of 18 with it.
 The calls that are in flight when a node begins again must be sent again. Speed was not measured.
 
 ## Review
-A second engineer read the fix and found nothing: only a received packet changes the incarnation, and the gateway checks for that after each one.
+A second model read the fix and found nothing: only a received packet changes the incarnation, and the gateway checks for that after each one.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading, and then in the replication scenarios. a3 had withdrawn with commits that the ledger had lost, and the status said to keep its data directory. We added a4 and removed a3, which is how
@@ -23,5 +23,5 @@ The removal itself goes on as before.
 Such a machine leaves the cluster with all its data on its disk. Once it has left, the status no longer names it. No format changes. Speed was not measured.
 
 ## Review
-A second engineer ran a recovery's conversion on a node that had withdrawn, and some of whose replicas had moved away since. It no longer counts as withdrawn, as `a_recovery_lets_a_node_that_had_withdrawn_take_part_again` shows.
+A second model ran a recovery's conversion on a node that had withdrawn, and some of whose replicas had moved away since. It no longer counts as withdrawn, as `a_recovery_lets_a_node_that_had_withdrawn_take_part_again` shows.
 By reading, a recovery's term is above that of every log on a survivor's disk, including those that have moved away. The same check for the replicas that stay was wrong: see [replication-21](replication-21-moves-made-a-node-forget-its-withdrawal.md).

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 The link failed as a replica began to move from b1. Site A finished the move alone, and b1 heard of that through the witness and deleted its files. After the
@@ -25,4 +25,4 @@ in 8 of 8 seeds with neither rule, and `machine_that_only_looks_dead_has_its_sit
 If all three of a partition's replicas in a site are dead, their machines cannot be removed until one has been replaced.
 
 ## Review
-A second engineer read whether the neighbour could report `Vacated` before it has stored the entries, and whether a grant that begins during the last step matters, and found nothing. Nothing new was run.
+A second model read whether the neighbour could report `Vacated` before it has stored the entries, and whether a grant that begins during the last step matters, and found nothing. Nothing new was run.

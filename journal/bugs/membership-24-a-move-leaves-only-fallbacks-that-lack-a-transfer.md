@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading, and then in the simulator. Site B lost power when only b2 had its copy of partition 1's last entries. It returned without b2, which was removed.
@@ -38,13 +38,13 @@ A site with two dead replicas of a partition can no longer be brought back by ad
 promise O7. No format changed.
 
 ## Review
-A second engineer ran the first attempt's open case, wrote the present fix, and looked for other ways to give up a copy in a site that is behind.
+A second model ran the first attempt's open case, wrote the present fix, and looked for other ways to give up a copy in a site that is behind.
 
 - A drain and an eviction delete nothing, fallbacks go only once both sites have every commit, and the holder's own replicas never moved under a grant. This was found by reading.
 - `replace` does give up a disk, as emptying it would, and the promise assumes that the surviving site's disks are intact. Refusing it would leave no way out. The runbook says to start a
   machine whose disk is intact. In `holder_is_lost_after_a_stopped_machine_has_been_replaced`, the recovery admits a possible loss.
 - The way out had a bug of its own: [membership-27](membership-27-a-removal-locks-out-a-replacement.md).
 
-A third engineer read the present fix, and found nothing. A neighbour's report of `Vacated` carries any grant under which that entry committed.
+A third model read the present fix, and found nothing. A neighbour's report of `Vacated` carries any grant under which that entry committed.
 The two scripts that were replaced demanded the very move that is now forbidden. Their successors still demand the removal and the site's return, and add service from that site alone.
 The script of the known issue keeps its checks, and still requires that the recovery needs a fallback.

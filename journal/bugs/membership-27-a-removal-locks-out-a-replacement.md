@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading, and then on real processes. `machines remove b1` was waiting for site B to vote again, and the operator replaced b1 to bring the site back. The removal
@@ -22,4 +22,4 @@ A replacement inherits the removal, so the command also waits while a machine of
 None.
 
 ## Review
-A second engineer read the fix, and found nothing. A replacement inherits the mark of a machine that is leaving, and a machine that is added under the same name does not.
+A second model read the fix, and found nothing. A replacement inherits the mark of a machine that is leaving, and a machine that is added under the same name does not.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 The node kept asking the machines in its own cluster file for the topology. All of them had been replaced.

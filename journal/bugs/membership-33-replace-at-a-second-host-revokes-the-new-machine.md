@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester who reviewed the fixes of the operator's tools, on real processes.
+**Found by:** A testing model who reviewed the fixes of the operator's tools, on real processes.
 
 ## How it showed
 b2 was replaced at one admin host, and the new machine joined. While it was down, the same command was run at another host, whose cluster file was from before. It exited with 0, and b2 could not rejoin, in 2 of 2 runs.
@@ -23,5 +23,5 @@ if the cluster has a later machine of that name than its file. After `machines r
 A replacement asks for one more status. One that was interrupted cannot be finished at another host, and must be made anew there.
 
 ## Review
-A tester who did not write the fix read it, and ran its case on real processes: the second host is refused, and b2 rejoins. A mark that is left by an attempt which came to nothing brings the bug back, which is
+A testing model who did not write the fix read it, and ran its case on real processes: the second host is refused, and b2 rejoins. A mark that is left by an attempt which came to nothing brings the bug back, which is
 [membership-34](membership-34-a-stale-mark-of-a-replacement.md). The fix should stay, because it only narrows the bug. The line that was added to the test is justified, since the other host would not have the mark, and the assertion is the same.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester who reviewed the fix of [membership-33](membership-33-replace-at-a-second-host-revokes-the-new-machine.md), on real processes.
+**Found by:** A testing model who reviewed the fix of [membership-33](membership-33-replace-at-a-second-host-revokes-the-new-machine.md), on real processes.
 
 ## How it showed
 `machines replace b2` was refused at one admin host, because b2 still ran. Another host then replaced it, and the new machine joined. While that machine was down, the command was repeated at the first host, with the
@@ -28,14 +28,14 @@ let such a run be finished directly.
 A run that is interrupted after the cluster has made the replacement, and before it has saved the cluster file, needs one more command and one more change of the topology.
 
 ## Review
-A tester who did not write the first fix read it, and ran it with two admin hosts on real processes. A refused run left no mark, with or without `--again`. After the other host's replacement, both forms were refused, and b2 rejoined.
+A testing model who did not write the first fix read it, and ran it with two admin hosts on real processes. A refused run left no mark, with or without `--again`. After the other host's replacement, both forms were refused, and b2 rejoined.
 After `machines refresh`, the first host could replace b2 and repeat that safely. The test fails without the fix. No existing test was changed.
 
 That fix brought no bug, but the same harm had two more ways in: [membership-35](membership-35-a-repeated-replacement-revokes-a-later-one.md) and [operations-80](operations-80-add-at-a-second-host-revokes-the-new-machine.md).
 
-Another tester read the final fix, and ran it with two admin hosts on real processes. One host's command was killed while it waited for b2 to stop, and the other then replaced b2. The first was refused, with and without `--again`,
+Another testing model read the final fix, and ran it with two admin hosts on real processes. One host's command was killed while it waited for b2 to stop, and the other then replaced b2. The first was refused, with and without `--again`,
 and b2 rejoined. So it did in the case that first showed the bug, and in that of membership-35. Six more runs were killed just after the topology, the cluster file or the certificate had changed. Each was finished by a repetition,
 two of them after the refresh that it asked for. Each time the old certificate was revoked and the new machine joined.
 
 The test that was replaced demanded the very behaviour that caused the bug. Its successor also demands the revocation, and that the machine joins. The other tests only stopped deleting the mark.
-The regression test plants the old mark and interrupts no command, so only the runs above cover a real interruption. The tester found no bug that the fix brought.
+The regression test plants the old mark and interrupts no command, so only the runs above cover a real interruption. The testing model found no bug that the fix brought.

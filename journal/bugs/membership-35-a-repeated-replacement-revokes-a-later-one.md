@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester who reviewed the fix of [membership-34](membership-34-a-stale-mark-of-a-replacement.md), on real processes. That fix did not bring it.
+**Found by:** A testing model who reviewed the fix of [membership-34](membership-34-a-stale-mark-of-a-replacement.md), on real processes. That fix did not bring it.
 
 ## How it showed
 One admin host replaced b2. That machine failed too, and a second host replaced it at the same address, with `--again`. While the newest machine was down, the first command was repeated at the first host.
@@ -23,11 +23,11 @@ A repetition is refused if the cluster's answer to it has a later machine of tha
 None.
 
 ## Review
-A tester who did not write the first fix ran its case on real processes: the repetition was refused, and b2 rejoined. The tester then cut one node off before both replacements, and froze the others for the first four seconds of the repetition.
-Only that node gave a status, so the check passed, and b2 was locked out in 2 of 2 runs. The tester moved the check to the answer. That case is now refused.
+A testing model who did not write the first fix ran its case on real processes: the repetition was refused, and b2 rejoined. The testing model then cut one node off before both replacements, and froze the others for the first four seconds of the repetition.
+Only that node gave a status, so the check passed, and b2 was locked out in 2 of 2 runs. The testing model moved the check to the answer. That case is now refused.
 
 The same faults still defeat the check of membership-33, for a host that has not made a replacement itself and whose file is behind (1 of 1 runs). Its request may really change the cluster, so the answer cannot tell it.
 That is the gap between the check and the request which [membership-37](membership-37-two-hosts-replace-one-machine-at-once.md) describes. Install the bundle of the host that issued its certificate last.
 
-Another tester wrote the second test. A cut-off node that has heard of the first replacement, but not of the later one, answers the repetition itself, and the command then reports success.
+Another testing model wrote the second test. A cut-off node that has heard of the first replacement, but not of the later one, answers the repetition itself, and the command then reports success.
 It keeps to this host's own record of the first replacement, and so issues no certificate, and by reading revokes only what it had revoked before.

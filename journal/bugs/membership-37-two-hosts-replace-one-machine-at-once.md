@@ -2,7 +2,7 @@
 
 **Status:** Open.
 
-**Found by:** The author of the fix of [membership-34](membership-34-a-stale-mark-of-a-replacement.md), by reading. A tester then showed it on real processes. That fix did not bring it.
+**Found by:** The author of the fix of [membership-34](membership-34-a-stale-mark-of-a-replacement.md), by reading. A testing model then showed it on real processes. That fix did not bring it.
 
 ## How it showed
 `machines replace b2` was started at two admin hosts with the same address, and b2 was killed a second later. Both commands exited with 0, and each said to install its own bundle.

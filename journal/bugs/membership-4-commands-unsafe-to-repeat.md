@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 An `add` that was repeated while the new machine restarted revoked the certificate that it had installed. A repeated `replace` replaced the new machine too.
@@ -25,4 +25,4 @@ separately. In the reproduction, a4 keeps its certificate and a1's is revoked.
 A second replacement at one address has the same arguments as a repetition, so it needs `--again`. The Rust client's `machines::replace` has that argument too.
 
 ## Review
-A second engineer read the three commands for an interruption at each step, and for records that a restore might carry into a new ledger, and found nothing. Nothing new was run.
+A second model read the three commands for an interruption at each step, and for records that a restore might carry into a new ledger, and found nothing. Nothing new was run.

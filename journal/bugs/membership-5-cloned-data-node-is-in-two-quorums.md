@@ -2,7 +2,7 @@
 
 **Status:** Fixed for a clone that starts. One that is cloned with its memory makes no new claim: see replication-5.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In the simulator, the clone of a2 committed a transfer with a1 and b1. Those two froze, and the original helped to elect b2 without the transfer.
@@ -35,7 +35,7 @@ A clone that reaches only the witness takes the witness out of service. A clone 
 Speed was not measured.
 
 ## Review
-A second engineer found membership-11, membership-12 and membership-13 by reading, and showed each by running. A false witness that calls every node a clone
+A second model found membership-11, membership-12 and membership-13 by reading, and showed each by running. A false witness that calls every node a clone
 stopped none. By reading, quick restarts, replacements and a corrected clock with an intact disk do no harm.
 
 The changes to tests were read too:

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In the simulator, the other data nodes restarted after a snapshot of a2, as they do in an upgrade. a2 was then reverted with its memory, and was out of contact for a

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 A thief with a1's revoked key listened at a1's address. b3 lost its disk, asked a1 first, and started on a forged topology, which the other nodes then adopted from b3.
@@ -41,5 +41,5 @@ get a third. A thief who accuses the witness can keep such a node waiting until 
 connect, and the status says so (membership-15). Speed was not measured.
 
 ## Review
-A second engineer found security-21 and membership-15, and ran both. On processes, a first start without one node, a power loss with one empty disk, and empty machines after
+A second model found security-21 and membership-15, and ran both. On processes, a first start without one node, a power loss with one empty disk, and empty machines after
 a recovery all worked. The test of the accusing thief accepted a wait without end, and now also demands that b3 starts once a second informed node answers.

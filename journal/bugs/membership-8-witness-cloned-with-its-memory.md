@@ -3,7 +3,7 @@
 **Status:** Partly fixed. The copy is noticed if news of a later answer reaches it, or, since [decision 147](../decisions/147-a-process-that-has-lost-time-begins-again.md), if it has lost over a second.
 The arguments below that nothing more can be done hold only for a copy that sees no lost time.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In the simulator, site B was cut off from everyone after a snapshot of the witness, and site A served alone. A copy of the witness was resumed from the snapshot, and
@@ -28,4 +28,4 @@ A witness that waited after any pause would break that promise, and a pause has 
 See replication-5.
 
 ## Review
-A second engineer read how answers are passed on, and found no way for a restart or a replacement to make the witness begin again needlessly.
+A second model read how answers are passed on, and found no way for a restart or a replacement to make the witness begin again needlessly.

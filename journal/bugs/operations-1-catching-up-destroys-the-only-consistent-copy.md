@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 A transfer settled while both sites served. Site B was then away for long enough to need a state transfer, and site A was lost while B copied.
@@ -38,5 +38,5 @@ are read for the copy, once in each outage. A recovery also reads the fallbacks.
 peers, and the stored plan have new fields. The data directory must be on a file system that has hard links.
 
 ## Review
-A second engineer added the test of `meridian recover`, saw the store's tests fail, and found operations-10 and security-13. Reading found nothing wrong with a
+A second model added the test of `meridian recover`, saw the store's tests fail, and found operations-10 and security-13. Reading found nothing wrong with a
 power loss while a fallback is made or put back, a damaged checkpoint that is linked into one, or a checkpoint that precedes the news of the grant. None of those was run.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading, where the fixes of operations-1 and storage-4 meet, and then in a test of the store. A replica with a damaged checkpoint fetched a peer's,
@@ -23,7 +23,7 @@ No fallback is made while there is a gap before the log. The next replacement ma
 None. If it is a log entry that is damaged, the fallback still ends before that entry.
 
 ## Review
-A second engineer read that the fix lets an intact checkpoint be deleted, if a gap follows it and the replica fetches one beyond the end of its log.
+A second model read that the fix lets an intact checkpoint be deleted, if a gap follows it and the replica fetches one beyond the end of its log.
 A damaged entry does not cause that: `a_checkpoint_that_a_damaged_entry_follows_is_kept_when_a_far_newer_one_is_fetched` passed as the code was.
 The loss of a checkpoint's second file does: `a_checkpoint_that_a_gap_follows_is_kept_when_a_far_newer_one_is_fetched` failed with "the intact checkpoint is gone".
 That is fixed too. Such a checkpoint now becomes the fallback, without entries. The simulator's disk still makes no fallback across any gap.

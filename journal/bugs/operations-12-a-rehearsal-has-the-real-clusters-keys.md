@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 After `restore --succeeds --rehearsal`, the real a1 accepted the key of the rehearsal's a2. The real `issued/` did not list that certificate, so `certs revoke --node` would

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 The steps of a restore end with `backup take --to ~/backups`. In a rehearsal that succeeded. A real restore would then have chosen that backup, with its practice transfers, and

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 The witness ran with a greater ledger ID in its cluster file, as the thief of its key could. `backup take` then failed with `ledger_changed`. `certs revoke` reads the policy in the same way.

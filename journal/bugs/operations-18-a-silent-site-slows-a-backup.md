@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 With site a paused, `backup take` took 21 s for a nearly empty ledger, in each of three runs.
@@ -21,4 +21,4 @@ now takes 3.3 s. The command still waits once for every node's revocations. Six 
 One round of status calls, which also goes to the site that `--site` leaves out. A site that goes silent during a backup still costs 3 s for each of its nodes.
 
 ## Review
-A second engineer found by reading that the fix could make a backup fail beside a serving cluster: see operations-19. The snapshots and the records are still asked of every node before a backup gives up.
+A second model found by reading that the fix could make a backup fail beside a serving cluster: see operations-19. The snapshots and the records are still asked of every node before a backup gives up.

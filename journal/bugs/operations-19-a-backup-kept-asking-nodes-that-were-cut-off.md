@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading the fix of operations-18, which caused it, and then in a unit test. It was not run on processes.
@@ -21,4 +21,4 @@ Any prompt answer makes a node responsive, even an error. Every node is asked fo
 None.
 
 ## Review
-A second engineer reviewed it by reading only, and found no fault.
+A second model reviewed it by reading only, and found no fault.

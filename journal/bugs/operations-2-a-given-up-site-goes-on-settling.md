@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 Site A served alone, was frozen, and was given up. Once every link worked again, the same 1,000 was paid at a1 and at b1. A restore beside a running
@@ -37,6 +37,6 @@ The handshake has one more byte, the cluster file the field `origin`, and a back
 until it is revoked. A restore waits some seconds for old machines that are silent. The event loop takes one more lock in each iteration, which was not measured.
 
 ## Review
-A second engineer read the chain of certificates and the steps of an abandoned recovery, and found no way to stop the real ledger without a data node's key. A rehearsal
+A second model read the chain of certificates and the steps of an abandoned recovery, and found no way to stop the real ledger without a data node's key. A rehearsal
 had such keys, which is operations-12. In a run, `certs revoke --force` with the old cluster file did not lift the stop. By reading, it could if the old witness
 still runs and no new node answers the operator first; the old nodes cannot tell that from a theft, and docs/recovery.md now warns of it.

@@ -25,4 +25,4 @@ process can run any more. The tests also stop and kill their own children, so on
 None.
 
 ## Review
-A second engineer read the change, and found that a machine is still recorded before it runs, so the watchdog finds it without the shared group.
+A second model read the change, and found that a machine is still recorded before it runs, so the watchdog finds it without the shared group.

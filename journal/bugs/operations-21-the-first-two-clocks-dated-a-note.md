@@ -24,5 +24,5 @@ operations-4, so the longer cut became a script of its own, which is expected to
 None measured. A note can only become earlier, which means more resending. If every clock that the node hears is ahead, the time is still too late: see operations-4.
 
 ## Review
-By reading, a second engineer found no fault in the fix, and accepted the split of the script: the case that failed keeps its check and is a known issue.
+By reading, a second model found no fault in the fix, and accepted the split of the script: the case that failed keeps its check and is a known issue.
 With seed 1, the shorter cut passed, and the longer one failed for the stated reason.

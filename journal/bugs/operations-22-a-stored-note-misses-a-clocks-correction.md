@@ -2,7 +2,7 @@
 
 **Status:** Fixed. Notes have no time since [141](../decisions/141-resend-by-settlement-time.md), so the fix below and its tests are deleted.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 In a review of operations-4, all the clocks were 20 seconds ahead while site A settled a transfer alone. Site A was lost, site B restarted, and its clocks were then corrected while its nodes ran.
@@ -31,11 +31,11 @@ A node that dies before it has stored the step is like one that was stopped duri
 So is a clock that is corrected gradually, because Linux then slows the monotonic clock too.
 
 ## Review
-A second engineer traced the rewrite of a fallback's log. The draft is synced before the rename and the directory after it, so a crash leaves the old log or the new. That was not tried with a real crash.
+A second model traced the rewrite of a fallback's log. The draft is synced before the rename and the directory after it, so a crash leaves the old log or the new. That was not tried with a real crash.
 A thread that moved the notes without a rest, while 100 fallbacks were made and deleted, left each one whole, and the last had every step. A real node stored all of 100 quick steps. By reading, a note never overtakes a step,
 and the simulated disk moves the same notes as the real one, but all at once and without failing. A rewrite that failed left its draft: see [operations-41](operations-41-a-failed-rewrite-leaves-its-draft.md).
 
-That review found two limits, which a third engineer has since fixed.
+That review found two limits, which a third model has since fixed.
 
 - **A rewrite that failed,** as on a full disk, was not tried again, so the fallback kept too late a time. The node now puts an empty file beside the log, whose name has the step, and a recovery subtracts it.
   We rejected trying again, because each try can fill the disk once more, and a restart would forget the step. `a_fallback_that_cannot_be_rewritten_follows_a_clock_that_is_set_back` failed without the fix, with a time 40 seconds too late.
@@ -43,6 +43,6 @@ That review found two limits, which a third engineer has since fixed.
 - **A pause of two seconds between the readings of the two clocks,** made with a preloaded library, passed for a step. That only made the time earlier. The monotonic clock is now read before and after the wall clock,
   and all three readings are repeated if they took over 50 ms. `a_pause_between_the_readings_of_the_two_clocks_is_not_a_step` failed with that limit lifted. We did not use the preloaded library again.
 
-A tester who did not write those two fixes read them, and ran them on real processes in the middle of a catch-up. With pauses of 1.2 seconds in the reading of the wall clock, the earlier program logged seven steps, and this one none.
+A testing model who did not write those two fixes read them, and ran them on real processes in the middle of a catch-up. With pauses of 1.2 seconds in the reading of the wall clock, the earlier program logged seven steps, and this one none.
 With each fallback's draft linked to `/dev/full`, a step of 100 seconds left the empty file, the time to resend from moved back by exactly that, and the recovery succeeded. The earlier program's time moved too in that run,
 probably because other partitions rested on the node's own note, so only the store's test shows the subtraction. That note is overwritten in place, and needs no free space.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 A review of security-19 gave the witness's disk the last term but one, and the recovery made a plan from it. By reading, every survivor would have been converted to the last term, so that no
@@ -21,4 +21,4 @@ The recovery refuses a witness that is more than 2^32 ahead of every surviving d
 None for a true witness. No format changed.
 
 ## Review
-A second engineer read the fix, and found no true or empty witness that it refuses, also after an interrupted recovery or with an old cluster file.
+A second model read the fix, and found no true or empty witness that it refuses, also after an interrupted recovery or with an old cluster file.

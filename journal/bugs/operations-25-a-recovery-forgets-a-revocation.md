@@ -2,7 +2,7 @@
 
 **Status:** Fixed. A revocation that no survivor has is still lost, which no protocol can prevent.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In a lab, site B was down, and `certs revoke --member 1` succeeded on site A and the witness. Site A was then killed, and `recover --lost a` started site B. The revoked

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 We gave a survivor's data directory to another user, and made `identity.draft` and `log/x` that user's links to two files of root's. After `recover`, that user owned both files,
@@ -36,6 +36,6 @@ blocks that a full file system keeps for root. It still reads as root, and it tr
 ## Review
 The review of the first fix showed its gap. By reading, the refusal told an operator who had linked `log/` to another volume to delete that link, and with it the log. It now says to give the link to root.
 
-A second engineer traced a recovery of installed nodes that ran as another user, with one directory emptied and a umask of 077. Root itself wrote only its scratch directory and the cluster file, and the
+A second model traced a recovery of installed nodes that ran as another user, with one directory emptied and a umask of 077. Root itself wrote only its scratch directory and the cluster file, and the
 owner had every new file. By reading, root's readings open nothing for writing through a link, and `install` leaves in the data directory nothing of root's but `lost+found`. The owner must be able to read
 the authority's certificate without a supplementary group, as it can after `install`. For a user who is not root the new tests pass, but the one about the owner's rights then checks nothing and does not say so.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 On the faulty disk, one fsync of `backup take` failed. The second run succeeded. Once the page cache was gone, `backup check` found the first record damaged. Every later incremental backup would have built on it.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 On the faulty disk, the fsync of one survivor's conversion failed. The next run went on to give that directory the new ID, while the write was only in the page cache. A power loss before the node's start would have left it with the old ledger's log under the new ID.
@@ -20,4 +20,4 @@ A conversion writes the newest log files again before it reads them, as a start 
 Each survivor writes up to two log files of 64 MiB once more; not measured.
 
 ## Review
-A second engineer read the change, and found nothing. The files are written again under the lock and before the reading that decides whether to convert.
+A second model read the change, and found nothing. The files are written again under the lock and before the reading that decides whether to convert.

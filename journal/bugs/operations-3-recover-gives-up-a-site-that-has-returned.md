@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 Site A's power returned while the operator was being asked. The command went on, and both ledgers then paid the same 1,000.
@@ -24,4 +24,4 @@ The reproduction now ends in "is serving, so there is nothing to recover".
 A recovery at the prompt takes at least 2 s longer. If the second check fires, the survivors stay sealed until the command is run again.
 
 ## Review
-A second engineer read both checks, with `--yes` and in a resumed run, and found nothing.
+A second model read both checks, with `--yes` and in a resumed run, and found nothing.

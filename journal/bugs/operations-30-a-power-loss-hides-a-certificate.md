@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 On the faulty disk, `certs issue --member 7` succeeded, and the power was cut. `issued/` then had no copy of the certificate. That directory is how a revocation by name finds a holder's certificates.
@@ -20,6 +20,6 @@ The copy is synced before the holder's files are written.
 Three fsyncs for each certificate.
 
 ## Review
-A second engineer read the change. Both ways of issuing sync the copy and `issued/` first. If the call had to create `issued/`, the directory above was synced only when the cluster file was saved. That covered every command that succeeded, but an interrupted one could leave
+A second model read the change. Both ways of issuing sync the copy and `issued/` first. If the call had to create `issued/`, the directory above was synced only when the cluster file was saved. That covered every command that succeeded, but an interrupted one could leave
 the holder's files without a record. That directory is now synced first too. `test_the_first_record_of_a_certificate_is_durable_before_the_holders_files_are_written` found no copy without that.
-A third engineer read that change, and saw both tests pass.
+A third model read that change, and saw both tests pass.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading the fix of [operations-25](operations-25-a-recovery-forgets-a-revocation.md), and in a unit test. It takes three things: a lost site that runs on without news of the recovery, a false witness, and the key of an operator
@@ -30,7 +30,7 @@ A survivor's report and the plan each have one more field, so the command and th
 the plan was made, which cannot be told from a true revocation.
 
 ## Review
-A second engineer found that a recovery which was resumed without the witness saved nothing: see [operations-40](operations-40-a-resumed-recovery-forgets-a-revocation.md). By reading, a restore starts from
+A second model found that a recovery which was resumed without the witness saved nothing: see [operations-40](operations-40-a-resumed-recovery-forgets-a-revocation.md). By reading, a restore starts from
 empty directories and never had these statements, and a witness that has been replaced was shut out before too.
 
 The change to `a_revocation_that_only_the_witness_has_outlasts_a_recovery` is justified, and the test is as strict. It no longer checks that the topology is ignored, but the conversion has no way to return one.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed. The verdict names a settlement time, which depends on no clock: see [141](../decisions/141-resend-by-settlement-time.md). The rules below are deleted, and the script that was expected to fail compares settlement times and passes.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 With b3's clock 30 minutes ahead, a recovery named a time 30 minutes after a transfer that it lost. A fast clock on the admin host did the same to a backup.
@@ -26,7 +26,7 @@ Both reproductions now name a time before the lost transfer.
 A node that hears no other clock writes no note, so the named time may be earlier.
 
 ## Review
-A second engineer showed in the simulator that two clocks ahead, in a site that serves alone, put a note 30 minutes late (12 of 12 seeds). The note now takes the earliest clock in
+A second model showed in the simulator that two clocks ahead, in a site that serves alone, put a note 30 minutes late (12 of 12 seeds). The note now takes the earliest clock in
 place of the median, or the second earliest of four or more. The script is `site_that_serves_alone_notes_a_true_time_although_two_of_its_clocks_are_ahead`.
 One clock that is behind, among three or fewer, now makes the named time earlier than it need be.
 
@@ -51,5 +51,5 @@ start 20 seconds later. If the recovery comes at least that long after the loss,
 A later review found by reading that the witness has no say in these times, and that each new rule only makes them earlier. It showed in the simulator that a note from before a restart is not moved back:
 see [operations-22](operations-22-a-stored-note-misses-a-clocks-correction.md). The argument above does not cover that case, which has since been fixed.
 
-A later reviewer notes that the expected failure `nodes_note_a_true_time_although_all_clocks_are_ahead` was deleted, and not moved. It demanded true notes, which no node can make then. Its replacements demand a true verdict,
+A later reviewing model notes that the expected failure `nodes_note_a_true_time_although_all_clocks_are_ahead` was deleted, and not moved. It demanded true notes, which no node can make then. Its replacements demand a true verdict,
 which is what is promised, and the case that remains is still expected to fail. `node_notes_a_true_time_although_it_hears_only_one_other_clock` moved unchanged.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 In a review of [operations-31](operations-31-an-obsolete-site-revokes-through-the-witness.md), on real processes. Only site A and the witness had a revocation. A recovery was interrupted when it had converted
@@ -24,8 +24,8 @@ no longer carries statements from one step to the next. A false witness also can
 The plan in the file `recovery` has one more field, and is larger by the witness's statements. A plan without that field is still read, and its code is unchanged.
 
 ## Review
-The engineer who found it wrote the fix. A second engineer read it. A malformed file counts as empty, a forged statement is passed over, and the plan's code covers the new field.
+The model who found it wrote the fix. A second model read it. A malformed file counts as empty, a forged statement is passed over, and the plan's code covers the new field.
 But nothing limited the field's size: see [operations-51](operations-51-a-false-witness-inflates-the-plan.md).
 
-Since the witness is converted first, `a_recovery_that_is_resumed_without_the_witness_keeps_the_revocation_that_only_it_had` fails only the conversions of b2 and b3. A tester who did not make that change found it as strict as before:
+Since the witness is converted first, `a_recovery_that_is_resumed_without_the_witness_keeps_the_revocation_that_only_it_had` fails only the conversions of b2 and b3. A testing model who did not make that change found it as strict as before:
 with the statements taken out of a resumed plan, the test failed for its own reason.

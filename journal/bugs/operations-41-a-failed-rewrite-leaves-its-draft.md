@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading the fix of [operations-22](operations-22-a-stored-note-misses-a-clocks-correction.md), and in a test of the store. A step of the clock copies each fallback's log to a draft. If that copy filled the disk,
@@ -21,4 +21,4 @@ The draft is deleted whenever it cannot be completed.
 None. The rewrite still needs as much free space as the fallback's log, for a moment. A crash in that moment leaves the draft, which the next rewrite replaces.
 
 ## Review
-The engineer who found it wrote the fix. Nobody else has read it yet.
+The model who found it wrote the fix. Nobody else has read it yet.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading, and then in the simulator. Site A served alone while site B caught up, and B was ahead in partition 1 and behind in partition 0. Site A lost a2 and a3, and the
@@ -32,7 +32,7 @@ After such a recovery one site serves alone until the other has two replicas of 
 is certain to be on two disks of one site, and not on three in two sites, and the ledger needs the witness after a restart. The command says which site will serve alone. No format changed.
 
 ## Review
-A second engineer read the fix and found no fault in it. The new script `recovery_that_has_passed_the_grant_on_ends_with_both_sites_serving` shows that the new holder serves, and that the grant is
+A second model read the fix and found no fault in it. The new script `recovery_that_has_passed_the_grant_on_ends_with_both_sites_serving` shows that the new holder serves, and that the grant is
 released and the fallbacks are deleted once the lost machines are back. By reading, the verdict is worked out from the old grant and is unchanged, and no disaster in the Go checkers expects a certain holder after a recovery.
 
 Two older faults nearby were real: see [operations-49](operations-49-fallbacks-outlast-a-closed-grant.md) and [operations-50](operations-50-a-leftover-fallback-looks-like-a-second-history.md).

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading, and then in the simulator, with six machines a site. Site B was catching up when site A lost all its replicas of partition 0. The recovery gave site B the grant, and kept
@@ -25,5 +25,5 @@ A holder that replaces a checkpoint before it has heard that every group has com
 after a later restart. It takes the space of one more checkpoint and log for that partition. No format changed.
 
 ## Review
-A second engineer read the fix, ran its script, and found no fault. A fallback that a holder makes needlessly after a restart is used only in the place of a copy that would otherwise be emptied,
+A second model read the fix, ran its script, and found no fault. A fallback that a holder makes needlessly after a restart is used only in the place of a copy that would otherwise be emptied,
 and it is deleted when the outage ends.

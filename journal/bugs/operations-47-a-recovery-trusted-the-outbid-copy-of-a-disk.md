@@ -22,7 +22,7 @@ An old disk of which no survivor has any later news still cannot be detected, as
 A disk counts as lost even if the later process acknowledged nothing, as when the machine was started once without its volume. The command may then name a risk where there is none. A recovery's plan has each survivor's claims.
 
 ## Review
-A second engineer ran dry runs on real processes. An earlier copy of a2's disk, or of the witness's, was named and changed the verdict, although no transfer had been sent since the copy.
+A second model ran dry runs on real processes. An earlier copy of a2's disk, or of the witness's, was named and changed the verdict, although no transfer had been sent since the copy.
 There was no false alarm after a power loss, a kill just after a start, a restart just before the command, the replacement of b2 and of the witness, an emptied witness that had caught up, an earlier recovery or a restore.
 By reading, a node is silent until its own claim is on its disk, a resumed recovery assesses nothing anew, and an outbid clone that has met nobody leaves no claim behind.
 

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading the fix for [operations-47](operations-47-a-recovery-trusted-the-outbid-copy-of-a-disk.md), and then in unit tests. None of the three cases was seen on real processes.
@@ -28,4 +28,4 @@ These failed without the fix: `a_disk_counts_as_lost_if_its_peers_know_only_anot
 None in service. No format changed.
 
 ## Review
-A second engineer read the fix, and found nothing in the product. The simulator had taken over its comparison where it did not fit: see [promises-11](promises-11-the-simulator-expected-a-recovery-to-see-an-unknown-twin.md).
+A second model read the fix, and found nothing in the product. The simulator had taken over its comparison where it did not fit: see [promises-11](promises-11-the-simulator-expected-a-recovery-to-see-an-unknown-twin.md).

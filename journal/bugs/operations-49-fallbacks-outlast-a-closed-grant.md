@@ -2,7 +2,7 @@
 
 **Status:** Fixed. The fix below left [operations-91](operations-91-one-grant-covers-two-outages.md) open, and the rule in [139](../decisions/139-a-fallback-is-kept-unless-it-is-known-to-be-needless.md) has replaced it.
 
-**Found by:** The author of operations-43, by reading. The reviewer of the first fix suspected the case of the hung log.
+**Found by:** The author of operations-43, by reading. The reviewing model of the first fix suspected the case of the hung log.
 
 ## How it showed
 The author of [operations-43](operations-43-a-recovery-ends-an-outage-too-early.md) suspected it, and two scripts showed it. Site B caught up after an outage, and every partition committed
@@ -32,7 +32,7 @@ although every disk of the surviving site is intact. Even what both sites saved 
 By reading, the fix made this case worse, because every node used to keep its old fallbacks, and the recovery went back to those. But that needed no coincidence within one heartbeat.
 The recovery cannot mend it, because the states that would fit together are gone. A node would have to learn, before it catches up, that its fallbacks are from before a grant which every partition has closed.
 
-The first fix also caused a loss of its own, which its reviewer suspected and a script has since shown. The last `Close` commits in site A alone, under a renewed grant. Site B's logs hang, and its nodes copy
+The first fix also caused a loss of its own, which its reviewing model suspected and a script has since shown. The last `Close` commits in site A alone, under a renewed grant. Site B's logs hang, and its nodes copy
 every partition's checkpoint before they die, so they never store the renewal. At their next start they find every `Close` of their stored grant in their own checkpoints, and delete their fallbacks.
 If site A is lost, the recovery is refused.
 
@@ -104,16 +104,16 @@ The log's writes wait for the copy once under each grant, and a recovery reads e
 The stored plan names each fallback's grant, so the data directory's format is now 16. The peers' protocol is unchanged.
 
 ## Review
-A second engineer read the first fix, and suspected the case of the hung log.
+A second model read the first fix, and suspected the case of the hung log.
 
-A tester who did not write the fix read it, and ran it on real processes with six machines a site and two partitions. One partition stayed behind while the other's link failed, until each replica had four fallbacks.
+A testing model who did not write the fix read it, and ran it on real processes with six machines a site and two partitions. One partition stayed behind while the other's link failed, until each replica had four fallbacks.
 The recovery took the third, which was the newest that fitted. It did so too when it was killed six times during the conversion, and a second recovery with fewer survivors took the first. Each time, every transfer from before
 the verdict's time was kept, every balance followed from the kept transfers, and `verify` passed once site A was back. No run on real processes had the witness miss the last `Close`.
 
-The tester found one new bug, [operations-66](operations-66-a-fallback-keeps-epochs-that-were-given-up.md), which is fixed. The changed tests and simulator rules are as strict as before: they follow the new layout, the known issue's script
+The testing model found one new bug, [operations-66](operations-66-a-fallback-keeps-epochs-that-were-given-up.md), which is fixed. The changed tests and simulator rules are as strict as before: they follow the new layout, the known issue's script
 moved unchanged, and the plant that was removed belonged to the rule that was removed.
 
-The tester also measured the cost, with 5,000 accounts.
+The testing model also measured the cost, with 5,000 accounts.
 
 | The link | What each machine of site B kept |
 |---|---|
@@ -121,5 +121,5 @@ The tester also measured the cost, with 5,000 accounts.
 | It fails three more times after `evict b` | No more. All were deleted after `evict b --undo` |
 | With three machines a site, it fails six times, each just as site B gets a vote | At most four fallbacks and 121 MB, of three grants. Releases deleted them |
 
-A fallback is made only when a checkpoint is replaced, so the fallbacks cannot grow faster than the node writes its log and checkpoints. They grow only in the site that is behind, and the runbook's way out works. The tester
+A fallback is made only when a checkpoint is replaced, so the fallbacks cannot grow faster than the node writes its log and checkpoints. They grow only in the site that is behind, and the runbook's way out works. The testing model
 therefore judged this a cost and not a bug. By reading, a recovery holds the entries of all of a machine's fallbacks in memory at once. That was not measured, and nothing was run at full size.

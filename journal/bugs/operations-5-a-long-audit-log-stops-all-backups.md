@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 After 240 cut-offs of 20,000 members, `backup take` failed with "length limit exceeded" at every node, while the mode was `normal`.
@@ -23,4 +23,4 @@ though it sees only that no length is stated. `a_long_answer_may_take_a_minute_u
 Every backup still copies the whole audit log, and the command holds it in memory.
 
 ## Review
-A second engineer read how a backup asks for the snapshots and tries other nodes, and found nothing. The large snapshot was not run again.
+A second model read how a backup asks for the snapshots and tries other nodes, and found nothing. The large snapshot was not run again.

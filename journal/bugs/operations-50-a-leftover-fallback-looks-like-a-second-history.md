@@ -27,11 +27,11 @@ Without the fix, the script `second_recovery_passes_over_a_fallback_whose_commit
 None. No format changed.
 
 ## Review
-A second engineer read the fix, and found no way for it to hide two histories. It passes over only a fallback that ends before an earlier recovery, and at that recovery an operator chose the history. Present logs are compared as before.
+A second model read the fix, and found no way for it to hide two histories. It passes over only a fallback that ends before an earlier recovery, and at that recovery an operator chose the history. Present logs are compared as before.
 
-A third engineer added `recovery_keeps_the_commits_in_the_fallback_of_a_machine_that_has_lost_its_logs` for the limit under "Fix". It fails in 12 of 12 runs, as expected.
+A third model added `recovery_keeps_the_commits_in_the_fallback_of_a_machine_that_has_lost_its_logs` for the limit under "Fix". It fails in 12 of 12 runs, as expected.
 
-A tester who did not write that script checked it. The half that it shares with the existing script was moved without a change, so that script is as strict as before, and it passed 10 of 10 runs. The new one failed 6 of 6, for its stated reason.
+A testing model who did not write that script checked it. The half that it shares with the existing script was moved without a change, so that script is as strict as before, and it passed 10 of 10 runs. The new one failed 6 of 6, for its stated reason.
 
 ## An attempt that failed
 We let the first recovery use that fallback, and did not keep the change. It had two parts, and we made the first only in the simulator's directory.

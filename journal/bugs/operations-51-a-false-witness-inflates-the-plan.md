@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 By reading, in a review of [operations-40](operations-40-a-resumed-recovery-forgets-a-revocation.md). The plan carries the witness's statements unchecked, and every survivor stores it. Gigabytes of them
@@ -26,4 +26,4 @@ A true witness with that many revocations would be refused too, but a running no
 changed their leader 8,000 times while a replica was away. No format changed.
 
 ## Review
-The engineer who found it wrote the fix. A second engineer read the limit on the summary and its test, and found no fault, but ran nothing. It applies only to the witness, and an empty witness always passes it.
+The model who found it wrote the fix. A second model read the limit on the summary and its test, and found no fault, but ran nothing. It applies only to the witness, and an empty witness always passes it.

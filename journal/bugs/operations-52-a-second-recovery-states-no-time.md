@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewer who ran the promise check, on real processes.
+**Found by:** The reviewing model who ran the promise check, on real processes.
 
 ## How it showed
 On real processes, in both runs in which site B was still behind. Site A served alone, and a recovery without a2 and a3 passed the grant to site B before it had caught up. A second recovery then gave up
@@ -31,8 +31,8 @@ The scripts about recoveries and 300 random seeds passed. The case was then [rep
 None. No format changed. A replica that stopped before it had stored the commit of its noted index still gives no time.
 
 ## Review
-A second engineer read the fix, and found no way to make the time too late. A note is made only when the replica has all that its leader has committed, so one that is moving in or has moved back claims no more than it has.
+A second model read the fix, and found no way to make the time too late. A note is made only when the replica has all that its leader has committed, so one that is moving in or has moved back claims no more than it has.
 A recovery that empties or reverts a replica leaves its commit index below the note's. If that index comes to belong to a later ledger's entries, what the earlier ledger lost is in the earlier verdict.
 Those three cases were read, and not run. The scripts in `fallbacks.rs` are stricter than before.
 
-The reviewer also repeated the case once on real processes. The second verdict named a time three seconds before site B died, and all 18,281 transfers that had to be kept were kept.
+The reviewing model also repeated the case once on real processes. The second verdict named a time three seconds before site B died, and all 18,281 transfers that had to be kept were kept.

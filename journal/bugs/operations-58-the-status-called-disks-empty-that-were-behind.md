@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester of the promises, on real processes.
+**Found by:** A testing model of the promises, on real processes.
 
 ## How it showed
 Between the two recoveries of [operations-52](operations-52-a-second-recovery-states-no-time.md), site B waited for "a node with this cluster's data: empty disks never start a ledger". No disk was empty.
@@ -22,5 +22,5 @@ We did not run the case again on real processes.
 None.
 
 ## Review
-A tester who did not write the fix read it, and ran the case twice on real processes. The status named b1, b2 and b3, and asked for a replica that is up to date. Both of its ways out worked:
+A testing model who did not write the fix read it, and ran the case twice on real processes. The status named b1, b2 and b3, and asked for a replica that is up to date. Both of its ways out worked:
 starting a1 brought back every transfer, and `meridian recover` gave up the one that site A had settled alone, and warned of it. The script passed 10 of 10 runs.

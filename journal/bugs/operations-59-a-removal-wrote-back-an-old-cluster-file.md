@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester of the promises, on real processes.
+**Found by:** A testing model of the promises, on real processes.
 
 ## How it showed
 Nodes were restarted while `meridian machines remove` waited. Afterwards `lab.json` had their earlier process IDs, and a checker took two running nodes for ended.
@@ -22,6 +22,6 @@ The file has no lock, so two commands that write it within the same moment can s
 None.
 
 ## Review
-A tester who did not write the fix read it, and ran three cases on real processes. A member's certificate, an added machine and a replacement that were written during the wait all stayed in the file.
+A testing model who did not write the fix read it, and ran three cases on real processes. A member's certificate, an added machine and a replacement that were written during the wait all stayed in the file.
 A recovery during the wait ended the command with an error that names the new ledger, and the file stayed the new ledger's. That error came from the status, so the new refusal was not reached.
 The third case found an older bug, [operations-74](operations-74-a-late-removal-revoked-a-new-machine.md).

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 Site B was down while site A served alone. The witness's log lost its last 866 bytes, with the grant. The verdict gave no warning, and transfers were lost.
@@ -28,4 +28,4 @@ One more fsync on each node whenever the grant, the witness's claim or the topol
 directory still looks intact, as it does for any node.
 
 ## Review
-A second engineer cut short, deleted and overwrote the log's files at random, and the grant never went back while `node-state` was intact, unless the whole log was set aside and so counted as lost.
+A second model cut short, deleted and overwrote the log's files at random, and the grant never went back while `node-state` was intact, unless the whole log was set aside and so counted as lost.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester of the operator's tools, on real processes.
+**Found by:** A testing model of the operator's tools, on real processes.
 
 ## How it showed
 With one partition and four machines in a site, `verify` exited with 2 on an intact cluster, in 2 of 2 runs.
@@ -14,10 +14,10 @@ An answer without replicas always counted as a gap.
 It counts as one only if the status gives that node a replica.
 
 ## Tests
-`a_machine_without_replicas_is_a_gap_only_if_it_should_have_some` failed without the fix. The tester's script no longer shows the bug.
+`a_machine_without_replicas_is_a_gap_only_if_it_should_have_some` failed without the fix. The testing model's script no longer shows the bug.
 
 ## Cost
 None.
 
 ## Review
-A tester who did not write the fix ran the first script again, and `verify` on nine data nodes with one partition, also during an eviction. It found nothing.
+A testing model who did not write the fix ran the first script again, and `verify` on nine data nodes with one partition, also during an eviction. It found nothing.

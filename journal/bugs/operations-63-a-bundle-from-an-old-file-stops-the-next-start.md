@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester of the operator's tools, on real processes.
+**Found by:** A testing model of the operator's tools, on real processes.
 
 ## How it showed
 b2 had been replaced at its own address from one admin host, and its certificate was rotated from the other. The node served on, but at its next start it exited with 2, and advised an empty directory.
@@ -14,10 +14,10 @@ b2 had been replaced at its own address from one admin host, and its certificate
 It refuses a bundle for an earlier machine of that name, and says to refresh the file.
 
 ## Tests
-`a_bundle_for_an_earlier_machine_of_the_same_name_is_refused` failed without the fix. The tester's script no longer shows the bug.
+`a_bundle_for_an_earlier_machine_of_the_same_name_is_refused` failed without the fix. The testing model's script no longer shows the bug.
 
 ## Cost
 None.
 
 ## Review
-A tester who did not write the fix read the change and ran the first script again, and found nothing. A replacement that was later lost with its disks was not tried.
+A testing model who did not write the fix read the change and ran the first script again, and found nothing. A replacement that was later lost with its disks was not tried.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester of the promises, on real processes.
+**Found by:** A testing model of the promises, on real processes.
 
 ## How it showed
 Two operators named different machines as lost, and the first one's shell was slow. Site B was converted to one ledger, and site A and the witness to another, in 3 of 3 runs. Only the second could serve.
@@ -16,13 +16,13 @@ A run converts the witness first, and the others only if that succeeded. A direc
 Two runs with different new witnesses and no survivor in common cannot learn of each other, and [the guide](../../docs/recovery.md) now says so.
 
 ## Tests
-`of_two_runs_that_name_different_survivors_only_one_converts_any` failed without the fix. The tester's script no longer shows the bug.
+`of_two_runs_that_name_different_survivors_only_one_converts_any` failed without the fix. The testing model's script no longer shows the bug.
 
 ## Cost
 A recovery takes one more round of commands.
 
 ## Review
-A tester who did not write the fix read it, and ran the first tester's script, which passed. On real processes, a second run was then let in between the first one's witness and its other survivors. Both runs failed,
+A testing model who did not write the fix read it, and ran the first testing model's script, which passed. On real processes, a second run was then let in between the first one's witness and its other survivors. Both runs failed,
 only one had converted anything, and running that one again completed it. So did a run that was killed when only the witness had the plan. The fix changed no existing test.
 
 With different witnesses, both runs still convert directories even if they share a survivor, which the guide denied. That is [operations-67](operations-67-recoveries-with-different-witnesses.md).

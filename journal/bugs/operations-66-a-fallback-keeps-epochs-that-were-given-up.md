@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester of the fix for [operations-49](operations-49-fallbacks-outlast-a-closed-grant.md), by reading and then on real processes.
+**Found by:** A testing model of the fix for [operations-49](operations-49-fallbacks-outlast-a-closed-grant.md), by reading and then on real processes.
 
 ## How it showed
 Site B was behind in partition 0, and b4 had two fallbacks of partition 1 because the grant had been renewed. Site A was lost, and so was b4's log. The recovery was right, and the new ledger served.
@@ -27,5 +27,5 @@ put back the older fallback, served, and had the right balances. A third run did
 A replica that has not yet received the earlier recovery's entry may go back one fallback further than it needs to.
 
 ## Review
-A tester who did not write the fix read it, and ran its script twice on real processes. One run did not reach the second recovery, because both replicas had taken a checkpoint. In the other, the second recovery put back the
+A testing model who did not write the fix read it, and ran its script twice on real processes. One run did not reach the second recovery, because both replicas had taken a checkpoint. In the other, the second recovery put back the
 older fallback, and every balance was right. A second recovery in the middle of a catch-up, after three renewals, passed too. The older plant's quotation only follows the new argument, and plants the same bug.

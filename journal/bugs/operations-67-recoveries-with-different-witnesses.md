@@ -2,7 +2,7 @@
 
 **Status:** Fixed for runs of which either reaches a machine of the other: see [143](../decisions/143-fence-the-machines-that-are-given-up.md). The rest needs a false `--stopped`, and is outside the fault model. Its test is `two_runs_that_reach_no_machine_in_common_cannot_learn_of_each_other`.
 
-**Found by:** A tester of the fix for [operations-65](operations-65-two-recoveries-each-convert-some-directories.md), on real processes.
+**Found by:** A testing model of the fix for [operations-65](operations-65-two-recoveries-each-convert-some-directories.md), on real processes.
 
 ## How it showed
 One operator named site A as lost, and was slow after converting the witness. Another installed a new witness, and named b2 and b3. In 3 of 3 runs b2, b3 and the old witness were converted to one ledger,
@@ -33,7 +33,7 @@ Two tests that act just before a plan is stored now name the new step, and deman
 A recovery takes two more rounds of commands, and writes its plan twice. We did not measure that. The losing run's machines may have stored its plan, and must then be emptied to rejoin, as they had to be before.
 
 ## Review
-A tester who did not write the fix read it, and ran it on real processes, each with its own cluster file, and found no bug that it brought.
+A testing model who did not write the fix read it, and ran it on real processes, each with its own cluster file, and found no bug that it brought.
 
 Two runs were raced 24 times, with random delays at each machine: with different witnesses and one or three survivors in common, and with one witness. Directories were never converted to two ledgers, and each ledger kept every transfer.
 Without the fix, 3 of 4 such races made two ledgers. In 11 of the 24 both runs were refused, and repeating them one at a time finished the recovery. The guide now says so.

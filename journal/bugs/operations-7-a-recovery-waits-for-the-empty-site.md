@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 Site A held the grant and lost its volumes. The recovery let it serve alone, although site B had all the data.
@@ -21,4 +21,4 @@ site held the grant, so it still became a voter if both sites had served. A hold
 Transfers are saved in one site until the other has its copies.
 
 ## Review
-A second engineer read the choice of the holder together with the fallbacks and the emptied copies, and found nothing.
+A second model read the choice of the holder together with the fallbacks and the emptied copies, and found nothing.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester who reviewed [operations-59](operations-59-a-removal-wrote-back-an-old-cluster-file.md), on real processes. The bug is older than that fix.
+**Found by:** A testing model who reviewed [operations-59](operations-59-a-removal-wrote-back-an-old-cluster-file.md), on real processes. The bug is older than that fix.
 
 ## How it showed
 `meridian machines remove a1` was suspended while it waited. A second command ended the removal, and a new machine was added as a1. When the first command went on, it reported success,
@@ -23,7 +23,7 @@ By reading, a command that is suspended in the moment between saving the file an
 None.
 
 ## Review
-A tester who did not write the fix read it, and suspended the removal at a second admin host, on real processes. The new a1 was running, down, or had itself been replaced, once each. Each time the old certificate was revoked,
+A testing model who did not write the fix read it, and suspended the removal at a second admin host, on real processes. The new a1 was running, down, or had itself been replaced, once each. Each time the old certificate was revoked,
 the new one was not, and a1 rejoined after a restart. A removal with a file from before was refused. With no new machine, the old certificate was revoked as before. The test fails without the fix. No existing test was changed.
 
 By reading, the moment that remains begins with the command's last status, if the new machine is added at another host. `meridian machines add` can do a similar harm, which is [operations-80](operations-80-add-at-a-second-host-revokes-the-new-machine.md).

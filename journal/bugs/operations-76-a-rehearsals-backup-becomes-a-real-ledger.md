@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester of the operator's tools, who suspected it. We then showed it on real processes.
+**Found by:** A testing model of the operator's tools, who suspected it. We then showed it on real processes.
 
 ## How it showed
 `meridian restore` without `--rehearsal` accepted a backup that a rehearsal had taken. The new cluster had the practice transfers, and counted as the real successor. By reading, it could then add the newest
@@ -21,5 +21,5 @@ The signed manifest says so, and such a backup can start only another rehearsal.
 The manifest has a new field, in format 4. A lab that was made from another cluster's backup cannot restore its own backups in place.
 
 ## Review
-A tester who did not write the fix read it, and restored a rehearsal's backup on real processes, both in its own lab and over the real one. Both were refused, and the real lab was untouched.
+A testing model who did not write the fix read it, and restored a rehearsal's backup on real processes, both in its own lab and over the real one. Both were refused, and the real lab was untouched.
 The rehearsal's lab had already been taken apart, which is [operations-77](operations-77-a-refused-restore-takes-a-lab-apart.md). By reading, a rehearsal stays one through a recovery.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 
@@ -36,7 +36,7 @@ halted before it logged the receipt, and the ledger served after the power loss.
 A leader decodes each entry and its receipts once more. An entry has 16 more bytes, and each replica computes its CRC. The entry format is now 7. Speed was not measured.
 
 ## Review
-A second engineer found by reading no sound receipt that the check refuses. The gap after the check is real: `receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart` failed
+A second model found by reading no sound receipt that the check refuses. The gap after the check is real: `receipt_that_is_corrupted_after_its_check_does_not_stop_a_restart` failed
 9 of 12 runs before the entry had its code, and now passes. `an_entry_is_read_as_it_was_written_whatever_happens_to_one_byte` tries every value of every byte.
 Both failed with the repair taken out.
 

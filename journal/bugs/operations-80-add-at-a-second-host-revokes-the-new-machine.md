@@ -2,7 +2,7 @@
 
 **Status:** Open.
 
-**Found by:** A tester who reviewed the fixes of [operations-74](operations-74-a-late-removal-revoked-a-new-machine.md) and [membership-34](membership-34-a-stale-mark-of-a-replacement.md), on real processes. Neither brought it.
+**Found by:** A testing model who reviewed the fixes of [operations-74](operations-74-a-late-removal-revoked-a-new-machine.md) and [membership-34](membership-34-a-stale-mark-of-a-replacement.md), on real processes. Neither brought it.
 
 ## How it showed
 a1 was removed, and a new machine was added as a1. While that machine was down, the same `machines add` was run at another admin host, which had the record of the old a1's certificate.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester of the operator's tools, on real processes.
+**Found by:** A testing model of the operator's tools, on real processes.
 
 ## How it showed
 The way into site B carried 40% of its traffic, in order, so its queue grew. Payments stalled, and the operator evicted site B. Site A settled for 15 s, and was then lost. The recovery lost about 300 transfers that had
@@ -25,13 +25,13 @@ With a round trip over 750 ms, calls are refused, where one could take up to its
 A replica's status has one more field. The protocol's version, 14, has not been released.
 
 ## Review
-A tester who did not write the fix reran the cases on real processes. With the even queue, site B's notes stopped within 1.2 s, and the named time was over 1.5 s before the congestion, in 2 of 2 runs. The earlier build lost 315 transfers from before
+A testing model who did not write the fix reran the cases on real processes. With the even queue, site B's notes stopped within 1.2 s, and the named time was over 1.5 s before the congestion, in 2 of 2 runs. The earlier build lost 315 transfers from before
 its time. Three runs with bursts passed too, and so did one with the queue into the leaders' site. The test fails without the fix, and without either half of it. No existing test was changed.
 
 Two runs under load mixed congestion with pauses, starved processes and restarts. They settled 90,266 transfers, the checker of `meridian bench` found nothing, and the ledger returned to normal. A congested leader handed over as it did before.
 `/readyz` agreed with the answers to calls at every node that was asked. The status did not name a single late node, which is [operations-87](operations-87-the-status-did-not-name-a-late-node.md).
 
-The tester also saw these waits, none of which gave a wrong answer. The first three are [liveness-38](liveness-38-one-congested-machine-stops-the-ledger.md):
+The testing model also saw these waits, none of which gave a wrong answer. The first three are [liveness-38](liveness-38-one-congested-machine-stops-the-ledger.md):
 
 - An eviction ended the wait in either direction. But with a growing queue into the leaders' site, evicting that site took 27 s, and longer on the earlier build.
 - With a queue of 5 s into a2, the death of a1 stopped the ledger for 35 s on both builds, because a2 was then the only voter of its site. Stopping a2 ended that in 3 s.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester who reviewed the fix of [operations-86](operations-86-a-congested-link-falsifies-the-time-to-resend-from.md), on real processes.
+**Found by:** A testing model who reviewed the fix of [operations-86](operations-86-a-congested-link-falsifies-the-time-to-resend-from.md), on real processes.
 
 ## How it showed
 The way into b3 had a queue of 2.5 s, during a quiet spell. b3 refused every call, and its `/readyz` said why. But `meridian status` showed the mode `normal`, with every node ready and nothing to wait for. A late witness was not named either.
@@ -20,5 +20,5 @@ A node that serves lists its late peers among the things that the cluster waits 
 None.
 
 ## Review
-A tester who did not write the fix congested the way into b3 on real processes, during a quiet spell. While b3's `/readyz` said 503, 3 of 3 statuses said `normal` and waited for "b3 to answer sooner".
+A testing model who did not write the fix congested the way into b3 on real processes, during a quiet spell. While b3's `/readyz` said 503, 3 of 3 statuses said `normal` and waited for "b3 to answer sooner".
 They waited for nothing before that, or once the queue had drained. A late witness was not tried on real processes.

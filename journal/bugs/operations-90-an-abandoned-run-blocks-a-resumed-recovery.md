@@ -23,7 +23,7 @@ The simulator's operator follows that advice, and so empties the directory as it
 None.
 
 ## Review
-A tester who did not write the fix applied only its changes of the source and of the simulator's operator to `80f43bbf`. Seed 709 then met the new refusal once, and passed every check.
+A testing model who did not write the fix applied only its changes of the source and of the simulator's operator to `80f43bbf`. Seed 709 then met the new refusal once, and passed every check.
 
 On real processes, one run was killed after it had converted the witness, and another, with the other site and an empty witness, at the same point. With the first witness back, the second run gave the new message each time.
 Both pieces of advice worked, in one run each: emptying the witness, and finishing the first run instead. The earlier transfers were there, the other site rejoined empty, and `meridian verify` passed.

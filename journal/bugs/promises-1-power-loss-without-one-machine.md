@@ -2,4 +2,4 @@
 
 **Status:** Fixed. It is the same bug as [replication-1](replication-1-power-loss-without-one-machine.md), whose file has the cause, the fix, the tests and the cost.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.

@@ -21,8 +21,8 @@ The seed failed without the change and passed with it, on the same product code.
 None.
 
 ## Review
-A second engineer found the change justified: the real command compares the clocks in every step, and the promise is about what it prints.
+A second model found the change justified: the real command compares the clocks in every step, and the promise is about what it prints.
 It had loosened another check by accident. The simulator excuses a settlement time by the furthest that the clocks were ahead when they were read, and the dry runs now read even those of stopped machines.
 A recovery's readings no longer count for that. The script that is named for the plant `only_right_clock_is_passed_over` still catches it.
 
-A third engineer read `WallClock::shows`. It returns what `read` did, and only the recovery calls it directly. It no longer raises the lead that excuses a settlement time, so that check is at least as strict as before.
+A third model read `WallClock::shows`. It returns what `read` did, and only the recovery calls it directly. It no longer raises the lead that excuses a settlement time, so that check is at least as strict as before.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed. The fault was in the simulator, and the product did not change.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 In a script, in the review of [operations-47](operations-47-a-recovery-trusted-the-outbid-copy-of-a-disk.md). The clone of a2 catches up and stops, and the original starts again and commits with a3, while a1 is cut off.
@@ -23,8 +23,8 @@ With this change added to `5afa9882`, random seeds 2005469 and 2009959 still fin
 The simulator has one more exception.
 
 ## Review
-A second engineer found that the exception was wider than this. An original that hears of its clone from the witness stores the clone's number without starting again, and that excused a verdict on the clone's disk,
+A second model found that the exception was wider than this. An original that hears of its clone from the witness stores the clone's number without starting again, and that excused a verdict on the clone's disk,
 which was the latest. An equal number now excuses a verdict only if the twin was the last of the two to start. `twin_that_was_only_outbid_excuses_no_verdict` failed 8 of 8 runs before that change, and passes 12 of 12.
 
-A third engineer read `has_unknown_twin` as it now is. It is an exception that the simulator did not have before, so the simulator is less strict by that much. It applies only to a verdict that nothing can be lost, with a cloned survivor
+A third model read `has_unknown_twin` as it now is. It is an exception that the simulator did not have before, so the simulator is less strict by that much. It applies only to a verdict that nothing can be lost, with a cloned survivor
 whose twin has started since, unknown to every other surviving data node. What only the witness knows does not end the excuse. No wider case was found, and nothing was run.

@@ -29,5 +29,5 @@ lost entry is gone, and the second plant names `a_lost_commit_is_kept_although_t
 None.
 
 ## Review
-A tester who did not write the tests made both plants' changes by hand, and the named tests failed with the two messages above. No test has lost an assertion, and those that the plants used to name still run.
+A testing model who did not write the tests made both plants' changes by hand, and the named tests failed with the two messages above. No test has lost an assertion, and those that the plants used to name still run.
 The first test's added load is justified, because a leader's verdict would otherwise make a3 withdraw again. It still checks the disk.

@@ -17,8 +17,8 @@ The test freezes the witness until a1 has logged that it refuses calls, and for 
 The test takes about a second longer.
 
 ## Review
-A tester who did not write the change found it as strict as the old test in what it asserts: the filter can only take matching lines away. The pause is now always a long one, so the test no longer shows that a short one is logged after a loss.
+A testing model who did not write the change found it as strict as the old test in what it asserts: the filter can only take matching lines away. The pause is now always a long one, so the test no longer shows that a short one is logged after a loss.
 
 A race was left. If a1 sees the witness go before site B, it refuses calls as soon as the pause begins, and a pause under 50 ms is then not logged. With that order forced on real processes, and the witness resumed at once,
-`resumed` was missing in 2 of 5 runs. With the half second, which the tester added, it was there in 6 of 6.
-Another tester read that change. The half second only lengthens the fault, and no assertion depends on how long anything takes.
+`resumed` was missing in 2 of 5 runs. With the half second, which the testing model added, it was there in 6 of 6.
+Another testing model read that change. The half second only lengthens the fault, and no assertion depends on how long anything takes.

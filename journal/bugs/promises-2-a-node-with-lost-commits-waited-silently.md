@@ -2,7 +2,7 @@
 
 **Status:** Partly fixed. Four limits remain, each with a test that is expected to fail. In one of them, no node can recognise the commit.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 After [replication-1](replication-1-power-loss-without-one-machine.md) had lost a transfer, the machine that still had it returned. The status said `a1 to catch up` for ever.
@@ -58,7 +58,7 @@ The samples add up to 32 KiB to a checkpoint's header, 32 bytes to a status, and
 A log that has moved away is deleted a little later. A node that has merely missed 8,000 leaders must be emptied by an operator, and `recover` refuses it as a survivor. Speed was not measured.
 
 ## Review
-A second engineer found no false alarm, by reading or by running. The simulator now fails any run in which a replica sees two histories even for a moment, which no script or random run did.
+A second model found no false alarm, by reading or by running. The simulator now fails any run in which a replica sees two histories even for a moment, which no script or random run did.
 By reading, the witness's word on histories is dropped before anything uses it. The review found [replication-10](replication-10-a-lost-history-raised-the-epoch.md) and
 [replication-12](replication-12-each-entry-copied-the-list-of-terms.md).
 
@@ -68,24 +68,24 @@ of a site alone, and the ledger went on. A false witness forced about four elect
 That review came before the samples. In the open case, the scenario's a3 also loses its log. The review found no small fix that is complete: once the peers have compacted the entry, only their archives record it. Refusing every log that ends before the peers' checkpoints
 would stop each node that needs a state transfer. The argument about the same disks holds for recognising a commit. It does not rule out keeping a copy of every replaced entry, which we did not build.
 
-A second engineer reviewed the samples, and saw no false alarm in the process tests of recovery, restore and old disks, or in a lab whose replicas moved under load. By reading, only committed entries are sampled, a sample that is
+A second model reviewed the samples, and saw no false alarm in the process tests of recovery, restore and old disks, or in a lab whose replicas moved under load. By reading, only committed entries are sampled, a sample that is
 no longer kept matches any other, and the largest header is about 252 KiB of the 256 allowed. The test's bound on the terms was tightened to match, and `World::apply` takes the same checkpoints as before.
 A sample that flips in memory is stored, and spreads with the checkpoint. It can then stop a restarted peer from rejoining until its holder is stopped, and the status speaks of two histories.
 
-A third engineer ran the limits that had only been read. The samples were not compared for a log that had moved away or followed a gap, and in both cases a3 deleted the only copy of the lost commits. That is fixed:
+A third model ran the limits that had only been read. The samples were not compared for a log that had moved away or followed a gap, and in both cases a3 deleted the only copy of the lost commits. That is fixed:
 the marks of such a log now have its last committed samples, and a peer that has committed as far compares them as it does a status's. Marks from before a recovery are excused as before.
 `a_node_keeps_the_lost_commits_of_a_reverted_leader_although_their_replica_has_moved_away` and `the_lost_commits_of_a_reverted_leader_are_kept_although_they_follow_a_gap` failed with "a3 has lost its log" without it.
 It adds 32 bytes to a group's state in each log write, and the formats are now 16 and 14. Speed was not measured.
 By reading, a node that has already fetched a checkpoint of the other history compares its stranded log with that checkpoint by terms and by one running hash, and not by samples.
 
-That engineer gave three more limits tests that were expected to fail. The recovery's has since been fixed, and no fix was tried for the other two:
+That model gave three more limits tests that were expected to fail. The recovery's has since been fixed, and no fix was tried for the other two:
 
 - `a_node_that_has_lost_nothing_rejoins_although_the_others_have_forgotten_its_term` shows where a false witness's elections end. It drops the terms from the checkpoints, and does not run 8,000 elections.
 - `a_healthy_node_rejoins_although_the_leaders_samples_are_corrupt` flips one bit of a sample. The status then asks an operator to choose between a1 and a3.
 
 `a_node_with_lost_commits_is_named_although_the_leader_was_reverted_with_its_memory` left the known issues with its original case and one more. `a_node_keeps_a_lost_commit_that_it_does_not_know_to_be_committed` has the same steps as before, in a helper.
 
-A tester who did not write the fix for the marks read it, and looked for a false alarm on real processes. Two labs under load went through 91 rounds of moves, replacements and absences of up to half a minute, with 112 damaged
+A testing model who did not write the fix for the marks read it, and looked for a false alarm on real processes. Two labs under load went through 91 rounds of moves, replacements and absences of up to half a minute, with 112 damaged
 checkpoint files, 108 logs that followed a gap, and 76 kills of every process. No node withdrew or reported another history, the balances were right, and `meridian verify` passed. No machine was reverted with its memory.
 The plant `samples_of_marks_are_not_compared` was caught. In 16 variants of the scenario with a gap, in which the other history was shorter, as long or longer, and had or had not restarted, a3 kept its log and was named.
 By reading, a peer vouches for a stranded log once it has stored that far, but compares the samples only once it has committed that far. No variant lost a log in between.
@@ -105,7 +105,7 @@ passed with two seeds each, as did 200 random seeds, which completed 55 recoveri
 Each copy adds up to 16,384 samples to a survivor's report and to the plan, which is about 150 KB as JSON, or 100 KB after a billion entries. That is calculated, and the time was not measured.
 The plan is stored, so this is part of format 16. A corrupt sample can now refuse a recovery too, until an operator gives up the machines on one side.
 
-A tester who did not write the fix read it, and looked for false refusals on real processes. Recoveries followed a restore, an outage across checkpoints, a link cut, moves of replicas, a lost checkpoint and
+A testing model who did not write the fix read it, and looked for false refusals on real processes. Recoveries followed a restore, an outage across checkpoints, a link cut, moves of replicas, a lost checkpoint and
 earlier recoveries, each with dry runs for six sets of lost machines. None reported two histories, and the balances were right. A true case needs a machine that is reverted with its memory, and was not run.
 The setup that moved into `strand_the_lost_commits_of_a_reverted_leader` has the same steps, and its test the same assertion.
 

@@ -2,7 +2,7 @@
 
 **Status:** Partly fixed. It remains if the witness's record is lost together with the site, where no fix is possible.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 Site A logged a transfer just as it was cut off. Site B served alone, and declined the same transfer. Site B was then lost. The recovery kept A's last
@@ -44,10 +44,10 @@ have new fields. While a replica is away, that state grows by a few bytes with e
 They wait for longer if the witness's disk is hung and no replica of the other site keeps up, and the status then says so. Speed was not measured.
 
 ## Review
-A second engineer found a third case with an intact witness, and showed it in the simulator. A recovery cleared the witness's ends, although a site that was
+A second model found a third case with an intact witness, and showed it in the simulator. A recovery cleared the witness's ends, although a site that was
 still cut off kept its replaced entries, so a second recovery paid the declined transfer. That is fixed:
 `second_recovery_does_not_pay_a_transfer_that_was_declined_before_the_first` failed in 20 of 36 runs before. By reading, the ends of a true witness rule out no
 committed entry, even if its disk is old. Those of a false witness could move the cut back over entries that no survivor knows to be committed, and the verdict then warns of a loss.
 
-A third engineer ran the case in which the witness is down at the change of leader, and the one replica of the other site that heard of it is lost too. The recovery paid the transfer in 8 of 8 runs of
+A third model ran the case in which the witness is down at the change of leader, and the one replica of the other site that heard of it is lost too. The recovery paid the transfer in 8 of 8 runs of
 `recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down`, which passes since decision 145. By reading, a false witness can hold a new leader back or let it go early, and neither outlasts its replacement.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In the simulator, a1 had the only surviving copy of some commits, and had lost that partition's checkpoint and archive. The recovery announced the loss, and kept a3's shorter log. Then a1 fetched a3's checkpoint,
@@ -24,4 +24,4 @@ It was not run on real processes.
 None that we know of.
 
 ## Review
-A second engineer read the plan and the verdict, and found nothing. The simulator's test for a gap matches the store's, and it empties fewer disks than before.
+A second model read the plan and the verdict, and found nothing. The simulator's test for a gap matches the store's, and it empties fewer disks than before.

@@ -21,7 +21,7 @@ The seed failed without the change and passed with it, on the same product code.
 None.
 
 ## Review
-A second engineer read the seed's full trace, and agrees that it was a false alarm. The original stopped at 2134 ms, the clone rejoined at 2480 ms, and entry 240 was proposed at 2517 ms, so no process could have forgotten it.
+A second model read the seed's full trace, and agrees that it was a false alarm. The original stopped at 2134 ms, the clone rejoined at 2480 ms, and entry 240 was proposed at 2517 ms, so no process could have forgotten it.
 
 The old and the new checker were run without each of the rules `forget`, `compare_incarnations`, `incarnation_order`, `outbid` and `refuse_clones`. The same runs failed with the same messages: all 140 runs of their 14 scripts,
 and 2, 2, 0, 0 and 2 of 100 random seeds, five of them by this check. By reading, the new checker misses one case: a copy that finishes its recovery, and is paused before its next heartbeat until its rival has run and stopped.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed. It is the same bug as promises-1.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 Only a1, a2 and b1 had an acknowledged transfer. Everything lost power, a1 stayed down, and a2 and b1 started on disks that lacked their last writes.
@@ -28,5 +28,5 @@ Availability: after a power loss, one voter or the witness that fails to boot st
 Giving the machine up with `meridian recover` changes the ledger ID. No speed is lost. A replica's status has one field less.
 
 ## Review
-A second engineer ran the two scripts on the code from before the fix, with six seeds each. They failed with `a2 leads term 1003 without the committed entry` and
+A second model ran the two scripts on the code from before the fix, with six seeds each. They failed with `a2 leads term 1003 without the committed entry` and
 `a1 and a2 both lead term 1003`. Reading the poll showed no other way to resume without a voter.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 On real processes, every machine but a3 went back to an earlier disk and resumed. After a power loss a3 started too, and the status named the two histories. But a log line that we added
@@ -30,7 +30,7 @@ A node that has just started neither confirms results nor supplies another parti
 It also takes neither from a peer until one of that peer's groups has a quorum. Speed was not measured.
 
 ## Review
-A second engineer reviewed the first fix by reading only, and found no new deadlock, because rejoining a group needs no report of progress.
+A second model reviewed the first fix by reading only, and found no new deadlock, because rejoining a group needs no report of progress.
 
 The review of the second fix found no case of ordinary use in which a peer stays unbelieved, by reading and in random runs with six machines a site. By reading, a node that has just started
 goes without a partition's messages if it reaches no replica of it that could commit, and nobody else vouches for those that it does reach.

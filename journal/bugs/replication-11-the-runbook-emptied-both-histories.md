@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 Site B served alone. Site A and the witness went back to disks from a time when site A had, and resumed across a cut. When the link returned, all six nodes withdrew and were *to be examined*.

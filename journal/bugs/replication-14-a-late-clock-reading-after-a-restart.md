@@ -22,4 +22,4 @@ A report names its sender's incarnation, and an echo counts only for the incarna
 The message with a node's progress is up to 20 bytes longer. Speed was not measured.
 
 ## Review
-A second engineer took out the comparison of incarnations, and saw the test fail.
+A second model took out the comparison of incarnations, and saw the test fail.

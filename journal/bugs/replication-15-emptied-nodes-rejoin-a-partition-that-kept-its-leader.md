@@ -37,5 +37,5 @@ Two nodes that have both lost their disks can wait for each other's partitions, 
 ## Review
 Running it with six machines a site showed that two waits could depend on each other: see replication-19. An ordinary restart is not held for 150 ms, because a poll is not.
 
-A second engineer ran the last script with six machines a site, and it failed: see [replication-40](replication-40-an-emptied-node-polled-before-a-stall-could-be-seen.md).
+A second model ran the last script with six machines a site, and it failed: see [replication-40](replication-40-an-emptied-node-polled-before-a-stall-could-be-seen.md).
 `site_dies_just_after_one_voter_was_emptied_and_another_restarted` shows that one lost disk brings no circular wait. With two, the ledger waited for the dead site and named it, as Cost says.

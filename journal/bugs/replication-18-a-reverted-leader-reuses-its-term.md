@@ -3,7 +3,7 @@
 **Status:** Partly fixed. The copy is noticed if news of a later answer reaches it, or, since [decision 147](../decisions/147-a-process-that-has-lost-time-begins-again.md), if it has lost over a second.
 The arguments below that nothing more can be done hold only for a copy that sees no lost time.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In the simulator, a1 led, settled a transfer after a snapshot, and was reverted. It logged a new transfer before the first heartbeat arrived, noticed the revert, and exited. Once it had started
@@ -62,7 +62,7 @@ When a replica learnt of a commit, the simulator took the entry from any disk th
 - The witness stores one hash for each group. It already received a hash of the last committed payload in every heartbeat.
 
 ## Review
-A second engineer read every place that makes or compares a hash, and found no way in which an honest cluster loses an entry, an election or an acknowledgement for good. The fix should stay.
+A second model read every place that makes or compares a hash, and found no way in which an honest cluster loses an entry, an election or an acknowledgement for good. The fix should stay.
 
 - **One new bug** was found and fixed: [replication-44](replication-44-a-false-hash-from-the-witness-blocks-an-election.md).
 - **Real processes.** The scenarios `leader-change`, `overlap-disk` and `long-pause`, and the audit's `disasters`, each ran once with three machines a site and broke no rule. No log mentioned a fork.
@@ -73,7 +73,7 @@ A second engineer read every place that makes or compares a hash, and found no w
   The change to the simulator only narrows which stored entry it accepts, and it still fails if there is none.
 - **By reading,** the hash is not cryptographic, so the witness can test a complete guess of an entry against it. The hash in the heartbeats already allowed that for some entries.
 
-A tester who did not write the fix for news at second hand read it across restarts, pulls, replaced machines and cuts, and found no way in which it stops or stalls an honest cluster. It should stay.
+A testing model who did not write the fix for news at second hand read it across restarts, pulls, replaced machines and cuts, and found no way in which it stops or stalls an honest cluster. It should stay.
 
 - **One new bug,** of latency alone, was found and fixed: [replication-53](replication-53-a-commit-is-announced-late-after-a-restart.md). In a healthy lab, the median of single transfers was about 5 ms both with and without the two rules.
 - **Real processes.** `frozen-leader`, `partial-cuts`, `overlap-disk`, `bad-checkpoint` and `random_faults` each ran once with three machines a site, and `random_changes` with three and with six. They broke no rule, and no process ended by itself.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In the simulator, with six machines a site, a2 and a5 restarted and could not reach the witness for a while. Each got recovery entries from its own partitions, and site B's processes died 100 ms later.
@@ -21,4 +21,4 @@ A node uses its entry if the partition has a quorum in contact only with nodes t
 It brought back a narrow case of [replication-15](replication-15-emptied-nodes-rejoin-a-partition-that-kept-its-leader.md). So a node whose own disk is empty or seen to be old still waits.
 
 ## Review
-A second engineer read the fix, and found nothing beyond the case under Cost.
+A second model read the fix, and found nothing beyond the case under Cost.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 a1, a2 and b1 alone had a transfer, and then started with their volumes unmounted. The ledger resumed from the other replicas, without the transfer and without a warning.
@@ -32,5 +32,5 @@ A quorum in which one disk is an earlier copy that nobody can recognize is still
 Availability: if a quorum's disks are really gone, the ledger waits for `meridian recover`, even if a surviving replica happens to have every transfer. No speed is lost.
 
 ## Review
-A second engineer found by reading, and showed with two scripts, that partitions still went on beside a waiting one, even with three machines a site:
+A second model found by reading, and showed with two scripts, that partitions still went on beside a waiting one, even with three machines a site:
 see [replication-7](replication-7-a-partition-went-on-beside-a-waiting-one.md). Before that change, 1,500 fresh random seeds passed with three machines a site, and 198 with six.

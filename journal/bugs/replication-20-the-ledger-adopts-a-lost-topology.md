@@ -2,7 +2,7 @@
 
 **Status:** Partly fixed. It remains for a node that meets the returning one while it knows of no working leader of partition 0.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading, and then in the replication scenarios. We added a4, let four replicas move to it, and put every disk but a3's and a4's back to a time before the moves. Those nodes resumed.
@@ -48,4 +48,4 @@ A complete fix needs connections and heartbeats that work across versions, which
 A node that has just lost partition 0's leader may learn of a new topology up to one failure timeout later. No format changes. Speed was not measured.
 
 ## Review
-A second engineer found by running that the fix let a returning node delete the only copy of the lost commits: see [replication-22](replication-22-a-node-deleted-the-only-lost-commits.md). Every node learnt of an added machine with each link of a1 cut in turn, in either direction or both. By reading, the fence holds and a deposed leader's version cannot commit, but a second returning node may have a lost topology with the very version that the leader chose.
+A second model found by running that the fix let a returning node delete the only copy of the lost commits: see [replication-22](replication-22-a-node-deleted-the-only-lost-commits.md). Every node learnt of an added machine with each link of a1 cut in turn, in either direction or both. By reading, the fence holds and a deposed leader's version cannot commit, but a second returning node may have a lost topology with the very version that the leader chose.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading, and then in the replication scenarios. a3 had withdrawn. While it was down we added b4 and removed b3, which moved a replica in every group. After a3 had heard of that, each start of it began as if it had never withdrawn.
@@ -22,4 +22,4 @@ A start drops the record only if its term is below that of the last recovery, as
 None.
 
 ## Review
-A second engineer read the start and the conversion, and found nothing. A conversion either clears the record or leaves the log's term below the recovery's.
+A second model read the start and the conversion, and found nothing. A conversion either clears the record or leaves the log's term below the recovery's.

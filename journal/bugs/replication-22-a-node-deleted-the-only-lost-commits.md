@@ -2,7 +2,7 @@
 
 **Status:** Partly fixed. The node keeps its disk and is named. A machine that was added only in the lost history keeps its disk too, but is not named.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading the fix of [replication-20](replication-20-the-ledger-adopts-a-lost-topology.md), and then in the replication scenarios. We added a4, let four replicas move to it, and put every other disk back to a time
@@ -47,9 +47,9 @@ A heartbeat has three more fields, which take three bytes while no log waits. A 
 A node that cannot reach the leader of a former log starts no new replica meanwhile. One whose former log is more than 8,000 leaders old must now be emptied by an operator. Speed was not measured.
 
 ## Review
-A second engineer read the first fix, and found no honest history in which `changed_at` falls. That engineer wrote the second fix.
+A second model read the first fix, and found no honest history in which `changed_at` falls. That model wrote the second fix.
 
-A second engineer, who wrote neither, found by running that the second fix made a voter with an old disk and the leaders wait for each other: see [replication-41](replication-41-a-voter-and-the-leaders-wait-for-each-other.md).
+A second model, who wrote neither, found by running that the second fix made a voter with an old disk and the leaders wait for each other: see [replication-41](replication-41-a-voter-and-the-leaders-wait-for-each-other.md).
 Without old disks, 90 random scenarios of removals, power losses, cuts and pauses, half of them with six machines a site, left no node withdrawn, no removal unfinished and no log undeleted.
 On real processes under load, with kills, power losses and a cut, three additions, two removals and a replacement ended, left no archive behind and broke no promise. The process tests of machines and recovery passed.
 By reading, the witness's new fields are dropped or never read, and a recovery's term exceeds that of every survivor's former log. `World::add` now starts the machine that it has added, which weakens no test, and the new plant guards the same harm as the old one.

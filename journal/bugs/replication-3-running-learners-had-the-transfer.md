@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 Site A served alone, and the evicted site B stored every entry. a1 and a2 then lost their last writes. a1 was elected without the transfer, and site B never rejoined.
@@ -24,4 +24,4 @@ A node now gives the learners one more failure timeout to answer. A learner that
 While a learner is down, a node that must poll waits 130 ms longer. A learner may be elected first, and then hands over.
 
 ## Review
-A second engineer read the poll, and found no way for a running learner to be left out, unless its heartbeat is more than 130 ms late. Fresh random seeds with bad disks passed.
+A second model read the poll, and found no way for a running learner to be left out, unless its heartbeat is more than 130 ms late. Fresh random seeds with bad disks passed.

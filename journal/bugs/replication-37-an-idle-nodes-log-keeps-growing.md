@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading the fix for [replication-5](replication-5-reverted-machine-votes-at-once.md), and then on the real store. With files of 256 KiB, a log that held 100 entries took 40 MB of writes of the node's own state,
@@ -23,4 +23,4 @@ The log counts the bytes of the writes that have only the node's own state. If t
 An idle node copies its live entries once. Its log still fills its 1 GiB of files in time, as a busy node's does, and a start reads them. No format changed.
 
 ## Review
-A second engineer ran the test with restarts in it, and the log kept growing: see [replication-47](replication-47-restarts-kept-an-idle-log-growing.md), which has changed how a purge recognises an idle node.
+A second model ran the test with restarts in it, and the log kept growing: see [replication-47](replication-47-restarts-kept-an-idle-log-growing.md), which has changed how a purge recognises an idle node.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading the fix for [replication-5](replication-5-reverted-machine-votes-at-once.md), and then in a scenario. b2 is replaced. Every machine but a3 and b3 then goes back to an earlier disk, the old b2 included, and
@@ -26,4 +26,4 @@ We kept them apart from the present machine's. In one list, the claims of a fals
 At most 2 KB of memory for each ID whose machine has been replaced. No format changed. An answer to a process before those 64 can still stop a node in this way.
 
 ## Review
-A second engineer read the fix, and found nothing. The kept stamps are in memory and were really heard, so a revert takes them back too. They are matched by incarnation, so they excuse no answer to the present machine.
+A second model read the fix, and found nothing. The kept stamps are in memory and were really heard, so a revert takes them back too. They are matched by incarnation, so they excuse no answer to the present machine.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 With a1 lost and a2 and b1 on earlier copies of their disks, the verdict was "No acknowledged transfer can be lost", and a settled transfer was gone.
@@ -24,4 +24,4 @@ before the logs, so that a log which was merely read earlier does not look old.
 None in service. An old disk of which no survivor has a later record still cannot be recognized.
 
 ## Review
-A second engineer read the rule together with the fallbacks and the two readings of running nodes, and found nothing.
+A second model read the rule together with the fallbacks and the two readings of running nodes, and found nothing.

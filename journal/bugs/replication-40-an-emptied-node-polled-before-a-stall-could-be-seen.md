@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 The last script of [replication-15](replication-15-emptied-nodes-rejoin-a-partition-that-kept-its-leader.md) failed with six machines a site. a1, a2 and b1 lose their volumes, and a1 is late. 15 ms after its start,
@@ -25,4 +25,4 @@ which failed 3 of 3 runs with six machines before the fix, and passes 6 of 6.
 A node or witness that starts on a lost disk while a data node is down rejoins up to 150 ms later. An ordinary restart is not delayed.
 
 ## Review
-A second engineer read the fix, and found nothing. The delay ends with the clock alone, so it cannot last.
+A second model read the fix, and found nothing. The delay ends with the clock alone, so it cannot last.

@@ -2,7 +2,7 @@
 
 **Status:** Partly fixed. The ledger resumes by itself, unless the old disk has an unconfirmed log of the very partition that needs the voter. Restarting that node then ends the wait.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 In the review of [replication-22](replication-22-a-node-deleted-the-only-lost-commits.md). a2 gave partition 0 away and became a voter of partition 1. The power failed, and a2 alone started on a disk from before those moves.
@@ -28,4 +28,4 @@ A node is usually in that state for about two heartbeats. The runbook now says t
 No format or protocol changes. A node with lost commits could start an empty replica before it has been compared, if the only replicas that it reaches have no leader and are so far behind that they count it as a voter. It still keeps every unconfirmed log.
 
 ## Review
-A second engineer read the fix, and found nothing beyond the cost above. No unconfirmed log is deleted, and a node that has withdrawn still deletes none.
+A second model read the fix, and found nothing beyond the cost above. No unconfirmed log is deleted, and a node that has withdrawn still deletes none.

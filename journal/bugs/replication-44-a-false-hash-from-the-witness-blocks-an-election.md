@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 It was found by reading the fix for [replication-18](replication-18-a-reverted-leader-reuses-its-term.md), which brought it, and then shown in a test. Three voters had restarted and rejoined by a poll since
@@ -31,4 +31,4 @@ before this change or after it. That takes a reverted leader, a lost disk and an
 None.
 
 ## Review
-A second engineer read the fix, and found a vote as safe as before. What the witness had stored before the poll is in the polled entry, and its own vote names its latest one. An emptied witness dropped its entry before this change too.
+A second model read the fix, and found a vote as safe as before. What the witness had stored before the poll is in the polled entry, and its own vote names its latest one. An emptied witness dropped its entry before this change too.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 In the review of [replication-37](replication-37-an-idle-nodes-log-keeps-growing.md), on the real store with small files. It was not seen on real processes.
@@ -21,4 +21,4 @@ The first purge waits until the log begins its next file. The node counts as idl
 After a start, old files are freed up to one file later. A node that begins a new file before it has logged much may copy its old entries once. No format changed.
 
 ## Review
-A second engineer read the fix, and found nothing. It changes only when files are purged and entries copied, and not what is kept.
+A second model read the fix, and found nothing. It changes only when files are purged and entries copied, and not what is kept.

@@ -3,7 +3,7 @@
 **Status:** Partly fixed. The copy is noticed if news of a later answer reaches it, or, since [decision 147](../decisions/147-a-process-that-has-lost-time-begins-again.md), if it has lost over a second.
 The arguments below that nothing more can be done hold only for a copy that sees no lost time.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 a1, a2 and b1 had a transfer. a1 and b1 froze, a2 was reverted, and b2 was elected without the transfer.
@@ -88,11 +88,11 @@ the commit in 12 of 12 runs, so it is back as `reverted_voters_peers_freeze_befo
 By reading, no relayed answer loses the witness's mark, and none from a replaced machine or an earlier process stops an honest node. That review found two gaps, the news that a restart loses and the news that
 arrives after an election. Running a reverted leader found replication-18.
 
-A second engineer read the stored news and the reminders, and found two bugs that the storing had brought: [replication-37](replication-37-an-idle-nodes-log-keeps-growing.md) and
+A second model read the stored news and the reminders, and found two bugs that the storing had brought: [replication-37](replication-37-an-idle-nodes-log-keeps-growing.md) and
 [replication-38](replication-38-a-lost-replacement-makes-a-node-look-reverted.md). By reading, a recovery drops the stored news, a replacement cannot start on its predecessor's disk, a reminder is always about the
 incarnation that its packet is addressed to, and the witness's reminders keep their mark. A write of the node's own state does not end an admitted loss, which takes a new entry. The stored state has no size limit that 24 machines approach.
 
-That engineer also broke the code in the following ways, before the fix for replication-38. That fix now also covers the first four, within its 64 incarnations.
+That model also broke the code in the following ways, before the fix for replication-38. That fix now also covers the first four, within its 64 incarnations.
 
 | What was removed | What failed |
 |---|---|
@@ -110,10 +110,10 @@ That engineer also broke the code in the following ways, before the fix for repl
 So the replaced script is as strict about the heartbeats as the earlier ones were, and those still run. The writes at intervals have made one other test weaker:
 `site_with_very_slow_disks_votes_again_only_once_they_are_repaired` now passes 12 of 12 seeds without the probe of a very slow disk, because those writes do the same for a data node that has a peer.
 
-A third engineer has deleted that probe. Nothing uses the speed of the witness's disk, and a data node without a peer writes again as soon as it has one.
+A third model has deleted that probe. Nothing uses the speed of the witness's disk, and a data node without a peer writes again as soon as it has one.
 The script is unchanged, and now fails in 9 of 12 seeds with `--without store_answers`, where it passed all 8 that were tried while the probe was there.
 
-A later reviewer found that `reverted_voter_was_heard_of_only_by_a_node_that_cannot_reach_it` left the known issues with one more check and no other change. The plant `answers_are_not_passed_on` names another script, and a milder harm:
+A later reviewing model found that `reverted_voter_was_heard_of_only_by_a_node_that_cannot_reach_it` left the known issues with one more check and no other change. The plant `answers_are_not_passed_on` names another script, and a milder harm:
 its script now catches late news in 20 of 20 runs, where the old one was to catch a lost transfer. The old script remains. The three other plants that were rewritten or retargeted have the same bugs as before, and their scripts
 catch them with a lost entry: `census_leaves_one_voter_out` and `claims_of_data_nodes_are_not_passed_on` in 20 of 20 runs, and `packets_for_an_earlier_boot_count` in 15. No plant was removed.
 The earlier tests in the scenarios' `false_witness.rs` changed only for the entries' hashes. The false witness is given the true hash, so they are as strict as before.

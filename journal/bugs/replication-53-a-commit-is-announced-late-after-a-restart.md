@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester of the fix of [replication-18](replication-18-a-reverted-leader-reuses-its-term.md), by reading and then on real processes.
+**Found by:** A testing model of the fix of [replication-18](replication-18-a-reverted-leader-reuses-its-term.md), by reading and then on real processes.
 
 ## How it showed
 b3 was cut from b1 and b2, and restarted. The median of single transfers at b1 rose from 5 ms to between 17 and 20 ms. It stayed there while b3 was down, even with every link repaired. Before that fix, it stayed at 5 ms. No answer was wrong.
@@ -24,7 +24,7 @@ We rejected letting a follower ignore an answer to an earlier process, because t
 The leader looks through its followers' known answers for each such guess. That was not measured under load. In that state a commit still takes one more round trip to reach the other site.
 
 ## Review
-A tester who did not write the fix read it, and found no fault. It changes only when a true commit index is sent, and the witness's word is set aside before it is looked up. The test fails without the fix. No existing test was changed.
+A testing model who did not write the fix read it, and found no fault. It changes only when a true commit index is sent, and the witness's word is set aside before it is looked up. The test fails without the fix. No existing test was changed.
 
 On real processes, a learner, a voter or the witness was restarted behind one of seven partial cuts and then left down. In two such series every transfer settled, the checker of `meridian bench` found nothing in the first, and `meridian verify` passed.
 The machine was busy, so the times say little. In the quieter series, the median at b1 was 10 ms in the state of the bug, and between 7 and 14 ms with every node up.

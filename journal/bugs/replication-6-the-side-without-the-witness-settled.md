@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 The link was cut, and site A got the grant. Site A was then cut off from the witness too. It went on settling, while site B, which reached the witness, refused.
@@ -43,5 +43,5 @@ on an otherwise idle 32-core machine. The exact rule stays, because its p99 is u
 The host was short of CPU during the third run of `eb8aab4`.
 
 ## Review
-A second engineer read the gateway and the pings, and found no transfer, opening or admin operation that is answered without contact. A change of machines does not pass
+A second model read the gateway and the pings, and found no transfer, opening or admin operation that is answered without contact. A change of machines does not pass
 through the gateway, and is not held. Nothing was run beyond the existing scripts.

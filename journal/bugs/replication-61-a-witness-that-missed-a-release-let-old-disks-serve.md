@@ -2,7 +2,7 @@
 
 **Status:** Fixed. What remains is a quorum whose disks have gone back, which is outside the fault model.
 
-**Found by:** A tester of the core, on real processes.
+**Found by:** A testing model of the core, on real processes.
 
 ## How it showed
 Site A served alone, and its disks were copied. Site B got its votes back just as the witness's disk filled up, and a transfer settled in both sites. The link was cut, site A started on the copies, and the witness started too.
@@ -32,7 +32,7 @@ We did not build that.
 If a site that serves alone loses power together with the witness, and the other site is silent, it resumes up to a second later. So does a site that serves alone after a recovery. A replica's status has one more field.
 
 ## Review
-A tester who did not write the fix reran the case on real processes. With the full disk and with the empty one, it spent the money twice before the fix, and in neither of two runs each after it. With the full disk, site B served,
+A testing model who did not write the fix reran the case on real processes. With the full disk and with the empty one, it spent the money twice before the fix, and in neither of two runs each after it. With the full disk, site B served,
 and site A rejoined with the transfer once the link was back. With the empty one, the status waited for a lost log. Site A's newest disks ended that wait, and so did `meridian recover`, with site B and without it.
 Without the second of waiting, `site_gets_back_its_old_disks_and_reaches_the_witness_first` fails 12 of 12 runs.
 

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester of the core, on real processes, together with [replication-61](replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md).
+**Found by:** A testing model of the core, on real processes, together with [replication-61](replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md).
 
 ## How it showed
 Site A resumed on disks from when it served alone. The witness then heard site B's `Close`, and released the grant. The status said `normal: every transfer is saved in both sites`, with site B cut off.
@@ -22,13 +22,13 @@ A false witness has one more way to interrupt service. A witness that restarts g
 Calls that had started before the release may still be answered. What site A settled before it is a second history, which [an operator must resolve](../../docs/runbook.md#the-ledger-has-two-histories).
 
 ## Review
-The reviewer of replication-61 wrote this fix. On real processes, site A settled nothing after the release in two runs. One run then kept site A's history, and the other site B's.
+The reviewing model of replication-61 wrote this fix. On real processes, site A settled nothing after the release in two runs. One run then kept site A's history, and the other site B's.
 Both needed `meridian recover` after the other site had been emptied. Once the witness was cut from site A, site B could elect no leader, and the status then spoke of an election, as it did before this fix.
 With site B down too, `machines replace` made its change but could not revoke the old witness's certificate, because no node had a leader or reached a majority.
 
-Another tester looked for a refusal in a healthy cluster, and found none. On real processes under load, there were ten ways back to `normal`: a cut, a killed site, an eviction, a frozen leader, a power loss before and at the release,
+Another testing model looked for a refusal in a healthy cluster, and found none. On real processes under load, there were ten ways back to `normal`: a cut, a killed site, an eviction, a frozen leader, a power loss before and at the release,
 an empty and a replaced witness, and a recovery with one site and with both. Service returned each time, and none of 15,477 statuses gave the new reason.
 In 1 of over 350 random runs of a simulator that reported the condition, it did hold in a healthy failback, at one node for 72 ms. That node had heard of the release before it had the leader's new voters. Calls are held for a second before they are refused.
 
-The tester also removed only the record of the `Close`, and kept the heard commit. Of the four scripts for `RecordClosing`, `site_gets_back_its_old_disks_while_the_other_site_holds_the_grant` then failed 19 of 30 runs, and the others none.
+The testing model also removed only the record of the `Close`, and kept the heard commit. Of the four scripts for `RecordClosing`, `site_gets_back_its_old_disks_while_the_other_site_holds_the_grant` then failed 19 of 30 runs, and the others none.
 With the switch, each fails 19 of 30. So the record is still tested by itself, but by one script and not by four.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 After a power loss, some machines started on old or empty disks. One partition waited, and the others elected leaders. Mounting the right volumes would take away what those
@@ -29,4 +29,4 @@ After a power loss, no partition answers reads while another waits for a voter, 
 delays every partition's poll by 130 ms, and not only those of its own partitions. Nothing was measured.
 
 ## Review
-A second engineer looked, by reading, for a wait that never ends, and found none: no partition's poll depends on another partition's leader.
+A second model looked, by reading, for a wait that never ends, and found none: no partition's poll depends on another partition's leader.

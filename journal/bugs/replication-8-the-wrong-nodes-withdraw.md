@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 The cluster was restarted twice after its disks had been copied. Every machine but a3 then went back to its copy, and the ledger resumed and served. When a3 returned,
@@ -30,5 +30,5 @@ On real processes we ran the bug's case, and the runbook's steps for keeping eac
 A power loss in which the node returns now stops the ledger until an operator stops that node. With an earlier term, it used to withdraw by itself.
 
 ## Review
-A second engineer ran the power loss on real processes, with three and with six machines a site, and it ended as above. In a scenario, an emptied node is not judged by its earlier log, even by a peer
+A second model ran the power loss on real processes, with three and with six machines a site, and it ended as above. In a scenario, an emptied node is not judged by its earlier log, even by a peer
 that it cannot reach. Two histories that both serve led to [replication-11](replication-11-the-runbook-emptied-both-histories.md).

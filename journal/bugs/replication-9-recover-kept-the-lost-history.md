@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 The ledger had resumed from old disks and committed again, while a3 was away with the lost commits. a3's checkpoint was beyond the end of the other logs. With every machine as a
@@ -23,5 +23,5 @@ It fails with the first fix. The refusal was not run on real processes.
 See promises-2.
 
 ## Review
-A second engineer found, by reading, that the fix had dropped the comparison of terms for an entry from before a checkpoint's 8,000 terms. It is back, and
+A second model found, by reading, that the fix had dropped the comparison of terms for an entry from before a checkpoint's 8,000 terms. It is back, and
 `a_log_that_has_forgotten_its_first_terms_covers_no_later_term_in_their_place` fails without it.

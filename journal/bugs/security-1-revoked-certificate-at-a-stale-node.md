@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 After `certs revoke` had succeeded, a member emptied its account through a node that had been frozen. An operator used a node that had been down to
@@ -47,6 +47,6 @@ if a data node does not answer, and fails if two nodes of a site and the witness
 leader needs one more round of handshakes for a link, and up to 400 ms if a majority is unreachable. After a pause of 2 s a node always reconnects. Speed was not measured.
 
 ## Review
-A second engineer found three ways round the first fix: membership-7, security-11 and security-12. Writing the stricter rule showed security-16, security-17 and security-18.
+A second model found three ways round the first fix: membership-7, security-11 and security-12. Writing the stricter rule showed security-16, security-17 and security-18.
 A third read the stricter rule and the 4 s rule for members, and ran the former, which showed security-20. The changed tests of a cut no longer protect a node while the
 command is still failing, which was never promised, and are as strict about a command that has succeeded.

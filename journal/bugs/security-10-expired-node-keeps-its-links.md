@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 Seven seconds after the witness's certificate expired, `meridian status` still showed it as up. docs/security.md says that connections close at expiry.
@@ -21,5 +21,5 @@ Without the fix the link was still open after 60 s. The reproduction now prints 
 A cluster's first certificates expire together. One that ignores the alert now stops at that second, and not at its next broken link. Speed was not measured.
 
 ## Review
-A second engineer read every path that keeps a peer's connection, and found the watch on each. The test passes. The time left is computed once, so
+A second model read every path that keeps a peer's connection, and found the watch on each. The test passes. The time left is computed once, so
 a wall clock that is set forward later does not shorten it.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 A review of the fix of security-1 found two ways by reading. The first was then run.
@@ -25,5 +25,5 @@ Whoever dials a node requires a certificate with exactly that name. A survey end
 A node without a leader that reaches just three others, while the rest time out, waits 400 ms before it makes a link. Speed was not measured.
 
 ## Review
-A reviewer read the survey, and found no way for one key to count twice. The test on real processes now passes even without the comparison of names. By reading, two later rules each stop its attack as well: a node takes nothing
+A reviewing model read the survey, and found no way for one key to count twice. The test on real processes now passes even without the comparison of names. By reading, two later rules each stop its attack as well: a node takes nothing
 from a key with its own name ([security-16](security-16-a-key-with-the-nodes-own-name.md)), and a survey keeps one opinion for each certificate. So no test guards that comparison by itself.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 A review of the fix of security-1 found it by reading. With a1's key, a test opened a state transfer to b3 and asked for nothing. It also began an exchange of
@@ -25,4 +25,4 @@ Now the revocation does not succeed until the node has saved it (security-1). Ev
 That of security-1.
 
 ## Review
-A second engineer read the fetch of a checkpoint, which reads only through the guard, and found no gap. It was not run with a thief.
+A second model read the fetch of a checkpoint, which reads only through the guard, and found no gap. It was not run with a thief.

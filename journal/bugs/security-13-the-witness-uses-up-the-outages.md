@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 A review of the fix of security-2 found it by reading. In a scenario in which the witness sent `Grant::first` as `u64::MAX`, the data nodes took that as the
@@ -22,4 +22,4 @@ A data node ignores a packet from the witness in which `first` is above the gran
 None.
 
 ## Review
-A reviewer saw the test fail without the check, and read each use of `Grant::first`. It cannot exceed the grant's number, which has a bound of its own. A false witness can still name too early an outage in a grant of its own. That was not run.
+A reviewing model saw the test fail without the check, and read each use of `Grant::first`. It cannot exceed the grant's number, which has a bound of its own. A false witness can still name too early an outage in a grant of its own. That was not run.

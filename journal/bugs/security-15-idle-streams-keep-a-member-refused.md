@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading the fix of [security-3](security-3-one-member-exhausts-memory.md). A stream is charged for its longest message for as long as it lasts. If other
@@ -23,4 +23,4 @@ on real processes.
 Such a member is still refused at that node for about a minute.
 
 ## Review
-A reviewer saw the test fail without the rule, and read it. The count begins again at any check at which the member is within its budget, so a member that is over it only briefly loses no connection. It was not run on real processes.
+A reviewing model saw the test fail without the rule, and read it. The count begins again at any check at which the member is within its budget, so a member that is over it only briefly loses no connection. It was not run on real processes.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 Found by reading, and then run. A connection to a1 with a1's key offered a topology of version 1000, and a1 adopted it. The key of a replaced machine has its successor's name,
@@ -21,4 +21,4 @@ The peer port closes such a connection straight after TLS. That also lets the re
 None.
 
 ## Review
-A second engineer read both directions: a node also never dials or surveys its own name. Nothing was found.
+A second model read both directions: a node also never dials or surveys its own name. Nothing was found.

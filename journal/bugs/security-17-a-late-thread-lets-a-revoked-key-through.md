@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 Found by reading. It was not run on processes.
@@ -22,4 +22,4 @@ Every read and write of a peer's socket checks the policy. A survey drops the an
 One shared lock and one lookup for each system call on a link. Speed was not measured.
 
 ## Review
-A second engineer read the links, the state transfers and the survey, and found no way round the guard.
+A second model read the links, the state transfers and the survey, and found no way round the guard.

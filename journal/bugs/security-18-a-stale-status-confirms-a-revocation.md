@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 Found by reading, while looking for ways in which a test could fail by chance. Site B holds the grant, and is cut off from site A, the witness and the operator. For a moment
@@ -21,4 +21,4 @@ It needs a linearizable read through a data node that has saved the revocation. 
 One read, when two nodes of a site do not answer.
 
 ## Review
-A second engineer read the rule for each set of nodes that may be missing, and found nothing.
+A second model read the rule for each set of nodes that may be missing, and found nothing.

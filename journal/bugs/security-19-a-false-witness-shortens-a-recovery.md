@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 A review of security-2 found it by reading. Site A is lost, and site B has last entries that it does not yet know to be committed. A witness whose disk says that their term ended
@@ -33,5 +33,5 @@ An end takes up to ten more bytes, in messages and on the witness's disk. The da
 of machines, an out-of-date cluster file is no longer noticed, as was always so with an empty witness. Speed was not measured.
 
 ## Review
-A second engineer found, by reading, no way in which the key reaches the witness or a member, no honest end without its code, and no genuine end that is false when replayed in the same ledger.
+A second model found, by reading, no way in which the key reaches the witness or a member, no honest end without its code, and no genuine end that is false when replayed in the same ledger.
 The witness's term, grant number and ledger ID were still believed without a bound, which a unit test showed: see [operations-23](operations-23-a-false-witness-uses-up-the-terms.md).

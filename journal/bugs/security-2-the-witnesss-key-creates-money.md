@@ -2,7 +2,7 @@
 
 **Status:** Fixed. What is inherent in a voter's role is under "A false witness" in docs/security.md.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 With only the witness's key, a script appended an entry that funded an account in an operator's name, made all six data nodes exit as replaced, and
@@ -35,6 +35,6 @@ The peer protocol has a new kind of frame, and the witness has a new file, `stat
 A change of the policy that is sent only to the witness is refused. A transfer's path is unchanged. Speed was not measured.
 
 ## Review
-A second engineer read what was added beside this fix: claims, pings, term ends, `Grant::first` and the news of a successor. That found security-13, and a power
+A second model read what was added beside this fix: claims, pings, term ends, `Grant::first` and the news of a successor. That found security-13, and a power
 that docs/security.md now lists: false term ends shorten a recovery. In 150 scenarios with extreme numbers in
 the witness's heartbeats and answers, no node stopped, and service returned. The reproduction's three attacks fail with the witness's key, and succeed with a data node's.

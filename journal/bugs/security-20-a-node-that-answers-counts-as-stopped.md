@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 b3 was cut off from its peers, and the operator could still reach it. `meridian status` showed it as `down`. `certs revoke --node a1 --stopped b3` printed
@@ -22,7 +22,7 @@ the thief of a machine could hold up every later revocation. A node that is paus
 The Rust client's `policies` has a new error type, which carries the serial number.
 
 ## Review
-A second engineer reviewed it by reading only, and found no fault. If two keys are stolen, the second thief can hold up the first revocation's success only until that key is revoked too.
+A second model reviewed it by reading only, and found no fault. If two keys are stolen, the second thief can hold up the first revocation's success only until that key is revoked too.
 
 A third read the change to the Rust client, and found that it reports only a certificate that TLS has verified. It reports none if the node rejects the operator's
 certificate, as one with a wrong clock may, so the operator's word stands there too.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 A review of membership-7 found it by reading, and then ran it. The witness had an empty disk with a copy of `policy`, as docs/security.md advises. An empty b3 reached only
@@ -22,4 +22,4 @@ A witness that cannot prove every revocation that it reports counts as a node wi
 Such a witness confirms nobody to a node with an empty disk until its first link, for which it needs two data nodes that have their data. Those are needed to serve anyway.
 
 ## Review
-By reading only, a second engineer found no way for the witness to vouch without proof. But the fix could keep two data nodes apart: see [security-22](security-22-an-unproved-revocation-keeps-nodes-apart.md).
+By reading only, a second model found no way for the witness to vouch without proof. But the fix could keep two data nodes apart: see [security-22](security-22-an-unproved-revocation-keeps-nodes-apart.md).

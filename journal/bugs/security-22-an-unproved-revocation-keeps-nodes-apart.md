@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 A review of [security-21](security-21-a-witness-vouches-without-proof.md) suspected it. On a lab we revoked a member, killed every node, and deleted the witness's `statements` and the `policy` of b1 and b2.
@@ -25,4 +25,4 @@ The data nodes still do not enforce that revocation, as they did not when three 
 None known. No format changed.
 
 ## Review
-By reading only, a second engineer found no way for the witness to confirm a certificate that it says is revoked. A statement from before a recovery proves its revocations, so it leaves none unproved.
+By reading only, a second model found no way for the witness to confirm a certificate that it says is revoked. A statement from before a recovery proves its revocations, so it leaves none unproved.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 b3 was down while b2 and the witness were replaced and an operator was revoked. It then started with the new cluster file, cut off from all other nodes.
@@ -24,4 +24,4 @@ A node without an address counts as silent, in both places.
 A node whose peers have all been replaced needs the addresses in a peer's topology, and a third node, before it trusts that peer. No format changes.
 
 ## Review
-A second engineer read `ask_about` together with the fix of security-22, and found no conflict. The same reading led to [security-30](security-30-a-slow-witness-exhausts-threads.md).
+A second model read `ask_about` together with the fix of security-22, and found no conflict. The same reading led to [security-30](security-30-a-slow-witness-exhausts-threads.md).

@@ -2,7 +2,7 @@
 
 **Status:** Partly fixed. Requests that reach two nodes at the same moment can still both pass.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 Four `POST /v1/policy` in a row, from a shell loop, each revoked one voter. All got 200, and the ledger stopped. This is a gap in the fix of
@@ -24,6 +24,6 @@ Requests that reach two different nodes before either has told the other can sti
 Just after `--superseded`, a node counts as gone until it has reconnected.
 
 ## Review
-A second engineer read the fix for rotations and replacements that it might refuse, and found none. They added the test of two nodes, and found [security-32](security-32-a-node-that-catches-up-counts-as-a-voter.md).
+A second model read the fix for rotations and replacements that it might refuse, and found none. They added the test of two nodes, and found [security-32](security-32-a-node-that-catches-up-counts-as-a-voter.md).
 
-A later reviewer read the one earlier test in `certificates.rs` that changed. `a_revocation_that_would_stop_the_ledger_needs_force` now also clears `catch_up` in the status that it makes up, and has lost no assertion.
+A later reviewing model read the one earlier test in `certificates.rs` that changed. `a_revocation_that_would_stop_the_ledger_needs_force` now also clears `catch_up` in the status that it makes up, and has lost no assertion.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 It was found by reading. The page's model was given two views that said `unavailable`, and one from the witness that said `normal`, with a higher grant number. If that
@@ -24,4 +24,4 @@ The witness's view is still shown if the operator chooses it, or if no data node
 The calls that the witness refuses are no longer in the console's charts.
 
 ## Review
-A second engineer ran the browser's tests, which passed, and found nothing by reading the proxy.
+A second model ran the browser's tests, which passed, and found nothing by reading the proxy.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 Two clients chose HTTP/2 in the TLS handshake, and then sent nothing, or half of the preface. Both connections were still open after 330 s, although the limit for a silent
@@ -21,4 +21,4 @@ The connection is closed if the preface has not come after 120 s.
 One more timer for each connection. Speed was not measured.
 
 ## Review
-A second engineer read the fix, and found no honest connection that it closes.
+A second model read the fix, and found no honest connection that it closes.

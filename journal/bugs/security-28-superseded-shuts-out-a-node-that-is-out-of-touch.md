@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 b3 was cut off from its peers, and had not been given its new files. The command printed b3's own answer, and exited with 0. b3 could not rejoin when the cut had healed.
@@ -20,4 +20,4 @@ It looks at every certificate that was presented.
 None.
 
 ## Review
-A second engineer found that a node that rejects the operator's certificate was still overlooked: see [security-31](security-31-a-node-that-rejects-the-operator-counts-as-stopped.md).
+A second model found that a node that rejects the operator's certificate was still overlooked: see [security-31](security-31-a-node-that-rejects-the-operator-counts-as-stopped.md).

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 Site B was down while an operator was revoked, which succeeded. Site A then died, the witness lost its disk, and site B and the witness were started. b3 showed the revoked
@@ -42,9 +42,9 @@ when there is a leader, or after a recovery. No member's or operator's key is of
 The policy's exchange between nodes has one more field.
 
 ## Review
-A second engineer read the first fix for a first start, a restore, a recovery with an empty witness and an added machine, and found no refusal beyond its cost.
+A second model read the first fix for a first start, a restore, a recovery with an empty witness and an added machine, and found no refusal beyond its cost.
 
-A second engineer ran the ways out on processes with the second fix, each after a power loss with nodes down: an emptied voter, a recovery without one machine, without a site that held the grant and with a new witness,
+A second model ran the ways out on processes with the second fix, each after a power loss with nodes down: an emptied voter, a recovery without one machine, without a site that held the grant and with a new witness,
 the undoing of an eviction after a recovery, and a restore. All work. No backup can be taken in that state, which needed leaders before too. The way out of false news did not work, which is
 [security-41](security-41-false-news-could-not-be-revoked-after-a-restart.md). The review also found [security-42](security-42-the-voters-resumed-without-a-revocation.md), which is older.
 
@@ -54,5 +54,5 @@ That was not tried. The Go checkers give no order while a node is down after a p
 The changed tests were justified. The one of two empty disks no longer made b3 exchange policies while the thief listened, and now does again. The one of the witness's old disk passed on a timeout after 60 s.
 It now demands the refusal from b3 and from the witness, for 4 s after they have connected, and then 401. It fails without the fix.
 
-Another engineer read the later changes to two of these tests, and found both justified and stricter. The test of a witness whose disk has gone back now accepts only `out_of_touch`, from b3 and from the witness, and
+Another model read the later changes to two of these tests, and found both justified and stricter. The test of a witness whose disk has gone back now accepts only `out_of_touch`, from b3 and from the witness, and
 demands 401 afterwards. The test of two empty disks has gained a request, and lost no assertion.

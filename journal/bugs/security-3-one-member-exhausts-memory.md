@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 Valid requests for a feed, with a closed HTTP/2 window, held 175 MiB for every 75 KB sent, for ever. Batches behind an unread reply, unfinished gRPC
@@ -32,5 +32,5 @@ A few atomic operations for each call, and a lock and sometimes a further poll f
 members use their whole budgets at once, a third's shrinks, to no less than 1 MiB. A client that leaves one stream unread for a minute may lose the connection.
 
 ## Review
-A second engineer ran 140 banks with two Python clients each, with full batches and feeds, and no connection was closed. Reading found that idle streams could
+A second model ran 140 banks with two Python clients each, with full batches and feeds, and no connection was closed. Reading found that idle streams could
 keep a member over its budget, which is [security-15](security-15-idle-streams-keep-a-member-refused.md). The estimates were read, and not measured again.

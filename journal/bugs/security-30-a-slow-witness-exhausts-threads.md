@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 The witness's key made 150 links to a1, one after the other, while its address answered each connection with a byte every 50 ms. A minute later a1 still had at least 75 threads waiting.
@@ -21,4 +21,4 @@ A node keeps at most 64 unfinished connections to the witness, and closes the ol
 One more file descriptor during each exchange with the witness.
 
 ## Review
-A second engineer read the fix and found nothing: only a node's own connections to the witness count, so a stranger cannot take their places, and 24 honest machines should stay below the limit.
+A second model read the fix and found nothing: only a node's own connections to the witness count, so a stranger cannot take their places, and 24 honest machines should stay below the limit.

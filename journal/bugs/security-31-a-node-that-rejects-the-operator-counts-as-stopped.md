@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 A stand-in for b3 presented b3's certificate, and rejected the operator's in the handshake, as a node with a wrong clock would. `certs revoke --node a1 --force --stopped b3` exited with 0.
@@ -21,4 +21,4 @@ It notes it as soon as it has verified it. A node whose own certificate cannot b
 None.
 
 ## Review
-A second engineer read the fix and found nothing: a node is seen to run only once it has proved its key in the handshake.
+A second model read the fix and found nothing: a node is seen to run only once it has proved its key in the handshake.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 It was found by reading. With a status in which a2 was still copying a partition, the check let a1 and b1 be revoked without `force`, although the voters that are left cannot commit without a2.
@@ -24,6 +24,6 @@ So did `a_node_that_has_not_rejoined_does_not_make_a_revocation_safe`. `the_stat
 A node that copies one partition, or has not rejoined one, is counted in none. The status has one more field. The peers' protocol is unchanged.
 
 ## Review
-A second engineer read the first half of the fix and found nothing: it only refuses more, during a state transfer, and `force` still overrides it.
+A second model read the first half of the fix and found nothing: it only refuses more, during a state transfer, and `force` still overrides it.
 
-A second engineer read the second half, ran the test of the status, and found nothing. The check only refuses more.
+A second model read the second half, ran the test of the status, and found nothing. The check only refuses more.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 One process kept 3,000 silent connections going to the API port. Up to 28 of a member's 30 new connections failed or took over 2 s.
@@ -35,6 +35,6 @@ as few as four if the flood is spread over hundreds of addresses.
 Behind a proxy that hides addresses, all clients are one source. Speed was not measured.
 
 ## Review
-A second engineer read the rules, and ran 280 clients from one address against all nodes, all of which were served.
+A second model read the rules, and ran 280 clients from one address against all nodes, all of which were served.
 A third attacked the rules by reading only, and found no way to displace a member from fewer than 64 addresses. A connection could stall for ever after its
 handshake, which needs a certificate: see [security-27](security-27-http2-without-a-preface-stays-open.md).

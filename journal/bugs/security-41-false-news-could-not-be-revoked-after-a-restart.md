@@ -2,7 +2,7 @@
 
 **Status:** Fixed. The documents have two more ways out, which are tested. The product did not change.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 b3 was down, and its stolen key told the others that their ledger had been replaced. They were restarted. `meridian certs revoke --node b3 --force`, which was the only documented way out, was then refused by every node.
@@ -24,6 +24,6 @@ As only the documents changed, they pass without the fix too.
 In that state the way out has more steps.
 
 ## Review
-A second engineer tried two more cases on real processes, once each, and both ended with a payment. In the first, b3 was started on its own disk, and not on an empty one. In the second, a3 was down too while the news was deleted
+A second model tried two more cases on real processes, once each, and both ended with a payment. In the first, b3 was started on its own disk, and not on an empty one. In the second, a3 was down too while the news was deleted
 and the key revoked, and it then returned with the false news still on its disk. It became ready, and no node believed the news. Those two runs were not kept as tests.
 By reading, such a node spreads the news again if it returns before the revocation, and the operator then has to begin again. The firewalls were not tried.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 It was found on processes with one partition, in the review of [security-29](security-29-an-empty-witness-confirms-a-stale-site.md), whose fix did not cause it. a2, b1 and the witness were paused.
@@ -24,4 +24,4 @@ With the fix, the command exited with 1 in the case above.
 While the ledger waits and two or more nodes are away, the command exits with 1, and has to be run again later. The revocation is in force at the nodes that answered all the same.
 
 ## Review
-A second engineer found in the simulator that one read proves the quorum of only one partition: see [security-43](security-43-one-read-proved-only-one-partitions-quorum.md).
+A second model found in the simulator that one read proves the quorum of only one partition: see [security-43](security-43-one-read-proved-only-one-partitions-quorum.md).

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 In the review of [security-42](security-42-the-voters-resumed-without-a-revocation.md). In the simulator, an idle ledger answered one read although the other partitions could not commit, and then no more.
@@ -22,4 +22,4 @@ The command needs two reads in a row. Epochs rise strictly within a log, so the 
 One more read, if two or more nodes are away.
 
 ## Review
-A second engineer read the change to the command, and found nothing. It can only refuse more often.
+A second model read the change to the command, and found nothing. It can only refuse more often.

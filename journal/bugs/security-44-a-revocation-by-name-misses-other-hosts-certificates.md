@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester of the operator's tools, on real processes.
+**Found by:** A testing model of the operator's tools, on real processes.
 
 ## How it showed
 The guide has an admin host in each site, and copies `issued/` to the second once. Member 7's certificate was rotated at the first host, and its key was then stolen. At the second host,
@@ -24,7 +24,7 @@ The fix relies on the admin hosts' clocks, for certificates that `issued/` lacks
 
 ## Tests
 `a_revocation_by_name_includes_the_certificates_that_another_admin_host_issued` failed without the fix. `a_range_revokes_the_earlier_certificates_of_its_holder_and_no_others` and
-`nobody_can_revoke_the_certificates_that_a_member_has_yet_to_get` test the new parts. The tester's script no longer shows the bug.
+`nobody_can_revoke_the_certificates_that_a_member_has_yet_to_get` test the new parts. The testing model's script no longer shows the bug.
 
 Two tests demanded that the policy have exactly one entry after a node's key was revoked. They now demand exactly that certificate and the range that covers it.
 
@@ -33,6 +33,6 @@ A serial number has 40 random bits, and not 94 or more. Each revocation by name 
 An operator can keep a holder from getting a valid certificate for ten minutes. The versions of the data directory, the backup and the peers' protocol were raised, because an earlier program would ignore a range.
 
 ## Review
-A tester who did not write the fix read every comparison of serial numbers, and ran the first script again. A member's key from another host stayed revoked, and its successor valid, through an empty disk, a power loss, a recovery,
+A testing model who did not write the fix read every comparison of serial numbers, and ran the first script again. A member's key from another host stayed revoked, and its successor valid, through an empty disk, a power loss, a recovery,
 four replacements and two restores. The two changed assertions are justified, and stricter than before, since they also check whose certificate it is.
 The fix brought [security-49](security-49-superseded-shuts-out-nodes-that-do-not-answer.md), which is fixed, and leaves [security-50](security-50-superseded-misses-a-rotation-at-another-host.md).

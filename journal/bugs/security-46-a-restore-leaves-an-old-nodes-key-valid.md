@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester of the operator's tools, on real processes.
+**Found by:** A testing model of the operator's tools, on real processes.
 
 ## How it showed
 a1 was down during the last backup, and the ledger was restored with the files that the guide keeps in the vault. The old a1's key then joined the restored cluster and copied the ledger, in 3 of 3 runs.
@@ -15,10 +15,10 @@ The restore revokes [a range](security-44-a-revocation-by-name-misses-other-host
 
 ## Tests
 `a_restore_revokes_a_nodes_certificate_that_neither_the_backup_nor_the_admin_host_knows` failed without the fix. `a_restore_makes_no_cluster_whose_nodes_are_revoked_from_the_start` tests the refusal.
-The tester's script no longer shows the bug.
+The testing model's script no longer shows the bug.
 
 ## Cost
 That of security-44.
 
 ## Review
-A tester who did not write the fix ran the first script again, and restored a restored cluster, which then added and removed machines. The fix brought [security-51](security-51-a-fast-clock-at-a-restore-revokes-later-certificates.md).
+A testing model who did not write the fix ran the first script again, and restored a restored cluster, which then added and removed machines. The fix brought [security-51](security-51-a-fast-clock-at-a-restore-revokes-later-certificates.md).

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester who reviewed the fixes of the operator's tools, on real processes.
+**Found by:** A testing model who reviewed the fixes of the operator's tools, on real processes.
 
 ## How it showed
 The certificates of site B and the witness were rotated at one admin host. The next rotation was begun at another, which could not reach those nodes. Before the new files were installed, `--superseded` revoked the
@@ -15,7 +15,7 @@ A node that does not answer counted as using only the certificates in the local 
 Such a node also counts as shut out by any number that names it and is not revoked yet, which includes a range.
 
 ## Tests
-`a_node_that_does_not_answer_counts_as_using_a_certificate_from_another_admin_host` failed without the fix. The tester's script no longer shows the bug.
+`a_node_that_does_not_answer_counts_as_using_a_certificate_from_another_admin_host` failed without the fix. The testing model's script no longer shows the bug.
 
 `a_revocation_that_would_stop_the_ledger_needs_force` failed once meanwhile, for a reason of its own. Its last step stops the ledger and then ran `certs list`, which the nodes answer for only half a second more.
 It now reads their policies from their disks, and demands that one has all four revocations, where any one revocation used to do.
@@ -24,5 +24,5 @@ It now reads their policies from their disks, and demands that one has all four 
 None that we know of.
 
 ## Review
-A tester who did not write the fix read it and reran the script on real processes, which no longer shows the bug. The change can only add refusals, and `--force` overrides them.
+A testing model who did not write the fix read it and reran the script on real processes, which no longer shows the bug. The change can only add refusals, and `--force` overrides them.
 The change to `a_revocation_that_would_stop_the_ledger_needs_force` is justified, and it is stricter: it demands four revocations on a disk, and still checks that there is none before.

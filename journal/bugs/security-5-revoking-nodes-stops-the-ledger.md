@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 The last step of a rotation, with `--superseded` forgotten, shut out two nodes of the only serving site. Service returned only with the offline key.
@@ -30,5 +30,5 @@ their policies. That made the test below fail now and then. The command now trea
 Shutting out stolen keys may need `--force`. An amendment has the new field `force`. A node's serial number has 94 random bits, and not 126.
 
 ## Review
-A second engineer attacked it on real processes, and found two gaps: [security-25](security-25-revocations-in-a-row-stop-the-ledger.md) and
+A second model attacked it on real processes, and found two gaps: [security-25](security-25-revocations-in-a-row-stop-the-ledger.md) and
 [security-28](security-28-superseded-shuts-out-a-node-that-is-out-of-touch.md). The check also counts a node that is up but still catching up as able to serve, which was not tried.

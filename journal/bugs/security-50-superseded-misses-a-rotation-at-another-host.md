@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester who reviewed the fixes of the operator's tools, on real processes.
+**Found by:** A testing model who reviewed the fixes of the operator's tools, on real processes.
 
 ## How it showed
 Member 7's certificate was rotated at one admin host, and later at another. `--superseded` at the first exited with 0, and the superseded key then settled a transfer, in 2 of 2 runs. At the second host, the command revoked it.
@@ -28,9 +28,9 @@ Every test and audit that finishes a rotation now passes `--keep`, and demands w
 The interface has changed. A script that uses `--superseded` alone exits with 2 until it adds `--keep`, for which `certs rotate --json` has the new field `serial`.
 
 ## Review
-A tester who did not write the fix read it, and ran the case that first showed the bug on real processes. The first host refused without `--keep`, with the other host's serial number, with both numbers, and with `--force`,
+A testing model who did not write the fix read it, and ran the case that first showed the bug on real processes. The first host refused without `--keep`, with the other host's serial number, with both numbers, and with `--force`,
 and revoked nothing. The second host's command then shut out both earlier keys, and the newest still settled a transfer. The commands that a rotation prints worked for a member, a signing request, an operator, a data node and the witness.
-One serial number given twice for two holders was refused. The tester found no bug that the fix brought.
+One serial number given twice for two holders was refused. The testing model found no bug that the fix brought.
 
 The command says that a holder keeps the named certificate even if another host has already revoked it. It stays revoked.
 

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A tester who reviewed the fixes of the operator's tools, on real processes.
+**Found by:** A testing model who reviewed the fixes of the operator's tools, on real processes.
 
 ## How it showed
 The admin host's clock was an hour ahead during a restore, and was then corrected. The restored cluster served. `machines replace b2` exited with 0, but the new machine could not join, in 3 of 3 runs, and

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A reviewer of the security fixes, on real processes. The guide had the limit already, but the README's known issues did not.
+**Found by:** A reviewing model of the security fixes, on real processes. The guide had the limit already, but the README's known issues did not.
 
 ## How it showed
 A member's certificate was rotated at an admin host whose clock was two minutes ahead. At another host, `certs revoke --member` then exited with 0, and said that it had revoked any certificate that another host had issued.

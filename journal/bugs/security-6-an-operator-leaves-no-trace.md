@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 An operator emptied a member's account and copied the ledger. Neither the audit log nor any node's log named her.
@@ -31,5 +31,5 @@ One line for each attempt at a transfer by an operator, so a benchmark whose ban
 An operator cannot pay or take a backup at a node whose log is stuck.
 
 ## Review
-A second engineer ran a node whose log was a pipe that nobody read. The operator got `overloaded` after 16,382 transfers, a member was still served, and every
+A second model ran a node whose log was a pipe that nobody read. The operator got `overloaded` after 16,382 transfers, a member was still served, and every
 settled ID was in the log once the pipe was read. Neither the refusal nor `/readyz` names the log as the reason.

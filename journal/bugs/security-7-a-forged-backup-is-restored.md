@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 Someone with no key changed a name in a backup's audit log, and removed its revocations. `backup check` passed, and the revoked operator worked after the restore.
@@ -30,5 +30,5 @@ The backup's format is 2, and earlier backups cannot be read. `backup check` nee
 the offline files. Revoking the last backup's signer makes the next backup a full one. Hashing was not measured. Deleting the newest backups is not detected.
 
 ## Review
-A second engineer read the notes of an interrupted backup and the choice of a base, and found no forgery. Running the documents' steps found operations-13 and operations-14.
+A second model read the notes of an interrupted backup and the choice of a base, and found no forgery. Running the documents' steps found operations-13 and operations-14.
 No command can detect that the newest backups were deleted, because the directory is then exactly what it honestly was earlier, and a restore may have nothing else. The time that it prints stays true.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 With the usual umask, any user of the admin host could read 18 archive segments, and 36 files that hold the placement key.
@@ -21,4 +21,4 @@ reproduction, which now needs `--rehearsal`, finds no readable file.
 One fsync for each file of the new cluster. It was not measured.
 
 ## Review
-A second engineer ran a restore and `pack` with umask 022. Other users could read only `cluster.json` and certificates.
+A second model ran a restore and `pack` with umask 022. Other users could read only `cluster.json` and certificates.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 A bundle whose cluster file named `../cron.d/extra` as the authority's certificate was installed there.
@@ -23,5 +23,5 @@ that checked only for `..`. The reproduction's bundle is refused. All of this ra
 None.
 
 ## Review
-A second engineer ran both tests on the program that checked only for `..`: it installed the link, and it changed the data directory. A first install and a rotation
+A second model ran both tests on the program that checked only for `..`: it installed the link, and it changed the data directory. A first install and a rotation
 then ran as root in a chroot, with links to `/etc` planted in the data directory. The owners and modes were right, no link was followed, and the node started as the service's user. `useradd` was not run.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 A member sent one ordered batch of declined transfers. After a graceful restart all six nodes reported a damaged log and set it aside.
@@ -24,4 +24,4 @@ The reproduction on six nodes still reaches a reused file, and no node sets anyt
 8 bytes and one more copy for each entry that is written or read; the time was not measured. The data directory's format is 14.
 
 ## Review
-A second engineer read the mask and the log's writes, and found no stored bytes that a member chooses. Nothing new was run.
+A second model read the mask and the log's writes, and found no stored bytes that a member chooses. Nothing new was run.

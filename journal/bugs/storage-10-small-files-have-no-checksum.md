@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 After a flipped bit in `identity`, a node refused to start and blamed the wrong directory. Reading the code showed worse: with a bit flipped in the word `sealed`, the node
@@ -24,4 +24,4 @@ line. Otherwise it refuses, as it does if `superseded` is damaged. A recovery re
 The three files' format changed, under the data directory's format 14. `recovery` is now JSON only in its first line.
 
 ## Review
-A second engineer found no way, by reading, to mend a sealed or a foreign identity. Nothing mends a damaged `recovery` file, so the next recovery refuses that survivor although its log is intact. The documents now say when to delete it.
+A second model found no way, by reading, to mend a sealed or a foreign identity. Nothing mends a damaged `recovery` file, so the next recovery refuses that survivor although its log is intact. The documents now say when to delete it.

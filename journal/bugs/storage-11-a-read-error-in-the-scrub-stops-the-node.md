@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 One EIO in the scrub, or a moment without a free descriptor, stopped a node with status 2. After a restart the scrub would reach the same sector again.
@@ -21,4 +21,4 @@ write during that repair still stops the node.
 An error that would have passed can cause one needless repair of 256 KiB.
 
 ## Review
-A second engineer read the change, and found no fault in it. Nothing was run.
+A second model read the change, and found no fault in it. Nothing was run.

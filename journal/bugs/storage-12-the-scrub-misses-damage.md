@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading `store/src/maintenance.rs`, and then in two tests. The fix showed a third fault: the scrub followed the end of a growing archive for ever, and never came back to its beginning.
@@ -25,5 +25,5 @@ A checkpoint is read once in a pass, and a pass over a large archive takes days.
 Up to ten small writes a second. The scrub reads no more than before. The effect on speed was not measured.
 
 ## Review
-A second engineer read it for a place beyond the archive's end, a checkpoint that is replaced or sent while it is read, and a full disk, and found no fault. None of those was run. A replaced checkpoint keeps its
+A second model read it for a place beyond the archive's end, a checkpoint that is replaced or sent while it is read, and a full disk, and found no fault. None of those was run. A replaced checkpoint keeps its
 disk space until the scrub has read it to the end.

@@ -2,7 +2,7 @@
 
 **Status:** Open. No fix was tried, because it is a limit of capacity, and gives no wrong answer.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading `ledger/src/admin/audit_log.rs`. In a test, partition 0's state grows with every cut-off.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 A randomized test of the store wrote, cleared and damaged a log, and compared each start with a model. In 3 of 100 seeds the salvaged log had an entry that had been
@@ -24,4 +24,4 @@ group's vote, and counts all entries as lost until they have been written.
 One more number for each group in each write, under format 14. Speed was not measured.
 
 ## Review
-A second engineer reviewed it by reading only, and found no way for a record from before a clearing, or from a torn later write, to enter the salvaged log.
+A second model reviewed it by reading only, and found no way for a record from before a clearing, or from a torn later write, to enter the salvaged log.

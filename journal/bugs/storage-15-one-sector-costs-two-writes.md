@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In a test of the store, 512 bytes were zeroed where one write ended and the last began. The start cut off both, and kept the bootstrap mark. `meridian recover` would have seen no damage.
@@ -23,4 +23,4 @@ that tore a quorum's writes would stop the ledger. Restart recovery treats such 
 A start after a crash reads up to 2 MiB more. It was not measured.
 
 ## Review
-A second engineer reviewed it by reading only, and found no ordinary torn write, or leftover in a reused file, that passes for damage.
+A second model reviewed it by reading only, and found no ordinary torn write, or leftover in a reused file, that passes for damage.

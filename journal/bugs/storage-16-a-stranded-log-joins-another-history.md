@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In a scenario, a3 returned with commits that the others had lost, and without its checkpoints. It fetched theirs and continued them with its own entries, even where the term then went
@@ -18,7 +18,7 @@ arrive first, so a start compares them with that too, and withdraws if they diff
 The first attempt compared only the checkpoint, and missed the case in which there is none to fetch. If the lost commits also have the later term, no peer can tell until its own log
 passes them. So stranded entries are now kept until a peer's log reaches their last commit. Until then the status does not name the node as holding lost commits.
 
-That left a race, which a reviewer found by reading and a scenario then reproduced. A peer counts as alive once it echoes a heartbeat, which it may do without having seen the statuses in it.
+That left a race, which a reviewing model found by reading and a scenario then reproduced. A peer counts as alive once it echoes a heartbeat, which it may do without having seen the statuses in it.
 The node took its silence for agreement, rejoined by a poll, and cleared its entries. Waiting only while a peer's log has a later term and a lower index would not do, because the race also showed with a longer log.
 So each status now names the peers whose last commits the replica has on its disk, and the node waits to be named.
 

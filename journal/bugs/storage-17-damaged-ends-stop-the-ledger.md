@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In a simulator script site A served alone, and lost power. a1 and a2 had a damaged last entry, and a3 was intact. The ledger waited for ever, in 4 of 4 runs.
@@ -21,4 +21,4 @@ A lost end is judged as the end of a stranded log is. The disk counts as lost on
 None that we know of.
 
 ## Review
-A second engineer reviewed it by reading only, and found no fault. A lost end that no replica reaches, or that is below a remembered commit, still counts as a lost disk.
+A second model reviewed it by reading only, and found no fault. A lost end that no replica reaches, or that is below a remembered commit, still counts as a lost disk.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading, and then in a script. Site A serves alone, a1 and a2 commit an entry, and the power fails before either writes again. Both disks then lose a sector of
@@ -49,12 +49,12 @@ even if another replica has every entry. That quorum may now include the witness
 No format changed. The witness's heartbeat fills in a field that it used to leave empty.
 
 ## Review
-A second engineer found by reading no crash, failed fsync, salvage or recovery that leaves the copy newer than a sound log. A file-by-file copy of a running node's directory can, and it does lack writes.
+A second model found by reading no crash, failed fsync, salvage or recovery that leaves the copy newer than a sound log. A file-by-file copy of a running node's directory can, and it does lack writes.
 On real processes under load, no node admitted a loss after six kills of a node, a site or the whole cluster. No power loss was run.
 
-A second engineer attacked the witness's part. Two gaps each lost a transfer in a script: see [storage-38](storage-38-an-emptied-witness-counted-again-too-early.md) and [storage-39](storage-39-a-lost-disk-counted-again-once-its-log-grew.md).
+A second model attacked the witness's part. Two gaps each lost a transfer in a script: see [storage-38](storage-38-an-emptied-witness-counted-again-too-early.md) and [storage-39](storage-39-a-lost-disk-counted-again-once-its-log-grew.md).
 A script shows that the witness forgets its loss in an idle ledger, and beside a site that serves alone. Moves and `recover` were only read. By reading, a false witness gains nothing from this report that the claim of term 0 did not give it.
 The moved script keeps every check that it had. Its last step only adds a demand, and it has lost only the placement in which it could not be set up.
 Two of the new scripts cannot be set up with six machines a site, because the helper that loses site B expects three.
 On real processes, a witness with a shortened log rejoined and forgot its loss. With the logs of a1 and b1 shortened too, the ledger waited, also after a restart, and named all three. It served again once the witness's volume was back.
-The same engineer read the narrower rule by which the simulated operator mounts volumes. Every disk that it counts was counted before, so it is at least as strict.
+The same model read the narrower rule by which the simulated operator mounts volumes. Every disk that it counts was counted before, so it is at least as strict.

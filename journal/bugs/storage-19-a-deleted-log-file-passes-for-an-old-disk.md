@@ -2,7 +2,7 @@
 
 **Status:** Fixed. For the witness, see [storage-18](storage-18-a-damaged-last-write-passes-for-a-torn-one.md).
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading, and then in a script. Site A serves alone with a3 down, and a1 and a2 both lose their newest log file, as a script that frees disk space might do.
@@ -28,5 +28,5 @@ One more fsync for each 64 MiB of log, and for each 256 KiB on the witness. Its 
 even if another replica has every commit, since nobody can know that. No format changed.
 
 ## Review
-A second engineer deleted the newest of two files on a1 and a2 in a lab. The ledger waited. It served with every transfer once a copy of one volume was back, and in another lab `meridian recover` announced the loss, and
+A second model deleted the newest of two files on a1 and a2 in a lab. The ledger waited. It served with every transfer once a copy of one volume was back, and in another lab `meridian recover` announced the loss, and
 its ledger survived a restart. Reading found no honest start that reports an unknown end, but did find [storage-22](storage-22-a-missing-log-without-a-note.md). Random runs delete no log file.

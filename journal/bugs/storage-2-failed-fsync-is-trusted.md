@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 Each node in turn had one fsync fail, stopped, and was started again. After a later power loss all six logs had holes. With the archive's fsync,
@@ -28,4 +28,4 @@ Both reproductions on six nodes now pass.
 A start writes up to 64 MiB for each of the log's two queues, and about as much for each archive. The time was not measured.
 
 ## Review
-A second engineer read the other writes that a start relies on (checkpoints, fallbacks, the index and the note), and found none that trusts a failed fsync. Nothing new was run.
+A second model read the other writes that a start relies on (checkpoints, fallbacks, the index and the note), and found none that trusts a failed fsync. Nothing new was run.

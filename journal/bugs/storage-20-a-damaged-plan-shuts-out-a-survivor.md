@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewer of an earlier fix.
+**Found by:** The reviewing model of an earlier fix.
 
 ## How it showed
 In the review of [storage-10](storage-10-small-files-have-no-checksum.md). No node reads that file, so its damage showed only in the next disaster. The command then refused the survivor, and advised a restart, which does not help.
@@ -22,5 +22,5 @@ On real processes, `two_voters_that_stay_down_after_a_power_loss_can_be_given_up
 A survivor's report has one more field, so the command and the survivors must be of one release.
 
 ## Review
-A second engineer saw the rule's test fail without the rule, and the process test fail without the store's change. In two labs a recovery was killed, and then a sealed survivor's plan was damaged, or every converted one's.
+A second model saw the rule's test fail without the rule, and the process test fail without the store's change. In two labs a recovery was killed, and then a sealed survivor's plan was damaged, or every converted one's.
 The command refused, and finished with the first verdict once an intact plan had been copied in. For the sealed survivor its message advised a restart, which cannot help. It now says to copy the plan, and `the_error_for_a_sealed_folders_damaged_plan_advises_no_restart` failed without that.

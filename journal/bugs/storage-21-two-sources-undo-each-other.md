@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading the fix of [storage-4](storage-4-one-flipped-bit-discards-every-log.md), and then in a script. A stranded replica had two sources: an old leader whose last entry had been replaced, and a peer
@@ -21,4 +21,4 @@ It asks the same source again at once, from the beginning of the gap.
 None.
 
 ## Review
-A second engineer read the fix and found nothing: it asks again only after dropping entries, and checks what it pulls as before.
+A second model read the fix and found nothing: it asks again only after dropping entries, and checks what it pulls as before.

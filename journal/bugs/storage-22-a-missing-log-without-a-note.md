@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading where [storage-19](storage-19-a-deleted-log-file-passes-for-an-old-disk.md) meets [storage-23](storage-23-a-missing-log-passes-for-a-new-one.md), and then in a test of the store. The node had a checkpoint and `log/node-state`, but no note,
@@ -21,4 +21,4 @@ The copy of the node's state also proves that there was a log. The node sets its
 Such a node copies its checkpoints again. One that has lost the whole directory `log/`, and has no note, still looks like an old disk.
 
 ## Review
-A second engineer read the fix and found nothing: the copy is written only after the log's fsync, so neither a first start nor a restore can look like a missing log.
+A second model read the fix and found nothing: the copy is written only after the log's fsync, so neither a first start nor a restore can look like a missing log.

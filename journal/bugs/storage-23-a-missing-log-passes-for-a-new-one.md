@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In a lab with one partition, we stopped every machine, deleted each `log/`, and started them. They elected a leader and logged `normal`, without the transfers after the last checkpoint.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In the store's tests, we flipped the last bit of a replica's archive. Each fetch from a healthy peer then failed, for the two minutes that we tried. The scrub would have ended that, but it reads 226 GB a day.
@@ -21,4 +21,4 @@ The source reads up to 256 KiB more for each round of a fetch; not measured. Dam
 If the damage is the source's, the fetching node still logs the wrong advice until the repair.
 
 ## Review
-A second engineer read both sides of the fetch, and found nothing. The search is bounded, and it repairs only records that fail their own check.
+A second model read both sides of the fetch, and found nothing. The search is bounded, and it repairs only records that fail their own check.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 By reading the fix of [storage-23](storage-23-a-missing-log-passes-for-a-new-one.md), which changed only a node's start. In the store's tests, a recovery's reading of such a directory returned its note `up-to-date`. We did not run a whole recovery.
@@ -20,4 +20,4 @@ A recovery ignores the note beside a log without any write, and deletes it befor
 Such a survivor no longer tells the verdict from when to resend.
 
 ## Review
-A second engineer read the change, and found nothing. The note is deleted before the first write, so a second run cannot believe it.
+A second model read the change, and found nothing. The note is deleted before the first write, so a second run cannot believe it.

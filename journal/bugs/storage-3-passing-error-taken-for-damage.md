@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 One read of the log gave EIO, or the system refused a thread. Every node set its intact log and checkpoints aside.
@@ -28,4 +28,4 @@ Both reproductions on six nodes now pass.
 A read error that lasts keeps the node down until an operator replaces the disk. Before, the node emptied itself and carried on.
 
 ## Review
-A second engineer read how a start and a recovery classify each error, and found no passing error that counts as damage. Nothing new was run.
+A second model read how a start and a recovery classify each error, and found no passing error that counts as damage. Nothing new was run.

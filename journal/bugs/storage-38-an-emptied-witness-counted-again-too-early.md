@@ -2,10 +2,10 @@
 
 **Status:** Fixed.
 
-**Found by:** The author of the fix of storage-18, and its reviewer.
+**Found by:** The author of the fix of storage-18, and its reviewing model.
 
 ## How it showed
-The author of the fix of [storage-18](storage-18-a-damaged-last-write-passes-for-a-torn-one.md) named the gap, and its reviewer showed it in a script. a1, b1 and the witness commit a transfer, and the power fails
+The author of the fix of [storage-18](storage-18-a-damaged-last-write-passes-for-a-torn-one.md) named the gap, and its reviewing model showed it in a script. a1, b1 and the witness commit a transfer, and the power fails
 before any disk records the commit. The witness starts on an empty disk and rejoins. The power fails again before a leader has sent it a position. a1 and b1 then start on empty disks,
 and the learner with the third copy stays down. The ledger resumed without the acknowledged transfer, although all three disks had been seen to be empty.
 
@@ -24,4 +24,4 @@ The witness's stored state for a group has one more byte. The format's version w
 An emptied witness counts as lost until a leader has reached it, and no longer only until it has rejoined.
 
 ## Review
-A second engineer read the fix, and ran it together with that of [storage-39](storage-39-a-lost-disk-counted-again-once-its-log-grew.md). The witness always forgot its loss.
+A second model read the fix, and ran it together with that of [storage-39](storage-39-a-lost-disk-counted-again-once-its-log-grew.md). The witness always forgot its loss.

@@ -2,10 +2,10 @@
 
 **Status:** Fixed.
 
-**Found by:** The author of the fix of storage-18, and its reviewer.
+**Found by:** The author of the fix of storage-18, and its reviewing model.
 
 ## How it showed
-The author of the fix of [storage-18](storage-18-a-damaged-last-write-passes-for-a-torn-one.md) named the gap, and its reviewer showed it in a script. Only a1, a2 and b1 have two transfers, and the power fails
+The author of the fix of [storage-18](storage-18-a-damaged-last-write-passes-for-a-torn-one.md) named the gap, and its reviewing model showed it in a script. Only a1, a2 and b1 have two transfers, and the power fails
 before any disk records that the second is committed. b1 starts with a shortened or empty log, rejoins, and gets the first transfer back. a1 and a2 then lose their disks.
 The ledger resumed without the second transfer, although all three disks had shown their loss. It took no second power loss, because b1 lowers its vote floor when it polls again.
 
@@ -27,6 +27,6 @@ Without the fix, `truncated_voter_has_half_caught_up_when_the_other_two_lose_the
 None is known. A disk that is catching up no longer counts as lost while another log reaches its floor, so the ledger waits less often in that case.
 
 ## Review
-A second engineer looked for a loss that is never forgotten, and found none. A temporary check that no replica ends a run with a lost end passed in 240 random seeds and in 405 runs of the scripts.
+A second model looked for a loss that is never forgotten, and found none. A temporary check that no replica ends a run with a lost end passed in 240 random seeds and in 405 runs of the scripts.
 A temporary script emptied or shortened one disk at a time, and cut the power as it caught up, with and without load or a second site. It passed 112 of 112 runs. A restore was only read.
 By reading, a stranded log can close its gap before it rejoins. If that disk is also old or shortened, the sign of that can go before the replica has a floor. That has since been shown and fixed for an old disk: see [storage-42](storage-42-a-checkpoint-hid-an-old-disk.md).

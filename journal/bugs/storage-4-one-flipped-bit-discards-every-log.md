@@ -3,7 +3,7 @@
 **Status:** Partly fixed. No damage to a checkpoint, an archive, an entry, the log's framing or one of its files costs a node its whole log any more. But a damaged entry still makes
 its partition's earlier entries useless on that node, so the ledger waits if no replica has them in a whole log.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 Site A served alone, and only a1 and a2 had 100 acknowledged transfers when it lost power. a1 had a flipped bit in partition 0's checkpoint, and a2
@@ -48,14 +48,14 @@ An entry takes about 25 more bytes and one more CRC, and each write holds the st
 0.3 s for two files. After a restart, old entries stay on disk until the peers' checkpoints pass them. A heartbeat has two more fields. The effect on speed was not measured.
 
 ## Review
-The salvage came after this review. A second engineer read the rule for giving up stranded entries, with a move, with a source whose checkpoint is corrupt, and with a power loss while files are set aside,
+The salvage came after this review. A second model read the rule for giving up stranded entries, with a move, with a source whose checkpoint is corrupt, and with a power loss while files are set aside,
 and found no way to lose a commit. Those cases were not run. A stranded replica did get an empty fallback, which a test showed: see operations-10.
 
-Another engineer then ran the salvage against a model, with random writes and damage. That found [storage-14](storage-14-a-salvage-splices-two-logs.md) and [storage-15](storage-15-one-sector-costs-two-writes.md),
+Another model then ran the salvage against a model, with random writes and damage. That found [storage-14](storage-14-a-salvage-splices-two-logs.md) and [storage-15](storage-15-one-sector-costs-two-writes.md),
 and reading found [storage-16](storage-16-a-stranded-log-joins-another-history.md) and [storage-17](storage-17-damaged-ends-stop-the-ledger.md). On a real node, `testing/faultdisk/test_salvage.py` cut the power at every write, fsync and rename of a salvage, and failed every
 file operation in turn: no entry was lost.
 
 A third read `gap.rs` against other histories, uncommitted entries, marks from before a recovery and a false witness, whose pulls are dropped. That found no wrong entry, but did find
 [storage-21](storage-21-two-sources-undo-each-other.md). In six labs, a1 and a2 closed gaps with a3's entries and lost no transfer. In one, a power loss tore the write of about 120 large entries that closed the gap.
 
-`last_copies_have_different_damaged_entries` did not leave the known issues unchanged: it now logs more entries, and damages them as the other scripts do. A later reviewer ran its original text against the fixed code, and it passed 12 of 12.
+`last_copies_have_different_damaged_entries` did not leave the known issues unchanged: it now logs more entries, and damages them as the other scripts do. A later reviewing model ran its original text against the fixed code, and it passed 12 of 12.

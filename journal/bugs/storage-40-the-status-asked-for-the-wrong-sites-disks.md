@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** A developer or a reviewer, in the work that followed the review of `eb8aab4`. Which of them was not recorded.
+**Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
 ## How it showed
 In the script for [storage-39](storage-39-a-lost-disk-counted-again-once-its-log-grew.md). a1 and a2 started on empty disks, and the ledger rightly waited for a lost log.
@@ -21,6 +21,6 @@ The status also names every data replica whose disk is seen to be lost.
 None.
 
 ## Review
-A second engineer read the fix, and ran nothing for it. It changes only words, so it cannot make the ledger go on wrongly. It adds the right names, but the holder's nodes are still named although their disks may be sound,
+A second model read the fix, and ran nothing for it. It changes only words, so it cannot make the ledger go on wrongly. It adds the right names, but the holder's nodes are still named although their disks may be sound,
 and the runbook said that all the named nodes had bad disks. It also leaves out a node of the other site that is down, or whose disk is old without being seen to be. The runbook now says both, and has the operator check
 every data node before giving entries up.

@@ -21,4 +21,4 @@ The new test passed after each of the six pauses. It fails if the scrub does not
 None.
 
 ## Review
-A second engineer read the scrub and both tests. They agreed that the old one was wrong and that the new one is as strict, and found no race in it.
+A second model read the scrub and both tests. They agreed that the old one was wrong and that the new one is as strict, and found no race in it.

@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewer of [storage-39](storage-39-a-lost-disk-counted-again-once-its-log-grew.md), by reading. Another engineer then showed it in the simulator.
+**Found by:** The reviewing model of [storage-39](storage-39-a-lost-disk-counted-again-once-its-log-grew.md), by reading. Another model then showed it in the simulator.
 
 ## How it showed
 Only a1, a2 and b1 have a transfer, and the power fails. a1 and a2 start on empty disks. b1 starts on an old one, whose checkpoint of that partition is also damaged.
@@ -32,7 +32,7 @@ Their first form took the backup too late, so that b1's disk was old without any
   By reading, such replicas are never a quorum by themselves, because a checkpoint covers only entries that a quorum has.
 
 ## Review
-A tester who did not write the fix read every use of the stored end, and found no hole and no endless wait. It should stay. Each of these cases ran once on real processes, with one partition:
+A testing model who did not write the fix read every use of the stored end, and found no hole and no endless wait. It should stay. Each of these cases ran once on real processes, with one partition:
 
 - **The bug.** Before the fix, the ledger resumed without the acknowledged transfer. With it, the ledger waited and named a1, a2 and b1, also after b1 had restarted and the power had failed again. It served with every transfer once the two volumes were back.
 - **A recovery** from that wait said that transfers may be lost, and named the three disks, whether the checkpoint was damaged or deleted. It does not read the stored end, but a start that finds a gap removes the disk's note.

@@ -2,7 +2,7 @@
 
 **Status:** Open. No fix was tried, because it is a limit of capacity, and gives no wrong answer.
 
-**Found by:** A reviewer of the store, by reading. [storage-12](storage-12-the-scrub-misses-damage.md) fixed the other half of that finding.
+**Found by:** A reviewing model of the store, by reading. [storage-12](storage-12-the-scrub-misses-damage.md) fixed the other half of that finding.
 
 ## How it showed
 The scrub reads 2.6 MB/s. At 40,000 transfers a second the archives grow by [about 4.5 MB/s](../decisions/22-state-transfer-copies-the-archive-first.md#limits). Under that load around the clock, each pass therefore takes longer than

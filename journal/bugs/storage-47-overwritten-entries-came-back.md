@@ -2,10 +2,10 @@
 
 **Status:** Fixed.
 
-**Found by:** A reviewer of the store, who ran the log's model test with more seeds.
+**Found by:** A reviewing model of the store, who ran the log's model test with more seeds.
 
 ## How it showed
-A group's entries were overwritten, and all that remained were then compacted. After a restart, the log had the overwritten ones again. The reviewer found no lasting way for a node to get into that state.
+A group's entries were overwritten, and all that remained were then compacted. After a restart, the log had the overwritten ones again. The reviewing model found no lasting way for a node to get into that state.
 
 ## Cause
 A start believed the engine about which entries a group has. The engine replays its files in separate parts, and a part that ends with no entries for a group does not cut off those of an earlier part.
@@ -20,4 +20,4 @@ The manifest that [storage-4](storage-4-one-flipped-bit-discards-every-log.md) a
 None beyond that of the manifest.
 
 ## Review
-The reviewer who added the test and ran those seeds did not write the manifest. The engine's part in the cause was inferred from the test, and not traced.
+The reviewing model who added the test and ran those seeds did not write the manifest. The engine's part in the cause was inferred from the test, and not traced.

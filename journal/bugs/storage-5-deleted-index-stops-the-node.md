@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** The reviewers of `eb8aab4`.
+**Found by:** The reviewing models of `eb8aab4`.
 
 ## How it showed
 The index is a cache that may be deleted. A node whose index was deleted exited at its next flush, with "failed to remove file".
@@ -21,4 +21,4 @@ The reproduction on real processes now passes.
 None.
 
 ## Review
-A second engineer read the flush, the merge and the truncation of an index whose files are gone, and found nothing. Nothing new was run.
+A second model read the flush, the merge and the truncation of an index whose files are gone, and found nothing. Nothing new was run.

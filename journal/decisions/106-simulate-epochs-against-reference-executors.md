@@ -95,7 +95,7 @@ Soaks of later builds had three more failures. Only the first was a fault of the
 |---|---|---|
 | 33619 | The power failed a few milliseconds after a change of voters. No replica had written the commit index yet, so each took the change for unfinished, and the group would not resume without an absent machine | The commit index is written at once after each step of such a change. This has no script |
 | 49299 | A resumed recovery put a new machine in the place of a witness that it had converted already. The first one returned after a further recovery, so the machines that had been given up had a witness, and served | **The check is weaker.** No rule can stop a second machine with the witness's identity, so the simulator expects no fence in that case, and [the page on failures](../../docs/failures.md) now warns of it |
-| 77864 | The simulator's last operator emptied a survivor that had been sealed again, although it had the only complete log of a partition. The cluster rightly waited | That operator now finishes the recovery. A reviewer confirmed that the run demands as much as before |
+| 77864 | The simulator's last operator emptied a survivor that had been sealed again, although it had the only complete log of a partition. The cluster rightly waited | That operator now finishes the recovery. A reviewing model confirmed that the run demands as much as before |
 
 ## Corrupt memory
 

@@ -53,7 +53,7 @@ script that passes with it and fails without it.
 ## Voters that lose their disks
 
 The first design put a vector of incarnation numbers into every acknowledgement, and a replica counted only those whose vector equalled its own.
-A reviewer suggested that the filters which protect a leader ([89](89-heartbeats-carry-incarnations.md)) would protect a follower too, since they
+A reviewing model suggested that the filters which protect a leader ([89](89-heartbeats-carry-incarnations.md)) would protect a follower too, since they
 run before a packet reaches its group. We changed our small model of one group to use those filters in place of the vectors. It passed
 1,000,000 random schedules in each of four settings, and all 10,992,760 states of a case with one entry, two emptied disks and one election.
 So a follower only has to drop a peer's acknowledgement when a leader would. The script `learner_misses_the_restart_of_a_voter_that_forgot`

@@ -105,7 +105,7 @@ to luck: the machine that stalled most was b1. Had it been the leader, there wou
 
 More frequent heartbeats have one side effect. Peers record each other's commits sooner, so after [a power loss without one machine](112-resume-after-a-power-loss-without-one-member.md) they more often
 notice a disk that has lost its last writes, and wait. `learner_has_the_last_copy_after_a_power_failure` needs such a loss to go unnoticed, and began to fail in 34 of 300 seeds, where it had failed in one.
-The script was wrong to demand service there, and now holds those heartbeats back. A reviewer confirmed that it is as strict as before.
+The script was wrong to demand service there, and now holds those heartbeats back. A reviewing model confirmed that it is as strict as before.
 
 The clients left a silent node after 225 ms, which would now be the longer wait. They ping after 50 ms and leave after 125. We did not time them again. The load generator's own clients still wait 200 ms, so
 the slowest transfer in a freeze is about 220 ms.
@@ -132,7 +132,7 @@ both through a fault in the simulator's model of a survivor with an empty disk. 
 
 ## What we got wrong
 
-- When we moved to 140 ms, we raised the limits of four drills and three scripts to match, some of them above the aims. Those tests were not wrong. A reviewer objected, so we restored
+- When we moved to 140 ms, we raised the limits of four drills and three scripts to match, some of them above the aims. Those tests were not wrong. A reviewing model objected, so we restored
   every limit and changed the system instead.
 - We suspected the freeing of memory from the start, and our first experiment seemed to acquit it: 0.4 ms for 2 GB. We do not know why. On the machines of the drills it showed the delay every time. A drill with few accounts would have hidden most of it.
 - The first script for the order of the candidates passed faster *without* the new rule, because a2's head start settled every election. It took a script without that head start to show the split vote.

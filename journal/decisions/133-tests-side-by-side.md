@@ -31,3 +31,5 @@ The process tests run one lab for four cores, where it was six. The test that re
 
 ## What to expect
 The work adds up to about 390 core-minutes, or 12 minutes on 32 cores (calculated). So the limit is now CPU, most of it [the simulator's](134-a-cheaper-simulator.md).
+
+A first cold run, of `be87fd9d`, shared the machine with four other labs and two builds. The build took 187 s, the process tests 343 s, and the scripts 789 s. It took 1075 s in all, and failed on a race in one new test.

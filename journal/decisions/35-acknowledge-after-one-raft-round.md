@@ -112,12 +112,12 @@ disks instead, and demands that the log later makes that very decision. We remov
 
 ## What we still got wrong
 
-An outside reviewer found two holes by reading, which no seed had hit. A leader stopped acknowledging *credits* early at
+An outside reviewing model found two holes by reading, which no seed had hit. A leader stopped acknowledging *credits* early at
 a barrier's acknowledgement, but it went on using the *commit and abort messages* that reads take early. As a result, a
 deposed leader could panic on a reservation that its successor had made, and a statement could lack an acknowledged
 debit. The same rule now covers both kinds of message (`95dc7c1`), and each hole has a script.
 
-A second reviewer then broke our reason for trusting that fix. We had believed that a successor's barrier request always
+A second reviewing model then broke our reason for trusting that fix. We had believed that a successor's barrier request always
 precedes its votes. That is false for an entry that the successor *inherits* from its predecessor, so the deposed leader
 could still panic. A leader now drops a delivery that acknowledges more messages than it has sent, since that proves
 that it has a successor (`55ede56`).

@@ -33,7 +33,7 @@ changed, match, and are that node's. The Rust client does the same.
 - **A revoked caller first got 403.** But 403 is `forbidden`, which is final, and says that nothing moved. A bank that is revoked between
   two attempts at one transfer would have believed it. It is now 401. The same thought found an older mistake: a body that came too
   slowly was `invalid`, which is final too. It is now `retry`.
-- **We meant to refuse in the handshake.** Open connections need a watch in any case, and an alert tells a bank's engineer little. So the
+- **We meant to refuse in the handshake.** Open connections need a watch in any case, and an alert tells a bank's model little. So the
   handshake passes, and every request gets the reason, while the connection still counts as a stranger's.
 
 Revocations are not signed, so any node can make one. Signing would put the offline key in the way of an emergency, to guard against

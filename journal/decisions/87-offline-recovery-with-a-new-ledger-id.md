@@ -107,7 +107,7 @@ give such a point.
 
 ## What an attack on real processes found
 
-A reviewer who had not written the command ran 128 random disasters against it, and killed it 215 times. None of its
+A reviewing model who had not written the command ran 128 random disasters against it, and killed it 215 times. None of its
 verdicts was broken. About 55 directed runs then found the faults below. Nearly all concern what the command believes
 about its inputs, which the simulator takes on trust.
 

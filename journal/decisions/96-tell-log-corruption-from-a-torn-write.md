@@ -7,7 +7,7 @@
 - At worst the first check takes about 0.2 s at a start after a crash. The second takes under a second for 30 million accounts.
 
 ## The problem
-A reviewer damaged survivors' folders on real processes. With one zeroed 4 KiB page in the middle of the newest log file, `meridian recover`
+A reviewing model damaged survivors' folders on real processes. With one zeroed 4 KiB page in the middle of the newest log file, `meridian recover`
 said that no acknowledged transfer can be lost, and thousands were. raft-engine cuts the newest file at the first batch that it cannot read.
 We knew that, and had accepted it because replication tolerates one old disk. But a recovery may rest on a single disk. An ordinary start
 was worse: it cut the file, which destroyed the evidence, and the folder still claimed to be whole.

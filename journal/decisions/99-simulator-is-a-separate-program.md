@@ -9,7 +9,7 @@
 ## The problem
 
 The simulator removes one safety rule at a time to prove that its checks notice ([31](../reports/31-simulator-against-removed-rules.md)).
-No file, flag or message could reach that switch in a real node. But a reviewer had to read the code to be sure of that, and one wrong
+No file, flag or message could reach that switch in a real node. But a reviewing model had to read the code to be sure of that, and one wrong
 assignment would have made it false. Without the feature, the field does not exist and each check of it is the constant `true`.
 
 ## The options

@@ -8,7 +8,7 @@
 
 ## The summary at that time
 
-Reviewers who wrote none of the code listed what the documents promise, and tested it from outside with a driver and a checker of their
+Reviewing models who wrote none of the code listed what the documents promise, and tested it from outside with a driver and a checker of their
 own, [`testing/blackbox/`](../../testing/blackbox). **No transfer was lost without a warning, and none took effect twice.** One finding of this audit is
 [still open](#open): a witness that restarts during a cut may not restore service. One rule was broken and then [replaced](#a-rule-that-was-replaced), because the
 promise behind it was withdrawn.
@@ -19,7 +19,7 @@ found. The journal has the history: [33](33-first-audit-power-loss.md), [60](60-
 
 ## The latest audit
 
-A second reviewer repeated the whole check after the last fixes, with [the new rules](#a-rule-that-was-replaced) on recoveries. Two more fixes
+A second reviewing model repeated the whole check after the last fixes, with [the new rules](#a-rule-that-was-replaced) on recoveries. Two more fixes
 came after `d2a20a4`, so the lab's runs were made again on `8f3d52a`, with the same seed. **One rule was broken there, and is [open](#open).**
 
 | Run | Faults on `d2a20a4` | Calls | Rules broken | Faults on `8f3d52a` | Calls | Rules broken |
@@ -35,10 +35,10 @@ On both commits the checker caught all 72 errors that it planted in the record o
 power loss, the command named a time 3.5 s before the cut. All 3,309 orders that were acknowledged between that time and the cut were kept,
 and all 2,581 cancellations that were not `forbidden` meant what the guide says.
 
-The reviewer also tried the rows of [failures.md](../../docs/failures.md#two-faults) that wait, on a quiet lab, with each part crashed or frozen. That
+The reviewing model also tried the rows of [failures.md](../../docs/failures.md#two-faults) that wait, on a quiet lab, with each part crashed or frozen. That
 corrected two rows, and found the other open item.
 
-A third reviewer, who also wrote none of the code, made the lab's five runs once on `8f3d52a`, with the same seed and at nearly the same time.
+A third reviewing model, who also wrote none of the code, made the lab's five runs once on `8f3d52a`, with the same seed and at nearly the same time.
 They broke no rule in 1,330,392 calls and the attacks, and the checker caught all 108 planted errors. That does not clear the needless warning
 in the table, which depends on timing that the seed does not fix. It was [fixed afterwards](#what-was-found).
 
@@ -86,7 +86,7 @@ new one, though nobody had sent it again. We also saw a settled ID held by a riv
 with the same number and other positions. It happened to between one and four orders in each of five losses of a site that served alone.
 
 **The system still behaves so.** The authors [withdrew the promise](../decisions/97-recovery-keeps-undecided-requests.md), because
-keeping it would mean discarding acknowledged transfers that the survivors hold. A second reviewer, who wrote neither the system nor the
+keeping it would mean discarding acknowledged transfers that the survivors hold. A second reviewing model, who wrote neither the system nor the
 rule, agreed, and replaced the rule with these. Each has planted errors.
 
 | Promise | How it is tested |
@@ -208,7 +208,7 @@ could close either port, and a witness that could copy the ledger (all `eb68af8`
 found others meanwhile: an archive that kept a history which was given up (`eeec67d`), a feed called complete after an override (`f0e442b`),
 empty ledgers after `restore --fill` (`5f2e447`), and a reply with the old list of machines (`c5cf88d`).
 
-A recovery used to warn of a loss needlessly just after an emptied node had rejoined. `5bdac22` fixed that, and a fourth reviewer then repeated
+A recovery used to warn of a loss needlessly just after an emptied node had rejoined. `5bdac22` fixed that, and a fourth reviewing model then repeated
 the whole lab audit on that commit. No rule was broken, and all 108 planted errors were caught. Five runs that aimed at the
 warning did not show it, where three of three had before.
 

@@ -1,6 +1,6 @@
 # 105 The audit after a recovery began to require a witness
 
-**Status:** A report on `175460e`, by a reviewer who wrote none of that commit. [testing/audit.md](../../testing/audit.md) says what is still open.
+**Status:** A report on `175460e`, by a reviewing model who wrote none of that commit. [testing/audit.md](../../testing/audit.md) says what is still open.
 [116](../decisions/116-recovery-skips-versions-and-records-last.md) has since closed both gaps, and found that three of the four stuck seeds showed a defect in the command.
 
 - No run lost an acknowledged transfer without a warning, and none applied one twice. The black-box audit broke no rule, on one machine or on eight.
@@ -44,7 +44,7 @@ On `175460e` the random seeds completed 27,464 recoveries, and started 5,875 new
 
 **The stuck seeds were 8944, 31954, 48584 and 54839.** In each, a recovery was killed when only a new witness had stored its plan. The simulated operator who
 finishes recoveries at the end of a run always used the old witness, and so never found that plan. `6f25207` makes that operator return to the new witness. It
-changes no random fault and no check. The reviewer wrote it, so it has not had a second reader.
+changes no random fault and no check. The reviewing model wrote it, so it has not had a second reader.
 
 **The ten script runs never reached the state that they test.** In both scripts the nodes behaved correctly, and the scripts have not been changed.
 

@@ -1,6 +1,6 @@
 # 115 Attacks on the epoch commit
 
-**Status:** A report on `9ecd066`, by a reviewer who wrote none of it. The repairs are in `fc857c9`, `a0e1607` and `5ab4817`.
+**Status:** A report on `9ecd066`, by a reviewing model who wrote none of it. The repairs are in `fc857c9`, `a0e1607` and `5ab4817`.
 
 - A hostile reading found no way to lose, double or misdecide a transfer, to read a stale balance, or to halt a node with a request.
 - It found four faults, in what happens once memory is corrupt or an archive cannot be read. Each has a script that failed in 12 of 12 runs before its repair.
@@ -8,7 +8,7 @@
 
 ## The review before the code
 
-Another reviewer attacked the design in writing before it was built. That text is lost, and this is what other entries show of it.
+Another reviewing model attacked the design in writing before it was built. That text is lost, and this is what other entries show of it.
 
 | What it found | Entry |
 |---|---|

@@ -1,6 +1,6 @@
 # 117 A review of the tests that the epoch commit replaced
 
-**Status:** A report on the changes from `7078005` (`voted-commit`) to `9ecd066`, by a reviewer who wrote none of them.
+**Status:** A report on the changes from `7078005` (`voted-commit`) to `9ecd066`, by a reviewing model who wrote none of them.
 
 - Most replacements are as strict as the tests that they replaced. We found ten weaker ones that could be restored, and restored them. None showed a bug in the product.
 - The largest gap was one that nobody had flagged: no script ran with the placement of leaders that production now uses.
@@ -103,7 +103,7 @@ We wrote these repairs, and [a second reader](#a-second-review-of-the-later-chan
 
 ## A second review, of the later changes
 
-Another reviewer, who wrote none of them, read the changes to existing tests from `27c2a31` to `63972ac`. One had lost a limit, which is restored. One demands less than before, and rightly so.
+Another reviewing model, who wrote none of them, read the changes to existing tests from `27c2a31` to `63972ac`. One had lost a limit, which is restored. One demands less than before, and rightly so.
 
 | Change | Verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # 120 The audit of the commit in epochs
 
-**Status:** A report on `dbf7b8c`, by a reviewer who wrote none of that commit. [testing/audit.md](../../testing/audit.md) lists every promise with its rule, and says what is open.
+**Status:** A report on `dbf7b8c`, by a reviewing model who wrote none of that commit. [testing/audit.md](../../testing/audit.md) lists every promise with its rule, and says what is open.
 
 - No rule was broken, with three or six machines in a site, on one machine or on separate ones with true power losses. Nothing in the system had to be fixed.
 - The checker has seven new rules, for batches, for settlement times, and for a power loss after which one machine stays down. It caught all 128 planted errors.
@@ -26,7 +26,7 @@ transfers one by one, and that place would be lost. We counted settlement times 
 
 The new part `outages` injects the power losses in a lab. We also ran it against the two-phase commit at `7078005`, which waits for the absent machine, and the rule failed as it should.
 
-**Changes to existing rules.** The reviewer made these, so they need a second reader.
+**Changes to existing rules.** The reviewing model made these, so they need a second reader.
 
 | Change | Why |
 |---|---|
@@ -94,13 +94,13 @@ the larger cluster's. We tried to synchronize the drivers for the last pass, but
 
 ## Two more passes, after later fixes
 
-**At `9c8c42b`, which changed the heartbeats and the failure timeout, another reviewer found a defect.** A `meridian recover` that had been killed could not be run again at once, because a child that it had just forked still held its lock.
+**At `9c8c42b`, which changed the heartbeats and the failure timeout, another reviewing model found a defect.** A `meridian recover` that had been killed could not be run again at once, because a child that it had just forked still held its lock.
 That happened in 17 of 3,184 kills under load, for up to 12.5 ms, and earlier builds had it too. The command now waits up to 2 s for the lock. The other ten lab runs broke no rule. Nor did a run on separate machines, with seven
 true power losses and 20,000 transfers a second.
 
 **At `da0d629`, which has that fix, we repeated the eleven lab runs ourselves, with the same checker and seed.** Ten broke no rule, including the one that had failed. `outages` with three machines a site failed the rule that service
 resumes, in the last of its 17 periods, and we did not run it again. That period began about 184 s into a run of 180 s, and the record has no read at all in it, so the rule could not have passed. The logs show that service resumed
-5.3 s into the period, and the driver's own read of a balance then succeeded. So the driver is wrong to begin an outage that late. That is still to be fixed, and no reviewer has checked this diagnosis.
+5.3 s into the period, and the driver's own read of a balance then succeeded. So the driver is wrong to begin an outage that late. That is still to be fixed, and no reviewing model has checked this diagnosis.
 
 ## What we got wrong
 

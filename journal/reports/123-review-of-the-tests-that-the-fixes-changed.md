@@ -1,14 +1,14 @@
 # 123 A review of the tests that the fixes changed
 
-**Status:** A report on the changes from `eb8aab4` to `8aa8e2c`, by a reviewer who wrote none of them.
+**Status:** A report on the changes from `eb8aab4` to `8aa8e2c`, by a reviewing model who wrote none of them.
 
 - Most changed tests are as strict as before. We found nine that had lost something that could be restored, and restored them. None of those showed a bug in the product.
-- The simulator had gained two exceptions that each hid a real fault: a verdict after two wrong clocks, and a partition that goes on before the volumes are mounted. Other reviewers fixed both meanwhile. The allowance for the clocks is still in the check.
+- The simulator had gained two exceptions that each hid a real fault: a verdict after two wrong clocks, and a partition that goes on before the volumes are mounted. Other reviewing models fixed both meanwhile. The allowance for the clocks is still in the check.
 - One script's workload was changed so that it would pass, and two rule switches now prove less than they did.
 
 ## How we reviewed
 
-We read every change to an existing test, script, simulator check, drill and plant, and to the unit tests in changed source files. Another reviewer read
+We read every change to an existing test, script, simulator check, drill and plant, and to the unit tests in changed source files. Another reviewing model read
 `testing/blackbox`, and we left out `testing/promise-check`. Where a script's setup had changed, we put its bug back and counted the seeds that caught it. Where a check had gained an exception, we took the exception out.
 
 Two promises of availability were given up on purpose. After a power loss the ledger waits for every voter and the witness. A site that serves alone refuses transfers while it reaches
@@ -35,7 +35,7 @@ neither the witness nor the other site. A test of either must now demand a refus
 | Exception | Verdict |
 |---|---|
 | A verdict's time may be late by the lead of the second fastest clock | **It hid a real loss.** The simulator used to give each note the true time, so the check is stricter for one wrong clock, and it matched the promise. 600 random runs passed without the allowance. But when b1 and b2 were 30 minutes ahead and b1 heard only a1 and b2, members were told to resend from 30 minutes after a lost transfer. `recovery_states_a_true_time_although_two_survivors_clocks_are_ahead` showed that in every seed, and passes since `9945476`. **The allowance is now wider than the promise.** It excuses any two clocks, even the witness's, or two that were wrong at different times |
-| When a random run mounts the volumes again, a partition that has gone on keeps its newer files | **It hid a real wait.** No operator could mix two volumes so. We forced that ending on 900 runs without the exception. It would have applied in 10, and one of them waited for ever with every volume mounted, while the status still said to mount them. Nothing was lost. Every replica of one partition had been empty, so nobody saw that loss, and another partition changed its voters meanwhile. Another reviewer found the same gap, and `0bdaed2` closes it and removes the exception. We could not replay our run on that build |
+| When a random run mounts the volumes again, a partition that has gone on keeps its newer files | **It hid a real wait.** No operator could mix two volumes so. We forced that ending on 900 runs without the exception. It would have applied in 10, and one of them waited for ever with every volume mounted, while the status still said to mount them. Nothing was lost. Every replica of one partition had been empty, so nobody saw that loss, and another partition changed its voters meanwhile. Another reviewing model found the same gap, and `0bdaed2` closes it and removes the exception. We could not replay our run on that build |
 | Old disks are used at the end of a run only if they leave a trace | It is needed. Otherwise the disks are just as they could be after an earlier power loss |
 | A disk with a gap before its log is emptied before a recovery | It excuses no verdict, because such a disk does not count as an earlier copy. But the simulator never sees the command refuse that disk, nor a recovery that keeps its entries. It happened 5 times in 600 runs |
 | An early settlement time is excused once any clock has been wrong; a site's saved commits are excused once it has had a bad disk | Both belong to new checks, so nothing is weaker. Each excuse lasts longer than its cause |

@@ -3,12 +3,12 @@
 **Status:** A report on the commits from `dbf7b8c` to `e81f8728`. [testing/audit.md](../../testing/audit.md) has the latest results, and says what is checked.
 
 All but the last section were on that page or in the list of promises, and only their links have changed. Words such as "now" and "open" refer to the time of `b0e286f4`.
-**Every review and test was made by a model.** A "reviewer" or a "tester" below is a model that wrote none of the code.
+**Every review and test was made by a model.** A "reviewing model" or a "testing model" below is a model that wrote none of the code.
 
 ## The check of `b0e286f4`
 
 **Of 46 runs, 45 passed, none failed and one was not made.** No run was found to have lost an acknowledged transfer without a warning, or to have given a member a wrong answer.
-That is evidence, and not proof. Such runs also passed on earlier commits that had serious bugs, which [testers](#what-testers-found) and [readers of the code](#bugs-that-were-found) then found.
+That is evidence, and not proof. Such runs also passed on earlier commits that had serious bugs, which [testing models](#what-testers-found) and [readers of the code](#bugs-that-were-found) then found.
 This commit has [known issues](../../docs/known-issues.md) too, and no run showed any of them. [The list](#each-promise-on-b0e286f4) says which promises they break.
 
 To repeat the runs on one machine, which takes about two hours:
@@ -17,7 +17,7 @@ To repeat the runs on one machine, which takes about two hours:
 cargo build --release && testing/check_promises.py
 ```
 
-These runs used the release build, and a reviewer who wrote none of the code made them. Each started new faults for 120 s, and each was made once, six at a time. **The machine was overloaded,** with a load average of
+These runs used the release build, and a reviewing model who wrote none of the code made them. Each started new faults for 120 s, and each was made once, six at a time. **The machine was overloaded,** with a load average of
 79 on 32 cores, and 147 at its peak. The labs were on a RAM disk, where an fsync costs nothing, so the runs do not show what the log's second fsync does to any time limit.
 
 | Run | Seed | Calls | With three machines in a site | Seed | Calls | With six |
@@ -72,18 +72,18 @@ The 6,400 random seeds of `./test.sh` passed, and so did 6,000 new ones with thr
 All 109 plants were run, with 10 random runs each instead of 2,000, so chance caught only 11 of the 17 baseline plants, and missed ten of the listed branches. **The run failed,** and not only for that reason.
 One plant escaped its script, which is [promises-14](../bugs/promises-14-a-script-no-longer-reached-its-situation.md), and is now caught. The script of another caught it in 19 of 20 runs. With seed 18 that script does not reach its situation, with or without the plant, and says so.
 
-### What testers found
+### What testing models found
 
-A tester checked the list on `80f43bbf`, with a recorder and a checker of their own, which are not in the repository. Six random runs had up to four faults at once, among them power cuts that drop unsynced writes, slow and failing
-disks, and wrong clocks. They recorded 294,328 calls. The tester also made 22 recoveries under load, and many single experiments. The load average was 130 to 280, so no limit in milliseconds was judged.
+A testing model checked the list on `80f43bbf`, with a recorder and a checker of their own, which are not in the repository. Six random runs had up to four faults at once, among them power cuts that drop unsynced writes, slow and failing
+disks, and wrong clocks. They recorded 294,328 calls. The testing model also made 22 recoveries under load, and many single experiments. The load average was 130 to 280, so no limit in milliseconds was judged.
 
 - **Two bugs were new,** and both have since been fixed. A jump of the monotonic clock put settlement times ahead ([ledger-35](../bugs/ledger-35-a-jump-of-the-monotonic-clock-moves-the-time.md)), and short stalls of the witness kept a site from voting ([liveness-37](../bugs/liveness-37-stalls-of-the-witness-restart-the-hold-down.md)).
 - **Ten known bugs were reproduced.** [security-50](../bugs/security-50-superseded-misses-a-rotation-at-another-host.md) has since been fixed. The others are open: [promises-2](../bugs/promises-2-a-node-with-lost-commits-waited-silently.md), [promises-4](../bugs/promises-4-recovery-pays-a-declined-transfer.md), [ledger-7](../bugs/ledger-7-flipped-bit-is-answered.md), [operations-4](../bugs/operations-4-one-fast-clock-falsifies-the-time-to-resend-from.md), [clients-36](../bugs/clients-36-an-ordered-batch-passes-a-row-in-doubt.md), [security-25](../bugs/security-25-revocations-in-a-row-stop-the-ledger.md), [liveness-4](../bugs/liveness-4-a-site-with-very-slow-disks.md), [liveness-32](../bugs/liveness-32-each-short-flap-costs-a-pause.md) and [storage-13](../bugs/storage-13-the-audit-log-stays-in-memory.md).
 - Without those triggers, every rule on answers held. Three random runs raised false alarms: two because the checker did not count a timer's jump as a wrong clock, and one because `lab.json` had an old process ID.
 
-**Other testers found serious bugs on real processes, which the whole check had never found.** A site on old disks spent the same money twice ([replication-61](../bugs/replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md), [replication-62](../bugs/replication-62-a-site-serves-on-after-the-release-of-its-grant.md)). After a congested link, a recovery lost transfers
+**Other testing models found serious bugs on real processes, which the whole check had never found.** A site on old disks spent the same money twice ([replication-61](../bugs/replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md), [replication-62](../bugs/replication-62-a-site-serves-on-after-the-release-of-its-grant.md)). After a congested link, a recovery lost transfers
 from before the time that it named ([operations-86](../bugs/operations-86-a-congested-link-falsifies-the-time-to-resend-from.md)), and behind such a link a revoked certificate still moved money ([security-56](../bugs/security-56-a-revoked-certificate-works-behind-a-congested-link.md)). Two clients reported a replaced ledger's outcomes ([clients-45](../bugs/clients-45-a-run-of-transfers-reports-a-replaced-ledger.md)).
-Those are fixed in `b0e286f4`, apart from one case of replication-61. The testers also found smaller bugs, of which [liveness-38](../bugs/liveness-38-one-congested-machine-stops-the-ledger.md), [operations-80](../bugs/operations-80-add-at-a-second-host-revokes-the-new-machine.md) and [security-54](../bugs/security-54-a-revocation-by-name-misses-a-fast-hosts-certificate.md) are open.
+Those are fixed in `b0e286f4`, apart from one case of replication-61. The testing models also found smaller bugs, of which [liveness-38](../bugs/liveness-38-one-congested-machine-stops-the-ledger.md), [operations-80](../bugs/operations-80-add-at-a-second-host-revokes-the-new-machine.md) and [security-54](../bugs/security-54-a-revocation-by-name-misses-a-fast-hosts-certificate.md) are open.
 
 ## Earlier results
 
@@ -126,7 +126,7 @@ Those five, and the five scenarios that were not made, passed in the three whole
 ### The check of `77d8d37`
 
 It checked that commit's product code, with the seeds from 21400 on and a load average of 55 to 125. **Of 43 runs, 40 passed.** The other three were faults of the checkers, which have been corrected,
-and [read by a second reviewer](123-review-of-the-tests-that-the-fixes-changed.md#later-changes).
+and [read by a second reviewing model](123-review-of-the-tests-that-the-fixes-changed.md#later-changes).
 
 | Run | Seed | What went wrong |
 |---|---|---|
@@ -167,7 +167,7 @@ Journal report [120](120-audit-of-the-epoch-commit.md) has the runs on `dbf7b8c`
 **One promise was withdrawn because the audit broke it.** The documents used to say that the ID of a lost transfer is unused after a recovery. In fact
 the new ledger completes any attempt that had reached the survivors, so a transfer that was `declined` in the old ledger can be `settled` in the new one
 without being resent. The witness's record now prevents that. If the witness is lost too, the system still behaves that way, because [the alternative would discard acknowledged transfers](../decisions/97-recovery-keeps-undecided-requests.md).
-A second reviewer agreed, and [replaced the rule](103-audit-run-by-run.md#a-rule-that-was-replaced) with those above on lost IDs, on
+A second reviewing model agreed, and [replaced the rule](103-audit-run-by-run.md#a-rule-that-was-replaced) with those above on lost IDs, on
 cancellations, and on what both sites saved.
 
 ## Bugs that were found
@@ -180,7 +180,7 @@ bugs were in an earlier form of disaster recovery, `declare-lost`, which we repl
 
 Of 122 promises, **69 held, 39 are broken, 3 were given up and 11 were not checked.** Many held only in the part that their row names. Open bugs with a test break 30, and our own measurements of speed break 9.
 Where a row names other checks too (`drill`, `bench`, `sim`, `process` or `./test.sh`), they were not run for this list. The machine was starved of CPU, so no limit in milliseconds was judged.
-"The tester" made [a separate check](#what-testers-found) of the earlier commit `80f43bbf`. A row says where only that check covered something, which does not count as a result for `b0e286f4`.
+"The testing model" made [a separate check](#what-testers-found) of the earlier commit `80f43bbf`. A row says where only that check covered something, which does not count as a result for `b0e286f4`.
 
 The known issues are those that the README listed then. No row covers these, which are open too: [ledger-20](../bugs/ledger-20-a-corrupt-machine-halts-a-healthy-one.md), [ledger-21](../bugs/ledger-21-a-wrong-result-is-logged.md), [liveness-26](../bugs/liveness-26-the-witness-does-not-hear-of-a-change-of-voters.md), [membership-37](../bugs/membership-37-two-hosts-replace-one-machine-at-once.md), [operations-80](../bugs/operations-80-add-at-a-second-host-revokes-the-new-machine.md), [security-25](../bugs/security-25-revocations-in-a-row-stop-the-ledger.md) and [security-51](../bugs/security-51-a-fast-clock-at-a-restore-revokes-later-certificates.md).
 Nor does one cover the time that p99 takes to recover from a cut, for which [`drill link-cut` failed twice](131-cost-of-the-last-fixes.md#the-link-is-cut).
@@ -200,8 +200,8 @@ A few rows were corrected afterwards, as their bugs were fixed.
 | B9 | held |
 | B10 | **BROKEN (known issue):** [ledger-7](../bugs/ledger-7-flipped-bit-is-answered.md), [membership-8](../bugs/membership-8-witness-cloned-with-its-memory.md), [replication-5](../bugs/replication-5-reverted-machine-votes-at-once.md), [replication-18](../bugs/replication-18-a-reverted-leader-reuses-its-term.md), [replication-61](../bugs/replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md), [promises-2](../bugs/promises-2-a-node-with-lost-commits-waited-silently.md). Held in the runs |
 | B11 | **BROKEN (known issue):** [membership-8](../bugs/membership-8-witness-cloned-with-its-memory.md). Held in the runs. A site that has the grant but reaches no witness refuses transfers and reads |
-| B12 | not checked at that rate: the hot account took 1,000 debits a second. The tester reached 21,304 in batches, on `80f43bbf` only, and did not measure the other transfers |
-| B13 | not checked at that size. No stale balance was served after freezes. The tester saw none in a catch-up of 2 million transfers, on `80f43bbf` only |
+| B12 | not checked at that rate: the hot account took 1,000 debits a second. The testing model reached 21,304 in batches, on `80f43bbf` only, and did not measure the other transfers |
+| B13 | not checked at that size. No stale balance was served after freezes. The testing model saw none in a catch-up of 2 million transfers, on `80f43bbf` only |
 | B14 | held, with up to 80,000 resent in each storm |
 | B15 | **BROKEN (known issue):** [ledger-7](../bugs/ledger-7-flipped-bit-is-answered.md), [membership-8](../bugs/membership-8-witness-cloned-with-its-memory.md), [replication-5](../bugs/replication-5-reverted-machine-votes-at-once.md), [replication-18](../bugs/replication-18-a-reverted-leader-reuses-its-term.md), [replication-61](../bugs/replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md), [promises-2](../bugs/promises-2-a-node-with-lost-commits-waited-silently.md), [promises-4](../bugs/promises-4-recovery-pays-a-declined-transfer.md), [operations-4](../bugs/operations-4-one-fast-clock-falsifies-the-time-to-resend-from.md). Held in the runs |
 | B16 | held |
@@ -212,24 +212,24 @@ A few rows were corrected afterwards, as their bugs were fixed.
 | C5 | **BROKEN (known issue):** [membership-8](../bugs/membership-8-witness-cloned-with-its-memory.md). Held in the runs. A site that has the grant but reaches no witness refuses transfers and reads |
 | C6 | held |
 | C7 | **BROKEN (known issue):** [membership-8](../bugs/membership-8-witness-cloned-with-its-memory.md), [replication-5](../bugs/replication-5-reverted-machine-votes-at-once.md), [replication-18](../bugs/replication-18-a-reverted-leader-reuses-its-term.md), [replication-61](../bugs/replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md), [promises-2](../bugs/promises-2-a-node-with-lost-commits-waited-silently.md). Held in the runs |
-| C8 | held for timeouts and clients. The tester checked wrong clocks and jumps of the timers, on `80f43bbf` only |
+| C8 | held for timeouts and clients. The testing model checked wrong clocks and jumps of the timers, on `80f43bbf` only |
 | C9 | Held in the runs. [membership-24](../bugs/membership-24-a-move-leaves-only-fallbacks-that-lack-a-transfer.md), [operations-49](../bugs/operations-49-fallbacks-outlast-a-closed-grant.md), [operations-50](../bugs/operations-50-a-leftover-fallback-looks-like-a-second-history.md) and [operations-91](../bugs/operations-91-one-grant-covers-two-outages.md) broke it, and are fixed |
 | C10 | **BROKEN (known issue):** [liveness-38](../bugs/liveness-38-one-congested-machine-stops-the-ledger.md). A link that is lost to congestion, and not cut, needs an operator. Held in the runs, which congest no link |
 | A1 | held |
 | A2 | held |
 | A3 | **BROKEN (known issue):** [promises-4](../bugs/promises-4-recovery-pays-a-declined-transfer.md). Held in the runs |
 | A4 | held |
-| A5 | held for a few hundred thousand IDs. The tester checked 2 million, on `80f43bbf` only |
+| A5 | held for a few hundred thousand IDs. The testing model checked 2 million, on `80f43bbf` only |
 | A6 | held |
 | A7 | held |
 | A8 | held. [clients-36](../bugs/clients-36-an-ordered-batch-passes-a-row-in-doubt.md) broke it, and is fixed |
-| A9 | held; the limits were not checked. The tester checked the 15 s, on `80f43bbf` only |
+| A9 | held; the limits were not checked. The testing model checked the 15 s, on `80f43bbf` only |
 | A10 | held |
-| A11 | held for transfers and reads. The tester checked 11 kinds of call and the pings, on `80f43bbf` only |
+| A11 | held for transfers and reads. The testing model checked 11 kinds of call and the pings, on `80f43bbf` only |
 | T1 | held |
 | T2 | held |
 | T3 | held |
-| T4 | held with right clocks. The tester checked a wrong wall clock, on `80f43bbf` only, where it held. A jump of the monotonic clock broke it there: [ledger-35](../bugs/ledger-35-a-jump-of-the-monotonic-clock-moves-the-time.md), which is fixed |
+| T4 | held with right clocks. The testing model checked a wrong wall clock, on `80f43bbf` only, where it held. A jump of the monotonic clock broke it there: [ledger-35](../bugs/ledger-35-a-jump-of-the-monotonic-clock-moves-the-time.md), which is fixed |
 | T5 | held |
 | Q1 | held |
 | Q2 | held |
@@ -246,14 +246,14 @@ A few rows were corrected afterwards, as their bugs were fixed.
 | M2 | held |
 | M3 | held |
 | M4 | held |
-| M5 | held, apart from "before". The tester checked that, on `80f43bbf` only |
+| M5 | held, apart from "before". The testing model checked that, on `80f43bbf` only |
 | M6 | held |
 | F1 | **BROKEN (known issue):** [ledger-7](../bugs/ledger-7-flipped-bit-is-answered.md). Held in the runs |
 | F2 | **BROKEN (own report):** [liveness-29](../bugs/liveness-29-drills-miss-their-limits-while-a-node-returns.md), which is open. On `80f43bbf`, [one `drill leader-kill` of three](130-cost-of-the-fixes-in-a-cut-link-and-a-killed-leader.md#a-leader-is-killed) paused for 54 ms while the node caught up. Service held in the runs, which did not check the limit |
 | F3 | service held; the limit was not checked. A cut broke the limit on processes: [liveness-28](../bugs/liveness-28-a-cut-off-machine-holds-its-calls.md), which is fixed |
 | F4 | **BROKEN (own report):** [liveness-29](../bugs/liveness-29-drills-miss-their-limits-while-a-node-returns.md), which is open. On `d242304d`, [one `drill site-loss`](129-cost-of-the-fixes-in-a-restart-and-a-failover.md#site-b-is-killed) of the nine since the fixes paused for 301 ms while the site rejoined. Service held in the runs, which did not check the limit |
 | F5 | **BROKEN (known issue):** [liveness-32](../bugs/liveness-32-each-short-flap-costs-a-pause.md). Service held |
-| F6 | held for the witness's death; resets and the 100 ms were not checked. The tester's resets caused no wrong answer, on `80f43bbf` only |
+| F6 | held for the witness's death; resets and the 100 ms were not checked. The testing model's resets caused no wrong answer, on `80f43bbf` only |
 | F7 | **BROKEN (known issue):** [liveness-4](../bugs/liveness-4-a-site-with-very-slow-disks.md). Not checked in the runs. Also broken on processes by [liveness-27](../bugs/liveness-27-a-bad-disk-stops-a-neighbours-feeds.md), which is fixed |
 | F8 | **BROKEN (known issue):** [ledger-7](../bugs/ledger-7-flipped-bit-is-answered.md). Not checked in the runs |
 | F9 | **BROKEN (known issue):** [replication-41](../bugs/replication-41-a-voter-and-the-leaders-wait-for-each-other.md). Held in the runs |
@@ -267,7 +267,7 @@ A few rows were corrected afterwards, as their bugs were fixed.
 | F17 | **BROKEN (known issue):** [storage-4](../bugs/storage-4-one-flipped-bit-discards-every-log.md), [promises-2](../bugs/promises-2-a-node-with-lost-commits-waited-silently.md), [replication-20](../bugs/replication-20-the-ledger-adopts-a-lost-topology.md), [replication-22](../bugs/replication-22-a-node-deleted-the-only-lost-commits.md). Held in the runs |
 | F18 | **BROKEN (known issue):** [promises-2](../bugs/promises-2-a-node-with-lost-commits-waited-silently.md). A healthy node can be taken for one with another history, and then needs an operator. Held in the runs. [liveness-37](../bugs/liveness-37-stalls-of-the-witness-restart-the-hold-down.md) broke it on `80f43bbf`, and is fixed. It was also BROKEN on a starved machine on `1d2c90ad` |
 | F19 | **BROKEN (known issue):** [membership-8](../bugs/membership-8-witness-cloned-with-its-memory.md), [replication-5](../bugs/replication-5-reverted-machine-votes-at-once.md), [replication-18](../bugs/replication-18-a-reverted-leader-reuses-its-term.md), [replication-61](../bugs/replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md). Held in the runs |
-| F20 | not checked: no run overloads a node on purpose, or measures a queue. It held for the tester with 200,000 calls at once, on `80f43bbf` only |
+| F20 | not checked: no run overloads a node on purpose, or measures a queue. It held for the testing model with 200,000 calls at once, on `80f43bbf` only |
 | R1 | held |
 | R2 | Held in the runs. The time is a settlement time, so [wrong clocks](../bugs/operations-4-one-fast-clock-falsifies-the-time-to-resend-from.md) cannot make it too late |
 | R3 | held for the disasters that the runs reached. [operations-52](../bugs/operations-52-a-second-recovery-states-no-time.md) broke it on `ca7e470c`, and is fixed |
@@ -275,17 +275,17 @@ A few rows were corrected afterwards, as their bugs were fixed.
 | R5 | held |
 | R6 | held |
 | R7 | Held in the runs, which kill the command. Two runs must [reach a machine in common](../bugs/operations-67-recoveries-with-different-witnesses.md) |
-| R8 | held; the time was not checked. The tester's service returned within 16 s with a small archive, on `80f43bbf` only |
+| R8 | held; the time was not checked. The testing model's service returned within 16 s with a small archive, on `80f43bbf` only |
 | R9 | held |
 | R10 | held |
 | R11 | held |
-| R12 | held; the interruption was not checked. The tester checked it 24 times, on `80f43bbf` only |
+| R12 | held; the interruption was not checked. The testing model checked it 24 times, on `80f43bbf` only |
 | R13 | held |
 | R14 | held |
 | O1 | held; upgrades not checked |
-| O2 | held for the exit status. The tester checked the third of a second and the calls in flight, on `80f43bbf` only |
+| O2 | held for the exit status. The testing model checked the third of a second and the calls in flight, on `80f43bbf` only |
 | O3 | **BROKEN (own report):** the drill [missed its limits](../../docs/performance.md) before the fixes, and no speed work has been done since. The runs of this check measured no time |
-| O4 | held; the refusals were not checked. The tester checked six, on `80f43bbf` only |
+| O4 | held; the refusals were not checked. The testing model checked six, on `80f43bbf` only |
 | O5 | held |
 | O6 | **BROKEN (own report):** `drill replace-machine` [missed its limit](../../docs/performance.md) before the fixes, and no speed work has been done since. The runs of this check measured no time |
 | O7 | **BROKEN (known issue):** [replication-20](../bugs/replication-20-the-ledger-adopts-a-lost-topology.md). Held in the runs. **GIVEN UP** while one site serves alone, to fix [membership-24](../bugs/membership-24-a-move-leaves-only-fallbacks-that-lack-a-transfer.md), for C9. operations.md promised that a dead machine's replicas move then, so that its site can return. Such machines must now be replaced |
@@ -298,15 +298,15 @@ A few rows were corrected afterwards, as their bugs were fixed.
 | S2 | held |
 | S3 | held for the witness's disk and the metrics; leading and copying were not checked |
 | S4 | **BROKEN (known issue):** [security-54](../bugs/security-54-a-revocation-by-name-misses-a-fast-hosts-certificate.md). Held in the runs. [security-29](../bugs/security-29-an-empty-witness-confirms-a-stale-site.md), [security-42](../bugs/security-42-the-voters-resumed-without-a-revocation.md), [security-43](../bugs/security-43-one-read-proved-only-one-partitions-quorum.md), [security-50](../bugs/security-50-superseded-misses-a-rotation-at-another-host.md) and [security-56](../bugs/security-56-a-revoked-certificate-works-behind-a-congested-link.md) broke it too, and are fixed |
-| S5 | held; expiry was not checked. The tester checked it, on `80f43bbf` only |
-| S6 | held within that margin; the flood was not checked. The tester checked the limit with no margin, and a flood, on `80f43bbf` only |
-| S7 | held for those. The tester checked idle clients, on `80f43bbf` only |
-| S8 | held; exhausting memory was not tried. The tester tried one way, on `80f43bbf` only |
+| S5 | held; expiry was not checked. The testing model checked it, on `80f43bbf` only |
+| S6 | held within that margin; the flood was not checked. The testing model checked the limit with no margin, and a flood, on `80f43bbf` only |
+| S7 | held for those. The testing model checked idle clients, on `80f43bbf` only |
+| S8 | held; exhausting memory was not tried. The testing model tried one way, on `80f43bbf` only |
 | S9 | not checked: the run `suites` was left to CI |
-| L1 | not checked: the run `suites` was left to CI. It held for the tester's Python client, apart from the wait for a rate limit, which was not tried, on `80f43bbf` only |
-| L2 | not checked: the run `suites` was left to CI. The failover held for the tester's Python client, on `80f43bbf` only |
-| L3 | not checked: the run `suites` was left to CI. It held for the tester's Python client, on `80f43bbf` only. [clients-36](../bugs/clients-36-an-ordered-batch-passes-a-row-in-doubt.md) broke it earlier, and is fixed in the clients |
-| L4 | not checked: the run `suites` was left to CI. It held for the tester's Python client, on `80f43bbf` only. Another tester broke it there in Python and Java: [clients-45](../bugs/clients-45-a-run-of-transfers-reports-a-replaced-ledger.md), which is fixed |
+| L1 | not checked: the run `suites` was left to CI. It held for the testing model's Python client, apart from the wait for a rate limit, which was not tried, on `80f43bbf` only |
+| L2 | not checked: the run `suites` was left to CI. The failover held for the testing model's Python client, on `80f43bbf` only |
+| L3 | not checked: the run `suites` was left to CI. It held for the testing model's Python client, on `80f43bbf` only. [clients-36](../bugs/clients-36-an-ordered-batch-passes-a-row-in-doubt.md) broke it earlier, and is fixed in the clients |
+| L4 | not checked: the run `suites` was left to CI. It held for the testing model's Python client, on `80f43bbf` only. Another testing model broke it there in Python and Java: [clients-45](../bugs/clients-45-a-run-of-transfers-reports-a-replaced-ledger.md), which is fixed |
 | N1 | **BROKEN (own report):** on `6a87ae98`, which has the same code, [all three benchmarks](131-cost-of-the-last-fixes.md#no-fault) had a p99.9 of 22 ms. On `b828204b`, [one had 256 ms](130-cost-of-the-fixes-in-a-cut-link-and-a-killed-leader.md#no-fault). The runs of this check measured no time |
 | N2 | **BROKEN (own report):** it was [missed](../../docs/performance.md) before the fixes, and no speed work has been done since. The runs of this check measured no time |
 | N3 | **BROKEN (own report):** it was [missed](../../docs/performance.md) before the fixes, and no speed work has been done since. The runs of this check measured no time |

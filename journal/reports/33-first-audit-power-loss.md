@@ -2,12 +2,12 @@
 
 **Status:** A report. [38](../decisions/38-overwrite-unconfirmed-archive-bytes.md) fixes the two stuck seeds, and [60](60-second-audit.md) is the next audit.
 
-- A reviewer who wrote none of the code ran the cluster on seven machines, through true power losses, network cuts, and old or empty disks.
+- A reviewing model who wrote none of the code ran the cluster on seven machines, through true power losses, network cuts, and old or empty disks.
 - An independent checker found no wrong answer and no lost transfer in the first pass. The review did find four other faults, which are fixed.
 - One of those fixes had a bug that only a true power loss could show, and it made a run of the second pass fail.
 
 **Problem.** Killing a process keeps the page cache, so no drill can show a missing sync. The simulator has no real
-files. And our checker was written beside the system, so the two could share a mistake. A reviewer who wrote none of
+files. And our checker was written beside the system, so the two could share a mistake. A reviewing model who wrote none of
 the code therefore tested it from outside, on separate machines.
 
 ## Set-up
@@ -18,13 +18,13 @@ the code therefore tested it from outside, on separate machines.
   own cores, and they stall. At this load the median was 15 to 34 ms, depending on the machines that we drew.
 - `meridian bench --cluster` offered 40,000 transfers a second over 3 million accounts. In five minutes a node gathered
   1.6 GB of archive and 290 MB of index, through many checkpoints and purges of the log.
-- Beside it ran the reviewer's own client and checker, in Go, over HTTP and JSON, sharing no code with ours. Four members
+- Beside it ran the reviewing model's own client and checker, in Go, over HTTP and JSON, sharing no code with ours. Four members
   work 52 accounts, most near their limits, so a third of the IDs are declined. They send one ID to both sites at once, race for
   IDs, use each other's accounts, and read at the other site. Every ID is asked again seconds later, and at the end.
   Nearly half of the reads have only one right answer.
 
-**Could it fail?** The reviewer's checker caught all 16 errors planted in a real record. And with `fsync` made to do
-nothing, one power loss failed both checkers: the reviewer's saw 10,829 acknowledged transfers done anew, and ours
+**Could it fail?** The reviewing model's checker caught all 16 errors planted in a real record. And with `fsync` made to do
+nothing, one power loss failed both checkers: the reviewing model's saw 10,829 acknowledged transfers done anew, and ours
 7,818 violations.
 
 ## The faults
@@ -39,7 +39,7 @@ The two wipes probe P1. After the first, only site b can know what both had ackn
 a3 can know what their site acknowledged alone.
 
 ## The first pass, at `8b471a1`
-| Run | Transfers of the bench | Reviewer's IDs | Reviewer's calls | Violations | Never answered |
+| Run | Transfers of the bench | Reviewing model's IDs | Reviewing model's calls | Violations | Never answered |
 |---|---|---|---|---|---|
 | Power | 11,995,112 | 356,094 | 1,648,523 | 0 | 0 |
 | Network | 11,598,999 | 360,269 | 1,638,631 | 0 | 0 |
@@ -60,7 +60,7 @@ and attacks, and from 250 starts on a randomly damaged folder. All are fixed.
   moved on by the next tick. Only a stall let the follower jump across. Reads now go on into the window, and a 20 s cut
   is made up in 7 s instead of 19 (on other machines, and with followers applying on threads of their own by then).
 - **One flipped bit aborted every start.** raft-engine allocates by a field of its file header that has no checksum. The
-  reviewer first blamed our panic hook, wrongly. That hook did keep the store from treating a panic as damage, though,
+  reviewing model first blamed our panic hook, wrongly. That hook did keep the store from treating a panic as damage, though,
   which the store's own tests could not see. No test guards the hook's repair, as no damage that we tried led to a panic.
 - **A stranger needed no certificate to close either port.** 3,000 idle connections kept new members out, and 300 that
   dripped a byte a second kept a restarted peer out. The oldest handshake now gives way.
@@ -72,7 +72,7 @@ account runs in order and took 9 s, longer than a client's 2 s.
 ## The second pass, on the finished code
 The same plans, rates and seeds, on two clusters side by side.
 
-| Run | Commit | Transfers of the bench | Reviewer's IDs | Result |
+| Run | Commit | Transfers of the bench | Reviewing model's IDs | Result |
 |---|---|---|---|---|
 | Network | `2da18bf` | 11,598,999 | 255,264 | no violation, all answered |
 | Unclean | `2da18bf` | 6,799,916 | 188,137 | no violation, all answered |
@@ -81,7 +81,7 @@ The same plans, rates and seeds, on two clusters side by side.
 | Disks | `ff156e0` | 13,604,826 | 289,696 | no violation, all answered |
 | Power | `ff156e0` | 11,995,112 | 205,038 | no violation, all answered |
 
-**The failure came from the reviewer's own fix.** The new check of a log file's header assumed version 2. But a power loss
+**The failure came from the reviewing model's own fix.** The new check of a log file's header assumed version 2. But a power loss
 soon after a wipe can leave a file with no header, and raft-engine then writes one in version 1, which is 8 bytes shorter.
 A later start read a batch as the alignment, and set a sound log aside. That struck a2 and a3 together, just as a1 was
 wiped, so the only site with the newest commits had no log. The cluster refused all work from then on, as it should, though
@@ -90,7 +90,7 @@ power loss to show it. The check now looks only at version 2, and has a test tha
 three nodes ended with version 1 headers, so it met the same case. Network, Unclean and the run without `fsync` were not
 repeated after this fix.
 
-In the failed run the reviewer's checker also flagged two declines as false, at the instant of the last power loss. It counts a
+In the failed run the reviewing model's checker also flagged two declines as false, at the instant of the last power loss. It counts a
 debit that was never answered as not settled, which would explain them, but the record was deleted before we could confirm it.
 Our checker, on its own record, found no violation.
 
@@ -105,4 +105,4 @@ On `ff156e0`, all 195 probes and all 250 starts on a damaged folder passed.
 
 ## Not tested
 Torn writes within a 4 KiB block, a directory entry lost while another file's sync succeeds, and disks that lie. Packet loss and
-reordering. 30 million accounts, the override, and a failed sync, on these machines. The reviewer's client does not speak gRPC.
+reordering. 30 million accounts, the override, and a failed sync, on these machines. The reviewing model's client does not speak gRPC.

@@ -2,13 +2,13 @@
 
 **Status:** A report. [80](80-third-audit.md) is the next audit.
 
-- A second reviewer rebuilt the independent checker in Go, and aimed its traffic at the instant after an acknowledgement.
+- A second reviewing model rebuilt the independent checker in Go, and aimed its traffic at the instant after an acknowledgement.
 - The four fault plans ran again on separate machines, with no violation.
 - Reading found three bugs in early acknowledgement that no random run had met: an incomplete statement, and two panics of a deposed leader.
 
 **Problem.** Since [33](33-first-audit-power-loss.md), transfers are answered after one round ([35](../decisions/35-acknowledge-after-one-raft-round.md)), checkpoints
 and the ID index were rewritten, and there are lookups, feeds, statements, cut-offs and changes. Their authors also wrote their checks.
-A second reviewer, who wrote none of it, rebuilt the first one's driver as `audit/`. [testing/audit.md](../../testing/audit.md), at that commit, had
+A second reviewing model, who wrote none of it, rebuilt the first one's driver as `audit/`. [testing/audit.md](../../testing/audit.md), at that commit, had
 the promises and the counts.
 
 ## Choices
@@ -26,7 +26,7 @@ All 49 errors planted in a record are caught, each by the rule meant for it. Tha
 built a node whose new leader serves reads and debits without waiting for its fence. One run of 120 s found 5 stale reads in 85,786,
 and 1 false decline in 46,310. So the aim is good enough, but only just: a short run proves little.
 
-The first reviewer's checker once flagged two declines as false, and that record is lost. It did leave unanswered debits out of P6's
+The first reviewing model's checker once flagged two declines as false, and that record is lost. It did leave unanswered debits out of P6's
 sum, which would explain them; we cannot say that it does. The new one counts such a debit as possibly settled, and never deletes a record.
 
 ## What reading found
@@ -52,7 +52,7 @@ Once, with no fault, a lower limit was refused so. A debit had been told `confli
 On separate machines we repeated the four plans of [33](33-first-audit-power-loss.md) at `6e26038`, with the same rates and seeds, once each.
 Their hosts were busy, so these times compare with nothing else.
 
-| Run | Transfers of the bench | Reviewer's IDs | Violations | Median | Slowest transfer |
+| Run | Transfers of the bench | Reviewing model's IDs | Violations | Median | Slowest transfer |
 |---|---|---|---|---|---|
 | Power | 11,995,112 | 194,999 | 0 | 27 ms | 11.2 s |
 | Network | 11,598,999 | 194,806 | 0 | 30 ms | 1.3 s |
@@ -60,10 +60,10 @@ Their hosts were busy, so these times compare with nothing else.
 | Unclean | 6,799,916 | 115,119 | 0 | 30 ms | 1.1 s |
 
 In each of seven cuts one site alone answered new IDs. The node with the full disk printed its reason and then aborted, with no word of a panic;
-the last section says why. Without `fsync`, the reviewer's checker saw one acknowledged transfer done anew, and ours 245 violations. Five of the
+the last section says why. Without `fsync`, the reviewing model's checker saw one acknowledged transfer done anew, and ours 245 violations. Five of the
 six nodes then panicked within a second of starting, so little more could go wrong.
 
-The first reviewer's 204 probes with bad input and attacks pass. So do 250 starts on a damaged folder, though that folder was too small to have a checkpoint.
+The first reviewing model's 204 probes with bad input and attacks pass. So do 250 starts on a damaged folder, though that folder was too small to have a checkpoint.
 
 ## Changes to tests since `7a9ad1c`
 | Change | As strict? |
@@ -78,7 +78,7 @@ The first reviewer's 204 probes with bad input and attacks pass. So do 250 start
 | The index's damage story, and `carry` in the ledger's stories | Equivalent. |
 
 ## Once more, after the last fixes
-A third reviewer read the last changes, and repeated the plans once each, with new seeds. The machines differ, so the times compare with nothing else.
+A third reviewing model read the last changes, and repeated the plans once each, with new seeds. The machines differ, so the times compare with nothing else.
 
 | Run | Commit | Seed | Transfers of the bench | Violations | Median | Slowest transfer |
 |---|---|---|---|---|---|---|
@@ -96,7 +96,7 @@ nor were the disks and unclean plans at `55ede56`.
 deposed leader could hear the ending of a debit that it had logged and never applied, with no echo before it. None of those runs or seeds met
 this; a new script panicked with 20 seeds of 20. Such a delivery acknowledges more than the leader has posted, which proves that it has a
 successor, so it now drops it (`55ede56`). The script then passes with 200 seeds, every script with 10, and so do 20,000 random seeds.
-The reviewer wrote that fix, and a maintainer read it.
+The reviewing model wrote that fix, and a maintainer read it.
 
 **The abort.** The TLS library frees its random generator at exit, and a peer's handshake on another thread then aborted. Slowing the exit
 showed it 2 times of 2, and 0 of 2 after `9fe973c`, which skips the clean-up. There is no regression test. The full disk now ended with status 2.

@@ -2,7 +2,7 @@
 
 **Status:** A report. [90](../decisions/90-three-rules-for-single-site-mode.md) closes one case that it left open, and [87](../decisions/87-offline-recovery-with-a-new-ledger-id.md) has deleted the override, which several of its findings concern.
 
-- A reviewer wrote a simulator script for each of five safety rules of machine changes, and each script fails without its rule.
+- A reviewing model wrote a simulator script for each of five safety rules of machine changes, and each script fails without its rule.
 - Reading found six bugs that 100,000 random seeds had missed, among them lost commits and a stale read. All six are fixed.
 - Random runs had missed them in part because no move ever followed an override, and every dead machine was restarted at the end.
 

@@ -2,12 +2,12 @@
 
 **Status:** A report on commit `6739bcb`. [82](82-fourth-audit.md) is the next audit.
 
-- A reviewer extended the independent checker to maintenance, machine changes, backups and `verify`, and added the Porcupine linearizability checker.
+- A reviewing model extended the independent checker to maintenance, machine changes, backups and `verify`, and added the Porcupine linearizability checker.
 - Reading found one wrong answer after a restore, an attack added a machine at another's address, and runs found drained nodes that still served.
 - The entry also lists where the audit itself was wrong.
 
 In one afternoon the ledger gained planned work, changes of machines, backups and `verify`. The audit ([60](60-second-audit.md)) knew
-none of them. A reviewer who wrote none of that code extended it, and then ran it all on `6739bcb`. [testing/audit.md](../../testing/audit.md), at that commit, had the counts.
+none of them. A reviewing model who wrote none of that code extended it, and then ran it all on `6739bcb`. [testing/audit.md](../../testing/audit.md), at that commit, had the counts.
 
 ## Choices
 | Question | Chosen | Why not the other |

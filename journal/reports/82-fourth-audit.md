@@ -2,12 +2,12 @@
 
 **Status:** A report on commit `85905f3`. [95](95-fifth-audit.md) is the next audit.
 
-- A reviewer ran the whole audit once more, after adding checks for the promises that had not been tested. Those checks found two bugs.
+- A reviewing model ran the whole audit once more, after adding checks for the promises that had not been tested. Those checks found two bugs.
 - The errors that test the checker are now planted where the record proves them to be errors, and every rule has one.
 - Eleven bugs had been in the commit that the third audit passed, and reviews found them where runs had not.
 
 The [third](80-third-audit.md) left three debts. A fix came after its full pass, and only some runs were repeated. `plant` had failed
-once. And several promises were listed as not tested. A reviewer who wrote none of the Rust paid those, and then ran everything once on
+once. And several promises were listed as not tested. A reviewing model who wrote none of the Rust paid those, and then ran everything once on
 `85905f3`. [103](103-audit-run-by-run.md#the-last-audit-at-full-size) has the counts.
 
 ## The passes before

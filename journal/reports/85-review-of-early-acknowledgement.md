@@ -2,7 +2,7 @@
 
 **Status:** A report. It reviews [35](../decisions/35-acknowledge-after-one-raft-round.md).
 
-- A reviewer who had not written early acknowledgement checked it against eight other features, and found no fault.
+- A reviewing model who had not written early acknowledgement checked it against eight other features, and found no fault.
 - A temporary model with deposed leaders made 1.6 million decisions in 150,000 runs, and broke no promise.
 - The model did fail when each of five rules was removed. No code changed.
 

@@ -1,8 +1,8 @@
 # 95 The fifth audit: disaster recovery under load
 
-**Status:** A report. Both findings are now closed: [97](../decisions/97-recovery-keeps-undecided-requests.md) withdraws the promise of a free ID, and the file that holds a recovery's time is now synced. [A second reviewer](#the-second-reviewer) agreed, and replaced the rule that had failed.
+**Status:** A report. Both findings are now closed: [97](../decisions/97-recovery-keeps-undecided-requests.md) withdraws the promise of a free ID, and the file that holds a recovery's time is now synced. [A second reviewing model](#the-second-reviewer) agreed, and replaced the rule that had failed.
 
-- A reviewer who wrote none of the product extended the independent checker to recoveries. No acknowledged request was lost without a warning, none took effect twice, and no old machine gave a final answer.
+- A reviewing model who wrote none of the product extended the independent checker to recoveries. No acknowledged request was lost without a warning, none took effect twice, and no old machine gave a final answer.
 - One promise was not kept: the ID of a lost request is not always free, because the recovery may finish an earlier attempt at it.
 - A true power loss erased the time that a recovery names, which no test that only kills processes could show.
 
@@ -48,8 +48,8 @@ our reading the same cause could make the command warn or refuse needlessly. We 
   outcomes in brief. It passed when the attacks ran apart from the other labs, as `audit run` runs them.
 - Two probes expected the route `/v1/losses`, which has gone. They now require 404, from an operator too.
 
-## The second reviewer
-The authors answered the failing rule by changing the promise, so a reviewer who wrote neither was asked whether that only hid a bug.
+## The second reviewing model
+The authors answered the failing rule by changing the promise, so a reviewing model who wrote neither was asked whether that only hid a bug.
 
 It does not. The old promise could have been kept, by cutting each log back to its last known commit and naming an earlier time. But the
 survivors cannot tell an acknowledged entry from a superseded one, so that would discard settled transfers that are on their disks, and P1 comes
