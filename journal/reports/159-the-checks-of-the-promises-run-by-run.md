@@ -8,7 +8,7 @@ All but the last section were on that page or in the list of promises, and only 
 ## The check of `b0e286f4`
 
 **Of 46 runs, 45 passed, none failed and one was not made.** No run was found to have lost an acknowledged transfer without a warning, or to have given a member a wrong answer.
-That is evidence, and not proof. Such runs also passed on earlier commits that had serious bugs, which [testing models](#what-testers-found) and [readers of the code](#bugs-that-were-found) then found.
+That is evidence, and not proof. Such runs also passed on earlier commits that had serious bugs, which [testing models](#what-testing-models-found) and [readers of the code](#bugs-that-were-found) then found.
 This commit has [known issues](../../docs/known-issues.md) too, and no run showed any of them. [The list](#each-promise-on-b0e286f4) says which promises they break.
 
 To repeat the runs on one machine, which takes about two hours:
@@ -180,7 +180,7 @@ bugs were in an earlier form of disaster recovery, `declare-lost`, which we repl
 
 Of 122 promises, **69 held, 39 are broken, 3 were given up and 11 were not checked.** Many held only in the part that their row names. Open bugs with a test break 30, and our own measurements of speed break 9.
 Where a row names other checks too (`drill`, `bench`, `sim`, `process` or `./test.sh`), they were not run for this list. The machine was starved of CPU, so no limit in milliseconds was judged.
-"The testing model" made [a separate check](#what-testers-found) of the earlier commit `80f43bbf`. A row says where only that check covered something, which does not count as a result for `b0e286f4`.
+"The testing model" made [a separate check](#what-testing-models-found) of the earlier commit `80f43bbf`. A row says where only that check covered something, which does not count as a result for `b0e286f4`.
 
 The known issues are those that the README listed then. No row covers these, which are open too: [ledger-20](../bugs/ledger-20-a-corrupt-machine-halts-a-healthy-one.md), [ledger-21](../bugs/ledger-21-a-wrong-result-is-logged.md), [liveness-26](../bugs/liveness-26-the-witness-does-not-hear-of-a-change-of-voters.md), [membership-37](../bugs/membership-37-two-hosts-replace-one-machine-at-once.md), [operations-80](../bugs/operations-80-add-at-a-second-host-revokes-the-new-machine.md), [security-25](../bugs/security-25-revocations-in-a-row-stop-the-ledger.md) and [security-51](../bugs/security-51-a-fast-clock-at-a-restore-revokes-later-certificates.md).
 Nor does one cover the time that p99 takes to recover from a cut, for which [`drill link-cut` failed twice](131-cost-of-the-last-fixes.md#the-link-is-cut).

@@ -1,6 +1,6 @@
 # 95 The fifth audit: disaster recovery under load
 
-**Status:** A report. Both findings are now closed: [97](../decisions/97-recovery-keeps-undecided-requests.md) withdraws the promise of a free ID, and the file that holds a recovery's time is now synced. [A second reviewing model](#the-second-reviewer) agreed, and replaced the rule that had failed.
+**Status:** A report. Both findings are now closed: [97](../decisions/97-recovery-keeps-undecided-requests.md) withdraws the promise of a free ID, and the file that holds a recovery's time is now synced. [A second reviewing model](#the-second-reviewing-model) agreed, and replaced the rule that had failed.
 
 - A reviewing model who wrote none of the product extended the independent checker to recoveries. No acknowledged request was lost without a warning, none took effect twice, and no old machine gave a final answer.
 - One promise was not kept: the ID of a lost request is not always free, because the recovery may finish an earlier attempt at it.
