@@ -290,6 +290,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [clients-54](bugs/clients-54-a-member-cannot-use-the-commands.md) | A member could not use the commands with its three files | Fixed |
 | [clients-55](bugs/clients-55-a-typo-makes-a-member.md) | A mistyped `--owner` made a permanent new member | Fixed |
 | [clients-60](bugs/clients-60-a-payment-passed-for-a-title.md) | A payment above a file's header passed for a title | Fixed |
+| [clients-61](bugs/clients-61-an-outage-delays-the-next-failover.md) | An outage delays the next large batch's failover | Open |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -307,6 +308,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [ledger-35](bugs/ledger-35-a-jump-of-the-monotonic-clock-moves-the-time.md) | A jump of the leader's monotonic clock put settlement times up to a second ahead | Fixed |
 | [ledger-36](bugs/ledger-36-a-payee-reads-why-the-payer-was-declined.md) | A payee reads why the payer was declined | Fixed |
 | [ledger-37](bugs/ledger-37-a-funding-and-a-transfer-share-an-id.md) | A funding and a transfer share an ID in one feed | Fixed |
+| [ledger-40](bugs/ledger-40-a-reservation-is-listed-as-doubtful.md) | A funding's reservation is listed as a doubtful transfer | Fixed |
 | [liveness-1](bugs/liveness-1-old-retries-stop-all-old-lookups.md) | One member's old retries on a cold disk stopped all old lookups at that node | Fixed |
 | [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Fixed |
 | [liveness-3](bugs/liveness-3-a-returning-site-never-voted-again.md) | A site that returned never voted again, if only the usual leader lacked one link | Fixed |

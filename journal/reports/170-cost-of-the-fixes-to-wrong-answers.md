@@ -1,6 +1,6 @@
 # 170 What the fixes to wrong answers cost, and drills at full size
 
-**Status:** Current. Every run had 30 million accounts and 40,000 transfers a second, on one 32-core machine. None that finished had a violation, and none was repeated.
+**Status:** Current. Every run had 30 million accounts and 40,000 transfers a second, on one 32-core machine. None that finished had a violation.
 
 ## No fault
 
@@ -33,3 +33,6 @@ The first seven commands waited 2,036 s in all for the host's CPUs, and the last
 | `link-cut` | 2722349669 | **Failed,** as in [liveness-29](../bugs/liveness-29-drills-miss-their-limits-while-a-node-returns.md) | 12.4 | 36 | 181 | 7 |
 | `upgrade` | 2240472746 | Passed: a stop of 26 s, and a switch of 12 ms | 10.4 | 20,309 | 18,470 | 29 |
 | `recover` | 739120621 | **Unfinished** after the 321 s that were left. No node was answering, as during a recovery | | | | |
+
+`recover` needs about eight minutes. Given those, on `8e740829` with seed 820080 and a quiet host, it passed with no violation. Service returned 28 and 25 s after the two commands.
+The second recovery announced its loss, and resending repaired all 209,437 lost transfers.
