@@ -1,4 +1,4 @@
-//! Which nodes have logs of different histories: see `replica::lost_commits`.
+//! Which nodes have logs of different histories: see `replica::log_identity`.
 
 use super::ClusterView;
 use crate::topology::NodeId;

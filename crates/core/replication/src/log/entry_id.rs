@@ -2,7 +2,7 @@
 //!
 //! The leader computes it once, from the entry and the hash of the entry before. It is then stored and
 //! sent with the entry, and never computed again, so a payload in which a bit has flipped still has the
-//! hash that its other copies have. `replica::forks` says what it is for.
+//! hash that its other copies have. `replica::log_identity` says what it is for.
 //!
 //! Invariant: logs that have the same hash at an index have the same entries up to it.
 

@@ -73,7 +73,7 @@ impl Replica {
         }
         // A replica that lacks only the entries after `horizon` counts as caught up. If the leader
         // dropped those, it would make a healthy replica fetch one checkpoint after another.
-        let horizon = self.leader.as_ref().map_or(u64::MAX, |leader| leader.horizon());
+        let horizon = self.leader.as_ref().map_or(u64::MAX, |leader| leader.peers.horizon());
         let needed_by = |node| {
             let status = cluster.status(node, self.group);
             let needed = status.map_or(0, |status| status.checkpoint.max(status.fetching));

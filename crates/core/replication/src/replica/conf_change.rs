@@ -48,7 +48,7 @@ impl Replica {
         // A short lag does not restart the hold-down. Otherwise a busy cluster would never finish
         // it. Nor does a stall of the witness, which is needed only when the votes go back.
         let lately = leader.listening
-            & leader.caught_up_within(cluster.tuning().replace_after, cluster.now());
+            & leader.peers.caught_up_within(cluster.tuning().replace_after, cluster.now());
         let back =
             is_back(lately.with(self.group_config.witness), &self.group_config, self.site.other());
         leader.back_since = back.then(|| leader.back_since.unwrap_or(cluster.now()));
@@ -80,12 +80,12 @@ impl Replica {
         let hold_down = cluster.grant().hold_down(cluster.tuning().hold_down);
         let returned = leader.back_since.is_some_and(|since| cluster.now() >= since + hold_down)
             && !cluster.is_evicted(self.site.other())
-            && is_back(leader.caught_up(), &self.group_config, self.site.other());
+            && is_back(leader.peers.caught_up(), &self.group_config, self.site.other());
         let shrunk = (voters & self.group_config.site(self.site.other())).is_empty();
         let alone = if shrunk { !returned } else { self.may_shrink(cluster, leader) };
 
         let wanted = self.wanted_voters(cluster, leader, alone);
-        if wanted != voters && Voters::simple(wanted).is_quorum(leader.caught_up()) {
+        if wanted != voters && Voters::simple(wanted).is_quorum(leader.peers.caught_up()) {
             return Some(Control::Voters(wanted));
         }
         (returned && !shrunk && self.is_covered(cluster) && cluster.tuning().keeps(Rule::Grant))
@@ -112,7 +112,8 @@ impl Replica {
     /// just come back.
     fn wanted_voters(&self, cluster: &ClusterView, leader: &Leader, alone: bool) -> NodeSet {
         let (fit, voters) = (self.fit(cluster, leader), self.log_config.voters.all());
-        let trusted = voters | leader.caught_up_for(cluster.tuning().stable_after, cluster.now());
+        let trusted =
+            voters | leader.peers.caught_up_for(cluster.tuning().stable_after, cluster.now());
         // A voter that is down and is about to move must give up its vote, even to a replica that
         // is down too.
         let gone = self.leaver() - leader.listening - fit;
@@ -131,12 +132,5 @@ impl Replica {
         // recovery would wait for it.
         let among = (self.group_config.all() & (voters | fit | successors)) - self.vacated();
         self.group_config.choose_voters(among, alone.then_some(self.site), fit, drawback)
-    }
-
-    /// The peers that are caught up, and the voters that were caught up a moment ago.
-    fn fit(&self, cluster: &ClusterView, leader: &Leader) -> NodeSet {
-        leader.caught_up()
-            | (self.log_config.voters.all()
-                & leader.caught_up_within(cluster.tuning().replace_after, cluster.now()))
     }
 }

@@ -125,7 +125,7 @@ impl Replica {
         let entries = append.into_entries();
         let first_new = entries.iter().find(|it| !self.log().has(EntryId::of(it)));
         if let Some(&Entry { term, index, .. }) = first_new {
-            // Within one term, the longer log may be a branch that was never committed: see `forks`.
+            // Within one term, the longer log may be a branch that was never committed: see `log_identity`.
             let may_take = if self.log().holds(LogId { term, index }) {
                 last.term > self.log().last().term || index <= committed
             } else {

@@ -14,7 +14,7 @@
 //! one with an old disk does, and gives the entries up, but remembers where they ended. If no leader can
 //! be elected without them, it pulls the missing entries instead: see `gap`.
 //!
-//! The entries may be of another history than the peers': see `lost_commits`. A stranded log has no
+//! The entries may be of another history than the peers': see `log_identity`. A stranded log has no
 //! fingerprints to show that, so every write stores two, as `Marks`. The peers compare
 //! them with their logs. If a checkpoint arrives first and contradicts them, the entries stay on the
 //! disk and the node withdraws.
@@ -115,7 +115,8 @@ impl Replica {
         let stored = StoredGroup { group, state, entries };
         let again = Self::start(cluster, group, false, Some(stored), Some(checkpoint));
         let before = std::mem::replace(self, again);
-        (self.newcomers, self.lost_end) = (before.newcomers, before.lost_end);
+        self.fencing.keep_newcomers_of(before.fencing);
+        self.lost_end = before.lost_end;
         self.storage.commit_matters |= before.storage.commit_matters;
         self.has_news = true;
     }

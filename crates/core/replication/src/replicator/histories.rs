@@ -1,4 +1,4 @@
-//! What a node does on meeting another history: see `replica::lost_commits`. The partitions execute
+//! What a node does on meeting another history: see `replica::log_identity`. The partitions execute
 //! together, so one lost entry sets all of a node's replicas apart.
 
 use super::Replicator;

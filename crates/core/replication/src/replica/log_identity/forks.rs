@@ -24,12 +24,11 @@
 
 use raft::eraftpb::Entry;
 
-use super::Replica;
 use crate::cluster_view::ClusterView;
 use crate::log::entry_id::EntryId;
 use crate::log_id::LogId;
+use crate::replica::Replica;
 use crate::topology::NodeId;
-use crate::topology::voters::NodeSet;
 
 impl Replica {
     /// Whether this log ends in that entry's term, has another entry in its place, and cannot show that
@@ -42,25 +41,29 @@ impl Replica {
 
     /// Whether a vote may count, given the entries that the voter stands for. This candidate votes too, and
     /// its own log may not be the one that it acknowledged before it restarted.
-    pub(super) fn may_count_vote(&self, cluster: &ClusterView, stands_for: &[EntryId]) -> bool {
+    pub(in super::super) fn may_count_vote(
+        &self,
+        cluster: &ClusterView,
+        stands_for: &[EntryId],
+    ) -> bool {
         let own = self.restart_recovery.polled_entries(cluster);
         !stands_for.iter().copied().chain(own).any(|entry| self.is_rival_of(entry))
     }
 
     /// The entries that may be committed with this replica's acknowledgement.
-    pub(super) fn stands_for(&self, cluster: &ClusterView) -> Vec<EntryId> {
+    pub(in super::super) fn stands_for(&self, cluster: &ClusterView) -> Vec<EntryId> {
         self.restart_recovery.polled_entries(cluster).chain([self.log().last_entry()]).collect()
     }
 
-    /// The peers whose logs end on another branch than this one, in the same term.
-    pub(super) fn forked_peers(&self, cluster: &ClusterView) -> NodeSet {
+    /// Notes the peers whose logs end on another branch than this one, in the same term.
+    pub(in super::super) fn note_forked_peers(&mut self, cluster: &ClusterView) {
         let statuses = cluster.live_statuses(self.group_config.all().without(self.me), self.group);
         let forked = statuses.filter(|(_, status)| self.is_rival_of(status.durable_entry()));
-        forked.map(|(node, _)| node).collect()
+        self.log_identity.forked = forked.map(|(node, _)| node).collect();
     }
 
     /// A peer that has committed another branch of this log's last term.
-    pub(super) fn committed_rival(&self, cluster: &ClusterView) -> Option<NodeId> {
+    pub(in super::super) fn committed_rival(&self, cluster: &ClusterView) -> Option<NodeId> {
         let mut statuses = cluster.data_statuses(self.group);
         statuses
             .find(|(_, status)| self.is_rival_of(status.committed_entry()))
@@ -81,7 +84,7 @@ impl Replica {
 
     /// Replaces this log's branch with `entries`, if they are of another. raft-rs would take them for
     /// entries that it has already.
-    pub(super) fn leave_branch(&mut self, entries: &[Entry]) {
+    pub(in super::super) fn leave_branch(&mut self, entries: &[Entry]) {
         let log = self.raft.store();
         let first_new = entries.iter().position(|entry| !log.has(EntryId::of(entry)));
         let Some(new) = first_new.map(|place| &entries[place..]) else { return };

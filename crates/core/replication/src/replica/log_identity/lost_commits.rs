@@ -15,11 +15,11 @@
 //!
 //! See "Two histories" in docs/design/replication.md.
 
-use super::Replica;
 use crate::cluster_view::ClusterView;
 use crate::failover::restart_recovery::RestartRecovery;
 use crate::log::marks::Marks;
 use crate::packet::Verdict;
+use crate::replica::Replica;
 use crate::replica_status::ReplicaStatus;
 use crate::topology::NodeId;
 use crate::topology::voters::NodeSet;
@@ -34,11 +34,12 @@ impl Replica {
         let differs =
             |node| cluster.status(node, self.group).is_some_and(|it| self.contradicts(cluster, it));
         let peers = self.group_config.data().without(self.me);
-        self.diverged = peers.those(|node| !self.holds_lost_commits() && differs(node));
-        self.vouches_for = (peers - self.diverged).those(|node| {
+        self.log_identity.diverged =
+            peers.those(|node| !self.holds_lost_commits() && differs(node));
+        self.log_identity.vouches_for = (peers - self.log_identity.diverged).those(|node| {
             cluster.status(node, self.group).is_some_and(|it| self.has_last_commit_of(it))
         });
-        self.diverged
+        self.log_identity.diverged
     }
 
     fn has_last_commit_of(&self, status: &ReplicaStatus) -> bool {

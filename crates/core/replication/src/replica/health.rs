@@ -1,0 +1,146 @@
+//! Whether this replica keeps up with its log and, if it leads, which of its peers do.
+//!
+//! Changes of voters and leadership transfers act on these judgements. Whether a node is up, and how
+//! fast its disk is, are the same for all its groups, so `liveness` and `cluster_view` judge those.
+
+use std::time::Duration;
+
+use super::Replica;
+use super::leader::Leader;
+use super::replicate::FollowerStream;
+use crate::cluster_view::ClusterView;
+use crate::liveness::clock::Time;
+use crate::packet::DiskSpeed;
+use crate::replica_status::{Backlog, ExecutionHealth};
+use crate::topology::NodeId;
+use crate::topology::group_config::GroupConfig;
+use crate::topology::voters::NodeSet;
+
+/// What the caller last reported about its execution of this log.
+#[derive(Default)]
+pub struct Health {
+    execution: ExecutionHealth,
+}
+
+impl Health {
+    pub fn note_execution(&mut self, execution: ExecutionHealth) {
+        self.execution = execution;
+    }
+
+    pub fn execution(&self) -> ExecutionHealth {
+        self.execution
+    }
+}
+
+/// A leader's record of which peers keep up. It starts afresh in each term.
+pub struct PeerHealth {
+    /// One for each peer in the group, including this replica and the witness.
+    lags: Vec<PeerLag>,
+    /// The commit index at two recent moments, sampled once in each `Tuning::lag_limit`. A follower is
+    /// caught up if it has reached the older one.
+    horizons: [u64; 2],
+    horizon_at: Time,
+}
+
+/// Whether one peer is caught up, and since when.
+struct PeerLag {
+    node: NodeId,
+    caught_up_since: Option<Time>,
+    last_caught_up: Time,
+}
+
+impl PeerHealth {
+    pub fn new(nodes: NodeSet, committed: u64, now: Time) -> Self {
+        let lag = |node| PeerLag { node, caught_up_since: None, last_caught_up: now };
+        Self { lags: nodes.iter().map(lag).collect(), horizons: [committed; 2], horizon_at: now }
+    }
+
+    pub fn adopt_group_config(&mut self, group_config: &GroupConfig) {
+        let known = self.nodes();
+        self.lags.retain(|lag| group_config.all().has(lag.node));
+        for node in (group_config.data() - known).iter() {
+            self.lags.push(PeerLag { node, caught_up_since: None, last_caught_up: Time::ZERO });
+        }
+    }
+
+    pub fn nodes(&self) -> NodeSet {
+        self.in_order().collect()
+    }
+
+    /// The peers, with those that joined during this term last.
+    pub fn in_order(&self) -> impl Iterator<Item = NodeId> {
+        self.lags.iter().map(|lag| lag.node)
+    }
+
+    /// The index that a replica must have stored and applied to count as caught up.
+    pub fn horizon(&self) -> u64 {
+        self.horizons[0]
+    }
+
+    /// The peers that have stored and applied what was committed a moment ago.
+    pub fn caught_up(&self) -> NodeSet {
+        self.those(|lag| lag.caught_up_since.is_some())
+    }
+
+    /// The peers that have been caught up without a break for at least `time`.
+    pub fn caught_up_for(&self, time: Duration, now: Time) -> NodeSet {
+        self.those(|lag| lag.caught_up_since.is_some_and(|since| now >= since + time))
+    }
+
+    /// The peers that were caught up at some moment in the last `time`.
+    pub fn caught_up_within(&self, time: Duration, now: Time) -> NodeSet {
+        self.those(|lag| now < lag.last_caught_up + time)
+    }
+
+    fn those(&self, test: impl Fn(&PeerLag) -> bool) -> NodeSet {
+        self.lags.iter().filter(|lag| test(lag)).map(|lag| lag.node).collect()
+    }
+}
+
+impl Replica {
+    pub(super) fn backlog(&self, cluster: &ClusterView) -> Backlog {
+        match self.log().unapplied_bytes() {
+            _ if self.log().applied().index == self.committed_here() => Backlog::Small,
+            bytes if bytes < cluster.tuning().large_backlog_bytes => Backlog::Small,
+            bytes if bytes < cluster.tuning().full_backlog_bytes => Backlog::Large,
+            _ => Backlog::Full,
+        }
+    }
+
+    pub(super) fn update_lags(&mut self, cluster: &ClusterView) {
+        let Some(leader) = &mut self.leader else { return };
+        if cluster.now() >= leader.peers.horizon_at + cluster.tuning().lag_limit {
+            leader.peers.horizons = [leader.peers.horizons[1], self.raft.raft_log.committed];
+            leader.peers.horizon_at = cluster.now();
+        }
+        leader.listening = cluster.listening(self.group);
+        let keeps_up = |follower: &&FollowerStream| {
+            let status = cluster.status(follower.node, self.group);
+            // A full backlog does not count by itself. It may last a moment, and the replica lags
+            // if it lasts longer.
+            let applies = status.is_some_and(|status| status.applied >= leader.peers.horizons[0]);
+            applies && follower.matched >= leader.peers.horizons[0]
+        };
+        let witness = leader.gate.has_position().then_some(self.group_config.witness);
+        let keeping_up = leader.followers.iter().filter(keeps_up).map(|follower| follower.node);
+        // A disk that every commit waits for never falls behind the commits, however slow it is.
+        let is_fast = cluster.disk_of(self.me).speed == DiskSpeed::Fast;
+        let too_slow = if is_fast { cluster.very_slow(leader.listening) } else { NodeSet::EMPTY };
+        let caught_up = keeping_up.chain(witness).chain([self.me]).collect::<NodeSet>()
+            & (leader.listening - too_slow);
+        for lag in &mut leader.peers.lags {
+            lag.caught_up_since =
+                caught_up.has(lag.node).then(|| lag.caught_up_since.unwrap_or(cluster.now()));
+            if caught_up.has(lag.node) {
+                lag.last_caught_up = cluster.now();
+            }
+        }
+    }
+
+    /// The peers that are caught up, and the voters that were caught up a moment ago.
+    pub(super) fn fit(&self, cluster: &ClusterView, leader: &Leader) -> NodeSet {
+        leader.peers.caught_up()
+            | (self.log_config.voters.all()
+                & leader.peers.caught_up_within(cluster.tuning().replace_after, cluster.now()))
+    }
+}
