@@ -213,3 +213,23 @@ fn a_transfer_that_was_logged_before_its_route_was_lost_has_an_unknown_outcome()
         assert_eq!(reply_after(chain, route), Reply::Retry(RetryReason::OutcomeUnknown));
     }
 }
+
+/// The API refuses these first, so no client's test reaches the gateway's own check.
+#[test]
+fn the_gateway_itself_refuses_a_member_the_calls_that_are_for_operators() {
+    let config = Fixture::with_calls(0, LEADER).config;
+    let admin = |action| Call::AdminOp(ledger::AdminOp::new(TransferId(1), action).into());
+    let account = 1.try_into().unwrap();
+    let owner = 7.try_into().unwrap();
+    let opening = ledger::Opening::new(account, owner, ledger::Balance(9), Default::default());
+    for call in [
+        Call::open_accounts(vec![opening.unwrap()]),
+        admin(ledger::AdminAction::CutOff),
+        admin(ledger::AdminAction::Change(ledger::Change::Block(account))),
+        Call::Audit { after: 0, limit: 1 },
+    ] {
+        let refusal = |caller| Task::new(call.clone(), caller, &config).err();
+        assert_eq!(refusal(Caller::Member(owner)), Some(Reply::Forbidden), "{call:?}");
+        assert_eq!(refusal(Caller::Operator), None, "{call:?}");
+    }
+}

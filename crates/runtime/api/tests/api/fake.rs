@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::num::NonZeroU64;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::Duration;
 
@@ -136,6 +137,7 @@ struct State {
     desk: Mutex<Desk>,
     /// The status to give, in place of one that has only this node.
     seen: OnceLock<Status>,
+    is_in_touch: AtomicBool,
 }
 
 struct Desk {
@@ -159,6 +161,7 @@ impl FakeNode {
             book: book.clone(),
             desk,
             seen: OnceLock::new(),
+            is_in_touch: true.into(),
         });
         let (tls, backend) = (cluster.api_server_tls(node).unwrap(), state.clone());
         let policy = Arc::new(PolicyFile::open(&node.data).unwrap());
@@ -182,6 +185,11 @@ impl FakeNode {
     /// Makes the node give this status, and know the certificates of the nodes in it.
     pub fn see(&self, status: Status) {
         self.state.seen.set(status).unwrap();
+    }
+
+    /// Makes the node unable to tell whether it has missed a revocation.
+    pub fn lose_touch(&self) {
+        self.state.is_in_touch.store(false, Ordering::SeqCst);
     }
 
     /// How many calls have reached the backend.
@@ -215,6 +223,14 @@ impl FakeNode {
 impl Backend for State {
     fn calls_max(&self) -> usize {
         CALLS_MAX
+    }
+
+    fn is_in_touch(&self) -> bool {
+        self.is_in_touch.load(Ordering::SeqCst)
+    }
+
+    fn confirm_policy(&self) -> bool {
+        self.is_in_touch()
     }
 
     fn verify(&self, _: VerifyRequest) -> Result<Verification, OtherVerification> {

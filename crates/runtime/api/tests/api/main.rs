@@ -9,6 +9,7 @@ mod grpc;
 mod http;
 mod ledger_id;
 mod memory;
+mod permissions;
 
 use std::sync::Arc;
 
