@@ -6,6 +6,7 @@
 
 mod batch;
 mod machines;
+mod operations;
 mod pages;
 mod payments;
 mod status;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use batch::{Batch, Chain};
 pub use machines::MachineChange;
+pub use operations::{Handling, Operation, OperationSpec, Permission};
 pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
 pub use payments::{PaymentCall, PaymentReply};
 pub use status::{CatchUp, DrainState, MachineStatus, Mode, NodeStatus, PartitionStatus, Status};

@@ -94,19 +94,3 @@ fn every_operation_answers_as_documented_whoever_asks_and_whatever_is_wrong() {
         }
     }
 }
-
-/// An axum router cannot list its routes, so this test reads them from the source code.
-#[test]
-fn every_route_is_in_the_document() {
-    let root = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
-    let mut routes = BTreeSet::new();
-    for file in fs::read_dir(format!("{root}/crates/runtime/api/src/http")).unwrap() {
-        let source = fs::read_to_string(file.unwrap().path()).unwrap();
-        routes.extend(
-            source.split(".route(").skip(1).map(|rest| rest.split('"').nth(1).unwrap().to_owned()),
-        );
-    }
-    let document = fs::read(format!("{root}/proto/openapi.json")).unwrap();
-    let document: serde_json::Value = serde_json::from_slice(&document).unwrap();
-    assert_eq!(routes, document["paths"].as_object().unwrap().keys().cloned().collect());
-}

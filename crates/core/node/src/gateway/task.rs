@@ -49,6 +49,9 @@ pub(super) struct Share {
 impl Task {
     /// Returns the reply as the error, if the call can be answered without any work.
     pub fn new(call: Call, caller: Caller, config: &Config) -> Result<Self, Reply> {
+        if !caller.may(call.operation()) {
+            return Err(Reply::Forbidden);
+        }
         let placement = &config.placement;
         match call {
             Call::Transfer(_) | Call::Chain(_) => {
@@ -62,11 +65,6 @@ impl Task {
             Call::Feed(query) => Ok(Self::Query(Box::new(Feed::new(query, caller, *placement)?))),
             Call::Statement(query) => {
                 Ok(Self::Query(Box::new(Statement::new(*query, caller, config)?)))
-            }
-            Call::OpenAccounts(..) | Call::AdminOp(_) | Call::Audit { .. }
-                if caller != Caller::Operator =>
-            {
-                Err(Reply::Forbidden)
             }
             Call::OpenAccounts(openings, _) if openings.is_empty() => {
                 Err(Reply::Opened(Vec::new()))

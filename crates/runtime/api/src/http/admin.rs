@@ -1,10 +1,9 @@
 //! The HTTP routes for cut-offs, operators' changes and the audit log.
 
+use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, RawQuery, Request};
 use axum::http::Uri;
-use axum::routing::{get, post};
-use axum::{Json, Router};
 use ledger::{AdminAction, AdminOp, AdminOpId, Change};
 use serde::Deserialize;
 use serde_json::Value;
@@ -19,15 +18,7 @@ use crate::admin_json;
 
 type Response = Result<Json<Value>, ErrorResponse>;
 
-pub(super) fn routes() -> Router {
-    Router::new()
-        .route("/v1/cutoffs", post(take_cutoff))
-        .route("/v1/cutoffs/{cutoff}", get(cutoff))
-        .route("/v1/changes", post(make_change))
-        .route("/v1/audit", get(audit))
-}
-
-async fn take_cutoff(session: Caller, request: Request) -> Response {
+pub(super) async fn take_cutoff(session: Caller, request: Request) -> Response {
     #[derive(Default, Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Fields<'a> {
@@ -43,7 +34,11 @@ async fn take_cutoff(session: Caller, request: Request) -> Response {
     show_cutoff(session.call(Call::AdminOp(AdminOp::new(id, AdminAction::CutOff).into())).await)
 }
 
-async fn cutoff(session: Caller, path: Result<Path<String>, PathRejection>, uri: Uri) -> Response {
+pub(super) async fn cutoff(
+    session: Caller,
+    path: Result<Path<String>, PathRejection>,
+    uri: Uri,
+) -> Response {
     request::no_parameters(&uri)?;
     let number = text::cutoff_or_latest(path.as_ref().map_or("", |path| path.as_str()))?;
     show_cutoff(session.call(Call::Cutoff(number)).await)
@@ -56,7 +51,7 @@ fn show_cutoff(reply: Reply) -> Response {
     }
 }
 
-async fn make_change(session: Caller, request: Request) -> Response {
+pub(super) async fn make_change(session: Caller, request: Request) -> Response {
     let (id, change) = change(&request::body(request, SMALL_BYTES_MAX).await?)?;
     match session.call(Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into())).await {
         Reply::Changed { refusal, replayed } => {
@@ -110,7 +105,7 @@ fn change(json: &[u8]) -> Result<(AdminOpId, Change), Problem> {
     Ok((string("id", id, text::id)?, change))
 }
 
-async fn audit(session: Caller, RawQuery(query): RawQuery) -> Response {
+pub(super) async fn audit(session: Caller, RawQuery(query): RawQuery) -> Response {
     let malformed = || {
         Problem::invalid("invalid_query", "this path takes after=N and limit=N, as whole numbers")
     };

@@ -5,22 +5,21 @@
 
 use std::sync::Arc;
 
-use axum::Json;
-use axum::routing::{MethodRouter, get};
-use config::{PolicyFile, Sightings};
-use wire::Problem;
+use axum::extract::State;
+use axum::{Extension, Json};
+use config::Sightings;
 
-use super::{Caller, ErrorResponse};
-use crate::callers::Callers;
+use super::Shared;
+use crate::backend::Operator;
 
-pub(super) fn route(policy: Arc<PolicyFile>, callers: Arc<Callers>) -> MethodRouter {
-    get(async move |session: Caller| {
-        let backend = session.operators_backend().ok_or_else(Problem::forbidden)?;
-        Ok::<_, ErrorResponse>(Json(Sightings {
-            in_touch: backend.is_in_touch(),
-            own: backend.certificate(),
-            callers: callers.sightings(),
-            ranges: policy.current().ranges().collect(),
-        }))
+pub(super) async fn sightings(
+    State(shared): State<Arc<Shared>>,
+    Extension(Operator { backend, .. }): Extension<Operator>,
+) -> Json<Sightings> {
+    Json(Sightings {
+        in_touch: backend.is_in_touch(),
+        own: backend.certificate(),
+        callers: shared.callers.sightings(),
+        ranges: shared.policy.current().ranges().collect(),
     })
 }

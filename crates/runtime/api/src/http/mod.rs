@@ -13,6 +13,7 @@ mod policy;
 pub(crate) mod postings;
 mod request;
 mod response;
+mod routes;
 mod unparsed;
 mod upgrade;
 mod verification;
@@ -21,15 +22,15 @@ use std::sync::Arc;
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Request};
-use axum::http::header::CONTENT_TYPE;
 use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
-use axum::{Extension, Json, Router, middleware};
+use axum::{Extension, Json, Router};
 use config::PolicyFile;
 use ledger::Invalid;
 use serde_json::Value;
 use service::{Call, Reply, RetryReason, Status};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
 use wire::{Class, Problem, machine_change, text};
 
 use self::request::{Batch, ParsedTransfer};
@@ -50,41 +51,34 @@ const OPENINGS_BYTES_MAX: usize = 2 * 1024 * 1024;
 
 type Caller = Extension<Session>;
 
+/// What the handlers of all connections share.
+struct Shared {
+    policy: Arc<PolicyFile>,
+    callers: Arc<Callers>,
+    /// An amendment that would shut a node out holds this from its check until it has taken effect.
+    /// Two could otherwise each pass the check, and stop the ledger between them.
+    amendment_turn: Mutex<()>,
+    /// The earliest time at which a backup's next read may begin. Its lock makes the reads run one at
+    /// a time.
+    next_backup_read: Arc<Mutex<Instant>>,
+}
+
 /// Each request must carry its connection's [`Session`].
 pub(crate) fn router(policy: Arc<PolicyFile>, callers: Arc<Callers>) -> Router {
     let no_path =
         Problem::new(Class::NotFound, "not_found", "there is no such path; see /openapi.json");
     let no_method = "this path does not take that method; see /openapi.json";
     let no_method = Problem::new(Class::WrongMethod, "method_not_allowed", no_method);
-    // The gateway does not take part in these, so nothing else keeps a node that is out of touch
-    // from serving them.
-    let local = backup::routes()
-        .route("/v1/policy", policy::route(policy.clone()))
-        .route("/v1/upgrade", post(upgrade::upgrade))
-        .route("/v1/verification", post(verification::verify))
-        .route_layer(middleware::from_fn_with_state(policy.clone(), policy::confirm_operator));
-    Router::new()
-        .route("/v1/transfers", post(transfer))
-        .route("/v1/transfers/batch", post(transfers))
-        .merge(pages::routes())
-        .route("/v1/accounts", post(open_accounts))
-        .route("/v1/accounts/{account}", get(account))
-        .route(
-            "/v1/status",
-            get(|session| async { status(session).await.map(Json).map_err(ErrorResponse) }),
-        )
-        .route("/v1/machines", post(change_machines))
-        .merge(admin::routes())
-        .merge(local)
-        .route("/v1/certificates", certificates::route(policy, callers))
-        .route("/livez", get(health::live))
-        .route("/readyz", get(health::ready))
-        .route("/metrics", get(health::metrics))
-        .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], OPENAPI)))
-        .merge(console::routes())
+    let shared = Shared {
+        policy,
+        callers,
+        amendment_turn: Mutex::default(),
+        next_backup_read: Arc::new(Mutex::new(Instant::now())),
+    };
+    routes::guarded(&shared.policy)
         .method_not_allowed_fallback(|request| refuse(request, ErrorResponse(no_method)))
         .fallback(|request| refuse(request, ErrorResponse(no_path)))
-        .with_state(())
+        .with_state(Arc::new(shared))
 }
 
 /// Reads and discards the request's body before refusing it, because an HTTP/1.1 connection cannot
@@ -170,6 +164,10 @@ async fn change_machines(
         Reply::MachinesChanged(status) => Ok(Json(status)),
         other => Err(refusal(other).into()),
     }
+}
+
+async fn show_status(session: Caller) -> Result<Json<Box<Status>>, ErrorResponse> {
+    Ok(Json(status(session).await?))
 }
 
 async fn status(session: Caller) -> Result<Box<Status>, Problem> {

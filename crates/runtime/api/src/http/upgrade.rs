@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::Request;
+use axum::{Extension, Json};
 use ledger::{Rules, Upgrade};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use wire::{Class, Problem};
 
 use super::{Caller, ErrorResponse, SMALL_BYTES_MAX, request, status};
+use crate::backend::Operator;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 const POLL_EVERY: Duration = Duration::from_millis(1);
@@ -22,6 +23,7 @@ const POLL_EVERY: Duration = Duration::from_millis(1);
 /// Answers once the rules are in force at this node.
 pub(super) async fn upgrade(
     session: Caller,
+    Extension(Operator { backend, .. }): Extension<Operator>,
     request: Request,
 ) -> Result<Json<Value>, ErrorResponse> {
     #[derive(Deserialize)]
@@ -30,9 +32,8 @@ pub(super) async fn upgrade(
         rules: u8,
     }
     let refused = |why| Problem::new(Class::Conflict, "upgrade_refused", why);
-    let body = request::body(request, SMALL_BYTES_MAX).await;
-    let backend = session.operators_backend().ok_or_else(Problem::forbidden)?;
-    let wanted = request::object::<Fields>(&body?)?.rules;
+    let body = request::body(request, SMALL_BYTES_MAX).await?;
+    let wanted = request::object::<Fields>(&body)?.rules;
     let rules = Rules::try_from(wanted).map_err(|unknown| refused(unknown.to_string()))?;
 
     let (started, mut view) = (Instant::now(), status(session.clone()).await?);

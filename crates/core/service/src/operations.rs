@@ -1,0 +1,146 @@
+//! The table of everything that a caller can ask for: who may ask, and what it costs.
+//!
+//! Invariant: every [`Call`] and every HTTP route is an [`Operation`], and [`Caller::may`] alone
+//! decides who may start one. No `match` here has a wildcard, so a new call does not compile until
+//! it has a row.
+//!
+//! Which accounts a member may touch depends on the ledger, so the gateway decides that, with
+//! [`Caller::acts_for`].
+
+use crate::{Call, Caller, PaymentCall};
+
+/// A kind of request, whether it comes by gRPC or by HTTP.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Operation {
+    Transfer,
+    BeginPayment,
+    FollowUpPayment,
+    ReadAccount,
+    LookUpTransfer,
+    LookUpPayment,
+    ReadPosition,
+    ReadFeed,
+    ReadStatement,
+    ReadCutoff,
+    ReadStatus,
+    ReadOpenApi,
+    OpenAccounts,
+    /// Takes a cut-off, or changes an account or a member.
+    AdminOp,
+    ReadAuditLog,
+    ViewConsole,
+    ReadCertificates,
+    ReadPolicy,
+    BeginBackupCut,
+    ReadBackupSnapshot,
+    ReadBackupRecords,
+    ChangeMachines,
+    AmendPolicy,
+    Upgrade,
+    Verify,
+}
+
+/// One row of the table.
+#[derive(Clone, Copy, Debug)]
+pub struct OperationSpec {
+    pub permission: Permission,
+    pub handling: Handling,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Permission {
+    /// To see what names no member, such as the cluster's health.
+    Monitor,
+    /// To read about the members that the caller acts for.
+    ReadAccounts,
+    /// To move the money of the members that the caller acts for.
+    Pay,
+    /// To see how the ledger is run.
+    Inspect,
+    /// To copy the whole ledger.
+    BackUp,
+    /// To change the machines, the policy or the rules, and to verify the replicas.
+    RunCluster,
+    /// To create or withdraw money, change accounts and members, and take cut-offs.
+    RunTreasury,
+}
+
+/// Who answers an operation, and its weight: how many small calls it counts as in admission control.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Handling {
+    /// A call to the node, whose weight counts against the caller's transfers.
+    AsTransfer(usize),
+    /// A call to the node, whose weight counts against the caller's reads.
+    AsRead(usize),
+    /// The API answers it, outside admission control.
+    Local,
+    /// The same, but only while the node would know that the caller's certificate is revoked. The
+    /// gateway takes no part, so nothing else keeps a node that is out of touch from serving it.
+    LocalInTouch,
+}
+
+impl Operation {
+    pub fn spec(self) -> OperationSpec {
+        use Handling::{AsRead, AsTransfer, Local, LocalInTouch};
+        use Permission::{BackUp, Inspect, Monitor, Pay, ReadAccounts, RunCluster, RunTreasury};
+        let (permission, handling) = match self {
+            Self::Transfer => (Pay, AsTransfer(1)),
+            Self::BeginPayment | Self::FollowUpPayment => (Pay, AsRead(4)),
+
+            Self::ReadAccount | Self::LookUpTransfer => (ReadAccounts, AsRead(1)),
+            Self::LookUpPayment | Self::ReadPosition => (ReadAccounts, AsRead(4)),
+            Self::ReadFeed | Self::ReadStatement | Self::ReadCutoff => (ReadAccounts, AsRead(16)),
+
+            Self::ReadStatus => (Monitor, AsRead(16)),
+            Self::ReadOpenApi => (Monitor, Local),
+
+            Self::OpenAccounts | Self::AdminOp => (RunTreasury, AsRead(256)),
+
+            Self::ReadAuditLog => (Inspect, AsRead(256)),
+            Self::ViewConsole | Self::ReadCertificates => (Inspect, Local),
+            Self::ReadPolicy => (Inspect, LocalInTouch),
+
+            Self::BeginBackupCut | Self::ReadBackupSnapshot | Self::ReadBackupRecords => {
+                (BackUp, LocalInTouch)
+            }
+
+            Self::ChangeMachines => (RunCluster, AsRead(256)),
+            Self::AmendPolicy | Self::Upgrade | Self::Verify => (RunCluster, LocalInTouch),
+        };
+        OperationSpec { permission, handling }
+    }
+}
+
+impl Caller {
+    pub fn may(self, operation: Operation) -> bool {
+        use Permission::{BackUp, Inspect, Monitor, Pay, ReadAccounts, RunCluster, RunTreasury};
+        match operation.spec().permission {
+            Monitor | ReadAccounts | Pay => true,
+            Inspect | BackUp | RunCluster | RunTreasury => self == Self::Operator,
+        }
+    }
+}
+
+impl Call {
+    pub fn operation(&self) -> Operation {
+        match self {
+            Self::Transfer(_) | Self::Batch(_) | Self::Chain(_) => Operation::Transfer,
+            Self::Balance(_) => Operation::ReadAccount,
+            Self::Lookup(_) => Operation::LookUpTransfer,
+            Self::Feed(_) => Operation::ReadFeed,
+            Self::Statement(_) => Operation::ReadStatement,
+            Self::OpenAccounts(..) => Operation::OpenAccounts,
+            Self::Status => Operation::ReadStatus,
+            Self::ChangeMachines(_) => Operation::ChangeMachines,
+            Self::AdminOp(_) => Operation::AdminOp,
+            Self::Cutoff(_) => Operation::ReadCutoff,
+            Self::Audit { .. } => Operation::ReadAuditLog,
+            Self::Payment(call) => match **call {
+                PaymentCall::Begin(_) => Operation::BeginPayment,
+                PaymentCall::FollowUp(..) => Operation::FollowUpPayment,
+                PaymentCall::Steps(_) => Operation::LookUpPayment,
+                PaymentCall::Position(_) => Operation::ReadPosition,
+            },
+        }
+    }
+}
