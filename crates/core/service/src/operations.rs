@@ -84,8 +84,7 @@ impl Operation {
         use Handling::{AsRead, AsTransfer, Local, LocalInTouch};
         use Permission::{BackUp, Inspect, Monitor, Pay, ReadAccounts, RunCluster, RunTreasury};
         let (permission, handling) = match self {
-            Self::Transfer => (Pay, AsTransfer(1)),
-            Self::BeginPayment | Self::FollowUpPayment => (Pay, AsRead(4)),
+            Self::Transfer | Self::BeginPayment | Self::FollowUpPayment => (Pay, AsTransfer(1)),
 
             Self::ReadAccount | Self::LookUpTransfer => (ReadAccounts, AsRead(1)),
             Self::LookUpPayment | Self::ReadPosition => (ReadAccounts, AsRead(4)),
