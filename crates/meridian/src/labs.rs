@@ -29,9 +29,12 @@ pub struct Shape {
     /// The one-way delay between a site and the witness [default: 5]
     #[arg(long, value_name = "MS", value_parser = delay)]
     witness_ms: Option<Duration>,
+    /// The one-way delay between two machines of one site [default: 0]
+    #[arg(long, value_name = "MS", value_parser = delay)]
+    site_ms: Option<Duration>,
 }
 
-fn delay(text: &str) -> Result<Duration, String> {
+pub fn delay(text: &str) -> Result<Duration, String> {
     let millis = text.parse().ok().filter(|millis| (0.0..=DELAY_MAX_MS).contains(millis));
     let millis: f64 = millis.ok_or(format!("a delay is from 0 to {DELAY_MAX_MS} milliseconds"))?;
     Ok(Duration::from_secs_f64(millis / 1e3))
@@ -41,13 +44,19 @@ impl Shape {
     /// Returns the plan for a lab. Every lab issues certificates to the workload's members, so that
     /// any lab can be put under load.
     pub fn plan(&self) -> Plan {
-        let Self { machines: roster, partitions, link_ms: link_delay, witness_ms: witness_delay } =
-            *self;
+        let Self {
+            machines: roster,
+            partitions,
+            link_ms: link_delay,
+            witness_ms: witness_delay,
+            site_ms: site_delay,
+        } = *self;
         Plan {
             roster,
             partitions,
             link_delay,
             witness_delay,
+            site_delay,
             members: Population::members().collect(),
             older: None,
         }

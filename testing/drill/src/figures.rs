@@ -14,6 +14,7 @@ use crate::restore::RestoreFigures;
 use crate::upgrade::UpgradeFigures;
 use crate::{CutoffFigures, LATENCY_LIMIT, Settings};
 
+const SECOND: Duration = Duration::from_secs(1);
 const WINDOW: Duration = Duration::from_secs(10);
 
 /// Latencies are those of new transfers, unless the field's name says otherwise. A figure that
@@ -40,6 +41,7 @@ pub struct Figures {
     pub p999_ms: Option<f64>,
     pub max_ms: Option<f64>,
     pub worst_10s_p99_ms: Option<f64>,
+    pub worst_1s_p99_ms: Option<f64>,
     /// One value for each ten seconds of the run, to show a drift.
     pub p50_ms_by_10s: Vec<Option<f64>>,
     pub p99_ms_by_10s: Vec<Option<f64>>,
@@ -61,6 +63,8 @@ pub struct Figures {
     pub disk_bytes_written_per_transfer: Option<u64>,
     pub node_rss_bytes_max: Option<u64>,
     pub lab_disk_bytes_max: Option<u64>,
+    /// The mean traffic from site A to site B, and back, without TCP's headers.
+    pub link_mbit_per_s: Option<[f64; 2]>,
     pub floor_p50_ms: Option<f64>,
     pub floor_p999_ms: Option<f64>,
     /// How long after they were due requests were sent. This delay is part of every latency. It is
@@ -108,6 +112,9 @@ pub struct FaultFigures {
     /// is being healed.
     pub outage_ms: u64,
     pub outage_began_s: f64,
+    /// The sum of the tenths of a second, after the fault, in which over 5% of the transfers that
+    /// were due took 20 ms or more.
+    pub slow_ms: u64,
     pub recovered_ms: Option<u64>,
     /// From starting the absent site until every node reports normal service.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -187,6 +194,7 @@ impl Figures {
             p999_ms: transfers.quantile(0.999).map(ms),
             max_ms: transfers.quantile(1.0).map(ms),
             worst_10s_p99_ms: timeline.worst_p99(Timeline::transfers, WINDOW, span).map(ms),
+            worst_1s_p99_ms: timeline.worst_p99(Timeline::transfers, SECOND, span).map(ms),
             p50_ms_by_10s,
             p99_ms_by_10s,
             read_p50_ms: reads.quantile(0.5).map(ms),
@@ -204,6 +212,9 @@ impl Figures {
             disk_bytes_written_per_transfer: usage.map(|usage| usage.disk_bytes_written / count),
             node_rss_bytes_max: usage.map(|usage| usage.rss_bytes_max),
             lab_disk_bytes_max: usage.map(|usage| usage.disk_bytes_held_max),
+            link_mbit_per_s: usage
+                .and_then(|usage| usage.link_mbit_per_s)
+                .map(|ways| ways.map(|mbit| (mbit * 10.0).round() / 10.0)),
             floor_p50_ms: floor.quantile(0.5).map(ms),
             floor_p999_ms: floor.quantile(0.999).map(ms),
             sent_late_p99_ms: timeline.lateness.quantile(0.99).map(ms),
@@ -240,6 +251,7 @@ impl FaultFigures {
         Some(Self {
             outage_ms: outage.end.saturating_sub(outage.start).as_millis() as u64,
             outage_began_s: seconds(outage.start),
+            slow_ms: timeline.slow_time(after_fault.clone(), LATENCY_LIMIT).as_millis() as u64,
             recovered_ms: timeline
                 .recovery(after_fault, LATENCY_LIMIT)
                 .map(|time| time.as_millis() as u64),

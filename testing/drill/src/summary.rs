@@ -133,6 +133,9 @@ impl Figures {
         let recoveries = self.recover.iter().flat_map(|recover| &recover.recoveries);
         rows.extend(recoveries.map(|recovery| ("Disaster", recovery.to_string())));
         rows.extend(self.costs().into_iter().flatten());
+        rows.extend(self.link_mbit_per_s.map(|[out, back]| {
+            ("Link", format!("{out:.0} Mbit/s from site a to site b, and {back:.0} back"))
+        }));
         if let Some(surge) = &self.surge {
             let SurgeFigures { surge_offered_per_s: offered, surge_final_per_s: answered, .. } =
                 surge;
@@ -155,6 +158,8 @@ impl Figures {
                     fault.outage_ms, fault.outage_began_s
                 ),
             ));
+            let (slow, worst) = (fault.slow_ms, millis(self.worst_1s_p99_ms));
+            rows.push(("Slow", format!("for {slow} ms in all; p99 of the worst second {worst}")));
             rows.push((
                 "Recovered",
                 format!("{recovered} (five seconds in a row with p99 under 20 ms)"),

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
 
-use crate::tcp_link::{HEAL_CHECK, OneWayLink};
+use crate::tcp_link::{HEAL_CHECK, OneWayLink, Pipe};
 
 pub(crate) const CHUNK_LEN: usize = 64 << 10;
 /// Once this many bytes are held, the forwarder stops reading. The sender's socket then fills, as
@@ -40,6 +40,8 @@ pub(crate) struct Forwarder {
     ended: bool,
     /// Whether `to` had no room at the last try.
     blocked: bool,
+    /// Behind a limit on bandwidth, nothing more is read before this time.
+    next_turn: Option<Instant>,
 }
 
 impl Forwarder {
@@ -47,15 +49,27 @@ impl Forwarder {
     pub fn start(from: Arc<TcpStream>, to: Arc<TcpStream>, link: Arc<OneWayLink>) {
         static THREADS: LazyLock<Vec<Sender<Forwarder>>> = LazyLock::new(start_threads);
         static STARTED: AtomicUsize = AtomicUsize::new(0);
-        let forwarder =
-            Self { from, to, link, held: [].into(), held_bytes: 0, ended: false, blocked: false };
+        let forwarder = Self {
+            from,
+            to,
+            link,
+            held: [].into(),
+            held_bytes: 0,
+            ended: false,
+            blocked: false,
+            next_turn: None,
+        };
         THREADS[STARTED.fetch_add(1, Relaxed) % THREADS.len()]
             .send(forwarder)
             .expect("the threads never end");
     }
 
     fn has_room(&self) -> bool {
-        !self.ended && self.held_bytes < HELD_BYTES_MAX
+        !self.ended && self.held_bytes < HELD_BYTES_MAX && self.awaited_turn().is_none()
+    }
+
+    fn awaited_turn(&self) -> Option<Instant> {
+        self.next_turn.filter(|&turn| turn > Instant::now())
     }
 
     /// Returns when the next chunk is due, unless the link is cut or the receiver is blocked.
@@ -64,11 +78,19 @@ impl Forwarder {
     }
 
     fn fill(&mut self, buffer: &mut [u8]) {
-        let len = match (&*self.from).read(buffer) {
+        let pipe = self.link.pipe();
+        let most = pipe.as_deref().map_or(CHUNK_LEN, Pipe::turn_len);
+        let len = match (&*self.from).read(&mut buffer[..most]) {
             Err(error) if is_busy(&error) => return,
             read => read.unwrap_or(0),
         };
-        self.held.push_back((Instant::now() + self.link.delay(), buffer[..len].to_vec()));
+        let sent = pipe.map(|pipe| pipe.send(len));
+        self.next_turn = sent.map(|sent| sent - Pipe::QUEUE);
+        self.link.count(len);
+        self.held.push_back((
+            sent.unwrap_or_else(Instant::now) + self.link.delay(),
+            buffer[..len].to_vec(),
+        ));
         self.held_bytes += len;
         self.ended = len == 0;
     }
@@ -120,8 +142,11 @@ fn work(new_forwarders: &Receiver<Forwarder>) {
         if last_read.elapsed() < IDLE_AFTER {
             thread::sleep(POLL_SLEEP);
         } else {
-            let waits =
-                forwarders.iter().filter_map(Forwarder::due).map(|due| due - Instant::now());
+            let waits = forwarders
+                .iter()
+                .flat_map(|it| [it.due(), it.awaited_turn()])
+                .flatten()
+                .map(|due| due - Instant::now());
             limit = waits.fold(HEAL_CHECK, Duration::min);
         }
         for place in readable(&forwarders, limit) {

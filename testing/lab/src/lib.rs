@@ -1,22 +1,26 @@
 //! A lab: a whole cluster of real processes on one machine, into which faults can be injected.
 //!
 //! A lab runs the same `meridian node` and `meridian witness` as production, and they do not know
-//! that they are in a lab. Faults come from outside them: signals, wiped data directories, and a
-//! relay through which every connection between them passes. A lab lives in one directory:
+//! that they are in a lab. Faults come from outside them: signals, wiped data directories, a
+//! relay through which every connection between them passes, and a library that sits between them
+//! and their disks. A lab lives in one directory:
 //!
 //! ```text
 //! lab.json          the cluster file, with its certificates and keys beside it
 //! nodes/NAME/data   a machine's data directory
 //! replaced/NAME/    the files and the disk of the previous machine with that name
 //! logs/NAME.log     a machine's output
-//! state.json        the ports, the delays, the cuts and the processes
+//! disk-faults/      that library, and its settings for each machine
+//! state.json        the ports, the delays, the faults and the processes
 //! ```
 
 mod control;
+mod disk_faults;
 mod disks;
 mod earlier_release;
 mod floor;
 mod forwarder;
+mod gray;
 mod machine;
 mod machine_changes;
 mod ports;
@@ -32,6 +36,7 @@ mod watchdog;
 
 pub use control::Lab;
 pub use floor::probe_floor;
+pub use gray::{LinkFault, Rhythm};
 pub use machine::{BadTarget, Link, Machine, Roster, Target};
 pub use relay::run_relay;
 pub use setup::Plan;

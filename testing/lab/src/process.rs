@@ -39,8 +39,8 @@ impl Process {
     /// parent that was killed in between would leave a process that nobody can find and stop.
     ///
     /// A shell waits for a line from the parent, and then becomes the program, with the same
-    /// process ID. If the parent dies first, the pipe closes and the shell exits. Only the program
-    /// and arguments of `command` are used.
+    /// process ID. If the parent dies first, the pipe closes and the shell exits. Only the program,
+    /// the arguments and the added environment of `command` are used.
     ///
     /// The process leads a group of its own. Linux may send SIGHUP to a whole group when one member
     /// exits while another is stopped, so in a shared group one machine's end could kill the rest.
@@ -53,6 +53,7 @@ impl Process {
         let mut shell = Command::new("/bin/sh");
         shell.args(["-c", r#"read -r line && exec "$0" "$@" </dev/null"#]);
         shell.arg(command.get_program()).args(command.get_args()).current_dir(dir).process_group(0);
+        shell.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
         let (input, mut pipe) = io::pipe()?;
         let process = Self::spawn_with_input(&mut shell, input.into(), log)?;
         record(&process)?;

@@ -20,6 +20,7 @@ pub struct Plan {
     pub partitions: Option<NonZeroU16>,
     pub link_delay: Option<Duration>,
     pub witness_delay: Option<Duration>,
+    pub site_delay: Option<Duration>,
     /// The members to issue certificates to, if they have none yet.
     pub members: Vec<MemberId>,
     /// The program of an earlier release, which creates the lab and runs its nodes at first.
@@ -45,6 +46,7 @@ impl Lab {
             );
             state.delays.link = plan.link_delay.unwrap_or(state.delays.link);
             state.delays.witness = plan.witness_delay.unwrap_or(state.delays.witness);
+            state.delays.within_site = plan.site_delay.unwrap_or(state.delays.within_site);
             Ok(cluster.issue_members(plan.members.iter().copied())?)
         })
     }
@@ -62,7 +64,7 @@ impl Lab {
     /// Heals every fault, and does not wait for the machines to serve.
     pub fn heal_all(&self) -> Result<()> {
         self.change(|state| {
-            state.cuts.clear();
+            state.clear_faults();
             Ok(())
         })?;
         self.resume(Target::All)?;

@@ -12,29 +12,36 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::gray::GrayFaults;
 use crate::ports::Ports;
 use crate::process::Process;
 use crate::{Link, Machine, Roster, Target};
 
 const FILE: &str = "state.json";
 
-/// The one-way delays between locations. There is no delay within a site.
+/// The one-way delays between machines.
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Delays {
     pub link: Duration,
     pub witness: Duration,
+    #[serde(default)]
+    pub within_site: Duration,
 }
 
 impl Default for Delays {
     fn default() -> Self {
-        Self { link: Duration::from_millis(1), witness: Duration::from_millis(5) }
+        Self {
+            link: Duration::from_millis(1),
+            witness: Duration::from_millis(5),
+            within_site: Duration::ZERO,
+        }
     }
 }
 
 impl Delays {
     pub(crate) fn between(self, from: Machine, to: Machine) -> Duration {
         if from.site() == to.site() {
-            Duration::ZERO
+            self.within_site
         } else if [from, to].contains(&Machine::WITNESS) {
             self.witness
         } else {
@@ -52,6 +59,8 @@ pub(crate) struct State {
     pub delays: Delays,
     /// Senders and receivers between which nothing passes.
     pub cuts: BTreeSet<(Machine, Machine)>,
+    #[serde(default)]
+    pub gray: GrayFaults,
     /// How often the relay has been asked to close every connection.
     #[serde(default)]
     pub resets: u64,
@@ -69,6 +78,7 @@ impl State {
             replacements: [].into(),
             delays: Delays::default(),
             cuts: [].into(),
+            gray: GrayFaults::default(),
             resets: 0,
             relay: None,
             processes: [].into(),
@@ -115,6 +125,11 @@ impl State {
     /// Each sender and receiver on the link, in both directions.
     pub fn both_ways(&self, link: Link) -> impl Iterator<Item = (Machine, Machine)> + use<> {
         self.roster.pairs(link).chain(self.roster.pairs(link.reversed()))
+    }
+
+    pub fn clear_faults(&mut self) {
+        self.cuts.clear();
+        self.gray = GrayFaults::default();
     }
 
     pub fn processes_of(&self, target: Target) -> Vec<Process> {

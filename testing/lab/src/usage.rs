@@ -1,14 +1,14 @@
 //! Measures the CPU, memory and disk that a lab's processes use, as the operating system counts
-//! them.
+//! them, and the link between the sites, as the relay does.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use crate::Lab;
 use crate::state::State;
+use crate::{Lab, relay};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
@@ -18,6 +18,8 @@ pub struct Usage {
     pub rss_bytes_max: u64,
     /// The peak size of the lab's whole directory.
     pub disk_bytes_held_max: u64,
+    /// The mean from site A to site B, and back, without TCP's headers.
+    pub link_mbit_per_s: Option<[f64; 2]>,
 }
 
 /// A process's counters are lost when it exits, so call `sample` often.
@@ -28,6 +30,7 @@ pub struct Meter {
     latest: BTreeMap<u32, Counters>,
     rss_bytes_max: u64,
     disk_bytes_held_max: u64,
+    link_bytes_at_start: Option<(Instant, [u64; 2])>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,13 +47,25 @@ impl Meter {
             latest: [].into(),
             rss_bytes_max: 0,
             disk_bytes_held_max: 0,
+            link_bytes_at_start: None,
         }
     }
 
-    /// Counts CPU time and writes from now on. The peaks are kept.
+    /// Counts CPU time, writes and the link's bytes from now on. The peaks are kept.
     pub fn restart(&mut self) {
         self.sample();
         self.at_start = self.latest.clone();
+        self.link_bytes_at_start = self.link_bytes().map(|bytes| (Instant::now(), bytes));
+    }
+
+    fn link_bytes(&self) -> Option<[u64; 2]> {
+        relay::bytes_between_sites(&State::load(self.lab.directory()).ok()?)
+    }
+
+    fn link_mbit_per_s(&self) -> Option<[f64; 2]> {
+        let ((started, before), now) = (self.link_bytes_at_start?, self.link_bytes()?);
+        let [out, back] = [0, 1].map(|way| now[way].checked_sub(before[way]));
+        Some([out?, back?].map(|bytes| bytes as f64 * 8e-6 / started.elapsed().as_secs_f64()))
     }
 
     pub fn sample(&mut self) {
@@ -80,13 +95,14 @@ impl Meter {
             disk_bytes_written: growth(|each| each.bytes_written),
             rss_bytes_max: self.rss_bytes_max,
             disk_bytes_held_max: self.disk_bytes_held_max,
+            link_mbit_per_s: self.link_mbit_per_s(),
         }
     }
 }
 
 /// Returns the disk space that a directory uses. Files that are deleted during the scan are
 /// skipped.
-fn bytes_held(directory: &Path) -> u64 {
+pub(crate) fn bytes_held(directory: &Path) -> u64 {
     let size = |entry: fs::DirEntry| match entry.metadata() {
         Ok(metadata) if metadata.is_dir() => bytes_held(&entry.path()),
         Ok(metadata) => metadata.blocks() * 512,

@@ -25,6 +25,11 @@ impl Latencies {
         self.0.len() as u64
     }
 
+    /// Counts those that are `limit` or more.
+    pub fn count_from(&self, limit: Duration) -> u64 {
+        self.0.iter().filter(|&&micros| u128::from(micros) >= limit.as_micros()).count() as u64
+    }
+
     /// The least latency that at least this share of them do not exceed.
     pub fn quantile(&mut self, share: f64) -> Option<Duration> {
         let last = self.0.len().checked_sub(1)?;

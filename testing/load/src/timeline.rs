@@ -229,6 +229,13 @@ impl Timeline {
             .map(|first| SECOND * first as u32)
     }
 
+    /// Adds up the slices of `span` in which over 5% of the transfers that were due took `limit` or
+    /// more.
+    pub fn slow_time(&self, span: Range<Duration>, limit: Duration) -> Duration {
+        let is_slow = |it: &&Slice| it.transfers.count_from(limit) * 20 > it.transfers.count();
+        SLICE * self.within(&span).filter(is_slow).count() as u32
+    }
+
     fn gather(&self, span: Range<Duration>, kind: fn(&Slice) -> &Latencies) -> Latencies {
         Latencies::joined(self.within(&span).map(kind))
     }
@@ -307,6 +314,13 @@ mod tests {
     fn recovery_waits_for_five_good_seconds_in_a_row() {
         assert_eq!(run_with(ms(9_200)..ms(9_600)).recovery(ms(5_000)..END, LIMIT), Some(ms(5_000)));
         assert_eq!(run_with(ms(10_200)..ms(10_600)).recovery(ms(5_000)..END, LIMIT), Some(ms(0)));
+    }
+
+    #[test]
+    fn slow_time_counts_the_tenths_in_which_transfers_were_late() {
+        let timeline = run_with(ms(9_208)..ms(9_600));
+        assert_eq!(timeline.slow_time(ms(5_000)..END, LIMIT), ms(400));
+        assert_eq!(timeline.slow_time(ms(10_000)..END, LIMIT), ms(0));
     }
 
     #[test]

@@ -2,16 +2,17 @@
 
 use std::env::current_exe;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Result;
 use client::AccountsFile;
-use lab::{Lab, Link, Machine, Target};
+use lab::{Lab, Link, LinkFault, Machine, Rhythm, Target};
 use load::Population;
 use serde_json::json;
 use service::Status;
 
 use super::backup::BackupChoice;
-use crate::labs::{Shape, bring_up};
+use crate::labs::{Shape, bring_up, delay};
 use crate::progress::Progress;
 use crate::report::Report;
 
@@ -26,6 +27,19 @@ Example:
   meridian lab heal --dir lab            ... and restore it
   meridian lab add a4 --dir lab          spread site a over four machines
   meridian lab down --dir lab";
+
+const GRAY_HELP: &str = "\
+A TARGET is a process (a1, a2, ... b1, b2, ... witness), a site (a, b), or all.
+
+Example:
+  meridian lab degrade a:b --delay-ms 500 --over-ms 2500 --dir lab     a queue that grows
+  meridian lab degrade a:b --loss-percent 5 --mbit 150 --dir lab       a lossy and thin link
+  meridian lab degrade a1:all --down-ms 50 --up-ms 450 --dir lab       a port that flaps
+  meridian lab heal --dir lab                                          ends those
+  meridian lab slow-disk b --sync-ms 100 --dir lab
+  meridian lab fill-disk all --leave-mb 100 --dir lab
+  meridian lab stutter a1 --stop-ms 20 --run-ms 20 --dir lab
+  meridian lab repair --dir lab                                        ends those";
 
 /// Run a whole cluster on this machine, and inject faults into it
 #[derive(clap::Args)]
@@ -78,6 +92,60 @@ enum Action {
         /// Drop only the traffic from the first target to the second
         #[arg(long)]
         one_way: bool,
+        #[command(flatten)]
+        directory: LabDirectory,
+    },
+    /// Make the network between two targets slow, lossy, thin or flapping. This replaces any earlier
+    /// such fault between them
+    #[command(after_help = GRAY_HELP)]
+    Degrade {
+        #[arg(value_name = "TARGET:TARGET")]
+        link: Link,
+        #[command(flatten)]
+        fault: LinkFaultArgs,
+        // This tests a link that is bad in one direction. It is off because most faults affect both.
+        // Use it to test the failure detector. There is no gain to measure. It has no journal entry.
+        /// Affect only the traffic from the first target to the second
+        #[arg(long)]
+        one_way: bool,
+        #[command(flatten)]
+        directory: LabDirectory,
+    },
+    /// Make disks slow to sync
+    #[command(after_help = GRAY_HELP)]
+    SlowDisk {
+        #[command(flatten)]
+        machines: TargetArgs,
+        /// The least time that each sync takes
+        #[arg(long, value_name = "MS", value_parser = delay)]
+        sync_ms: Duration,
+    },
+    /// Make disks nearly full, or full. This machine's real disk is not filled
+    #[command(after_help = GRAY_HELP)]
+    FillDisk {
+        #[command(flatten)]
+        machines: TargetArgs,
+        /// The free space that is left at first, in millions of bytes
+        #[arg(long, value_name = "MB")]
+        leave_mb: u32,
+    },
+    /// Freeze and resume processes again and again
+    #[command(after_help = GRAY_HELP)]
+    Stutter {
+        #[command(flatten)]
+        machines: TargetArgs,
+        /// How long each freeze lasts
+        #[arg(long, value_name = "MS", value_parser = delay)]
+        stop_ms: Duration,
+        /// How long they run between two freezes
+        #[arg(long, value_name = "MS", value_parser = delay)]
+        run_ms: Duration,
+    },
+    /// End the stutter of processes, and make their disks fast and large again
+    #[command(after_help = GRAY_HELP)]
+    Repair {
+        #[arg(default_value = "all")]
+        target: Target,
         #[command(flatten)]
         directory: LabDirectory,
     },
@@ -136,6 +204,46 @@ struct TargetArgs {
 }
 
 #[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+struct LinkFaultArgs {
+    /// Add this delay, each way
+    #[arg(long, value_name = "MS", value_parser = delay)]
+    delay_ms: Option<Duration>,
+    /// Let that delay grow from nothing over this time
+    #[arg(long, value_name = "MS", requires = "delay_ms")]
+    over_ms: Option<u32>,
+    /// Drop this share of the packets, which TCP sends again
+    #[arg(long, value_name = "PERCENT", value_parser = percent)]
+    loss_percent: Option<f64>,
+    /// Carry at most this many Mbit/s each way, over all connections together
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    mbit: Option<u32>,
+    /// Carry nothing for this long, again and again
+    #[arg(long, value_name = "MS", value_parser = delay, requires = "up_ms")]
+    down_ms: Option<Duration>,
+    /// How long the link works in between
+    #[arg(long, value_name = "MS", value_parser = delay, requires = "down_ms")]
+    up_ms: Option<Duration>,
+}
+
+fn percent(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|it| (0.0..=100.0).contains(it)).ok_or("a share is from 0 to 100")
+}
+
+impl From<LinkFaultArgs> for LinkFault {
+    fn from(args: LinkFaultArgs) -> Self {
+        let flapping = args.down_ms.zip(args.up_ms);
+        Self {
+            delay: args.delay_ms.unwrap_or_default(),
+            growth: Duration::from_millis(args.over_ms.unwrap_or(0).into()),
+            loss: args.loss_percent.unwrap_or(0.0) / 100.0,
+            mbit_per_s: args.mbit.map(f64::from),
+            flapping: flapping.map(|(stopped, running)| Rhythm { stopped, running }),
+        }
+    }
+}
+
+#[derive(clap::Args)]
 struct OneMachine {
     machine: Machine,
     #[command(flatten)]
@@ -158,18 +266,14 @@ struct Up {
 }
 
 pub fn run(Args { action }: Args) -> Result<Report> {
-    let apply =
-        |TargetArgs { target, directory }, act: fn(&Lab, Target) -> Result<()>, done: &str| {
-            directory.apply(&[target], |lab| act(lab, target), format!("{done} {target}"))
-        };
     match action {
         Action::Up(args) => up(args),
-        Action::Stop(args) => apply(args, Lab::stop, "stopped"),
-        Action::Kill(args) => apply(args, Lab::kill, "killed"),
-        Action::Start(args) => apply(args, Lab::start, "started"),
-        Action::Pause(args) => apply(args, Lab::pause, "paused"),
-        Action::Resume(args) => apply(args, Lab::resume, "resumed"),
-        Action::Wipe(args) => apply(args, Lab::wipe, "wiped"),
+        Action::Stop(args) => args.apply(Lab::stop, "stopped"),
+        Action::Kill(args) => args.apply(Lab::kill, "killed"),
+        Action::Start(args) => args.apply(Lab::start, "started"),
+        Action::Pause(args) => args.apply(Lab::pause, "paused"),
+        Action::Resume(args) => args.apply(Lab::resume, "resumed"),
+        Action::Wipe(args) => args.apply(Lab::wipe, "wiped"),
         Action::Replace(OneMachine { machine, directory }) => directory.apply(
             &[Target::One(machine)],
             |lab| lab.replace(machine),
@@ -197,6 +301,25 @@ pub fn run(Args { action }: Args) -> Result<Report> {
             |lab| lab.cut_one_way(link),
             format!("cut {link} one way"),
         ),
+        Action::Degrade { link, fault, one_way, directory } => {
+            let degrade = if one_way { Lab::degrade_one_way } else { Lab::degrade };
+            let act = |lab: &Lab| degrade(lab, link, fault.into());
+            directory.apply(&[link.0, link.1], act, format!("degraded {link}"))
+        }
+        Action::SlowDisk { machines, sync_ms } => {
+            machines.apply(|lab, target| lab.slow_disk(target, sync_ms), "slowed the disk of")
+        }
+        Action::FillDisk { machines, leave_mb } => {
+            let free = u64::from(leave_mb) * 1_000_000;
+            machines.apply(|lab, target| lab.fill_disk(target, free), "filled the disk of")
+        }
+        Action::Stutter { machines, stop_ms: stopped, run_ms: running } => {
+            let rhythm = Rhythm { stopped, running };
+            machines.apply(|lab, target| lab.stutter(target, rhythm), "began the stutter of")
+        }
+        Action::Repair { target, directory } => {
+            TargetArgs { target, directory }.apply(Lab::repair, "repaired")
+        }
         Action::Heal { link, directory } => {
             directory.apply(&[link.0, link.1], |lab| lab.heal(link), format!("healed {link}"))
         }
@@ -206,6 +329,13 @@ pub fn run(Args { action }: Args) -> Result<Report> {
         Action::Watchdog { remove, directory } => {
             lab::run_watchdog(&directory.dir, remove).map(|()| Report::new(&(), ""))
         }
+    }
+}
+
+impl TargetArgs {
+    fn apply(self, act: impl FnOnce(&Lab, Target) -> Result<()>, done: &str) -> Result<Report> {
+        let Self { target, directory } = self;
+        directory.apply(&[target], |lab| act(lab, target), format!("{done} {target}"))
     }
 }
 

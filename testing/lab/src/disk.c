@@ -1,0 +1,115 @@
+// Makes the disk of a lab's machine slow or small. The lab loads this into the machine's process
+// with LD_PRELOAD, so a node needs no switch for it, and a production node has none.
+//
+// The relay keeps the settings in the file that MERIDIAN_LAB_DISK names (see disk_faults.rs). While
+// they are zero, every call passes straight through. Raw system calls are not seen.
+#define _GNU_SOURCE
+#undef _FORTIFY_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { BILLION = 1000000000 };
+// The least time of a sync, the size of the disk (or 0 for the real one), and its free bytes.
+struct settings { int64_t sync_ns, size, free; };
+static struct settings healthy;
+static volatile struct settings *disk = &healthy;
+
+__attribute__((constructor)) static void start(void) {
+    const char *path = getenv("MERIDIAN_LAB_DISK");
+    int fd = path ? open(path, O_RDONLY | O_CLOEXEC) : -1;
+    if (fd < 0) return;
+    void *shared = mmap(0, sizeof *disk, PROT_READ, MAP_SHARED, fd, 0);
+    if (shared != MAP_FAILED) disk = shared;
+    close(fd);
+}
+
+static int64_t now(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC, &time);
+    return (int64_t)time.tv_sec * BILLION + time.tv_nsec;
+}
+
+// Waits in short steps, so that a repair also ends the syncs that are under way.
+static void finish_sync(int64_t began) {
+    int error = errno;
+    for (int64_t left; (left = began + disk->sync_ns - now()) > 0;)
+        nanosleep(&(struct timespec){0, left < BILLION / 100 ? left : BILLION / 100}, 0);
+    errno = error;
+}
+
+static int syncs_each_write(int fd) {
+    int flags = fcntl(fd, F_GETFL);
+    return flags >= 0 && flags & O_DSYNC;
+}
+
+// Whether a write would make a file grow by more than is free. With `at` negative, it writes at the
+// file's position. The process's own output is on another disk.
+static int overflows(int fd, off64_t at, size_t len) {
+    struct stat64 file;
+    if (!disk->size || (int64_t)len <= disk->free || fd <= STDERR_FILENO) return 0;
+    if (fstat64(fd, &file) || !S_ISREG(file.st_mode)) return 0;
+    if (at < 0) at = fcntl(fd, F_GETFL) & O_APPEND ? file.st_size : lseek64(fd, 0, SEEK_CUR);
+    return at + (int64_t)len - file.st_size > disk->free;
+}
+
+static size_t total(const struct iovec *parts, int count) {
+    size_t len = 0;
+    while (count-- > 0) len += parts[count].iov_len;
+    return len;
+}
+
+#define NEXT(name) \
+    static __typeof__(name) *next; \
+    if (!next) next = dlsym(RTLD_NEXT, #name)
+
+#define SYNC(name) \
+    int name(int fd) { \
+        NEXT(name); \
+        int64_t began = now(); \
+        int result = next(fd); \
+        finish_sync(began); \
+        return result; \
+    }
+
+#define WRITE(name, at, len, ...) \
+    NEXT(name); \
+    if (overflows(fd, at, len)) return errno = ENOSPC, -1; \
+    if (!disk->sync_ns || !syncs_each_write(fd)) return next(fd, __VA_ARGS__); \
+    int64_t began = now(); \
+    ssize_t written = next(fd, __VA_ARGS__); \
+    finish_sync(began); \
+    return written
+
+#define SPACE(name) \
+    int name(const char *path, struct name *space) { \
+        NEXT(name); \
+        int result = next(path, space); \
+        int64_t size = disk->size; \
+        if (result || !size) return result; \
+        space->f_blocks = size / space->f_frsize; \
+        space->f_bfree = space->f_bavail = disk->free / space->f_frsize; \
+        return 0; \
+    }
+
+SYNC(fsync)
+SYNC(fdatasync)
+SPACE(statvfs)
+SPACE(statvfs64)
+
+ssize_t write(int fd, const void *bytes, size_t len) { WRITE(write, -1, len, bytes, len); }
+ssize_t writev(int fd, const struct iovec *parts, int count) { WRITE(writev, -1, total(parts, count), parts, count); }
+ssize_t pwrite(int fd, const void *bytes, size_t len, off_t at) { WRITE(pwrite, at, len, bytes, len, at); }
+ssize_t pwrite64(int fd, const void *bytes, size_t len, off64_t at) { WRITE(pwrite64, at, len, bytes, len, at); }
+
+ssize_t pwritev64(int fd, const struct iovec *parts, int count, off64_t at) {
+    WRITE(pwritev64, at, total(parts, count), parts, count, at);
+}
