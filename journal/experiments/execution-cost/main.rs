@@ -72,7 +72,7 @@ fn sweep(executors: &mut [Executor], events: &mut Vec<Event>) {
         for executor in &mut *executors {
             has_advanced |= executor.advance(events).unwrap() != Advance::Blocked;
         }
-        if !Executor::share_messages(executors, |it| it) && !has_advanced {
+        if !Executor::share_messages(executors) && !has_advanced {
             return;
         }
     }

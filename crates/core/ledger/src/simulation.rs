@@ -29,7 +29,9 @@ impl Executor {
 impl PassMessage {
     /// Reverses the first verdict on a credit. Returns false if the message has none.
     pub fn corrupt_verdict(&mut self) -> bool {
-        let Body::Verdicts(verdicts) = &mut self.body else { return false };
-        verdicts.credits.first_mut().map(|is_posted| *is_posted ^= true).is_some()
+        let Body::Verdicts(mut verdicts) = (*self.body).clone() else { return false };
+        let has_one = verdicts.credits.first_mut().map(|is_posted| *is_posted ^= true).is_some();
+        self.body = Body::Verdicts(verdicts).into();
+        has_one
     }
 }

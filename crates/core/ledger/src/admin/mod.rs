@@ -110,7 +110,7 @@ impl Partition {
     pub(crate) fn run_admin_work(
         &mut self,
         entry: Entry,
-        votes: &[Votes],
+        votes: &[&Votes],
         events: &mut Vec<Event>,
     ) {
         self.state.admin.reports.clear();
@@ -181,7 +181,7 @@ impl Partition {
     }
 
     /// Records what came of the previous epoch. Only the admin partition is sent any reports.
-    fn write_audit_log(&mut self, votes: &[Votes], events: &mut Vec<Event>) {
+    fn write_audit_log(&mut self, votes: &[&Votes], events: &mut Vec<Event>) {
         let AdminState { submitted, audit_log, .. } = &mut self.state.admin;
         let reports = || votes.iter().flat_map(|votes| &votes.reports);
         for report in reports() {

@@ -40,14 +40,16 @@ pub(crate) enum Phase {
     Verdicts,
 }
 
+impl Phase {
+    pub const ALL: [Self; 3] = [Self::Requests, Self::Votes, Self::Verdicts];
+}
+
 /// The sequence number of a message from one partition to another. It is the same on every replica,
 /// so a receiver can take each message from whichever replica has it first.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Step(pub u64);
 
 impl Step {
-    const PHASES: [Phase; 3] = [Phase::Requests, Phase::Votes, Phase::Verdicts];
-
     pub(crate) fn of(epoch: Epoch, phase: Phase) -> Self {
         Self(3 * epoch.0 + phase as u64)
     }
@@ -57,7 +59,7 @@ impl Step {
     }
 
     pub(crate) fn phase(self) -> Phase {
-        Self::PHASES[(self.0 % 3) as usize]
+        Phase::ALL[(self.0 % 3) as usize]
     }
 
     pub fn next(self) -> Self {

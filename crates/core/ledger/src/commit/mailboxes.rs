@@ -10,47 +10,60 @@ use std::collections::VecDeque;
 use crate::commit::epoch::{Phase, Step};
 use crate::commit::message::{Body, Requests, Times, Verdicts, Votes};
 use crate::commit::receipt::Consumed;
+use crate::commit::shared::SharedBody;
 use crate::{Epoch, PartitionId, PassMessage, Timestamp};
 
 /// How many epochs' messages a replica accepts before it has executed them.
 const EPOCHS_AHEAD_MAX: u64 = 256;
 
-/// One epoch's messages, indexed by their sender.
+/// One epoch's messages.
 #[derive(Debug)]
 pub(crate) struct Received {
-    pub requests: Vec<Requests>,
-    pub votes: Vec<Votes>,
-    pub verdicts: Vec<Verdicts>,
+    /// Indexed by the sender, and then by the phase.
+    bodies: Vec<[SharedBody; 3]>,
     pub times: Times,
-    /// The sum of their bodies' checksums.
-    pub checksum: u64,
-    /// The part of that sum that came from other partitions.
-    pub foreign_checksum: u64,
 }
 
 impl Received {
     fn empty(partitions: usize) -> Self {
-        Self {
-            requests: vec![Requests::default(); partitions],
-            votes: vec![Votes::default(); partitions],
-            verdicts: vec![Verdicts::default(); partitions],
-            times: Times::default(),
-            checksum: 0,
-            foreign_checksum: 0,
-        }
+        let bodies = (0..partitions).map(|_| Phase::ALL.map(SharedBody::Empty)).collect();
+        Self { bodies, times: Times::default() }
+    }
+
+    pub fn requests(&self) -> BySender<'_, Requests> {
+        self.of(Phase::Requests, |body| if let Body::Requests(it) = body { Some(it) } else { None })
+    }
+
+    pub fn votes(&self) -> BySender<'_, Votes> {
+        self.of(Phase::Votes, |body| if let Body::Votes(it) = body { Some(it) } else { None })
+    }
+
+    pub fn verdicts(&self) -> BySender<'_, Verdicts> {
+        self.of(Phase::Verdicts, |body| if let Body::Verdicts(it) = body { Some(it) } else { None })
+    }
+
+    fn of<T>(&self, phase: Phase, part: impl Fn(&Body) -> Option<&T>) -> BySender<'_, T> {
+        let parts = self.bodies.iter().map(|bodies| part(&bodies[phase as usize]));
+        parts.map(|part| part.expect("a body is stored under its phase")).collect()
     }
 
     /// The messages that belong in the receipt of partition `me`, which can compute its own again.
-    pub fn into_consumed(self, me: PartitionId) -> Consumed {
-        let senders = || (0..).map(PartitionId);
-        let requests = senders().zip(self.requests.into_iter().map(Body::Requests));
-        let votes = senders().zip(self.votes.into_iter().map(Body::Votes));
-        let verdicts = senders().zip(self.verdicts.into_iter().map(Body::Verdicts));
-        let all = requests.chain(votes).chain(verdicts);
-        let messages = all.filter(|(sender, body)| *sender != me && !body.is_empty()).collect();
-        Consumed { times: self.times, messages }
+    pub fn foreign(&self, me: PartitionId) -> impl Iterator<Item = (PartitionId, &SharedBody)> {
+        let senders = (0..).map(PartitionId).zip(&self.bodies).filter(move |it| it.0 != me);
+        let all = senders.flat_map(|(sender, bodies)| bodies.iter().map(move |it| (sender, it)));
+        all.filter(|(_, body)| matches!(body, SharedBody::Full(_)))
+    }
+
+    /// The sum of the checksums of those messages.
+    pub fn checksum(&self, me: PartitionId, epoch: Epoch) -> u64 {
+        self.foreign(me).fold(0, |sum, (sender, body)| {
+            sum.wrapping_add(body.checksum(sender, me, Step::of(epoch, body.phase())))
+        })
     }
 }
+
+/// One message from each partition.
+type BySender<'a, T> = Vec<&'a T>;
 
 #[derive(Debug)]
 pub(crate) struct Inbox {
@@ -100,19 +113,12 @@ impl Inbox {
 
     fn store(&mut self, sender: PartitionId, step: Step, PassMessage { body, time }: PassMessage) {
         let (place, partitions) = (step.epoch().since(self.first) as usize, self.awaited.len());
-        self.epochs.resize_with(self.epochs.len().max(place + 1), || Received::empty(partitions));
+        while self.epochs.len() <= place {
+            self.epochs.push_back(Received::empty(partitions));
+        }
         let received = &mut self.epochs[place];
         received.times.add(time);
-        let checksum = body.checksum(sender, self.me, step);
-        received.checksum = received.checksum.wrapping_add(checksum);
-        if sender != self.me {
-            received.foreign_checksum = received.foreign_checksum.wrapping_add(checksum);
-        }
-        match body {
-            Body::Requests(it) => received.requests[sender.index()] = it,
-            Body::Votes(it) => received.votes[sender.index()] = it,
-            Body::Verdicts(it) => received.verdicts[sender.index()] = it,
-        }
+        received.bodies[sender.index()][step.phase() as usize] = body;
     }
 
     /// The first epoch's messages, if those of this phase have arrived from every partition.
@@ -157,6 +163,20 @@ impl Outbox {
     pub fn get(&self, receiver: PartitionId, step: Step) -> Option<&PassMessage> {
         let place = usize::try_from(step.0.checked_sub(self.first.0)?).ok()?;
         self.steps.get(place)?.get(receiver.index())
+    }
+
+    /// The sum of the checksums of what partition `me` has sent to the others in this epoch, and of the
+    /// times in all its messages.
+    pub fn checksum(&self, me: PartitionId, epoch: Epoch) -> u64 {
+        let mut sum = 0_u64;
+        for step in Phase::ALL.map(|phase| Step::of(epoch, phase)) {
+            let messages = &self.steps[(step.0 - self.first.0) as usize];
+            for (receiver, PassMessage { body, time }) in (0..).map(PartitionId).zip(messages) {
+                let checksum = if receiver == me { 0 } else { body.checksum(me, receiver, step) };
+                sum = sum.wrapping_add(checksum).wrapping_add(time.0);
+            }
+        }
+        sum
     }
 
     pub fn forget_through(&mut self, epoch: Epoch) {

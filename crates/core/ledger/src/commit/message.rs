@@ -10,12 +10,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::admin::{Directive, Report};
 use crate::commit::epoch::{Phase, Step};
 use crate::commit::receipt::ReceiptChecksums;
+use crate::commit::shared::SharedBody;
 use crate::payments::message::{StepRequests, StepVerdicts, StepVotes};
 use crate::{DeclineReason, Epoch, Outcome, PartitionId, Request, Timestamp, Transfer};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct PassMessage {
-    pub(crate) body: Body,
+    pub(crate) body: SharedBody,
     /// With requests, the time of the sender's entry, and otherwise zero. Every partition must get
     /// it, or the two legs of a transfer could have different times. It is kept out of the body, so
     /// that an empty body still costs nothing in a receipt.
@@ -146,13 +147,10 @@ impl Body {
         }
     }
 
-    /// A checksum of the message and of its place in the exchange. It is 0 for an empty message.
+    /// A checksum of the message and of its place in the exchange.
     ///
     /// Every replica must compute the same value, so it is part of the log's format.
     pub fn checksum(&self, from: PartitionId, to: PartitionId, step: Step) -> u64 {
-        if self.is_empty() {
-            return 0;
-        }
         let place = Checksum(step.0).with(u64::from(from.0) << 16 | u64::from(to.0));
         postcard::serialize_with_flavor(self, place).expect("a checksum takes any message")
     }

@@ -19,6 +19,7 @@
 //! |---|---|
 //! | `passes` | The rules that decide a transfer. Start here |
 //! | `message` | What the partitions send each other |
+//! | `shared` | How replicas on one node share a message |
 //! | `executor` | Runs the passes as log entries and messages arrive |
 //! | `mailboxes` | The messages that an executor has received, and those that it has sent |
 //! | `receipt` | How a replica replays its log alone, and how a wrong result is caught |
@@ -33,3 +34,4 @@ pub(crate) mod mailboxes;
 pub(crate) mod message;
 pub(crate) mod passes;
 pub(crate) mod receipt;
+pub(crate) mod shared;

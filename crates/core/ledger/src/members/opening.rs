@@ -85,7 +85,7 @@ impl Partition {
         &mut self,
         opening: OwnOpening,
         opened: &mut BTreeMap<AccountId, MemberId>,
-        votes: &[Votes],
+        votes: &[&Votes],
         verdicts: &mut [Verdicts],
     ) -> Result<OwnChange, Divergence> {
         let voter = self.placement().of_account(opening.account).index();

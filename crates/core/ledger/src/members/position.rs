@@ -53,9 +53,9 @@ impl Partition {
         &self,
         origin: CallRef,
         place: usize,
-        votes: &[Votes],
+        votes: &[&Votes],
     ) -> Result<Event, Divergence> {
-        let add = |sum: LivePosition, votes: &Votes| {
+        let add = |sum: LivePosition, votes: &&Votes| {
             Some(sum.plus(*votes.steps.as_ref()?.positions.get(place)?))
         };
         let sum = votes.iter().try_fold(LivePosition::default(), add).ok_or(Divergence::Message)?;

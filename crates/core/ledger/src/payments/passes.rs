@@ -41,7 +41,7 @@ impl Partition {
     /// Votes on each leg as if no other step credited its account. Returns the room that they claim.
     pub(crate) fn vote_on_legs(
         &self,
-        requests: &[Requests],
+        requests: &[&Requests],
         votes: &mut [Votes],
     ) -> Result<Vec<Claim>, Divergence> {
         let mut claims = Vec::new();
@@ -74,7 +74,7 @@ impl Partition {
     pub(crate) fn end_holds<'a>(
         &mut self,
         entry: &'a Entry,
-        votes: &[Votes],
+        votes: &[&Votes],
         verdicts: &mut [Verdicts],
     ) -> Result<Vec<Ballot<'a>>, Divergence> {
         let (mut ballots, mut counted) = (Vec::new(), Vec::new());
@@ -102,7 +102,7 @@ impl Partition {
     fn count<'a>(
         &self,
         request: &'a StepRequest,
-        votes: &[Votes],
+        votes: &[&Votes],
         counted: &mut [(usize, usize)],
     ) -> Option<Ballot<'a>> {
         let (payment, mut legs) = (&request.step.payment, CreditVote::Accept);

@@ -1,0 +1,98 @@
+//! A message's body as replicas hold it. Replicas on one node share it, so passing it costs no copy and
+//! no second checksum, and an empty one costs nothing.
+//!
+//! Invariant: a body's checksum is first computed when its sender or its receiver finishes the epoch.
+//! A bit that flips while the body waits or is used therefore changes their digests.
+
+use std::fmt;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::PartitionId;
+use crate::commit::epoch::{Phase, Step};
+use crate::commit::message::{Body, Requests, Verdicts, Votes};
+
+#[derive(Clone)]
+pub(crate) enum SharedBody {
+    Empty(Phase),
+    /// With its checksum, or 0 until that has been computed.
+    Full(Arc<(Body, AtomicU64)>),
+}
+
+/// Indexed by the phase.
+static EMPTY: [Body; 3] = [
+    Body::Requests(Requests { ids: Vec::new(), credits: Vec::new(), receipts: None, steps: None }),
+    Body::Votes(Votes {
+        ids: Vec::new(),
+        credits: Vec::new(),
+        directives: Vec::new(),
+        stable: None,
+        reports: Vec::new(),
+        steps: None,
+    }),
+    Body::Verdicts(Verdicts { ids: Vec::new(), credits: Vec::new(), steps: None }),
+];
+
+impl SharedBody {
+    /// See [`Body::checksum`]. It is 0 for an empty body. A body has one place in the exchange, so
+    /// every caller must name the same.
+    pub fn checksum(&self, from: PartitionId, to: PartitionId, step: Step) -> u64 {
+        let Self::Full(shared) = self else { return 0 };
+        let (body, known) = &**shared;
+        if known.load(Ordering::Relaxed) == 0 {
+            known.store(body.checksum(from, to, step), Ordering::Relaxed);
+        }
+        known.load(Ordering::Relaxed)
+    }
+}
+
+impl From<Body> for SharedBody {
+    #[inline]
+    fn from(body: Body) -> Self {
+        if body.is_empty() {
+            Self::Empty(body.phase())
+        } else {
+            Self::Full(Arc::new((body, AtomicU64::new(0))))
+        }
+    }
+}
+
+impl Deref for SharedBody {
+    type Target = Body;
+
+    fn deref(&self) -> &Body {
+        match self {
+            Self::Empty(phase) => &EMPTY[*phase as usize],
+            Self::Full(shared) => &shared.0,
+        }
+    }
+}
+
+impl fmt::Debug for SharedBody {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (**self).fmt(formatter)
+    }
+}
+
+impl PartialEq for SharedBody {
+    fn eq(&self, other: &Self) -> bool {
+        **self == **other
+    }
+}
+
+impl Eq for SharedBody {}
+
+impl Serialize for SharedBody {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (**self).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for SharedBody {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Body::deserialize(deserializer).map(Self::from)
+    }
+}
