@@ -11,6 +11,7 @@ use crate::admin::{Directive, Report};
 use crate::commit::epoch::{Phase, Step};
 use crate::commit::receipt::ReceiptChecksums;
 use crate::commit::shared::SharedBody;
+use crate::encoding::{Sink, encode};
 use crate::payments::message::{StepRequests, StepVerdicts, StepVotes};
 use crate::{DeclineReason, Epoch, Outcome, PartitionId, Request, Timestamp, Transfer};
 
@@ -152,7 +153,7 @@ impl Body {
     /// Every replica must compute the same value, so it is part of the log's format.
     pub fn checksum(&self, from: PartitionId, to: PartitionId, step: Step) -> u64 {
         let place = Checksum(step.0).with(u64::from(from.0) << 16 | u64::from(to.0));
-        postcard::serialize_with_flavor(self, place).expect("a checksum takes any message")
+        place.after(self)
     }
 }
 
@@ -176,7 +177,12 @@ pub(crate) struct Checksum(pub u64);
 
 impl Checksum {
     pub fn of(value: &impl Serialize) -> u64 {
-        postcard::serialize_with_flavor(value, Self::default()).expect("a checksum takes any value")
+        Self::default().after(value)
+    }
+
+    fn after(mut self, value: &impl Serialize) -> u64 {
+        encode(value, &mut self);
+        self.0
     }
 
     pub fn with(self, word: u64) -> Self {
@@ -184,22 +190,14 @@ impl Checksum {
     }
 }
 
-impl postcard::ser_flavors::Flavor for Checksum {
-    type Output = u64;
-
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+impl Sink for Checksum {
+    #[inline]
+    fn byte(&mut self, byte: u8) {
         *self = self.with(byte.into());
-        Ok(())
     }
 
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        for chunk in bytes.chunks(8) {
-            *self = self.with(chunk.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)));
-        }
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<u64> {
-        Ok(self.0)
+    #[inline]
+    fn word(&mut self, word: u64, len: usize) {
+        *self = self.with(word.swap_bytes() >> (64 - 8 * len));
     }
 }

@@ -3,9 +3,13 @@
 //! Postcard names no fields, so a stored type's fields and their order are its format. Only append
 //! variants to an enum, and give a struct new fields only under a new version.
 
+mod encoder;
+
 use std::io;
 
 use serde::{Deserialize, Serialize};
+
+pub(crate) use self::encoder::{Sink, encode};
 
 /// Bytes that are intact, and that this release cannot read. They are not damage: another release
 /// wrote them, and its copies on the other nodes are no different. Nothing may move or replace them.
@@ -45,38 +49,7 @@ impl<'a> Decoder<'a> {
     }
 }
 
-/// Appends the same bytes that `postcard::to_stdvec` returns.
-///
-/// Postcard's own writers call `memcpy` for each number of a few bytes, which would be a tenth of the
-/// time that it takes to execute a transfer.
+/// Appends the same bytes that `postcard::to_stdvec` returns, in a fraction of the time.
 pub fn append_encoded(value: &impl Serialize, buffer: &mut Vec<u8>) {
-    postcard::serialize_with_flavor(value, Append(buffer)).expect("a vector takes any value")
-}
-
-struct Append<'a>(&'a mut Vec<u8>);
-
-impl postcard::ser_flavors::Flavor for Append<'_> {
-    type Output = ();
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        /// The longest encoding of a 64-bit number.
-        const NUMBER_LEN_MAX: usize = 10;
-        if bytes.len() <= NUMBER_LEN_MAX {
-            bytes.iter().for_each(|&byte| self.0.push(byte));
-        } else {
-            self.0.extend_from_slice(bytes);
-        }
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
-    }
+    encode(value, buffer);
 }
