@@ -19,15 +19,23 @@ const EPOCHS_AHEAD_MAX: u64 = 256;
 /// One epoch's messages.
 #[derive(Debug)]
 pub(crate) struct Received {
-    /// Indexed by the sender, and then by the phase.
-    bodies: Vec<[SharedBody; 3]>,
+    /// The requests, the votes and the verdicts, each in the order of their senders.
+    bodies: Vec<SharedBody>,
     pub times: Times,
 }
 
 impl Received {
     fn empty(partitions: usize) -> Self {
-        let bodies = (0..partitions).map(|_| Phase::ALL.map(SharedBody::Empty)).collect();
+        let mut bodies = Vec::with_capacity(3 * partitions);
+        for phase in Phase::ALL {
+            bodies.resize_with(bodies.len() + partitions, || SharedBody::Empty(phase));
+        }
         Self { bodies, times: Times::default() }
+    }
+
+    fn in_phase(&self, phase: Phase) -> &[SharedBody] {
+        let partitions = self.bodies.len() / 3;
+        &self.bodies[phase as usize * partitions..][..partitions]
     }
 
     pub fn requests(&self) -> BySender<'_, Requests> {
@@ -43,15 +51,15 @@ impl Received {
     }
 
     fn of<T>(&self, phase: Phase, part: impl Fn(&Body) -> Option<&T>) -> BySender<'_, T> {
-        let parts = self.bodies.iter().map(|bodies| part(&bodies[phase as usize]));
+        let parts = self.in_phase(phase).iter().map(|body| part(body));
         parts.map(|part| part.expect("a body is stored under its phase")).collect()
     }
 
     /// The messages that belong in the receipt of partition `me`, which can compute its own again.
     pub fn foreign(&self, me: PartitionId) -> impl Iterator<Item = (PartitionId, &SharedBody)> {
-        let senders = (0..).map(PartitionId).zip(&self.bodies).filter(move |it| it.0 != me);
-        let all = senders.flat_map(|(sender, bodies)| bodies.iter().map(move |it| (sender, it)));
-        all.filter(|(_, body)| matches!(body, SharedBody::Full(_)))
+        let of_phase = |phase| (0..).map(PartitionId).zip(self.in_phase(phase));
+        let all = Phase::ALL.into_iter().flat_map(of_phase);
+        all.filter(move |&(sender, body)| sender != me && matches!(body, SharedBody::Full(_)))
     }
 
     /// The sum of the checksums of those messages.
@@ -118,7 +126,7 @@ impl Inbox {
         }
         let received = &mut self.epochs[place];
         received.times.add(time);
-        received.bodies[sender.index()][step.phase() as usize] = body;
+        received.bodies[step.phase() as usize * partitions + sender.index()] = body;
     }
 
     /// The first epoch's messages, if those of this phase have arrived from every partition.
