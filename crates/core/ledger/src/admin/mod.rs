@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::admin::cutoff::Positions;
 use crate::admin::opening_batch::RecentBatches;
 use crate::commit::message::Votes;
+use crate::model::account_table::LOOKUPS_TOGETHER;
 use crate::{
     AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditLog, CallRef, Command, CutTag,
     Cutoff, CutoffNumber, CutoffTotals, Entry, Event, Opening, OpeningBatch, OpeningResult,
@@ -163,9 +164,12 @@ impl Partition {
     }
 
     fn open_all(&mut self, openings: &[Opening], batch: OpeningBatch) -> Vec<OpeningResult> {
-        self.accounts.find_all(openings.iter().map(|opening| opening.account));
         let first_row = self.accounts.len();
-        let mut results: Vec<_> = openings.iter().map(|&terms| self.open(terms)).collect();
+        let mut results = Vec::with_capacity(openings.len());
+        for step in openings.chunks(LOOKUPS_TOGETHER) {
+            self.accounts.prefetch(step.iter().map(|opening| opening.account));
+            results.extend(step.iter().map(|&terms| self.open(terms)));
+        }
         let opened = openings.iter().zip(&results).filter(|it| *it.1 == OpeningResult::Opened);
         let opened = opened.map(|(opening, _)| opening.account);
         if let Some((lowest, highest)) = opened.clone().min().zip(opened.clone().max()) {

@@ -1,6 +1,7 @@
 //! The ledger's data: money, accounts, transfers, and the records that are kept of them.
 
 pub(crate) mod account;
+mod account_index;
 pub(crate) mod account_table;
 pub(crate) mod booking;
 pub(crate) mod money;
