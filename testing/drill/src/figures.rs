@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use checker::Verdict;
-use lab::Usage;
+use lab::{HostSample, Usage};
 use load::{Latencies, Protocol, Timeline};
 use serde::{Serialize, Serializer};
 
@@ -11,6 +11,7 @@ use crate::overload::SurgeFigures;
 use crate::plot::Plot;
 use crate::recover::RecoverFigures;
 use crate::restore::RestoreFigures;
+use crate::stalls::{StallFigures, Surroundings};
 use crate::upgrade::UpgradeFigures;
 use crate::{CutoffFigures, LATENCY_LIMIT, Settings};
 
@@ -40,6 +41,10 @@ pub struct Figures {
     pub p99_ms: Option<f64>,
     pub p999_ms: Option<f64>,
     pub max_ms: Option<f64>,
+    /// How many took 20 ms or more.
+    pub over_20ms: u64,
+    #[serde(flatten)]
+    pub stalls: Option<StallFigures>,
     pub worst_10s_p99_ms: Option<f64>,
     pub worst_1s_p99_ms: Option<f64>,
     /// One value for each ten seconds of the run, to show a drift.
@@ -136,7 +141,8 @@ pub(crate) struct Observations {
     pub span: Duration,
     pub timeline: Timeline,
     pub cutoffs: Option<CutoffFigures>,
-    pub floor: Latencies,
+    pub floor: Vec<Duration>,
+    pub host: Vec<HostSample>,
     pub feed_lags: Latencies,
     pub usage: Option<Usage>,
     pub elections: u64,
@@ -154,13 +160,18 @@ impl Figures {
             settings,
             span,
             mut timeline,
-            mut floor,
+            floor,
             mut feed_lags,
             usage,
             marks,
             verdict,
             ..
         } = seen;
+        let around = Surroundings { floor: &floor, host: &seen.host };
+        // A drill's stalls are those of its faults.
+        let stalls =
+            marks.is_empty().then(|| StallFigures::new(&timeline, span, &around)).flatten();
+        let mut floor: Latencies = floor.into_iter().collect();
         let all = Duration::ZERO..Duration::MAX;
         let [mut transfers, mut reads, mut repeats] =
             [Timeline::transfers, Timeline::reads, Timeline::repeats]
@@ -193,6 +204,8 @@ impl Figures {
             p99_ms: transfers.quantile(0.99).map(ms),
             p999_ms: transfers.quantile(0.999).map(ms),
             max_ms: transfers.quantile(1.0).map(ms),
+            over_20ms: transfers.count_from(LATENCY_LIMIT),
+            stalls,
             worst_10s_p99_ms: timeline.worst_p99(Timeline::transfers, WINDOW, span).map(ms),
             worst_1s_p99_ms: timeline.worst_p99(Timeline::transfers, SECOND, span).map(ms),
             p50_ms_by_10s,

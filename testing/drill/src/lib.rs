@@ -18,6 +18,7 @@ mod recover;
 mod restore;
 mod rolling;
 mod run;
+mod stalls;
 mod summary;
 mod testbed;
 mod upgrade;

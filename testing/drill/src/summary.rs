@@ -4,6 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use crate::figures::ms;
 use crate::overload::SurgeFigures;
+use crate::stalls::StallFigures;
 use crate::{Figures, LATENCY_LIMIT};
 
 impl Display for Figures {
@@ -106,6 +107,7 @@ impl Figures {
                 format!("elections {elections}, grants {grants}, attempts retried {retries}"),
             ),
         ];
+        rows.extend(self.stalls.iter().flat_map(StallFigures::lines).map(|it| ("Stall", it)));
         if self.feed_p50_ms.is_some() {
             let [p50, p99] = [self.feed_p50_ms, self.feed_p99_ms].map(millis);
             rows.push((

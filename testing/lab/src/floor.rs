@@ -16,7 +16,7 @@ use anyhow::Result;
 use crate::Lab;
 use crate::tcp_link::{self, OneWayLink};
 
-const INTERVAL: Duration = Duration::from_millis(10);
+pub const FLOOR_INTERVAL: Duration = Duration::from_millis(10);
 const PAGE: [u8; 4096] = [1; 4096];
 
 /// Probes a hundred times a second for as long as `goes_on` returns true. Like a transfer, a probe
@@ -32,7 +32,7 @@ pub fn probe_floor(lab: &Lab, goes_on: impl Fn() -> bool) -> Result<Vec<Duration
         near.read_exact(&mut [0])?;
         while due <= sent {
             times.push(due.elapsed());
-            due += INTERVAL;
+            due += FLOOR_INTERVAL;
         }
     }
     Ok(times)

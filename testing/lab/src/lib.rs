@@ -21,6 +21,7 @@ mod earlier_release;
 mod floor;
 mod forwarder;
 mod gray;
+mod host;
 mod machine;
 mod machine_changes;
 mod ports;
@@ -35,8 +36,9 @@ mod watch;
 mod watchdog;
 
 pub use control::Lab;
-pub use floor::probe_floor;
+pub use floor::{FLOOR_INTERVAL, probe_floor};
 pub use gray::{LinkFault, Rhythm};
+pub use host::{HostSample, sample_host};
 pub use machine::{BadTarget, Link, Machine, Roster, Target};
 pub use relay::run_relay;
 pub use setup::Plan;
