@@ -1,6 +1,6 @@
 # operations-102: A recovery misses a wrong result unless every partition has that epoch's receipt
 
-**Status:** Open. It is what remains of [operations-96](operations-96-a-recovery-changed-outcomes-in-silence.md), and needs corrupt memory.
+**Status:** Fixed. It was what remained of [operations-96](operations-96-a-recovery-changed-outcomes-in-silence.md), and needs corrupt memory.
 
 **Found by:** The model that wrote that fix.
 
@@ -10,8 +10,13 @@ One partition logs a wrong receipt, and the cluster stops before another logs it
 ## Cause
 A receipt has one checksum for all its messages, so receipts can be compared only when all are there. Some are missing after nearly every power loss under load, so warning then would make nearly every recovery a loss.
 
-## A possible fix
-Execute the epochs after the stable one before giving the verdict, and compare them with the receipts that exist. That needs every partition's accounts. A mark that a halted node leaves would not do, because no node need have halted.
+## Fix
+A plan that promises no loss drops no receipt. It then does what a restart does: a wrong receipt halts the nodes, and only a recovery that announces a loss removes it.
+
+The first idea was to execute the unstable epochs before giving the verdict. That needs every partition's accounts on one machine, and about 20 s for each dry run.
 
 ## Tests
-`a_recovery_warns_of_a_wrong_result_although_a_partition_lacks_that_receipt` is expected to fail.
+`only_a_recovery_that_announces_a_loss_drops_a_wrong_result` replaces the expected failure, which demanded a warning from the dry run. The dry run still cannot see the wrong receipt, but its verdict is now true.
+
+## Cost
+After such a fault the operator recovers twice, unless they follow the runbook and announce the loss at once.

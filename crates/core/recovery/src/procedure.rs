@@ -116,10 +116,7 @@ pub fn recover<M: Machines>(
     let ledger = machines.new_ledger_id(ids.fold(roster.ledger, Ord::max));
     let announces_a_loss = machines.announces_a_loss();
     let plan_from = |folders: &Folders| {
-        let mut plan = Plan::new(&roster, folders, ledger)?;
-        if announces_a_loss {
-            plan = plan.announcing_a_loss(roster.key(folders)?);
-        }
+        let plan = Plan::announcing(announces_a_loss, &roster, folders, ledger)?;
         check_for_rivals(&plan, &lost).map(|()| Box::new(plan))
     };
     let dry_run = plan_from(&folders).map_err(Stop::Refused)?;
