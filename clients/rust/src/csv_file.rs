@@ -52,6 +52,8 @@ pub struct CsvFile<const N: usize> {
 pub struct Cell<'a> {
     column: &'static str,
     text: Cow<'a, str>,
+    /// The next cell, if its column is ignored and a comma stands between the two.
+    after_comma: Option<Cow<'a, str>>,
 }
 
 impl Cell<'_> {
@@ -62,6 +64,15 @@ impl Cell<'_> {
 
     /// Parses a sum of money, and explains why it may have no decimal point.
     pub fn money<T>(&self, parse: impl Fn(&str) -> Result<T, Problem>) -> Result<T, Problem> {
+        // If a row omits an ignored cell, the end of an unquoted 2,500 or 25,50 takes that cell's place.
+        if let Some(next) = self.after_comma.as_ref().filter(|it| may_continue(&self.text, it)) {
+            let message = format!(
+                "with the next cell it reads as one number, {},{next}. Write amounts in minor \
+                 units with digits only. If the two are separate, move that column or delete it",
+                self.text
+            );
+            return self.parse(|_| Err(Problem::invalid("invalid_amount", &*message)));
+        }
         self.parse(parse).map_err(|mut problem| {
             if self.text.contains(['.', ',']) {
                 problem.message += ". The ledger does not know how many decimal places your \
@@ -133,7 +144,12 @@ impl<const N: usize> CsvFile<N> {
                 return Ok(None);
             }
             self.check_shape()?;
-            let cell = |(column, at)| Cell { column, text: clean(&self.records.record[at]) };
+            let Records { record, delimiter, .. } = &self.records;
+            let is_ignored = |at| self.columns.iter().all(|&(_, wanted)| wanted != at);
+            let cell = |(column, at)| {
+                let next = record.get(at + 1).filter(|_| *delimiter == b',' && is_ignored(at + 1));
+                Cell { column, text: clean(&record[at]), after_comma: next.map(clean) }
+            };
             let row = parse(self.columns.map(cell)).map_err(|problem| self.bad(problem))?;
             Ok(Some((self.records.line, row)))
         };
@@ -250,6 +266,7 @@ impl Header {
 /// The records that are not empty, one at a time.
 struct Records<R> {
     reader: csv::Reader<Limited<R>>,
+    delimiter: u8,
     record: ByteRecord,
     /// The line on which `record` begins.
     line: u64,
@@ -260,7 +277,7 @@ impl<R: Read> Records<R> {
         let mut builder = ReaderBuilder::new();
         builder.delimiter(delimiter).has_headers(false).flexible(true);
         let reader = builder.from_reader(Limited { text: text.take(0), has_ended: false });
-        Self { reader, record: ByteRecord::new(), line: 1 }
+        Self { reader, delimiter, record: ByteRecord::new(), line: 1 }
     }
 
     /// Returns false at the end of the text.
@@ -327,6 +344,14 @@ fn clean(cell: &[u8]) -> Cow<'_, str> {
     match cell.trim_ascii() {
         [b'"', cell @ .., b'"'] | cell => String::from_utf8_lossy(cell),
     }
+}
+
+/// Whether `next` could be the thousands or the decimals of `number`.
+fn may_continue(number: &str, next: &str) -> bool {
+    let digits = next.split_once('.').map_or(next, |(whole, _)| whole);
+    digits.bytes().all(|it| it.is_ascii_digit())
+        && (next.len() == 2 && digits.len() == 2
+            || digits.len() == 3 && number.trim_start_matches('-').len() <= 3)
 }
 
 /// Whether a cell of the header names this column, as `Opening Balance` names `opening_balance`.

@@ -151,6 +151,8 @@ fn neither_a_title_nor_an_ignored_column_can_hide_a_row_or_part_of_a_number() {
         (format!("{named}1,1,0,0,\"Ann\n2,1,0,0,Bob\n"), 2, "quote is not closed"),
         (format!("{named}1,1,0,0,\"Ann\n2,1,0,0,Bob\"\n"), 2, "quote is not closed"),
         (format!("{named}1,1,0,2,500,\n"), 2, "has 6 cells"),
+        (format!("{named}1,1,0,2,500\n"), 2, "reads as one number, 2,500"),
+        (format!("{named}1,1,0,2500,50\n"), 2, "reads as one number, 2500,50"),
         (format!("{}1,1,0,2,500\n", HEADER.replace('\n', ",\n")), 2, "has 5 cells"),
     ] {
         let error = check(&text).1.unwrap_err();
