@@ -239,7 +239,6 @@ These patches are not part of the product.
 
 - [Old history in object storage: the storage layer](experiments/object-storage/README.md)
 - [What payments cost the ledger, in instructions](experiments/payments-cost/README.md)
-- [A replica in three parts](experiments/replica-in-three-parts/README.md)
 
 ## Bugs
 

@@ -10,6 +10,7 @@
 use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
 use ledger::Transfer;
 use service::{Batch, Call, RETRY_AFTER, Reply, RetryReason};
 use tokio::time::sleep;
@@ -17,6 +18,7 @@ use wire::BATCH_MAX;
 
 use crate::{BalanceAnswer, CallError, Client, LedgerChanged, NoAnswer, TransferAnswer};
 
+const LOOKUPS_IN_FLIGHT: usize = 100;
 const HELD_BACK: &str =
     "it is held back, because an earlier transfer of its ordered batch has an unknown outcome";
 
@@ -66,14 +68,12 @@ impl Client {
                 sleep(RETRY_AFTER).await;
             }
         };
-        for (&transfer, answer) in batch.transfers.iter().zip(&mut answers) {
-            if answer.is_none() {
-                *answer = match rest {
-                    Ok(stopped) => client.conclude(transfer, stopped.into()).await?,
-                    Err(_) => Some(rest.clone()),
-                };
-            }
-        }
+        let open = (first..answers.len()).filter(|&at| answers[at].is_none()).collect::<Vec<_>>();
+        let rest = match rest {
+            Ok(_) => client.stopped(open.iter().map(|&at| batch.transfers[at]).collect()).await?,
+            Err(_) => vec![rest; open.len()],
+        };
+        open.into_iter().zip(rest).for_each(|(at, answer)| answers[at] = Some(answer));
         Ok(answers.into_iter().flatten().collect())
     }
 
@@ -103,6 +103,31 @@ impl Client {
             }
         }
         Ok(is_stopped.then_some(Ok(TransferAnswer::BatchStopped)))
+    }
+
+    /// Returns the results for transfers that [`Self::obstacle`] has stopped, and starts none of them. One
+    /// whose ID is already used gets the answer that is stored.
+    pub async fn stopped(
+        &self,
+        transfers: Vec<Transfer>,
+    ) -> Result<Vec<Result<TransferAnswer, NoAnswer>>, LedgerChanged> {
+        let answer = async |transfer: Transfer| match self.call(Call::Lookup(transfer.id)).await? {
+            Reply::UnknownTransfer => self.confirm(transfer, TransferAnswer::BatchStopped).await,
+            _ => self.transfer(transfer).await,
+        };
+        let (len, mut results) = (transfers.len(), Vec::new());
+        let mut answers = stream::iter(transfers).map(answer).buffered(LOOKUPS_IN_FLIGHT);
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(answer) => results.push(Ok(answer)),
+                Err(CallError::NoAnswer(error)) => {
+                    results.resize(len, Err(error));
+                    break;
+                }
+                Err(CallError::LedgerChanged(change)) => return Err(change),
+            }
+        }
+        Ok(results)
     }
 
     /// Returns the result of one transfer of a batch, or `None` if it must be sent again.

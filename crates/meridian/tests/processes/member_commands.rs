@@ -186,6 +186,19 @@ fn an_unopened_debit_account_stops_the_later_parts_of_an_ordered_file() {
     assert_eq!(report["results"][1_000]["outcome"], "forbidden");
 }
 
+/// Whoever is told that a paid row was not started may give it a new ID, and pay it twice.
+#[test]
+fn a_paid_row_in_a_later_part_of_a_stopped_file_is_said_to_be_paid() {
+    let world = World::start();
+    write_payments(&world, &row(1_500, 1));
+    spawn(&world, "batch payments.csv --member 7").finish();
+    let rows: String = (0..2_100).map(|number| row(number, 1)).collect();
+    write_payments(&world, &format!("{ID},50,2,1\n{rows}"));
+    let (_, report) = spawn(&world, "batch payments.csv --ordered --member 7").finish();
+    let rows = ["replayed", "not_started"].map(|name| &report["summary"][name]["rows"]);
+    assert!(rows == [1, 2_099] && world.balance(2) == 1, "{}", report["summary"]);
+}
+
 #[test]
 fn a_payment_above_the_header_does_not_pass_for_a_title() {
     let world = World::start();

@@ -80,7 +80,7 @@ pub fn run(args: Args) -> Result<Report> {
 /// Takes the file a part at a time, so that its length does not matter.
 async fn run_parts(args: &Args, mut file: CheckedFile, progress: &Progress) -> Result<Report> {
     let (client, mut tally) = (args.client.client()?, Tally::new(args.json, args.dry_run));
-    let (len, mut done) = (file.len, 0);
+    let (len, mut done, mut is_stopped) = (file.len, 0, false);
     let mut rows = file.rows()?;
     while done < len {
         let part = rows.by_ref().take(BATCH_MAX).collect::<Result<Vec<_>>>()?;
@@ -89,14 +89,16 @@ async fn run_parts(args: &Args, mut file: CheckedFile, progress: &Progress) -> R
         let lost_before = client.lost_answers();
         let (answers, stop) = match args.dry_run {
             true => look_up(&client, transfers).await?,
+            false if is_stopped => send_none(&client, transfers).await?,
             false => send(&client, Batch { transfers, ordered: args.ordered }).await?,
         };
         let was_resent = client.lost_answers() > lost_before;
         for (row, answer) in part.into_iter().zip(answers) {
             tally.count(row, answer, was_resent)?;
         }
-        if let Some(reply) = stop {
-            rows.try_for_each(|row| tally.count(row?, Ok(reply.clone()), false))?;
+        is_stopped |= stop == Some(Reply::BatchStopped);
+        if stop == Some(NOT_STARTED) {
+            rows.try_for_each(|row| tally.count(row?, Ok(NOT_STARTED), false))?;
             break;
         }
         progress.show(&format!("{done} of {len} rows"));
@@ -115,6 +117,13 @@ async fn send(client: &Client, part: Batch) -> Result<Answers, LedgerChanged> {
     } else {
         answers.iter().all(Result::is_err).then_some(NOT_STARTED)
     };
+    Ok((answers.into_iter().map(|answer| answer.map(Reply::from)).collect(), stop))
+}
+
+/// Answers a part that follows the row at which an ordered batch has stopped.
+async fn send_none(client: &Client, part: Vec<Transfer>) -> Result<Answers, LedgerChanged> {
+    let answers = client.stopped(part).await?;
+    let stop = answers.iter().any(Result::is_err).then_some(NOT_STARTED);
     Ok((answers.into_iter().map(|answer| answer.map(Reply::from)).collect(), stop))
 }
 

@@ -227,3 +227,18 @@ async fn an_unopened_debit_account_stops_an_ordered_batch_and_a_foreign_one_does
         assert_eq!((status, world.balance(2)), (200, paid));
     }
 }
+
+#[tokio::test]
+async fn a_stopped_batch_gives_the_stored_answers_of_used_ids() {
+    let world = World::start();
+    let bank = Connection::open(&world, member(7)).await;
+    let earlier = json!({ "transfers": [order(2, 1, 2, 7), order(4, 1, 2, 1)] });
+    bank.post("/v1/transfers/batch", earlier).await;
+    let transfers = [order(1, 50, 2, 5), order(2, 1, 2, 7), order(3, 1, 2, 9), order(4, 1, 2, 2)];
+    let batch = json!({ "transfers": transfers, "ordered": true });
+    let (_, body) = bank.post("/v1/transfers/batch", batch).await;
+    let results = body["results"].as_array().unwrap();
+    let reasons = Vec::from_iter(results.iter().map(|it| it["reason"].as_str().unwrap_or("")));
+    assert_eq!(reasons, ["forbidden", "", "batch_stopped", "id_already_used"]);
+    assert_eq!((&results[1]["replayed"], world.balance(2)), (&json!(true), 8));
+}

@@ -359,13 +359,24 @@ public final class Client implements AutoCloseable {
             .anyMatch(debit -> !await(isForeign(debit)));
   }
 
-  /** Gives the transfers that have no outcome the one that a node gives to a stopped batch. */
+  /** Answers the rest of a stopped batch. One whose ID is used gets the outcome that is stored. */
   private void stopRest(List<Transfer> all, Outcome[] outcomes) {
-    for (int at = 0; at < outcomes.length; at++) {
-      if (outcomes[at] == null) {
-        outcomes[at] = await(outcome(Codec.encode(all.get(at)).build(), BATCH_STOPPED));
+    var inFlight = new ArrayDeque<Runnable>();
+    for (int at : IntStream.range(0, all.size()).filter(it -> outcomes[it] == null).toArray()) {
+      Wire.Transfer sent = Codec.encode(all.get(at)).build();
+      var outcome =
+          call(Wire.Call.newBuilder().setLookup(Wire.TransferQuery.newBuilder().setId(sent.getId())))
+              .thenCompose(
+                  found ->
+                      found.hasUnknownTransfer()
+                          ? outcome(sent, BATCH_STOPPED)
+                          : transfer(all.get(at)));
+      inFlight.add(() -> outcomes[at] = await(outcome));
+      if (inFlight.size() == WINDOW) {
+        inFlight.remove().run();
       }
     }
+    inFlight.forEach(Runnable::run);
   }
 
   private CompletableFuture<Boolean> isForeign(long account) {

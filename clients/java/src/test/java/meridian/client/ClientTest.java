@@ -208,6 +208,9 @@ class ClientTest {
       long account = call.getAccount().getAccount();
       return account == 98 ? forbidden : reply(account == 99 ? "unknown_account {}" : "account {}");
     }
+    if (call.hasLookup()) {
+      return reply("unknown_transfer {}");
+    }
     var replies = Wire.Replies.newBuilder();
     Wire.Reply forOthers = SETTLED;
     for (Wire.Transfer transfer : call.getBatch().getTransfersList()) {
@@ -248,6 +251,16 @@ class ClientTest {
           end[1] == 98 ? FRESHLY_SETTLED : "batch_stopped",
           last instanceof Outcome.Rejected rejected ? rejected.reason() : last);
     }
+  }
+
+  @Test
+  void aHeldBackTransferWhoseIdIsUsedGetsItsStoredOutcome() {
+    var used = reply("decision {}");
+    home.script =
+        other.script =
+            call -> call.hasLookup() ? used : call.hasTransfer() ? SETTLED : orderedNode(call);
+    var transfers = debitsOf(LongStream.rangeClosed(0, 1000).map(n -> n == 999 ? 99 : 1));
+    assertEquals(FRESHLY_SETTLED, client.transferBatch(transfers, true).get(1000));
   }
 
   @Test
