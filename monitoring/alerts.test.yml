@@ -115,6 +115,33 @@ tests:
               summary: The disk of a2 is nearly full, or will be within six hours.
               runbook: docs/runbook.md#meridiandiskfilling
 
+  - name: a lack of space is announced weeks ahead, and pages once transfers are refused
+    interval: 1m
+    input_series:
+      - series: 'meridian_peer_disk_left_seconds{peer="a1", peer_site="a"}'
+        values: 2000000x420
+      - series: 'meridian_peer_disk_left_seconds{peer="a2", peer_site="a"}'
+        values: 3000000x420
+      - series: 'meridian_out_of_space{node="a1"}'
+        values: 0x400 1x20
+    alert_rule_test:
+      - eval_time: 390m
+        alertname: MeridianDiskSpaceLow
+        exp_alerts:
+          - exp_labels: {severity: ticket, peer: a1}
+            exp_annotations:
+              summary: The disk of a1 will be full within four weeks.
+              runbook: docs/runbook.md#meridiandiskspacelow
+      - eval_time: 390m
+        alertname: MeridianOutOfSpace
+      - eval_time: 410m
+        alertname: MeridianOutOfSpace
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: New transfers are refused, because disks are down to their reserve.
+              runbook: docs/runbook.md#meridianoutofspace
+
   - name: a node has time to catch up
     interval: 1m
     input_series:

@@ -37,6 +37,21 @@ groups:
           summary: "{{ $value | humanizePercentage }} of transfers take more than 20 ms."
           runbook: docs/runbook.md#meridianslowtransfers
 
+      - alert: MeridianOutOfSpace
+        expr: max(meridian_out_of_space) == 1
+        labels: {severity: page}
+        annotations:
+          summary: New transfers are refused, because disks are down to their reserve.
+          runbook: docs/runbook.md#meridianoutofspace
+
+      - alert: MeridianDiskSpaceLow
+        expr: min by (peer) (meridian_peer_disk_left_seconds) < 28 * 86400
+        for: 6h
+        labels: {severity: ticket}
+        annotations:
+          summary: The disk of {{ $labels.peer }} will be full within four weeks.
+          runbook: docs/runbook.md#meridiandiskspacelow
+
       - alert: MeridianDiskFilling
         expr: >-
           meridian_disk_free_bytes / meridian_disk_size_bytes < 0.1

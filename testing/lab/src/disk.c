@@ -1,4 +1,4 @@
-// Makes the disk of a lab's machine slow or small. The lab loads this into the machine's process
+// Makes the disk of a lab's machine slow or full. The lab loads this into the machine's process
 // with LD_PRELOAD, so a node needs no switch for it, and a production node has none.
 //
 // The relay keeps the settings in the file that MERIDIAN_LAB_DISK names (see disk_faults.rs). While
@@ -18,8 +18,8 @@
 #include <unistd.h>
 
 enum { BILLION = 1000000000 };
-// The least time of a sync, the size of the disk (or 0 for the real one), and its free bytes.
-struct settings { int64_t sync_ns, size, free; };
+// The least time of a sync, whether the disk has been filled, and if so its free bytes.
+struct settings { int64_t sync_ns, is_full, free; };
 static struct settings healthy;
 static volatile struct settings *disk = &healthy;
 
@@ -55,7 +55,7 @@ static int syncs_each_write(int fd) {
 // file's position. The process's own output is on another disk.
 static int overflows(int fd, off64_t at, size_t len) {
     struct stat64 file;
-    if (!disk->size || (int64_t)len <= disk->free || fd <= STDERR_FILENO) return 0;
+    if (!disk->is_full || (int64_t)len <= disk->free || fd <= STDERR_FILENO) return 0;
     if (fstat64(fd, &file) || !S_ISREG(file.st_mode)) return 0;
     if (at < 0) at = fcntl(fd, F_GETFL) & O_APPEND ? file.st_size : lseek64(fd, 0, SEEK_CUR);
     return at + (int64_t)len - file.st_size > disk->free;
@@ -93,9 +93,7 @@ static size_t total(const struct iovec *parts, int count) {
     int name(const char *path, struct name *space) { \
         NEXT(name); \
         int result = next(path, space); \
-        int64_t size = disk->size; \
-        if (result || !size) return result; \
-        space->f_blocks = size / space->f_frsize; \
+        if (result || !disk->is_full) return result; \
         space->f_bfree = space->f_bavail = disk->free / space->f_frsize; \
         return 0; \
     }

@@ -36,15 +36,15 @@ pub(crate) fn is_loaded(pid: u32, machine: Machine) -> bool {
     maps.lines().any(|line| line.ends_with(&format!("/{FOLDER}/{machine}")))
 }
 
-/// `space` is the disk's size and its free bytes, or `None` for those of the real disk.
+/// `free` is `None` for the real disk's free space.
 pub(crate) fn set(
     directory: &Path,
     machine: Machine,
     sync: Duration,
-    space: Option<(u64, u64)>,
+    free: Option<u64>,
 ) -> io::Result<()> {
-    let (size, free) = space.unwrap_or((0, i64::MAX as u64));
-    let settings = [sync.as_nanos() as u64, size, free].map(u64::to_ne_bytes);
+    let settings = [sync.as_nanos() as u64, free.is_some().into(), free.unwrap_or(i64::MAX as u64)]
+        .map(u64::to_ne_bytes);
     settings_file(directory, machine)?.write_all_at(settings.as_flattened(), 0)
 }
 

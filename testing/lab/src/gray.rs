@@ -113,14 +113,14 @@ impl Lab {
         })
     }
 
-    /// Shrinks each disk until only `free` bytes are left. The machine's own writes then use those
+    /// Fills each disk, as another program would, until only `free` bytes are left. The machine's own writes then use those
     /// up, and its deletions add to them.
     pub fn fill_disk(&self, target: Target, free: u64) -> Result<()> {
         self.ensure_disks_obey(target)?;
         let (cluster, mut disks) = (self.cluster()?, Vec::new());
         for machine in self.roster()?.of(target) {
             let data = cluster.node(&machine.name())?.data.clone();
-            disks.push((machine, SmallDisk { size: (bytes_held(&data) + free).max(1), data }));
+            disks.push((machine, SmallDisk { size: bytes_held(&data) + free, data }));
         }
         self.rewire(|state| state.gray.small_disks.extend(disks))
     }

@@ -167,7 +167,7 @@ impl Relay {
         for machine in self.state.roster.all() {
             let sync = gray.slow_disks.get(&machine).copied().unwrap_or_default();
             let space = (gray.small_disks.get(&machine))
-                .map(|disk| (disk.size, disk.size.saturating_sub(bytes_held(&disk.data))));
+                .map(|disk| disk.size.saturating_sub(bytes_held(&disk.data)));
             disk_faults::set(&self.directory, machine, sync, space)?;
         }
         self.disks_set = Instant::now();

@@ -42,6 +42,8 @@ pub(crate) struct Outbox {
     pub nearest: Vec<Option<NodeId>>,
     /// For each partition, the replica that is [`Source::Second`].
     pub second_nearest: Vec<Option<NodeId>>,
+    /// Whether the gateway must log nothing that would be kept for ever: see `reserve`.
+    pub is_out_of_space: bool,
     /// The messages that this node has sent to itself.
     pub local: VecDeque<Message>,
     /// For each partition, the commands that go to its leader as one batch in this poll.
@@ -63,6 +65,7 @@ impl Outbox {
             routes: vec![Route::Pending; partitions],
             nearest: vec![None; partitions],
             second_nearest: vec![None; partitions],
+            is_out_of_space: false,
             local: VecDeque::new(),
             batches: vec![Default::default(); partitions],
             barriers: Barriers::new(first_origin(me, incarnation)),

@@ -125,6 +125,7 @@ pub(crate) fn status(
         catch_up: state_transfers.of(node.node, now).filter(|_| !node.ready),
         round_trip_us: node.round_trip.map(|time| time.as_micros() as u64),
         disk_sync_us: node.disk_sync.map(|time| time.as_micros() as u64),
+        disk_space: None,
         clock_offset_ms: clocks.offset_ms(node.node, now),
     });
     let partitions = overview.groups.iter().map(|group| PartitionStatus {
@@ -155,6 +156,7 @@ pub(crate) fn status(
         draining: overview.draining,
         topology_version: topology.version(),
         moving: overview.moving,
+        out_of_space: false,
         rules: None,
         nodes: nodes.collect(),
         partitions: partitions.collect(),

@@ -27,7 +27,9 @@ pub use machines::MachineChange;
 pub use operations::{Handling, Operation, OperationSpec, Permission};
 pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
 pub use payments::{PaymentCall, PaymentReply};
-pub use status::{CatchUp, DrainState, MachineStatus, Mode, NodeStatus, PartitionStatus, Status};
+pub use status::{
+    CatchUp, DiskSpace, DrainState, MachineStatus, Mode, NodeStatus, PartitionStatus, Status,
+};
 pub use verification::{
     Damage, OtherVerification, ReplicaCheck, StoredPart, Verification, VerifyRequest,
 };
@@ -201,6 +203,8 @@ pub enum RetryReason {
     /// The transfer waited for an earlier one in its batch, which has no final answer, or the batch
     /// ran out of time.
     NotStarted,
+    /// Disks are down to their reserve, so nothing new is stored. The call was not started.
+    DiskFull,
 }
 
 impl RetryReason {
@@ -225,6 +229,9 @@ impl RetryReason {
             }
             Self::NotStarted => {
                 "this transfer was not started, because an earlier one in the batch has no final answer or the batch ran out of time; resend those marked retry, in the same order"
+            }
+            Self::DiskFull => {
+                "the ledger's disks are full, so it takes nothing new until its operator frees space; send the same request again later"
             }
             Self::Witness => {
                 "the witness holds no accounts; send the request to a node of either site"

@@ -23,6 +23,9 @@ pub struct Status {
     pub topology_version: u64,
     /// Whether replicas have yet to move to a new machine, or off one that is leaving.
     pub moving: bool,
+    /// Whether the reporting node refuses new transfers, because disks are down to their reserve.
+    #[serde(default)]
+    pub out_of_space: bool,
     /// The version of the ledger's rules that is in force. It is `None` at the witness, and at a node
     /// that has executed nothing yet.
     pub rules: Option<u8>,
@@ -98,9 +101,47 @@ pub struct NodeStatus {
     /// How far the node's wall clock is ahead of the median of the data nodes' clocks, while the
     /// reporting node hears it. The witness neither has such a figure nor reports any.
     pub clock_offset_ms: Option<i64>,
+    /// While the reporting node hears it. The witness neither has such a figure nor reports any.
+    pub disk_space: Option<DiskSpace>,
+}
+
+/// The space on the disk of a node's data directory.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct DiskSpace {
+    pub size_bytes: u64,
+    pub free_bytes: u64,
+    /// The part of the free space that new transfers may not use.
+    pub reserve_bytes: u64,
+    /// How long until only the reserve is left, at the growth of up to a week. It is `None` while the
+    /// use does not grow, and for two minutes after the node has started.
+    pub seconds_left: Option<u64>,
+}
+
+impl DiskSpace {
+    /// An operator is told this long before the reserve is reached.
+    pub const NOTICE_DAYS: u64 = 28;
+
+    pub fn is_in_reserve(&self) -> bool {
+        self.free_bytes < self.reserve_bytes
+    }
+
+    pub fn days_left(&self) -> Option<u64> {
+        self.seconds_left.map(|seconds| seconds / 86_400)
+    }
 }
 
 impl NodeStatus {
+    /// A sentence for an operator, if the node's disk is down to its reserve, or soon will be.
+    pub fn space_warning(&self) -> Option<String> {
+        let (name, space) = (&self.name, self.disk_space?);
+        if space.is_in_reserve() {
+            return Some(format!("the disk of {name} is down to its reserve; enlarge it now"));
+        }
+        let days = space.days_left().filter(|&days| days < DiskSpace::NOTICE_DAYS)? + 1;
+        let time = if days == 1 { "a day".to_owned() } else { format!("{days} days") };
+        Some(format!("at its recent growth, the disk of {name} is full within {time}; enlarge it"))
+    }
+
     /// A clock that is this far from the median is reported to the operator.
     pub const CLOCK_OFFSET_MAX_MS: u64 = 1_000;
 

@@ -44,13 +44,15 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
     let answered = !status.seen_by.is_empty();
     let mut lines = vec![headline(&status)];
     lines.extend(status.waiting_for.iter().map(|what| format!("  waiting for {what}")));
-    let warnings = status.nodes.iter().filter_map(NodeStatus::clock_warning);
+    let warnings =
+        status.nodes.iter().flat_map(|it| [it.clock_warning(), it.space_warning()]).flatten();
     lines.extend(warnings.map(|warning| format!("  warning: {warning}")));
     lines.extend(expiry_warnings(&survey));
     if answered {
         lines.push(String::new());
         lines.extend(table(&status));
         lines.push(format!("\nAs seen by {}.", status.seen_by));
+        lines.extend(space_line(&status));
         lines.extend(status.rules.map(|rules| rules_line(&status, rules)));
     }
     Ok(Report::new(&status, lines.join("\n")).answer(answered))
@@ -70,11 +72,23 @@ fn expiry_warnings(survey: &CertificateSurvey) -> impl Iterator<Item = String> {
 pub(super) fn headline(status: &Status) -> String {
     let site = status.grant.as_ref().map_or("one site".into(), |site| format!("site {site}"));
     match status.mode {
+        Mode::Normal | Mode::Degraded | Mode::Recovering if status.out_of_space => {
+            "out of space: new transfers are refused, and reads go on".into()
+        }
         Mode::Normal => "normal: every transfer is saved in both sites".into(),
         Mode::Degraded => format!("degraded: {site} serves alone, under the witness's grant"),
         Mode::Recovering => format!("recovering: {site} serves, and the other is catching up"),
         Mode::Unavailable => "unavailable: some or all accounts cannot be served".into(),
     }
+}
+
+fn space_line(status: &Status) -> Option<String> {
+    let disks = status.nodes.iter().filter_map(|node| node.disk_space);
+    let room = disks.clone().map(|it| it.free_bytes.saturating_sub(it.reserve_bytes)).min()?;
+    let days = disks.filter_map(|it| it.days_left()).min();
+    let lasts =
+        days.map(|days| format!(", and the space lasts {days} more days")).unwrap_or_default();
+    Some(format!("The fullest disk has room for {:.1} GB{lasts}.", room as f64 / 1e9))
 }
 
 fn rules_line(status: &Status, rules: u8) -> String {

@@ -13,6 +13,7 @@ mod drills;
 mod fake;
 mod false_witness;
 mod frozen;
+mod full_disks;
 mod fuzzing;
 mod harness;
 mod hosts;

@@ -43,8 +43,11 @@ export function showCluster(cluster) {
   );
 }
 
-function verdict(cluster, { mode, grant, evicted, seen_by, nodes }) {
+function verdict(cluster, { mode, grant, evicted, seen_by, nodes, out_of_space }) {
   const [holder, other] = grant ? [siteName(grant), siteName(OTHER[grant])] : [];
+  if (out_of_space && mode !== "unavailable") {
+    return { tone: "bad", title: "The disks are full", text: "New transfers are refused until space is freed. Reads go on." };
+  }
   if (mode === "normal") {
     const drained = nodes.filter((node) => node.drain_state === "drained");
     const idle = ["a", "b"].find((it) => cluster.nodesOf(it).every((node) => node.drain_state === "drained"));
@@ -117,13 +120,23 @@ function site(cluster, name) {
   );
 }
 
+/** The same notice as the alert MeridianDiskSpaceLow gives. */
+const SPACE_NOTICE_DAYS = 28;
+
+function spaceNotice(space) {
+  if (!space) return false;
+  if (space.free_bytes < space.reserve_bytes) return "disk full";
+  const days = Math.floor((space.seconds_left ?? Infinity) / 86400);
+  return days < SPACE_NOTICE_DAYS && `disk full within ${days + 1} d`;
+}
+
 function machine(cluster, node) {
   const [tone, state] = condition(cluster, node);
   // A node that cannot reach the leaders does not know how far behind it is.
   const knowsLag = cluster.status.mode !== "unavailable";
   const lag = node.ready ? "caught up" : knowsLag && `${count(node.entries_behind)} entries behind`;
   const sync = node.disk_sync_us != null && `sync ${duration(node.disk_sync_us / 1000)}`;
-  const details = [lag, sync].filter(Boolean).join(" · ");
+  const details = [lag, sync, spaceNotice(node.disk_space)].filter(Boolean).join(" · ");
   return html(
     "li",
     { "data-tone": tone, title: [state, details, node.release && `release ${node.release}`, cluster.silent[node.name]].filter(Boolean).join("\n") },

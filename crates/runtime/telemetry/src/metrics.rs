@@ -45,6 +45,11 @@ impl Gauges {
             .set(1.0);
         self.one("ready", "1 if /readyz succeeds.", status.is_ready().into());
         self.one(
+            "out_of_space",
+            "1 if new transfers are refused, because disks are down to their reserve.",
+            status.out_of_space.into(),
+        );
+        self.one(
             "grant_number",
             "The latest grant's number, which increases with each grant.",
             status.grant_number as f64,
@@ -87,6 +92,14 @@ impl Gauges {
             "peer_disk_sync_seconds",
             "A moving average of the time that the peer takes to fsync its log.",
             |node| Some(node.disk_sync_us? as f64 / 1e6),
+        );
+        each(
+            "peer_disk_left_seconds",
+            "How long until the peer's disk is down to its reserve, at the growth of up to a week.",
+            |node| {
+                let space = node.disk_space?;
+                Some(if space.is_in_reserve() { 0.0 } else { space.seconds_left? as f64 })
+            },
         );
         each(
             "peer_clock_offset_seconds",

@@ -112,6 +112,7 @@ mod tests {
                 draining: false,
                 topology_version: 0,
                 moving: false,
+                out_of_space: false,
                 rules: None,
                 waiting_for: vec![],
                 nodes,

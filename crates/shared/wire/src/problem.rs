@@ -124,6 +124,7 @@ impl From<RetryReason> for Problem {
             RetryReason::Draining => "draining",
             RetryReason::RateLimited => "rate_limited",
             RetryReason::NotStarted => "not_started",
+            RetryReason::DiskFull => "disk_full",
         };
         let class =
             if retry == RetryReason::RateLimited { Class::RateLimited } else { Class::Retry };

@@ -295,4 +295,4 @@ numbered!(AccountStatus, account::Status: Open, Blocked, Closed, Suspended);
 numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow; DeadlinePassed, TooManyHolds);
 numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict, MemberSuspended, TooManyMembers);
 numbered!(Refusal, changed::Refusal: UnknownAccount, AccountBlocked, AccountClosed, NotEmpty, LimitInUse, Overflow; FundsHeld, InsufficientFunds, NotEnabled);
-numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, RateLimited, Draining, NotStarted);
+numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, RateLimited, Draining, NotStarted, DiskFull);

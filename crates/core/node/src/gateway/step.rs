@@ -152,6 +152,7 @@ impl StepTask {
         match **next {
             _ if !self.is_permitted && self.account.is_some() => None,
             Err(ref reply) => Some(reply.clone()),
+            Ok(_) if outbox.is_out_of_space => Some(self.give_up(RetryReason::DiskFull)),
             Ok(request) => {
                 let command = request.into_command(false);
                 let check = CheckValue::of_commands(std::slice::from_ref(&command));

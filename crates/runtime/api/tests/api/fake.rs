@@ -321,6 +321,7 @@ impl State {
             draining: false,
             topology_version: 0,
             moving: false,
+            out_of_space: false,
             rules: None,
             nodes: vec![NodeStatus { name, site, up: true, ready: true, ..NodeStatus::default() }],
             partitions: Vec::new(),

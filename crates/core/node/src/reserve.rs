@@ -1,0 +1,96 @@
+//! Keeps a reserve of disk, so that disks which fill up stop new transfers and not the nodes.
+//!
+//! Every data node tells the others how much space it has, and each gateway decides by itself to log
+//! nothing that would be kept for ever. Reads go on, because their barriers leave the log again with
+//! the next checkpoint. A wrong or old report can only cost time.
+//!
+//! The ledger can spare one replica of a partition, so one short disk stops nothing. That node uses its
+//! reserve up, and exits.
+
+use std::collections::BTreeMap;
+
+use replication::{Location, NodeId, Topology};
+use serde::{Deserialize, Serialize};
+use service::{DiskSpace, Status};
+
+use crate::outbox::Outbox;
+use crate::{Message, Time};
+
+const REPORT_EXPIRES_AFTER: Time = Time::from_secs(2);
+/// With fewer replicas than this in service, none can be spared.
+const REPLICAS_TO_SPARE_ONE: usize = 3;
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct SpaceReport {
+    space: DiskSpace,
+    /// A node that is drained or evicted does not count, so an operator can give a full one up.
+    is_in_service: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Reserve {
+    reports: BTreeMap<NodeId, (Time, SpaceReport)>,
+}
+
+impl Reserve {
+    /// Sends this node's space to every data node, itself included.
+    pub fn announce(
+        space: DiskSpace,
+        is_in_service: bool,
+        topology: &Topology,
+        outbox: &mut Outbox,
+    ) {
+        let holds_data = |&node: &NodeId| topology.location(node) != Location::Witness;
+        if holds_data(&outbox.me) {
+            for node in topology.nodes().filter(holds_data) {
+                outbox.send(node, Message::DiskSpace(SpaceReport { space, is_in_service }));
+            }
+        }
+    }
+
+    pub fn heard(
+        &mut self,
+        from: NodeId,
+        report: SpaceReport,
+        topology: &Topology,
+        outbox: &mut Outbox,
+    ) {
+        self.reports.insert(from, (outbox.now, report));
+        self.reports.retain(|_, (heard, _)| outbox.now < *heard + REPORT_EXPIRES_AFTER);
+        let is_out = topology.groups().any(|group| self.is_out_of_space(&topology.replicas(group)));
+        match (std::mem::replace(&mut outbox.is_out_of_space, is_out), is_out) {
+            (false, true) => tracing::warn!(
+                event = "out_of_space",
+                "refusing new transfers, because disks are down to their reserve"
+            ),
+            (true, false) => {
+                tracing::info!("accepting new transfers, as the disks have room again")
+            }
+            _ => {}
+        }
+    }
+
+    fn is_out_of_space(&self, replicas: &[NodeId]) -> bool {
+        let reports = replicas.iter().filter_map(|node| Some(self.reports.get(node)?.1));
+        let in_service = reports.filter(|report| report.is_in_service);
+        let short = in_service.clone().filter(|report| report.space.is_in_reserve()).count();
+        short > usize::from(in_service.count() >= REPLICAS_TO_SPARE_ONE)
+    }
+
+    pub fn add_to(&self, status: &mut Status, topology: &Topology, outbox: &Outbox) {
+        let mut short = Vec::new();
+        for node in topology.nodes() {
+            let Some((_, report)) = self.reports.get(&node) else { continue };
+            let name = topology.name(node);
+            short.extend((report.is_in_service && report.space.is_in_reserve()).then_some(name));
+            let shown = status.nodes.iter_mut().filter(|it| it.name == name);
+            shown.for_each(|it| it.disk_space = Some(report.space));
+        }
+        status.out_of_space = outbox.is_out_of_space;
+        if status.out_of_space {
+            status
+                .waiting_for
+                .insert(0, format!("free space on the disks of {}", short.join(", ")));
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Scripts in which disks are down to their reserve. Each script makes the reports that a real node's
+//! monitor would.
+
+use node::Input;
+use replication::Site;
+use service::{Call, Caller, DiskSpace, Reply, RetryReason};
+
+use super::helpers::P0;
+use super::scripts;
+use crate::clock::ms;
+use crate::failure::check;
+use crate::nodes::*;
+use crate::world::World;
+
+scripts![
+    full_disks_refuse_only_new_transfers_until_they_are_freed,
+    one_full_disk_stops_nothing,
+    full_site_stops_new_transfers_until_it_is_evicted,
+];
+
+/// Lets half a second pass, in which the `short` nodes are within their reserve.
+fn report_space(world: &mut World, short: Nodes) {
+    for _ in 0..2 {
+        for node in world.running().iter() {
+            let free_bytes = if short.has(node) { 1 } else { 9 };
+            let space =
+                DiskSpace { size_bytes: 10, free_bytes, reserve_bytes: 2, seconds_left: None };
+            world.give(node, Input::DiskSpace(space));
+        }
+        world.run(ms(250));
+    }
+}
+
+fn reply_to(world: &mut World, gateway: Nodes, call: Call) -> Reply {
+    let call = world.call(gateway.id(), Caller::Operator, call);
+    world.expect("the gateway replies", |world| world.clients.reply(call).is_some());
+    world.clients.reply(call).cloned().expect("it has replied")
+}
+
+fn expect_disk_full_at(world: &mut World, gateway: Nodes) {
+    let transfer = Call::Transfer(world.clients.workload.probe_transfer(P0));
+    let reply = reply_to(world, gateway, transfer);
+    check!(reply == Reply::Retry(RetryReason::DiskFull), "a new transfer got {reply:?}");
+}
+
+fn full_disks_refuse_only_new_transfers_until_they_are_freed(world: &mut World) {
+    let decided = Call::Transfer(world.clients.workload.probe_transfer(P0));
+    let first = reply_to(world, A1, decided.clone());
+    check!(matches!(first, Reply::Decided { .. }), "a healthy cluster answered {first:?}");
+    for _ in 0..3 {
+        report_space(world, ALL);
+    }
+    let archive_end =
+        |world: &World| world.executor(A1.id(), P0).map(|it| it.partition().archive_end());
+    let before = archive_end(world);
+    for gateway in [A1, A3, B2] {
+        expect_disk_full_at(world, gateway);
+        let replay = reply_to(world, gateway, decided.clone());
+        check!(matches!(replay, Reply::Decided { .. }), "a replay got {replay:?}");
+        let read = world.read(gateway);
+        world.expect("a read is answered", |world| world.is_answered(read));
+        world.expect_reason(gateway, "free space");
+    }
+    report_space(world, ALL);
+    check!(archive_end(world) == before, "the archive grew within the reserve");
+    report_space(world, W);
+    world.expect_service();
+}
+
+fn one_full_disk_stops_nothing(world: &mut World) {
+    report_space(world, A1);
+    world.expect_service_at(A1);
+    world.kill(A1);
+    world.expect_service();
+}
+
+fn full_site_stops_new_transfers_until_it_is_evicted(world: &mut World) {
+    report_space(world, B);
+    expect_disk_full_at(world, A1);
+    world.evict(Site::B);
+    world.expect("site A serves alone", |world| world.holder() == Some(Site::A));
+    report_space(world, B);
+    world.expect_service_at(A);
+}
