@@ -12,7 +12,7 @@ const GROUPS: &[(&str, &str)] = &[
         "Transfers and accounts",
         "connect transfer batch balance lookup statement feed accounts members cutoff",
     ),
-    ("Set up a cluster", "init pack install node witness"),
+    ("Set up a cluster", "init pack install doctor node witness"),
     ("Watch and inspect", "status console verify audit"),
     ("Maintenance", "drain evict machines certs limits migrate upgrade"),
     ("Backup and disaster recovery", "backup restore recover"),

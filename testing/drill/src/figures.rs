@@ -84,6 +84,8 @@ pub struct Figures {
     /// Includes planned leadership transfers.
     pub elections: u64,
     pub grants: u64,
+    /// How often a running node was taken out of service, plus the grants, which each take a site out.
+    pub removals: u64,
     #[serde(flatten)]
     pub fault: Option<FaultFigures>,
     #[serde(flatten)]
@@ -124,6 +126,9 @@ pub struct FaultFigures {
     /// From starting the absent site until every node reports normal service.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub catch_up_s: Option<f64>,
+    /// From starting every process until every partition has settled a transfer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restart_s: Option<f64>,
     pub events: Vec<Mark>,
 }
 
@@ -147,6 +152,7 @@ pub(crate) struct Observations {
     pub usage: Option<Usage>,
     pub elections: u64,
     pub grants: u64,
+    pub removals: u64,
     pub marks: Vec<Mark>,
     pub surge: Option<SurgeFigures>,
     pub missed: Vec<String>,
@@ -236,6 +242,7 @@ impl Figures {
             widened_p99_ms: timeline.widening.quantile(0.99).map(ms),
             elections: seen.elections,
             grants: seen.grants,
+            removals: seen.removals,
             plot: Plot::new(&timeline, span, &marks),
             fault: FaultFigures::new(&timeline, span, marks),
             cutoffs: seen.cutoffs,
@@ -269,6 +276,7 @@ impl FaultFigures {
                 .recovery(after_fault, LATENCY_LIMIT)
                 .map(|time| time.as_millis() as u64),
             catch_up_s: None,
+            restart_s: None,
             events: marks,
         })
     }

@@ -7,19 +7,24 @@
 
 mod chaos;
 mod cutoffs;
+mod disk_full;
 mod drills;
 mod faults;
 mod figures;
+mod gray;
+mod healthy;
 mod machines;
 mod overload;
 mod payrolls;
 mod plot;
 mod recover;
+mod removals;
 mod restore;
 mod rolling;
 mod run;
 mod stalls;
 mod summary;
+mod targets;
 mod testbed;
 mod upgrade;
 

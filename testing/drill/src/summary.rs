@@ -49,7 +49,7 @@ impl Figures {
         let Self {
             seed, accounts, load_s, seconds, offered_per_s, final_per_s, resubmissions, ..
         } = self;
-        let Self { retries, elections, grants, .. } = self;
+        let Self { retries, elections, grants, removals, .. } = self;
         let [p50, p99, p999, max, worst] =
             [self.p50_ms, self.p99_ms, self.p999_ms, self.max_ms, self.worst_10s_p99_ms]
                 .map(millis);
@@ -104,7 +104,9 @@ impl Figures {
             ),
             (
                 "Stability",
-                format!("elections {elections}, grants {grants}, attempts retried {retries}"),
+                format!(
+                    "elections {elections}, grants {grants}, removals {removals}, attempts retried {retries}"
+                ),
             ),
         ];
         rows.extend(self.stalls.iter().flat_map(StallFigures::lines).map(|it| ("Stall", it)));
@@ -166,6 +168,7 @@ impl Figures {
                 "Recovered",
                 format!("{recovered} (five seconds in a row with p99 under 20 ms)"),
             ));
+            rows.extend(fault.restart_s.map(|time| ("Restarted", format!("in {time:.1} s"))));
             rows.extend(fault.catch_up_s.map(|time| ("Caught up", format!("in {time:.1} s"))));
         }
         rows

@@ -19,7 +19,8 @@ pub struct Pace {
     pub(crate) window: usize,
     /// If no job ends for this long, the cluster is assumed to be down for good.
     pub(crate) give_up_after: Duration,
-    /// A job that is due in this span, and is refused as overloaded or rate limited, is put off.
+    /// A job that is due in this span, and is refused as overloaded, as rate limited or for lack of
+    /// space, is put off.
     pub(crate) surge: Range<Duration>,
 }
 

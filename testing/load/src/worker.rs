@@ -305,7 +305,12 @@ impl Worker {
             (None, _) => {}
             (
                 Some(pending),
-                Some((_, Answer::Retry(RetryReason::Overloaded | RetryReason::RateLimited))),
+                Some((
+                    _,
+                    Answer::Retry(
+                        RetryReason::Overloaded | RetryReason::RateLimited | RetryReason::DiskFull,
+                    ),
+                )),
             ) if self.shared.pace.surge.contains(&pending.job.due) => {
                 self.notes.push(Note::PutOff(Job { batch: None, ..pending.job }));
                 self.pending_count -= 1;

@@ -30,14 +30,15 @@ pub struct Args {
     /// List the drills without running any
     #[arg(long, conflicts_with = "name")]
     list: bool,
-    /// The site that is lost, or that rejoins
+    /// The site that is lost, that rejoins, or whose disks are slow
     #[arg(long, default_value = "b")]
     #[arg(value_parser = PossibleValuesParser::new(["a", "b"]).try_map(|name| name.parse::<Target>()))]
     site: Target,
     /// How many transfers that site misses before it rejoins
     #[arg(long, value_name = "N", default_value_t = 24_000_000)]
     behind: u64,
-    /// The highest rate that the cluster can sustain. The `overload` drill sends twice this rate
+    /// The highest rate that the cluster can sustain. The `overload` drill sends twice this rate,
+    /// and `healthy` bursts to it
     #[arg(long, value_name = "N", default_value_t = 250_000)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000_000))]
     highest: u64,

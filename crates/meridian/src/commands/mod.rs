@@ -13,6 +13,7 @@ mod connect;
 mod console;
 mod cutoff;
 mod demo;
+mod doctor;
 mod drain;
 mod drill;
 mod feed;
@@ -46,6 +47,7 @@ pub enum Command {
     Init(init::Args),
     Pack(pack::Args),
     Install(install::Args),
+    Doctor(doctor::Args),
     Accounts(accounts::Args),
     Transfer(transfer::Args),
     Batch(batch::Args),
@@ -91,6 +93,7 @@ impl Command {
             Self::Init(args) => init::run(args),
             Self::Pack(args) => pack::run(args),
             Self::Install(args) => install::run(args),
+            Self::Doctor(args) => doctor::run(args),
             Self::Accounts(args) => accounts::run(args),
             Self::Transfer(args) => transfer::run(args),
             Self::Batch(args) => batch::run(args),

@@ -8,6 +8,7 @@ mod backups;
 mod certificates;
 mod cleanup;
 mod connection;
+mod doctor;
 mod drills;
 #[path = "../../../runtime/api/tests/api/fake.rs"]
 mod fake;

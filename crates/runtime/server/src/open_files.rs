@@ -5,7 +5,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// The API's 1,024 unfinished handshakes, as many sockets for peers, and as many files for the store.
 const RESERVE: u64 = 3_072;
-const LIMIT_MIN: u64 = 4_096;
+pub const OPEN_FILES_MIN: u64 = 4_096;
 /// Its socket, and the copy that is on its way to the sentinel.
 const FILES_PER_CONNECTION: u64 = 2;
 
@@ -15,8 +15,8 @@ pub(crate) fn room_for_connections() -> Result<usize> {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     ensure!(
-        limit >= LIMIT_MIN,
-        "a node needs a limit of at least {LIMIT_MIN} open files, and has {limit}; raise it with \
+        limit >= OPEN_FILES_MIN,
+        "a node needs a limit of at least {OPEN_FILES_MIN} open files, and has {limit}; raise it with \
          `ulimit -n`, or with LimitNOFILE in its systemd unit"
     );
     Ok(usize::try_from((limit - RESERVE) / FILES_PER_CONNECTION).unwrap_or(usize::MAX))
