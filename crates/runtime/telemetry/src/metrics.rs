@@ -98,7 +98,8 @@ impl Gauges {
             "How long until the peer's disk is down to its reserve, at the growth of up to a week.",
             |node| {
                 let space = node.disk_space?;
-                Some(if space.is_in_reserve() { 0.0 } else { space.seconds_left? as f64 })
+                let left = space.seconds_left.map_or(f64::INFINITY, |seconds| seconds as f64);
+                Some(if space.is_in_reserve() { 0.0 } else { left })
             },
         );
         each(
