@@ -36,7 +36,12 @@ impl World<'_> {
         say!(self, Events, "CORRUPT the stored row of account {account} at {}", name(node));
         let partition = self.setup.placement.of_account(account);
         let process = self.machine_mut(node).process.as_mut().expect("it is running");
-        process.node.executor_mut(partition).expect("it holds it").flip_stored_balance(account);
+        process
+            .node
+            .execution
+            .executor_mut(partition)
+            .expect("it holds it")
+            .flip_stored_balance(account);
         process.memory = Memory::Corrupt;
     }
 
@@ -44,7 +49,12 @@ impl World<'_> {
         say!(self, Events, "CORRUPT the computed balance of account {account} at {}", name(node));
         let partition = self.setup.placement.of_account(account);
         let process = self.machine_mut(node).process.as_mut().expect("it is running");
-        process.node.executor_mut(partition).expect("it holds it").flip_computed_balance(account);
+        process
+            .node
+            .execution
+            .executor_mut(partition)
+            .expect("it holds it")
+            .flip_computed_balance(account);
         process.memory = Memory::Corrupt;
     }
 
@@ -53,7 +63,12 @@ impl World<'_> {
         say!(self, Events, "CORRUPT the balance of account {account} at {}", name(node));
         let partition = self.setup.placement.of_account(account);
         let process = self.machine_mut(node).process.as_mut().expect("it is running");
-        process.node.executor_mut(partition).expect("it holds it").corrupt_balance(account);
+        process
+            .node
+            .execution
+            .executor_mut(partition)
+            .expect("it holds it")
+            .corrupt_balance(account);
         process.memory = Memory::Corrupt;
     }
 
@@ -61,7 +76,7 @@ impl World<'_> {
     pub fn corrupt_receipts(&mut self, node: NodeId, partition: PartitionId) {
         say!(self, Events, "CORRUPT the receipts of p{} at {}", partition.0, name(node));
         let process = self.machine_mut(node).process.as_mut().expect("it is running");
-        process.node.executor_mut(partition).expect("it holds it").corrupt_receipts();
+        process.node.execution.executor_mut(partition).expect("it holds it").corrupt_receipts();
         process.memory = Memory::Corrupt;
     }
 
@@ -75,7 +90,7 @@ impl World<'_> {
             name(node)
         );
         let process = self.machine_mut(node).process.as_mut().expect("it is running");
-        process.node.corrupt_checked_receipt(partition);
+        process.node.execution.corrupt_checked_receipt(partition);
         process.memory = Memory::Corrupt;
     }
 
@@ -83,7 +98,7 @@ impl World<'_> {
     pub fn corrupt_proposed_epoch(&mut self, node: NodeId, partition: PartitionId, bit: u32) {
         say!(self, Events, "CORRUPT the proposed epoch of p{} at {}", partition.0, name(node));
         let process = self.machine_mut(node).process.as_mut().expect("it is running");
-        process.node.corrupt_last_proposed(partition, bit);
+        process.node.execution.corrupt_last_proposed(partition, bit);
         process.memory = Memory::Corrupt;
     }
 

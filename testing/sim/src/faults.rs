@@ -14,6 +14,7 @@ use crate::machine::Process;
 use crate::network::{Envelope, Link};
 use crate::nodes::{self, ALL, Nodes, name};
 use crate::rng::Purpose;
+use crate::stages::Stage;
 use crate::trace::say;
 pub use crate::volumes::BadDisk;
 use crate::world::World;
@@ -144,13 +145,22 @@ impl World<'_> {
         }
     }
 
+    /// Pauses one of each node's two threads.
+    pub fn hang(&mut self, nodes: Nodes, stage: Stage, span: Duration) {
+        say!(self, Events, "HANG {stage:?} on {nodes} for {span:?}");
+        let until = self.now + span;
+        for node in (nodes & self.setup.nodes).iter() {
+            self.machine_mut(node).process.iter_mut().for_each(|it| it.hang(stage, until));
+        }
+    }
+
     /// Makes a replica start an election, as it would if it wrongly suspected its leader.
     pub fn campaign(&mut self, node: Nodes, partition: PartitionId) {
         say!(self, Events, "p{}: {node} CAMPAIGNS on a false suspicion", partition.0);
         let now = self.now;
         if let Some(process) = &mut self.machine_mut(node.id()).process {
-            process.node.replicator_mut().campaign(group(partition));
-            process.next_iteration_at = now;
+            process.node.replication.replicator_mut().campaign(group(partition));
+            process.wake(now);
         }
     }
 
@@ -177,7 +187,7 @@ impl World<'_> {
         let machine = self.machine_mut(node);
         change(&mut machine.clock, now);
         machine.has_had_a_wrong_clock = true;
-        machine.process.iter_mut().for_each(|process| process.next_iteration_at = now);
+        machine.process.iter_mut().for_each(|process| process.wake(now));
     }
 
     /// Ends every fault. A disk that has been swapped for a bad one is not swapped back.
@@ -200,7 +210,9 @@ impl World<'_> {
             if let Some(process) = &mut machine.process {
                 let resumes = self.now + self.streams.of(Purpose::Process(machine.id)).up_to(TICK);
                 process.paused_until = process.paused_until.min(resumes);
-                process.next_iteration_at = self.now;
+                process.hang(Stage::Replication, self.now);
+                process.hang(Stage::Execution, self.now);
+                process.wake(self.now);
             }
         }
     }

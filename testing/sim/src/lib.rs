@@ -44,6 +44,7 @@ mod schedule;
 mod scripts;
 mod setup;
 mod soak;
+mod stages;
 mod trace;
 mod triggers;
 mod upgrades;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
 use node::disk::Done;
-use node::{CallId, Input, Node, Time};
+use node::{CallId, Input, Node, Time, ToExecution, ToReplication};
 use recovery::UpToDateTimer;
 use replication::{Maintenance, NodeId, Topology};
 use uuid::Uuid;
@@ -14,6 +14,7 @@ use crate::corruption::Memory;
 use crate::disk::{Contents, Disk, Task};
 use crate::recovery::{FIRST_LEDGER, Metadata};
 use crate::setup::Setup;
+use crate::stages::Thread;
 
 pub struct Machine {
     pub id: NodeId,
@@ -43,8 +44,8 @@ pub struct Machine {
 
 pub struct Process {
     pub node: Node,
-    pub inbox: Vec<Input>,
-    pub next_iteration_at: Time,
+    pub replication: Thread<ToReplication>,
+    pub execution: Thread<ToExecution>,
     pub paused_until: Time,
     pub is_stopping: bool,
     pub memory: Memory,
@@ -87,15 +88,15 @@ impl Machine {
     /// Queues an input for the process. Its next iteration will be at `wake_by` or sooner.
     pub fn give(&mut self, input: Input, wake_by: Time) {
         if let Some(process) = &mut self.process {
-            process.inbox.push(input);
-            process.next_iteration_at = process.next_iteration_at.min(wake_by);
+            match input.is_for_execution() {
+                true => process.execution.give(input, wake_by),
+                false => process.replication.give(input, wake_by),
+            }
         }
     }
 
     pub fn iteration_due(&self) -> Time {
-        self.process
-            .as_ref()
-            .map_or(Time::MAX, |process| process.next_iteration_at.max(process.paused_until))
+        self.process.as_ref().map_or(Time::MAX, Process::due)
     }
 
     /// Whether no call and no lookup waits for its answer.
@@ -124,8 +125,8 @@ impl Process {
     pub fn new(node: Node, first_iteration: Time) -> Self {
         Self {
             node,
-            inbox: Vec::new(),
-            next_iteration_at: first_iteration,
+            replication: Thread::new(first_iteration),
+            execution: Thread::new(first_iteration),
             paused_until: first_iteration,
             is_stopping: false,
             memory: Memory::Sound,

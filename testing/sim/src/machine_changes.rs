@@ -3,6 +3,8 @@
 
 use std::mem;
 
+use std::time::Duration;
+
 use ledger::PartitionId;
 use replication::{Address, Change, ChangeRefused, Location, NodeId, Topology};
 use service::{Call, Caller, MachineChange, Reply};
@@ -47,8 +49,8 @@ impl World<'_> {
         let now = self.now;
         for node in ((nodes & self.running()) - self.outsiders()).iter() {
             let process = self.machine_mut(node).process.as_mut().expect("it runs");
-            process.next_iteration_at = now;
-            process.node.replicator_mut().change_machines(change)?;
+            process.wake(now);
+            process.node.replication.replicator_mut().change_machines(change)?;
         }
         Ok(())
     }
@@ -127,13 +129,17 @@ impl World<'_> {
     }
 
     fn run_iteration_if_awake(&mut self, node: NodeId) -> bool {
-        let is_awake =
-            self.machine(node).process.as_ref().is_some_and(|it| it.paused_until <= self.now);
-        if is_awake {
-            self.run_iteration(node);
-            self.follow_topology(node);
-        }
-        is_awake
+        let now = self.now;
+        // The second iteration brings the answer from replication back to execution.
+        (0..2).all(|_| {
+            let process = self.machine_mut(node).process.as_mut();
+            let is_awake = process.is_some_and(|process| process.wake_unless_paused(now));
+            if is_awake {
+                self.run_iteration_with(node, Duration::ZERO);
+                self.follow_topology(node);
+            }
+            is_awake
+        })
     }
 
     /// Whether the simulator can ask this node for the change and still expect every promise to

@@ -38,7 +38,7 @@ impl World<'_> {
             say!(self, Events, "{} stops: {why:?}", name(node));
             check!(self.duplicated.has(node), "{} stops for no reason: {why:?}", name(node));
             self.kill(node.into());
-        } else if self.node(node).is_some_and(|node| node.has_stopped()) {
+        } else if self.node(node).is_some_and(|node| node.replication.has_stopped()) {
             say!(self, Events, "{} has stopped", name(node));
             self.trace.coverage.note(Seen::Stopped);
             self.kill(node.into());

@@ -53,6 +53,8 @@ pub enum Purpose {
     Process(NodeId),
     /// How soon it reacts to an input.
     Reaction(NodeId),
+    /// How long the batches between its two stages take.
+    Handovers(NodeId),
 }
 
 /// A run's streams. Each begins when it is first used.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use node::Node;
+use replication::Replicator;
 use replication::offline::UpToDate;
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -22,11 +22,11 @@ impl UpToDateTimer {
     /// Returns the note to store, if one is due. Call it in every iteration of the event loop.
     ///
     /// `now` is on a monotonic clock.
-    pub fn poll(&mut self, now: Duration, node: &Node) -> Option<UpToDate> {
+    pub fn poll(&mut self, now: Duration, replicator: &Replicator) -> Option<UpToDate> {
         if self.due > Some(now) {
             return None;
         }
-        let note = node.replicator().up_to_date();
+        let note = replicator.up_to_date();
         if note.is_some() || self.due.is_some() {
             self.due = Some(now + INTERVAL);
         }

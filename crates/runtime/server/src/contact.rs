@@ -60,6 +60,10 @@ impl Stalls {
     pub fn has_lost_touch(&mut self, now: Instant) -> bool {
         let gap = now - std::mem::replace(&mut self.last_seen, now);
         if gap > STALL_THRESHOLD {
+            tracing::warn!(
+                ms = gap.as_millis(),
+                "event loop stalled: the process was paused, starved of CPU or overloaded"
+            );
             (self.stalled, self.last_stall) = (self.stalled + gap, now);
         }
         let is_lost = self.stalled >= STALLED_MAX;

@@ -9,7 +9,7 @@ use std::{fs, io, thread};
 use node::Input;
 use service::DiskSpace;
 
-use crate::inbox::{Arrival, Inbox};
+use crate::inbox::Inboxes;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Room for the log at its longest, and for what is in flight when the gateways stop.
@@ -19,7 +19,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
 const SAMPLES_KEPT: usize = 7 * 24 * 60;
 
 /// Reports to the node for ever.
-pub(crate) fn watch(data: &Path, inbox: &Inbox) {
+pub(crate) fn watch(data: &Path, inbox: &Inboxes) {
     let (checkpoints, mut growth) = (store::checkpoints_in(data), Growth::default());
     let (started, mut checkpoint_bytes) = (Instant::now(), 0);
     loop {
@@ -32,7 +32,7 @@ pub(crate) fn watch(data: &Path, inbox: &Inbox) {
             growth.note(started.elapsed(), size.saturating_sub(free_bytes));
             let seconds_left = growth.seconds_for(free_bytes.saturating_sub(reserve_bytes));
             let space = DiskSpace { size_bytes: size, free_bytes, reserve_bytes, seconds_left };
-            inbox.push(Arrival::Input(Input::DiskSpace(space)));
+            inbox.give(Input::DiskSpace(space));
         }
         thread::sleep(INTERVAL);
     }

@@ -11,7 +11,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
 use signal_hook::iterator::Signals;
 use signal_hook::low_level::{emulate_default_handler, exit, signal_name};
 
-use crate::inbox::{Arrival, Inbox};
+use crate::inbox::Inboxes;
 
 /// The node keeps a shorter limit by itself, unless its thread is stuck.
 const STOP_WITHIN: Duration = Duration::from_secs(10);
@@ -20,7 +20,7 @@ pub(crate) const IGNORED: [i32; 3] = [SIGHUP, SIGUSR1, SIGUSR2];
 
 /// Set the flag before anyone can come to rely on this node. Until then there is nothing to hand
 /// over.
-pub(crate) fn watch(inbox: Arc<Inbox>) -> io::Result<Arc<AtomicBool>> {
+pub(crate) fn watch(inbox: Arc<Inboxes>) -> io::Result<Arc<AtomicBool>> {
     let mut signals = Signals::new([SIGTERM, SIGINT].iter().chain(&IGNORED))?;
     let flag = Arc::new(AtomicBool::new(false));
     let has_started = flag.clone();
@@ -30,7 +30,7 @@ pub(crate) fn watch(inbox: Arc<Inbox>) -> io::Result<Arc<AtomicBool>> {
         if !has_started.load(Ordering::SeqCst) {
             exit(0);
         }
-        inbox.push(Arrival::Input(node::Input::Stop));
+        inbox.give(node::Input::Stop);
         crate::spawn("deadline", || {
             std::thread::sleep(STOP_WITHIN);
             exit(2);

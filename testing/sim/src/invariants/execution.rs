@@ -131,7 +131,7 @@ impl World<'_> {
                     .is_some_and(|it| it.0 == executor.partition().digest()),
             "p{p}: {who}'s result for epoch {epoch} differs from the reference's"
         );
-        let cut = self.node(node).and_then(|node| node.backup_cut(partition));
+        let cut = self.node(node).and_then(|node| node.execution.backup_cut(partition));
         if let Some(cut) = cut.filter(|cut| cut.epoch() != record.backup_cut) {
             record.backup_cut = cut.epoch();
             check!(

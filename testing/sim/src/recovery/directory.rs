@@ -49,7 +49,7 @@ impl World<'_> {
     pub fn note_if_up_to_date(&mut self, node: NodeId) {
         let Machine { process, clock, disk, .. } = &mut self.machines[nodes::index(node)];
         let (process, reading) = (process.as_mut().expect("it is running"), clock.read(self.now));
-        if let Some(note) = process.up_to_date.poll(reading, &process.node) {
+        if let Some(note) = process.up_to_date.poll(reading, process.node.replicator()) {
             disk.contents.metadata.up_to_date = Some(note);
         }
     }

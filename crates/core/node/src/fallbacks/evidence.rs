@@ -10,12 +10,13 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use ledger::{Epoch, PartitionId};
-use replication::{Location, Replicator, Site};
+use replication::{Location, Site};
 use serde::{Deserialize, Serialize};
 
 use super::Retention;
 use crate::disk::Job;
 use crate::outbox::Outbox;
+use crate::proxy::ReplicatorProxy;
 use crate::replica::{Replica, Replicas};
 use crate::status::StateTransfers;
 use crate::{Message, group};
@@ -128,7 +129,7 @@ impl Tracker {
     }
 
     /// Tells the disk at once if an outage has begun or ended.
-    pub fn follow_grant(&mut self, replicator: &Replicator, outbox: &mut Outbox) {
+    pub fn follow_grant(&mut self, replicator: &ReplicatorProxy, outbox: &mut Outbox) {
         let fallbacks = replicator.fallbacks();
         if self.retention.fallbacks != fallbacks {
             self.retention.fallbacks = fallbacks;
@@ -140,7 +141,7 @@ impl Tracker {
     pub fn tick(
         &mut self,
         replicas: &Replicas,
-        replicator: &Replicator,
+        replicator: &ReplicatorProxy,
         state_transfers: &StateTransfers,
         outbox: &mut Outbox,
     ) {
@@ -175,10 +176,10 @@ impl Tracker {
     ///
     /// A finding covers only epochs that this leader logged after making it, and that have become stable
     /// while it held. So no epoch gets two findings in one partition, even from a deposed leader.
-    fn judge(&mut self, site: Site, replica: &Replica, replicator: &Replicator) {
+    fn judge(&mut self, site: Site, replica: &Replica, replicator: &ReplicatorProxy) {
         let led = replicator.leading(group(replica.id)).zip(replica.last_proposed());
         let Some((term, logged)) = led else { return };
-        let is_behind = replicator.is_behind(site, group(replica.id));
+        let is_behind = replicator.is_other_site_behind(group(replica.id));
         let new = (Finding { term, site, is_behind }, logged.max(replica.executor().logged()));
         let held = self.findings.entry(replica.id).or_insert(new);
         if held.0 != new.0 {

@@ -4,22 +4,22 @@
 //! A transfer may have been decided by then. If no contact comes, the caller is told that the
 //! outcome is unknown, and learns it from a retry.
 
-use replication::Ping;
 use service::{Reply, RetryReason};
 
+use crate::handover::Round;
 use crate::{CallId, Effect, Time};
 
 #[derive(Default)]
 pub(super) struct HeldReplies {
-    /// Each waits for a later ping than `confirmed`. They are bounded by the calls' deadline.
+    /// Each is of a later round than `confirmed`. They are bounded by the calls' deadline.
     held: Vec<Held>,
-    confirmed: Ping,
+    confirmed: Round,
 }
 
 struct Held {
     call: CallId,
     reply: Reply,
-    ping: Ping,
+    round: Round,
     arrived: Time,
 }
 
@@ -28,24 +28,24 @@ impl HeldReplies {
         self.held.is_empty()
     }
 
-    /// Sends the reply now if it is a refusal, or its ping is confirmed.
+    /// Sends the reply now if it is a refusal, or its round is confirmed.
     pub fn send(
         &mut self,
         (call, reply): (CallId, Reply),
-        ping: Ping,
+        round: Round,
         arrived: Time,
         effects: &mut Vec<Effect>,
     ) {
-        if ping <= self.confirmed || matches!(reply, Reply::Retry(_)) {
+        if round <= self.confirmed || matches!(reply, Reply::Retry(_)) {
             effects.push(Effect::Reply(call, reply));
         } else {
-            self.held.push(Held { call, reply, ping, arrived });
+            self.held.push(Held { call, reply, round, arrived });
         }
     }
 
-    pub fn confirm(&mut self, confirmed: Ping, effects: &mut Vec<Effect>) {
+    pub fn confirm(&mut self, confirmed: Round, effects: &mut Vec<Effect>) {
         if std::mem::replace(&mut self.confirmed, confirmed) < confirmed {
-            let released = self.held.extract_if(.., |it| it.ping <= confirmed);
+            let released = self.held.extract_if(.., |it| it.round <= confirmed);
             effects.extend(released.map(|it| Effect::Reply(it.call, it.reply)));
         }
     }

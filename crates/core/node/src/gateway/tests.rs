@@ -6,8 +6,6 @@ use ledger::{
     ArchiveOffset, Command, Decision, DecisionNotice, Epoch, Outcome, Placement, Timestamp,
     Transfer, TransferId,
 };
-use replication::disk::StoredLog;
-use replication::{Location, Site, Start, Topology};
 use service::Chain;
 
 use super::*;
@@ -34,7 +32,7 @@ impl Fixture {
         let mut gateway = Gateway::new(me, 1);
         for id in 0..count {
             let call = Call::Balance(1.try_into().unwrap());
-            gateway.call(CallId(id), Caller::Operator, call, Ping::default, &config, &mut outbox);
+            gateway.call(CallId(id), Caller::Operator, call, Round::default, &config, &mut outbox);
         }
         Self { gateway, config, outbox }
     }
@@ -98,16 +96,16 @@ fn stored(id: u128, amount: u64) -> Response {
 
 impl ChainFixture {
     fn start() -> Self {
-        Self::held_for(Ping::default())
+        Self::held_for(Round::default())
     }
 
-    /// Its reply waits until this ping is confirmed, as it does while a site serves alone.
-    fn held_for(ping: Ping) -> Self {
+    /// Its reply waits until this round is confirmed, as it does while a site serves alone.
+    fn held_for(round: Round) -> Self {
         let mut fixture = Fixture::with_calls(0, LEADER);
         let Fixture { gateway, config, outbox } = &mut fixture;
         let chain = Chain::new((1..=4).map(|id| transfer(id, 5)).collect()).unwrap();
         let member = Caller::Member(7.try_into().unwrap());
-        gateway.call(CallId(0), member, Call::Chain(chain), || ping, config, outbox);
+        gateway.call(CallId(0), member, Call::Chain(chain), || round, config, outbox);
         gateway.start_waiting_calls(config, outbox);
         Self(fixture)
     }
@@ -175,19 +173,9 @@ fn a_chain_reveals_no_outcome_until_its_caller_is_permitted() {
     assert_eq!(chain.reply_at_deadline(), Reply::Retry(RetryReason::OutcomeUnknown));
 }
 
-/// Only a replicator can make one.
-fn first_ping() -> Ping {
-    let sites = [Site::A, Site::B].into_iter().flat_map(|site| [Location::Site(site); 3]);
-    let nodes = sites.chain([Location::Witness]).zip(1..).map(|(at, it)| (format!("n{it}"), at));
-    let topology = Topology::new(nodes.collect(), 1).unwrap();
-    let (tuning, log) = (Tuning::default().replication, StoredLog::default());
-    let start = Start { incarnation: 1, unix_ms: 0 };
-    Replicator::start(NodeId(1), topology, tuning, start, log, Vec::new(), Time::ZERO).next_ping()
-}
-
 #[test]
 fn a_partial_reply_that_would_wait_for_a_ping_is_given_up_at_the_deadline() {
-    let mut chain = ChainFixture::held_for(first_ping());
+    let mut chain = ChainFixture::held_for(Round(1));
     assert_eq!(chain.respond([owner(), stored(1, 5)]), []);
     assert_eq!(chain.reply_at_deadline(), Reply::Retry(RetryReason::OutcomeUnknown));
 }

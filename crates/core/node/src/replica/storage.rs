@@ -15,11 +15,12 @@ use ledger::{
     ArchiveBatch, ArchiveOffset, BackupCut, CheckpointImage, Entry, Epoch, Partition, Scan,
     VerifyImage,
 };
-use replication::{Applied, Replicator};
+use replication::Applied;
 
 use super::Replica;
 use crate::disk::{ArchiveRead, Job};
 use crate::outbox::Outbox;
+use crate::proxy::ReplicatorProxy;
 use crate::{Effect, Time, Tuning, group};
 
 /// What a log entry counts for towards a checkpoint, in addition to its payload.
@@ -143,7 +144,7 @@ impl Replica {
         (self.storage.stored_epochs.after, self.storage.stored_epochs.through)
     }
 
-    pub(super) fn note_stored_epochs(&mut self, replicator: &Replicator) {
+    pub(super) fn note_stored_epochs(&mut self, replicator: &ReplicatorProxy) {
         let Storage { stored_epochs: stored, last_index, .. } = &mut self.storage;
         let (index, epoch) = stored.next;
         if index <= replicator.committed_and_durable(group(self.id)) {
@@ -198,7 +199,7 @@ impl Replica {
         index: u64,
         entry: &Entry,
         len: usize,
-        replicator: &Replicator,
+        replicator: &ReplicatorProxy,
     ) {
         self.storage.last_index = index;
         let bytes = &mut self.storage.log_bytes;
@@ -206,9 +207,10 @@ impl Replica {
         if !entry.commands.is_empty() || bytes.taken >= bytes.counted + IDLE_BYTES_MAX {
             bytes.counted = bytes.taken;
         }
-        if matches!(self.storage.checkpoint, Checkpoint::AwaitsEntry) {
+        if matches!(self.storage.checkpoint, Checkpoint::AwaitsEntry)
+            && let Some(applied) = replicator.applied(group(self.id))
+        {
             bytes.attempted = bytes.taken;
-            let applied = replicator.applied(group(self.id));
             self.storage.checkpoint = Checkpoint::AwaitsExecution(entry.epoch, applied);
         }
     }
@@ -287,7 +289,7 @@ impl Replica {
     }
 
     /// Writes the checkpoint that waits for this node's log, if the log has got far enough.
-    pub(super) fn write_checkpoint(&mut self, replicator: &Replicator, outbox: &mut Outbox) {
+    pub(super) fn write_checkpoint(&mut self, replicator: &ReplicatorProxy, outbox: &mut Outbox) {
         let (durable, storage) =
             (replicator.committed_and_durable(group(self.id)), &mut self.storage);
         storage.checkpoint = match mem::take(&mut storage.checkpoint) {
@@ -304,7 +306,12 @@ impl Replica {
 
     /// Returns how much a restart would have to replay, as a percentage of the amount that calls
     /// for a checkpoint. It is 0 for a while after an attempt that gave up.
-    pub fn checkpoint_urgency(&self, replicator: &Replicator, tuning: &Tuning, now: Time) -> u64 {
+    pub fn checkpoint_urgency(
+        &self,
+        replicator: &ReplicatorProxy,
+        tuning: &Tuning,
+        now: Time,
+    ) -> u64 {
         let Storage { checkpoint_asked_at, accounts_checkpointed, log_bytes, .. } = self.storage;
         if !replicator.holds_group(group(self.id))
             || checkpoint_asked_at.is_some_and(|at| now < at + 2 * CHECKPOINT_PATIENCE)
@@ -323,6 +330,11 @@ impl Replica {
 
     pub fn is_checkpointing(&self) -> bool {
         !matches!(self.storage.checkpoint, Checkpoint::None)
+    }
+
+    /// Whether a checkpoint waits for the next entry that comes with its [`Applied`].
+    pub fn awaits_applied(&self) -> bool {
+        matches!(self.storage.checkpoint, Checkpoint::AwaitsEntry)
     }
 
     pub(super) fn is_writing_checkpoint(&self) -> bool {

@@ -4,11 +4,11 @@
 //! that lacks a message from another machine waits, and the others go on as far as they can.
 
 use ledger::{Divergence, Executor, PartitionId};
-use replication::Replicator;
 
 use super::{Replica, Replicas};
 use crate::Bounds;
 use crate::outbox::Outbox;
+use crate::proxy::ReplicatorProxy;
 
 /// The replica that is corrupt, and the proof of that.
 pub(crate) type Halt = (PartitionId, Divergence);
@@ -27,7 +27,7 @@ pub(super) struct Work {
 /// whether there may be more to do.
 pub(crate) fn execute(
     replicas: &mut Replicas,
-    replicator: &mut Replicator,
+    replicator: &mut ReplicatorProxy,
     bounds: &Bounds,
     outbox: &mut Outbox,
 ) -> Result<bool, Halt> {

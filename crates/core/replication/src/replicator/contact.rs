@@ -26,6 +26,11 @@ const REPEAT_AFTER: Duration = TICK.saturating_mul(2);
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
 pub struct Ping(u64);
 
+impl Ping {
+    /// What is confirmed while no call needs a ping.
+    pub const ALL: Self = Self(u64::MAX);
+}
+
 #[derive(Default)]
 pub(super) struct Contact {
     /// The newest ping that a call waits for, that has been sent, and that has been answered.

@@ -8,7 +8,7 @@
 
 use replication::DrainState;
 
-use super::Node;
+use super::ReplicationStage;
 use crate::Time;
 
 #[derive(Clone, Copy, Debug)]
@@ -24,11 +24,11 @@ pub(super) enum Shutdown {
     },
 }
 
-impl Node {
+impl ReplicationStage {
     /// Whether the process may exit. This becomes true within a bounded time of
     /// [`Input::Stop`](crate::Input::Stop).
     pub fn has_stopped(&self) -> bool {
-        matches!(self.shutdown, Shutdown::Lingering { until } if self.outbox.now >= until)
+        matches!(self.shutdown, Shutdown::Lingering { until } if self.now >= until)
             || self.replicator.displaced().is_some()
     }
 
@@ -38,19 +38,19 @@ impl Node {
                 event = "stopping",
                 "shutting down: refusing new calls, and handing this node's roles to others"
             );
-            self.shutdown = Shutdown::HandingOver { since: self.outbox.now };
+            self.shutdown = Shutdown::HandingOver { since: self.now };
             self.replicator.announce_shutdown(DrainState::Stopping);
         }
     }
 
     pub(super) fn advance_shutdown(&mut self) {
         let Shutdown::HandingOver { since } = self.shutdown else { return };
-        let (now, tuning) = (self.outbox.now, &self.config.tuning);
+        let (now, tuning) = (self.now, &self.tuning);
         // A leader that has not heard of the shutdown yet may still transfer its leadership to this
         // node, so the node waits even if it has no role now.
         if now < since + tuning.shutdown_notice {
             return;
-        } else if self.gateway.is_idle() && !self.replicator.has_role_to_hand_over() {
+        } else if !self.has_calls && !self.replicator.has_role_to_hand_over() {
             tracing::info!("all calls have finished and no role is left to hand over; stopping");
         } else if now >= since + tuning.hand_over_within {
             tracing::warn!(

@@ -1,32 +1,54 @@
-//! One iteration of a node: the order in which its parts run, after the inputs have been taken.
+//! One iteration of the execution stage: the order in which its parts run, after the inputs have been taken.
 
 use std::mem;
 
-use ledger::{PartitionId, Timestamp};
+use ledger::Timestamp;
 use replication::{Location, NodeSet};
 
-use super::Node;
+use super::ExecutionStage;
 use crate::disk::Job;
+use crate::handover::Order;
 use crate::replica::{self, Halt, Replica};
-use crate::{Effect, Message, Time, group};
+use crate::{Effect, Message, Time, ToReplication, group};
 
-impl Node {
-    /// Runs one iteration, and appends the effects of that iteration and of the steps before it.
+impl ExecutionStage {
+    /// Runs one iteration. Appends the effects of that and of the steps before it, and returns the
+    /// batch for replication, if there is one. After an [`Effect::Halt`] nothing else leaves the stage.
     ///
     /// `now` is a monotonic clock, which drives every timer. `wall_clock` is used only for the
     /// settlement time, and may jump in either direction.
-    pub fn poll(&mut self, now: Time, wall_clock: Timestamp, effects: &mut Vec<Effect>) {
-        match self.iterate(now, wall_clock) {
-            Ok(()) => effects.append(&mut self.outbox.effects),
-            Err((partition, divergence)) => effects.push(Effect::Halt(partition, divergence)),
+    pub fn poll(
+        &mut self,
+        now: Time,
+        wall_clock: Timestamp,
+        effects: &mut Vec<Effect>,
+    ) -> Option<ToReplication> {
+        self.outbox.now = now;
+        if !self.is_held_up() {
+            if let Err((partition, divergence)) = self.iterate(now, wall_clock) {
+                effects.push(Effect::Halt(partition, divergence));
+                return None;
+            }
+            for effect in self.outbox.effects.drain(..) {
+                match effect {
+                    Effect::Send(to, message) => self.replicator.order(Order::Send(to, message)),
+                    other => effects.push(other),
+                }
+            }
         }
+        self.replicator.hand_over(!self.gateway.is_idle())
+    }
+
+    /// Whether the view was too old at the last poll, which then started and answered nothing. The
+    /// routes may be from before a pause, in which the callers' certificates were revoked.
+    pub fn is_held_up(&self) -> bool {
+        self.outbox.now > self.replicator.made_at() + self.config.tuning.stage_lead
     }
 
     fn iterate(&mut self, now: Time, wall_clock: Timestamp) -> Result<(), Halt> {
         (self.outbox.now, self.outbox.wall_clock) = (now, wall_clock);
         self.clocks.note_own(self.config.me, wall_clock, now);
         self.unfinished = false;
-        self.replicate();
         self.follow_topology();
         self.execute()?;
         self.exchange.deliver(&self.replicas, &mut self.outbox);
@@ -40,40 +62,21 @@ impl Node {
         self.outbox.send_batches();
         self.deliver_local();
         self.propose()?;
-        self.replicate();
+        for replica in self.replicas.values() {
+            self.replicator.want_applied(group(replica.id), replica.awaits_applied());
+        }
         self.submit_archive_reads();
         Ok(())
     }
 
     /// Returns the time at which [`Self::poll`] is next due if no input comes.
     pub fn wake_at(&self) -> Time {
-        if self.unfinished {
+        if self.is_held_up() {
+            return Time::MAX;
+        } else if self.unfinished {
             return self.outbox.now;
         }
-        self.epoch_due().into_iter().fold(self.next_tick.min(self.replicator.wake_at()), Time::min)
-    }
-
-    /// Runs replication, and turns its effects into the node's.
-    fn replicate(&mut self) {
-        let Self { replicator, outbox, .. } = self;
-        replicator.poll(outbox.now, &mut self.replication_effects);
-        self.fallbacks.follow_grant(replicator, outbox);
-        self.gateway.follow(replicator, outbox);
-        for effect in self.replication_effects.drain(..) {
-            match effect {
-                replication::Effect::Send(to, packet) => {
-                    outbox.send(to, Message::Replication(packet))
-                }
-                replication::Effect::WriteLog(write) => outbox.disk(Job::WriteLog(write)),
-                replication::Effect::ReadLog(read) => outbox.disk(Job::ReadLog(read)),
-                replication::Effect::FetchCheckpoint { group, from } => {
-                    self.state_transfers.begin(PartitionId(group.0), outbox.now);
-                    outbox.disk(Job::Fetch { partition: PartitionId(group.0), from });
-                }
-                replication::Effect::Hold(group) => outbox.disk(Job::Hold(PartitionId(group.0))),
-                replication::Effect::Release(group) => self.leaving.push(PartitionId(group.0)),
-            }
-        }
+        self.epoch_due().into_iter().fold(self.next_tick, Time::min)
     }
 
     fn execute(&mut self) -> Result<(), Halt> {
@@ -148,7 +151,6 @@ impl Node {
         let leads = self.replicas.values().any(|replica| replica.last_proposed().is_some());
         self.clocks.note_role(leads, self.outbox.now);
         self.clocks.warn_of_skew(self.config.me, self.outbox.now);
-        self.advance_shutdown();
         let Self { replicas, replicator, config, outbox, .. } = self;
         replicas
             .values_mut()

@@ -1,24 +1,78 @@
 //! Dispatches each call, message and disk result to the part of the node that handles it.
 
-use ledger::{Executor, PartitionId, Step};
-use replication::{Location, NodeId, Replicator};
+use ledger::{AuditLog, Command, Executor, Partition, PartitionId, Step};
+use replication::{Location, LogId, NodeId};
 use service::{Call, Caller, Reply, RetryReason};
 
-use super::{Node, hosted};
-use crate::disk::{Checkpoint, Done};
+use super::{ExecutionStage, hosted};
+use crate::disk::{Done, Job};
+use crate::handover::{News, Order, Question};
 use crate::message::{Delivery, EpochGoals, Message, Progress, Response, gateway_of};
-use crate::{CallId, CheckValue, Effect, group};
+use crate::proxy::ReplicatorProxy;
+use crate::reserve::Reserve;
+use crate::{CallId, CheckValue, Effect, Input, Time, ToExecution, group};
 
-impl Node {
-    pub(super) fn call(&mut self, id: CallId, caller: Caller, call: Call, check: CheckValue) {
-        let reply = match call {
-            // The gateway checks the other calls.
-            Call::Status | Call::ChangeMachines(_) if !caller.may(call.operation()) => {
-                Reply::Forbidden
+impl ExecutionStage {
+    /// Takes one input. Call [`Self::poll`] after any number of steps, to get their effects.
+    pub fn step(&mut self, now: Time, input: Input) {
+        self.outbox.now = now;
+        match input.is_for_execution() {
+            true => self.input(input),
+            false => self.replicator.order(Order::Input(input)),
+        }
+    }
+
+    /// Takes replication's next batch. A poll must follow.
+    pub fn take(&mut self, now: Time, batch: ToExecution) {
+        self.outbox.now = now;
+        let items = self.replicator.take(batch);
+        self.fallbacks.follow_grant(&self.replicator, &mut self.outbox);
+        self.gateway.follow(&self.replicator, &mut self.outbox);
+        for news in items {
+            match news {
+                News::Committed(group, entry) => self.replicator.push_committed(group, entry),
+                News::Message(from, message) => self.receive(from, message),
+                News::Input(input) => self.input(input),
+                News::Fetched(ledger, position) => self.fetched(*ledger, position),
+                News::Fetch(partition, from) => {
+                    self.state_transfers.begin(partition, now);
+                    self.outbox.disk(Job::Fetch { partition, from });
+                }
+                News::Hold(partition) => self.outbox.disk(Job::Hold(partition)),
+                News::Release(partition) => self.leaving.push(partition),
+                News::Reply(call, reply) => self.outbox.effects.push(Effect::Reply(call, reply)),
+                News::Overview(call, overview, reply) => {
+                    let status = self.status(*overview, self.replicator.topology());
+                    self.outbox.effects.push(Effect::Reply(call, reply(status.into())));
+                }
             }
-            Call::Status => Reply::Status(Box::new(self.status())),
+        }
+    }
+
+    fn input(&mut self, input: Input) {
+        match input {
+            Input::Call(id, caller, call, check) => self.call(id, caller, call, check),
+            Input::Abandon(calls) => self.gateway.abandon(calls, &mut self.outbox),
+            Input::Cut(tag) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Cut(tag)),
+            Input::Verify(id) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Verify(id)),
+            Input::Upgrade(to) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Upgrade(to)),
+            Input::Disk(done) => self.disk_done(done),
+            Input::DiskSpace(space) => {
+                let Self { replicator, outbox, .. } = self;
+                Reserve::announce(space, !replicator.is_draining(), replicator.topology(), outbox)
+            }
+            other => unreachable!("replication keeps {other:?} for itself"),
+        }
+    }
+
+    fn call(&mut self, id: CallId, caller: Caller, call: Call, check: CheckValue) {
+        let reply = match call {
+            Call::Status => return self.replicator.order(Order::Ask(id, Question::Status)),
+            Call::ChangeMachines(_) if caller != Caller::Operator => Reply::Forbidden,
+            Call::ChangeMachines(change) => {
+                return self.replicator.order(Order::Ask(id, Question::ChangeMachines(change)));
+            }
             _ if self.replicator.is_retired() => Reply::Retry(RetryReason::Draining),
-            Call::ChangeMachines(change) => self.change_machines(*change),
             _ if self.replicator.topology().location(self.config.me) == Location::Witness => {
                 Reply::Retry(RetryReason::Witness)
             }
@@ -32,7 +86,8 @@ impl Node {
             }
             call => {
                 let Self { gateway, replicator, config, outbox, .. } = self;
-                return gateway.call(id, caller, call, || replicator.next_ping(), config, outbox);
+                let round = || replicator.round_of_arrival();
+                return gateway.call(id, caller, call, round, config, outbox);
             }
         };
         self.outbox.effects.push(Effect::Reply(id, reply));
@@ -41,15 +96,9 @@ impl Node {
     pub(super) fn receive(&mut self, from: NodeId, message: Message) {
         let Self { replicator, replicas, outbox, .. } = self;
         match message {
-            Message::Replication(packet) => {
-                replicator.receive(outbox.now, from, packet);
-                self.gateway.follow(replicator, outbox);
-            }
+            // This holds for its own gateway's requests too.
             _ if replicator.is_retired() || replicator.holds_lost_commits() => {}
-            _ if replicator.has_diverged_from(from) => {}
-            // The witness runs at a less trusted location, so it may take part in replication but
-            // must never read or change the ledger.
-            _ if replicator.topology().location(from) == Location::Witness => {}
+            Message::Replication(_) => unreachable!("replication keeps its packets for itself"),
             Message::Commands(partition, batch, check) => {
                 if let Some(replica) = replicas.get_mut(&partition) {
                     replica.receive_commands(batch, check, outbox.now);
@@ -60,7 +109,6 @@ impl Node {
                     replica.receive_request(request, outbox);
                 }
             }
-            Message::EpochStarted(_) if !replicator.believes_epochs_of(from) => {}
             Message::EpochStarted(epoch) => {
                 self.exchange.goals.raise(EpochGoals { logged: epoch, ..EpochGoals::default() });
                 if epoch <= self.exchange.goals.logged {
@@ -88,16 +136,11 @@ impl Node {
             }
             Message::DiskSpace(it) => self.reserve.heard(from, it, replicator.topology(), outbox),
             Message::Copying(progress) => self.state_transfers.heard(from, progress, outbox.now),
-            Message::SiteEvidence(..) if !replicator.believes_epochs_of(from) => {}
             Message::SiteEvidence(site, evidence) => self.fallbacks.receive(site, evidence),
         }
     }
 
-    fn receive_progress(&mut self, from: NodeId, mut progress: Progress) {
-        // What it asks for is harmless, and a gateway without replicas has nobody to vouch for it.
-        if !self.replicator.believes_epochs_of(from) {
-            (progress.goals, progress.replicas) = Default::default();
-        }
+    fn receive_progress(&mut self, from: NodeId, progress: Progress) {
         for reported in &progress.replicas {
             if let Some(replica) = self.replicas.get_mut(&reported.partition) {
                 replica.receive_progress(from, reported, self.outbox.now);
@@ -109,11 +152,9 @@ impl Node {
         self.exchange.receive(from, progress, self.outbox.now);
     }
 
-    pub(super) fn disk_done(&mut self, done: Done) {
+    fn disk_done(&mut self, done: Done) {
         let Self { replicator, replicas, outbox, .. } = self;
         match done {
-            Done::LogWritten(took) => replicator.log_written(outbox.now, took),
-            Done::LogRead(read, entries) => replicator.log_read(read, entries),
             Done::Archived(partition, end) => {
                 // A replica may be dropped while its last batches are still being written.
                 if let Some(replica) = replicas.get_mut(&partition) {
@@ -121,7 +162,6 @@ impl Node {
                 }
             }
             Done::Held(partition) => self.start_replica(partition),
-            Done::Released(partition) => replicator.released(group(partition)),
             Done::LookedUp(results) => {
                 for (lookup, result) in results {
                     let (me, partition) = (outbox.me, lookup.partition);
@@ -134,27 +174,26 @@ impl Node {
                     hosted(replicas, read.partition).scan_finished(read, scanned, outbox);
                 }
             }
-            Done::Checkpointed { partition, index } => {
-                hosted(replicas, partition).checkpoint_written();
-                replicator.checkpointed(group(partition), index);
+            Done::Checkpointed { partition, .. } => {
+                hosted(replicas, partition).checkpoint_written()
             }
             Done::Fetching { partition, bytes_done, bytes_total } => {
                 self.state_transfers.progress(partition, bytes_done, bytes_total)
             }
-            Done::Fetched(checkpoint) => {
-                let Checkpoint { applied, ledger } = *checkpoint;
-                self.state_transfers.end(ledger.id());
-                if replicator.checkpoint_fetched(outbox.now, group(ledger.id()), applied) {
-                    hosted(replicas, ledger.id()).install(ledger, outbox);
-                } else {
-                    hosted(replicas, ledger.id()).note_unused_fetch(ledger.epoch());
-                    outbox.effects.push(Effect::Discard(Box::new(Executor::new(ledger))));
-                }
-            }
-            Done::FetchFailed(partition) => {
-                self.state_transfers.end(partition);
-                replicator.fetch_failed(outbox.now, group(partition));
-            }
+            Done::FetchFailed(partition) => self.state_transfers.end(partition),
+            other => unreachable!("replication keeps {other:?} for itself"),
+        }
+    }
+
+    fn fetched(&mut self, ledger: Partition, position: Option<LogId>) {
+        let replica = hosted(&mut self.replicas, ledger.id());
+        self.state_transfers.end(ledger.id());
+        if let Some(position) = position {
+            self.replicator.restart_at(group(ledger.id()), position);
+            replica.install(ledger, &mut self.outbox);
+        } else {
+            replica.note_unused_fetch(ledger.epoch());
+            self.outbox.effects.push(Effect::Discard(Box::new(Executor::new(ledger))));
         }
     }
 }
@@ -164,7 +203,7 @@ impl Node {
 ///
 /// It must be caught up. The lookups of one that is far behind are too old to show that an ID is new.
 fn next_replica(
-    replicator: &Replicator,
+    replicator: &ReplicatorProxy,
     partition: PartitionId,
     gateway: NodeId,
     me: NodeId,

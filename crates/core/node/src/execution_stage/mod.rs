@@ -1,0 +1,138 @@
+//! The stage of a node that knows the ledger: the gateway, the replicas' execution, and the making of
+//! entries. `step` and `take` hand each input to the part that it is for, and `poll` runs the parts
+//! and collects their effects.
+
+mod hosted_partitions;
+mod inputs;
+mod poll;
+
+use std::sync::Arc;
+
+use ledger::{BackupCut, Epoch, Executor, Partition, PartitionId, Rules};
+use replication::{Overview, Topology};
+use service::Status;
+
+use crate::clocks::Clocks;
+use crate::disk::Checkpoint;
+use crate::exchange::Exchange;
+use crate::gateway::Gateway;
+use crate::outbox::Outbox;
+use crate::proxy::ReplicatorProxy;
+use crate::replica::{Replica, Replicas};
+use crate::reserve::Reserve;
+use crate::status::{self, StateTransfers};
+use crate::{Config, Time, ToExecution, Tuning, fallbacks};
+
+pub struct ExecutionStage {
+    config: Config,
+    replicator: ReplicatorProxy,
+    replicas: Replicas,
+    exchange: Exchange,
+    clocks: Clocks,
+    /// The latest epoch that the other leaders have been told of, by this node or by one of them.
+    announced: Epoch,
+    /// The partitions that have moved off this node, and whose replicas have yet to be dropped.
+    leaving: Vec<PartitionId>,
+    gateway: Gateway,
+    state_transfers: StateTransfers,
+    reserve: Reserve,
+    fallbacks: fallbacks::Tracker,
+    outbox: Outbox,
+    next_tick: Time,
+    /// Whether the last poll left work that can be done without further input.
+    unfinished: bool,
+    /// The urgency, from 70 to 100, at which this node takes a checkpoint. It is random, so that
+    /// the replicas of a partition do not all write theirs at the same moment.
+    checkpoint_at: u64,
+}
+
+impl ExecutionStage {
+    pub(crate) fn new(
+        config: Config,
+        incarnation: u64,
+        checkpoints: Vec<Checkpoint>,
+        first: ToExecution,
+        now: Time,
+    ) -> Self {
+        let replicator = ReplicatorProxy::new(first, config.tuning.hand_over_bytes());
+        let Tuning { dedup_window, bounds, .. } = config.tuning;
+        let replica = |ledger| Replica::new(ledger, bounds, config.me);
+        let empty =
+            |id| (id, replica(Partition::with_dedup_window(id, config.placement, dedup_window)));
+        let mut replicas: Replicas =
+            config.partitions_held(replicator.topology()).map(empty).collect();
+        for Checkpoint { ledger, .. } in checkpoints {
+            replicas.entry(ledger.id()).and_modify(|empty| *empty = replica(ledger));
+        }
+        Self {
+            replicator,
+            replicas,
+            exchange: Exchange::default(),
+            clocks: Clocks::new(incarnation),
+            announced: Epoch::default(),
+            leaving: Vec::new(),
+            gateway: Gateway::new(config.me, incarnation),
+            state_transfers: StateTransfers::default(),
+            reserve: Reserve::default(),
+            fallbacks: fallbacks::Tracker::new(config.placement.all().count()),
+            outbox: Outbox::new(config.me, incarnation, config.placement.all().count(), now),
+            next_tick: now,
+            unfinished: true,
+            checkpoint_at: 70 + incarnation % 31,
+            config,
+        }
+    }
+
+    /// The overview must be of that topology.
+    pub(crate) fn status(&self, overview: Overview, topology: &Topology) -> Status {
+        let Self { state_transfers, clocks, config, outbox, .. } = self;
+        let mut status =
+            status::status(overview, state_transfers, clocks, topology, config.me, outbox.now);
+        self.reserve.add_to(&mut status, topology, outbox);
+        Status { rules: self.rules().map(Rules::get), ..status }
+    }
+
+    /// The latest rules that a replica on this node has reached. Whatever is logged from now on is
+    /// executed by these or later ones. It is `None` until a replica here has finished an epoch.
+    pub fn rules(&self) -> Option<Rules> {
+        let ledgers = self.replicas.values().map(Replica::ledger);
+        ledgers.filter(|ledger| ledger.epoch() > Epoch::default()).map(Partition::rules).max()
+    }
+
+    /// This node's replica of the partition, if it has one.
+    pub fn executor(&self, partition: PartitionId) -> Option<&Executor> {
+        self.replicas.get(&partition).map(Replica::executor)
+    }
+
+    /// That replica's part of the latest backup cut, if it has taken part in one since it started.
+    pub fn backup_cut(&self, partition: PartitionId) -> Option<&Arc<BackupCut>> {
+        self.replicas.get(&partition)?.backup_cut()
+    }
+
+    pub fn tuning(&self) -> &Tuning {
+        &self.config.tuning
+    }
+
+    #[cfg(feature = "simulation")]
+    pub fn executor_mut(&mut self, partition: PartitionId) -> Option<&mut Executor> {
+        self.replicas.get_mut(&partition).map(Replica::executor_mut)
+    }
+
+    /// Flips a bit in the epoch that this node, as the partition's leader, has logged last.
+    #[cfg(feature = "simulation")]
+    pub fn corrupt_last_proposed(&mut self, partition: PartitionId, bit: u32) {
+        hosted(&mut self.replicas, partition).corrupt_last_proposed(bit);
+    }
+
+    /// Flips a bit in the next receipt that this node logs for the partition, after its check.
+    #[cfg(feature = "simulation")]
+    pub fn corrupt_checked_receipt(&mut self, partition: PartitionId) {
+        hosted(&mut self.replicas, partition).corrupt_checked_receipt();
+    }
+}
+
+/// Returns a replica that must exist, because a replica is dropped only once nothing is in flight
+/// for it.
+fn hosted(replicas: &mut Replicas, partition: PartitionId) -> &mut Replica {
+    replicas.get_mut(&partition).expect("a result arrived for a partition that has no replica here")
+}

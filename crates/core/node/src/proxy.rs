@@ -1,0 +1,269 @@
+//! Stands in for the [`Replicator`](replication::Replicator) in the execution stage. It answers from
+//! the latest batch that replication has handed over, and collects the next batch for it.
+//!
+//! A method that has a namesake in the replicator is explained there.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use replication::disk::Fallbacks;
+use replication::{
+    Applied, DrainState, ExecutionHealth, GroupId, LogId, NodeId, Route, Site, Topology,
+};
+
+use crate::Time;
+use crate::handover::{
+    Committed, Demand, GroupView, HAND_OVER_EVERY, News, Order, PeerView, Positions, Proposal,
+    Round, ToExecution, ToReplication, View,
+};
+
+pub(crate) struct ReplicatorProxy {
+    made_at: Time,
+    view: Arc<View>,
+    peers: Arc<PeerView>,
+    positions: Vec<Positions>,
+    logs: Vec<Log>,
+    orders: Vec<Order>,
+    /// The round of the calls that arrive now, and whether any has.
+    round: Round,
+    has_arrivals: bool,
+    /// The `made_at` that replication was last told of.
+    echoed: Time,
+    /// How many bytes of one log replication hands over before it waits to hear that they were taken.
+    window_bytes: u64,
+}
+
+/// One group's committed entries, between their hand-over and their execution.
+#[derive(Default)]
+struct Log {
+    waiting: VecDeque<Committed>,
+    /// The last entry that was taken.
+    taken: LogId,
+    applied: Option<Box<Applied>>,
+    demand: Demand,
+    /// The demand that replication was last told of.
+    told: Demand,
+}
+
+impl Log {
+    fn pop(&mut self) -> Option<Committed> {
+        self.waiting.pop_front().inspect(|it| self.demand.bytes_taken += it.payload.len() as u64)
+    }
+
+    fn restart_at(&mut self, position: LogId) {
+        while self.pop().is_some() {}
+        self.taken = position;
+    }
+}
+
+impl ReplicatorProxy {
+    /// The first batch has no items.
+    pub fn new(first: ToExecution, window_bytes: u64) -> Self {
+        let ToExecution { made_at, view, peers, positions, .. } = first;
+        let log = |it: &Positions| Log { taken: it.handed_over, ..Log::default() };
+        Self {
+            made_at,
+            view,
+            peers,
+            logs: positions.iter().map(log).collect(),
+            positions,
+            orders: Vec::new(),
+            round: Round(1),
+            has_arrivals: false,
+            echoed: made_at,
+            window_bytes,
+        }
+    }
+
+    /// Adopts the batch's view, and returns its items.
+    pub fn take(&mut self, batch: ToExecution) -> Vec<News> {
+        (self.made_at, self.positions) = (batch.made_at, batch.positions);
+        (self.view, self.peers) = (batch.view, batch.peers);
+        batch.items
+    }
+
+    /// When replication made the view.
+    pub fn made_at(&self) -> Time {
+        self.made_at
+    }
+
+    pub fn push_committed(&mut self, group: GroupId, entry: Committed) {
+        self.log_mut(group).waiting.push_back(entry);
+    }
+
+    /// Drops the entries that wait, because the replica's state is being replaced or dropped.
+    pub fn restart_at(&mut self, group: GroupId, position: LogId) {
+        self.log_mut(group).restart_at(position);
+    }
+
+    pub fn order(&mut self, order: Order) {
+        self.orders.push(order);
+    }
+
+    /// Called as a call arrives. Replication will give the round a ping that it sends after that.
+    pub fn round_of_arrival(&mut self) -> Round {
+        self.has_arrivals = true;
+        self.round
+    }
+
+    /// Says whether a checkpoint waits for an entry with [`Self::applied`].
+    pub fn want_applied(&mut self, group: GroupId, is_wanted: bool) {
+        self.log_mut(group).demand.wants_applied = is_wanted;
+    }
+
+    /// Returns the next batch, if replication needs one. Each may cost a wake-up.
+    pub fn hand_over(&mut self, has_calls: bool) -> Option<ToReplication> {
+        let is_awaited = |Log { demand, told, .. }: &Log| {
+            demand.wants_applied != told.wants_applied
+                || demand.bytes_taken - told.bytes_taken > self.window_bytes / 2
+        };
+        let is_due = !self.orders.is_empty()
+            || self.has_arrivals
+            || self.made_at >= self.echoed + HAND_OVER_EVERY
+            || self.logs.iter().any(is_awaited);
+        if !is_due {
+            return None;
+        }
+        let arrivals = mem::take(&mut self.has_arrivals).then_some(self.round);
+        (self.round.0, self.echoed) = (self.round.0 + 1, self.made_at);
+        self.logs.iter_mut().for_each(|log| log.told = log.demand);
+        let demands = self.logs.iter().map(|log| log.demand).collect();
+        let items = mem::take(&mut self.orders);
+        Some(ToReplication { echo: self.made_at, arrivals, has_calls, demands, items })
+    }
+
+    pub fn next_committed(&mut self, group: GroupId) -> Option<(u64, Bytes)> {
+        if !self.holds_group(group) {
+            return None;
+        }
+        let handed_over = self.positions[usize::from(group.0)].handed_over;
+        let log = self.log_mut(group);
+        let Some(Committed { position, payload, applied }) = log.pop() else {
+            log.taken = handed_over;
+            return None;
+        };
+        (log.taken, log.applied) = (position, applied);
+        Some((position.index, payload))
+    }
+
+    pub fn applied_position(&self, group: GroupId) -> LogId {
+        self.log(group).taken
+    }
+
+    /// `None` unless the last entry came with it: see [`Self::want_applied`].
+    pub fn applied(&self, group: GroupId) -> Option<Applied> {
+        self.log(group).applied.as_deref().cloned()
+    }
+
+    pub fn committed_and_durable(&self, group: GroupId) -> u64 {
+        self.positions[usize::from(group.0)].committed_and_durable.min(self.log(group).taken.index)
+    }
+
+    /// A leader that had not taken every entry of earlier terms would not know where its log ends.
+    pub fn leading(&self, group: GroupId) -> Option<u64> {
+        let first = self.log(group).waiting.front();
+        self.group(group).leading.filter(|&term| first.is_none_or(|it| it.position.term >= term))
+    }
+
+    pub fn takes_proposals(&self, group: GroupId) -> bool {
+        self.group(group).takes_proposals
+    }
+
+    pub fn propose(&mut self, group: GroupId, payload: Bytes) {
+        if let Some(term) = self.leading(group) {
+            self.order(Order::Propose(Proposal { group, term, payload }));
+        }
+    }
+
+    pub fn set_execution(&mut self, group: GroupId, health: ExecutionHealth) {
+        self.order(Order::Health(group, health));
+    }
+
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.view.topology
+    }
+
+    pub fn incarnation(&self) -> u64 {
+        self.view.incarnation
+    }
+
+    pub fn confirmed_round(&self) -> Round {
+        self.view.confirmed
+    }
+
+    pub fn grant_holder(&self) -> Option<Site> {
+        self.view.grant_holder
+    }
+
+    pub fn fallbacks(&self) -> Fallbacks {
+        self.view.fallbacks
+    }
+
+    pub fn is_isolated(&self) -> bool {
+        self.view.is_isolated
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.view.is_draining
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.view.is_retired
+    }
+
+    pub fn holds_lost_commits(&self) -> bool {
+        self.view.holds_lost_commits
+    }
+
+    pub fn is_alive(&self, node: NodeId) -> bool {
+        self.view.alive.has(node)
+    }
+
+    pub fn route(&self, group: GroupId) -> Route {
+        self.group(group).route
+    }
+
+    pub fn holds_group(&self, group: GroupId) -> bool {
+        self.group(group).is_held
+    }
+
+    pub fn wants_checkpoint(&self, group: GroupId) -> bool {
+        self.group(group).wants_checkpoint
+    }
+
+    /// Whether the site that lacks the grant is behind in a group that this node leads.
+    pub fn is_other_site_behind(&self, group: GroupId) -> bool {
+        self.group(group).is_other_site_behind
+    }
+
+    pub fn may_report_to(&self, peer: NodeId) -> bool {
+        self.peers.may_report_to.has(peer)
+    }
+
+    pub fn drain_state(&self, node: NodeId) -> DrainState {
+        let state = self.peers.drain_states.iter().find(|&&(of, _)| of == node);
+        state.map_or(DrainState::Serving, |&(_, state)| state)
+    }
+
+    pub fn is_listening(&self, node: NodeId, group: GroupId) -> bool {
+        self.peers.listening[usize::from(group.0)].has(node)
+    }
+
+    pub fn is_caught_up(&self, node: NodeId, group: GroupId) -> bool {
+        self.peers.caught_up[usize::from(group.0)].has(node)
+    }
+
+    fn group(&self, group: GroupId) -> &GroupView {
+        &self.view.groups[usize::from(group.0)]
+    }
+
+    fn log(&self, group: GroupId) -> &Log {
+        &self.logs[usize::from(group.0)]
+    }
+
+    fn log_mut(&mut self, group: GroupId) -> &mut Log {
+        &mut self.logs[usize::from(group.0)]
+    }
+}

@@ -1,0 +1,213 @@
+//! Runs the node's execution stage. Each turn takes what has arrived, polls the stage, and carries out
+//! its effects. `placement` says which thread gives it those turns.
+
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use api::Responder;
+use config::Policy;
+use ledger::Timestamp;
+use node::disk::{Done, Job, Lookup, LookupResult};
+use node::{CallId, CheckValue, Effect, ExecutionStage, Input, Time};
+use service::{Call, Caller, Reply, RetryReason};
+use slab::Slab;
+use store::Store;
+
+use crate::api_workers::Replies;
+use crate::inbox::{Arrival, Inboxes, Work};
+use crate::peers::Peers;
+use crate::supersession::Superseded;
+use crate::verifier::Verifier;
+
+pub(crate) struct ExecutionLoop {
+    stage: ExecutionStage,
+    started: Instant,
+    inboxes: Arc<Inboxes>,
+    store: Arc<Store>,
+    responders: Slab<Responder>,
+    replies: Replies,
+    verifier: Verifier,
+    peers: Peers,
+    /// While this is set, the node answers nothing but its status.
+    superseded: Option<Superseded>,
+    /// The policy against which the pending calls were last checked.
+    enforced: Arc<Policy>,
+    /// These two are empty between turns, and are kept for their memory.
+    work: Vec<Work>,
+    effects: Vec<Effect>,
+}
+
+impl ExecutionLoop {
+    /// Both stages must count their time from the same `started`.
+    pub fn new(
+        stage: ExecutionStage,
+        started: Instant,
+        store: Arc<Store>,
+        replies: Replies,
+        verifier: Verifier,
+        peers: Peers,
+    ) -> Self {
+        Self {
+            stage,
+            started,
+            inboxes: peers.0.inbox.clone(),
+            store,
+            responders: Slab::new(),
+            replies,
+            verifier,
+            peers,
+            superseded: None,
+            enforced: Arc::default(),
+            work: Vec::new(),
+            effects: Vec::new(),
+        }
+    }
+
+    pub fn inboxes(&self) -> &Inboxes {
+        &self.inboxes
+    }
+
+    /// How long it can wait for its next turn if nothing arrives.
+    pub fn rest(&self) -> Time {
+        self.stage.wake_at().saturating_sub(self.started.elapsed())
+    }
+
+    /// Does nothing unless something has arrived or is due.
+    pub fn turn(&mut self) -> Result<()> {
+        let mut work = std::mem::take(&mut self.work);
+        self.inboxes.execution.take(&mut work);
+        if work.is_empty() && !self.rest().is_zero() {
+            self.work = work;
+            return Ok(());
+        }
+        let now = self.started.elapsed();
+        self.superseded = self.peers.0.supersession.known();
+        work.drain(..).for_each(|work| self.take(work, now));
+        self.work = work;
+        self.abandon_revoked_calls(now);
+        self.iterate()?;
+        self.peers.0.releases.require(self.stage.rules());
+        Ok(())
+    }
+
+    fn take(&mut self, work: Work, now: Time) {
+        match work {
+            Work::Calls(caller, calls) => self.take_calls(caller, calls, now),
+            Work::Batch(batch) => self.stage.take(now, batch),
+            Work::Input(input) => self.stage.step(now, input),
+            Work::SnapshotWanted(partition, reply) => {
+                let snapshot = self.stage.backup_cut(partition).cloned();
+                snapshot.into_iter().for_each(|snapshot| drop(reply.send(snapshot)));
+            }
+        }
+    }
+
+    fn take_calls(&mut self, caller: Caller, calls: Vec<(Call, CheckValue, Responder)>, now: Time) {
+        let policy = self.peers.0.gossip.policy();
+        for (call, check, responder) in calls {
+            if policy.is_revoked(responder.serial()) {
+                continue;
+            }
+            if self.superseded.is_some() && call != Call::Status {
+                responder.send(Reply::Retry(RetryReason::NoQuorum));
+                continue;
+            }
+            if let Call::ChangeMachines(change) = &call
+                && let Err(refusal) = self.peers.0.directory.check_addresses(change)
+            {
+                responder.send(Reply::MachinesRefused(refusal.to_string().into()));
+                continue;
+            }
+            let id = CallId(self.responders.insert(responder) as u64);
+            self.stage.step(now, Input::Call(id, caller, call, check));
+        }
+    }
+
+    /// A node that was out of touch may have accepted calls with a certificate that its peers had
+    /// already revoked. It learns that before it has a route again, and must not start them. So the
+    /// policy is read after the batches that could bring such a route have been taken.
+    fn abandon_revoked_calls(&mut self, now: Time) {
+        let policy = self.peers.0.gossip.policy();
+        if Arc::ptr_eq(&policy, &std::mem::replace(&mut self.enforced, policy.clone())) {
+            return;
+        }
+        let revoked = self.responders.iter().filter(|(_, it)| policy.is_revoked(it.serial()));
+        let calls: Vec<_> = revoked.map(|(id, _)| CallId(id as u64)).collect();
+        if !calls.is_empty() {
+            self.stage.step(now, Input::Abandon(calls));
+        }
+    }
+
+    /// Polls the stage and carries out its effects. Most ID lookups are answered from memory, so
+    /// their results are fed back at once instead of in the next turn.
+    fn iterate(&mut self) -> Result<()> {
+        // Both clocks are read after the inputs, because the process may have been paused since the
+        // turn began.
+        let now = self.started.elapsed();
+        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let wall_clock = Timestamp(since_1970.as_millis() as u64);
+        let mut replies = Vec::new();
+        loop {
+            if let Some(batch) = self.stage.poll(now, wall_clock, &mut self.effects) {
+                self.inboxes.replication.push(Arrival::Batch(batch));
+            }
+            let findings = self.carry_out(&mut replies)?;
+            if findings.is_empty() {
+                break;
+            }
+            self.stage.step(now, Input::Disk(Done::LookedUp(findings)));
+        }
+        if !replies.is_empty() {
+            let _ = self.replies.send(replies);
+        }
+        Ok(())
+    }
+
+    /// Returns the lookups that were answered at once.
+    fn carry_out(
+        &mut self,
+        replies: &mut Vec<(Responder, Reply)>,
+    ) -> Result<Vec<(Lookup, LookupResult)>> {
+        let (mut findings, patience) = (Vec::new(), self.stage.tuning().disk_patience());
+        for effect in self.effects.drain(..) {
+            match effect {
+                Effect::Reply(id, mut reply) => {
+                    if let Reply::Status(status) = &mut reply {
+                        self.peers.0.releases.add_to(status);
+                        self.peers.0.contact.add_to(status);
+                        self.superseded.iter().for_each(|it| it.add_to(status));
+                    } else if self.superseded.is_some() {
+                        reply = Reply::Retry(RetryReason::OutcomeUnknown);
+                    }
+                    replies.push((self.responders.remove(id.0 as usize), reply));
+                }
+                Effect::Send(..) => unreachable!("execution sends by way of replication"),
+                Effect::Disk(Job::LookUp(mut lookups)) => {
+                    lookups.retain(|&lookup| {
+                        self.store
+                            .look_up_at_once(&lookup)
+                            .map(|it| findings.push((lookup, it)))
+                            .is_none()
+                    });
+                    if !lookups.is_empty() {
+                        self.store.submit_within(Job::LookUp(lookups), patience);
+                    }
+                }
+                Effect::Disk(job) => self.store.submit_within(job, patience),
+                Effect::VerifyImage(sample) => self.verifier.take(sample),
+                Effect::Discard(ledger) => crate::spawn("discard", move || drop(ledger)),
+                Effect::Halt(partition, divergence) => {
+                    return Err(divergence).with_context(|| {
+                        format!(
+                            "stopping, as this node's replica of partition {} may be corrupt; see \
+                             \"When a node halts\" in docs/runbook.md",
+                            partition.0
+                        )
+                    });
+                }
+            }
+        }
+        Ok(findings)
+    }
+}

@@ -1,0 +1,56 @@
+//! Scripts in which one of a node's two stages hangs, or hears late from the other.
+
+use node::Tuning;
+use service::{Call, Caller};
+
+use super::helpers::P0;
+use super::scripts;
+use crate::clock::ms;
+use crate::failure::check;
+use crate::nodes::*;
+use crate::stages::Stage;
+use crate::world::World;
+
+scripts![
+    execution_of_a_leader_hangs,
+    replication_of_a_gateway_hangs,
+    leaders_change_while_batches_are_on_their_way,
+];
+
+/// If its replication went on sending heartbeats, it would keep a log in which nothing is logged.
+fn execution_of_a_leader_hangs(world: &mut World) {
+    world.hang(A1, Stage::Execution, ms(5000));
+    let Tuning { stage_lead, replication, .. } = &world.setup.tuning;
+    world.run(*stage_lead + replication.failure_timeout + ms(80));
+    check!(!world.replicator(B1.id()).is_alive(A1.id()), "a1 still looks healthy");
+    world.expect_service_at(DATA - A1);
+}
+
+/// Its routes are from before the pause, and the caller's certificate may have been revoked since.
+/// Its own replicas could answer a replay without any other node.
+fn replication_of_a_gateway_hangs(world: &mut World) {
+    let replay = Call::Transfer(world.clients.workload.probe_transfer(P0));
+    let first = world.call(A3.id(), Caller::Operator, replay.clone());
+    world.reach("the transfer has a reply", |world| world.clients.reply(first).is_some());
+    world.hang(A3, Stage::Replication, ms(1000));
+    world.wait(100..=110);
+    let second = world.call(A3.id(), Caller::Operator, replay);
+    world.wait(800..=810);
+    check!(world.clients.reply(second).is_none(), "a3 has served a call by an old view");
+    world.expect("the call has a reply", |world| world.clients.reply(second).is_some());
+}
+
+/// Execution goes on making entries for a term that has ended. None may join a later term's log.
+fn leaders_change_while_batches_are_on_their_way(world: &mut World) {
+    let usual = std::mem::replace(&mut world.setup.handover, ms(15));
+    for candidate in [A2, A1].into_iter().cycle().take(20) {
+        for _ in 0..20 {
+            world.pay(A1);
+            world.pay(A2);
+            world.wait(1..=2);
+        }
+        world.campaign(candidate, P0);
+    }
+    world.setup.handover = usual;
+    world.expect_service();
+}
