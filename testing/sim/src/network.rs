@@ -1,6 +1,6 @@
 //! The simulated links between machines. A healthy link delivers its packets in order, as TCP
 //! would. A faulty one may lose, duplicate, delay or reorder them, and a cut one delivers nothing.
-//! A script can also hold back chosen packets and release them later.
+//! A script can also hold back chosen packets and release them later. It chooses among their [parts](Envelope::parts).
 //!
 //! Connections are not simulated, but the news that a peer has refused one is.
 
@@ -38,6 +38,12 @@ pub struct Envelope {
 impl Envelope {
     fn packet(&self) -> Option<&Packet> {
         if let Message::Replication(packet) = &self.message { Some(packet) } else { None }
+    }
+
+    /// One envelope for each Raft message in this one. It is empty if this one cannot be divided.
+    pub fn parts(&self) -> Vec<Self> {
+        let parts = self.packet().map(Packet::parts).unwrap_or_default().into_iter();
+        parts.map(|part| Self { message: Message::Replication(part), ..*self }).collect()
     }
 
     pub fn kind(&self) -> Option<PacketKind> {
@@ -126,10 +132,20 @@ impl Network {
     pub fn send(&mut self, now: Time, envelope: Envelope, rng: &mut SimRng) {
         let Envelope { from, to, .. } = envelope;
         let (link, delay) = (self.link(from, to), self.delay(from, to));
-        if link.cut || rng.percent(link.loss_percent) {
+        if link.cut {
             return;
         }
-        if self.hold.as_ref().is_some_and(|hold| hold(&envelope)) {
+        // A faulty link may also treat each part differently, which sets the groups apart.
+        let divides = (link.loss_percent > 0 || !link.lag.is_zero()) && rng.percent(50);
+        let parts = if divides || self.hold.is_some() { envelope.parts() } else { Vec::new() };
+        let is_held = |it: &Envelope| self.hold.as_ref().is_some_and(|hold| hold(it));
+        if divides && !parts.is_empty() || parts.iter().any(is_held) {
+            return parts.into_iter().for_each(|part| self.send(now, part, rng));
+        }
+        if rng.percent(link.loss_percent) {
+            return;
+        }
+        if parts.is_empty() && is_held(&envelope) {
             return self.held.push(envelope);
         }
         let last = &mut self.links[nodes::index(from)][nodes::index(to)].1;
@@ -184,13 +200,17 @@ impl Network {
 
     /// Holds back the packets that match and are already on their way.
     pub fn hold_in_flight(&mut self, which: impl Fn(&Envelope) -> bool) {
-        for arrival @ Reverse((.., place)) in
+        for Reverse((arrives, _, place)) in
             std::mem::take(&mut self.arrivals).into_sorted_vec().into_iter().rev()
         {
-            if which(&self.in_flight[place]) {
-                self.held.push(self.in_flight.remove(place));
-            } else {
-                self.arrivals.push(arrival);
+            let envelope = self.in_flight.remove(place);
+            let parts = Some(envelope.parts()).filter(|it| !it.is_empty());
+            for part in parts.unwrap_or(vec![envelope]) {
+                if which(&part) {
+                    self.held.push(part);
+                } else {
+                    self.launch(arrives, part);
+                }
             }
         }
     }

@@ -14,7 +14,7 @@ use crate::log::config::Applied;
 pub use crate::log::entry_id::EntryId;
 use crate::log_id::LogId;
 use crate::packet::Packet;
-pub use crate::packet::{Body, Message};
+pub use crate::packet::{Body, GroupMessage, Message};
 use crate::replica::GroupState;
 use crate::replica_status::Backlog;
 use crate::replicator::Replicator;
@@ -48,8 +48,33 @@ pub enum Assertion {
 }
 
 impl Packet {
+    /// The packets that would have carried this one's Raft messages one by one. It is empty if there is only one.
+    pub fn parts(&self) -> Vec<Packet> {
+        let Body::Groups(messages) = &self.body else { return Vec::new() };
+        if messages.len() == 1 {
+            return Vec::new();
+        }
+        let part = |message: &GroupMessage| {
+            let is_ack = matches!(message.message, Message::AppendAck { .. });
+            Packet {
+                heard: self.heard.clone(),
+                reminders: if is_ack { self.reminders.clone() } else { Vec::new() },
+                body: Body::Groups(vec![message.clone()]),
+                ..*self
+            }
+        };
+        messages.iter().map(part).collect()
+    }
+
+    /// Its Raft message. The methods that use this are for a packet that has no `parts`.
+    pub fn message(&self) -> Option<&GroupMessage> {
+        let Body::Groups(messages) = &self.body else { return None };
+        assert_eq!(messages.len(), 1, "a test must look at each part of a packet");
+        messages.first()
+    }
+
     pub fn assertion(&self) -> Option<(u64, Assertion)> {
-        let Body::Group { term, message, .. } = &self.body else { return None };
+        let GroupMessage { term, message, .. } = self.message()?;
         let assertion = match *message {
             Message::RequestVote { pre_vote: false, .. } => Assertion::Candidacy,
             Message::Vote { pre_vote: false, granted: true, .. } => Assertion::Vote,
@@ -61,7 +86,9 @@ impl Packet {
     }
 
     pub fn kind(&self) -> PacketKind {
-        let Body::Group { message, .. } = &self.body else { return PacketKind::Heartbeat };
+        let Some(GroupMessage { message, .. }) = self.message() else {
+            return PacketKind::Heartbeat;
+        };
         match message {
             Message::Append(_)
             | Message::Commit(_)
@@ -76,7 +103,7 @@ impl Packet {
     }
 
     pub fn group(&self) -> Option<GroupId> {
-        if let Body::Group { group, .. } = self.body { Some(group) } else { None }
+        Some(self.message()?.group)
     }
 
     pub fn grant(&self) -> Grant {
@@ -131,14 +158,18 @@ impl Packet {
 
     /// The position of the last entry in an append, if it has any.
     pub fn last_entry(&self) -> Option<LogId> {
-        let Body::Group { message: Message::Append(append), .. } = &self.body else { return None };
+        let Message::Append(append) = &self.message()?.message else { return None };
         let index = append.previous.position.index + append.entries.len() as u64;
         Some(LogId::of(&append.entries.last()?.clone().into_entry(index)))
     }
 
     pub fn payload_bytes(&self) -> usize {
-        let Body::Group { message: Message::Append(append), .. } = &self.body else { return 0 };
-        append.entries.iter().map(|entry| entry.payload.len()).sum()
+        let Body::Groups(messages) = &self.body else { return 0 };
+        let bytes = |it: &GroupMessage| match &it.message {
+            Message::Append(append) => append.payload_bytes(),
+            _ => 0,
+        };
+        messages.iter().map(bytes).sum()
     }
 }
 

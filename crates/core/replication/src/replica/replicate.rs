@@ -245,13 +245,13 @@ impl Replica {
     fn announce_commit(&mut self, cluster: &mut ClusterView) {
         let Some(leader) = &self.leader else { return };
         let committed = self.raft.raft_log.committed;
-        let is_due = |follower: &&FollowerStream| {
-            !follower.probing
-                && follower.commit_sent < follower.commit_owed(committed)
-                && (follower.quiet_for(cluster) >= TICK
-                    || !self.learns_unaided(follower.node, cluster))
-        };
-        let due: NodeSet = leader.followers.iter().filter(is_due).map(|it| it.node).collect();
+        let owed = leader.followers.iter().filter(|follower| {
+            !follower.probing && follower.commit_sent < follower.commit_owed(committed)
+        });
+        let busy =
+            owed.clone().filter(|it| it.quiet_for(cluster) < TICK).map(|it| it.node).collect();
+        let due = owed.map(|it| it.node).collect::<NodeSet>()
+            - self.learning_unaided(busy, leader.vouching, cluster);
         let followers = self.leader.iter_mut().flat_map(|leader| &mut leader.followers);
         for follower in followers.filter(|follower| due.has(follower.node)) {
             follower.commit_sent = follower.commit_owed(committed);

@@ -18,7 +18,7 @@ use crate::answer::Answer;
 use crate::claim::Claims;
 use crate::disk::UNKNOWN_END;
 use crate::log::entry_id::EntryId;
-use crate::packet::{Body, Message, Packet};
+use crate::packet::{Body, GroupMessage, Message, Packet};
 use crate::replica_status::ReplicaStatus;
 use crate::topology::GroupId;
 
@@ -86,21 +86,23 @@ impl Replicator {
             // A pong proves only that the witness is in contact.
             Body::Pong(_) => {}
             Body::Ping(_) => return None,
-            Body::Group { group, term, message } => {
-                self.replicas.get(*group).filter(|_| is_plausible(*group, *term))?;
-                match message {
-                    // raft-rs would commit whatever the vote says is committed.
-                    Message::Vote { committed, .. } => *committed = EntryId::default(),
-                    Message::AppendAck { .. } | Message::AppendReject { .. } => {}
-                    // The witness only ever answers. An append could put any command into the log.
-                    Message::Append(_)
-                    | Message::WitnessAppend { .. }
-                    | Message::Commit(_)
-                    | Message::RequestVote { .. }
-                    | Message::Pull { .. }
-                    | Message::Pulled { .. }
-                    | Message::TimeoutNow => return None,
-                }
+            Body::Groups(messages) => {
+                messages.retain_mut(|GroupMessage { group, term, message }| {
+                    match message {
+                        // raft-rs would commit whatever the vote says is committed.
+                        Message::Vote { committed, .. } => *committed = EntryId::default(),
+                        Message::AppendAck { .. } | Message::AppendReject { .. } => {}
+                        // The witness only ever answers. An append could put any command into the log.
+                        Message::Append(_)
+                        | Message::WitnessAppend { .. }
+                        | Message::Commit(_)
+                        | Message::RequestVote { .. }
+                        | Message::Pull { .. }
+                        | Message::Pulled { .. }
+                        | Message::TimeoutNow => return false,
+                    }
+                    self.replicas.get(*group).is_some() && is_plausible(*group, *term)
+                })
             }
         }
         Some(packet)

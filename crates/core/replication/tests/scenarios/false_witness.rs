@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use meridian_replication::simulation::{
-    Answer, Body, EntryId, Grant, Message, PacketKind, Relayed,
+    Answer, Body, EntryId, Grant, GroupMessage, Message, PacketKind, Relayed,
 };
 use meridian_replication::{GroupId, LogId, Mode, NodeId, Packet, Route};
 
@@ -22,7 +22,8 @@ fn say(world: &mut World, term: u64, message: Message) {
         if from == 7 && packet.kind() == PacketKind::Heartbeat {
             is_due[usize::from(to)] ^= true;
             if is_due[usize::from(to)] {
-                *packet.body_mut() = Body::Group { group: GROUP, term, message: message.clone() };
+                let message = GroupMessage { group: GROUP, term, message: message.clone() };
+                *packet.body_mut() = Body::Groups(vec![message]);
             }
         }
     });
@@ -88,7 +89,7 @@ fn the_witness_cannot_append() {
     let appends = std::rc::Rc::new(std::cell::Cell::new(None));
     let seen = appends.clone();
     world.forge(move |_, to, packet| {
-        if let (2, Body::Group { message, .. }) = (to, packet.body_mut().clone())
+        if let (2, Some(GroupMessage { message, .. })) = (to, packet.message().cloned())
             && packet.last_entry().is_some()
         {
             seen.set(Some(message));

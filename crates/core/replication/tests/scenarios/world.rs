@@ -142,8 +142,8 @@ pub struct World {
     pub topology: Topology,
     machines: Vec<Machine>,
     cuts: BTreeSet<(u8, u8)>,
-    is_lost: Filter,
-    forger: Forger,
+    is_lost: Option<Filter>,
+    forger: Option<Forger>,
     serial: u64,
     /// For each group: every payload that anyone has applied, and when the first did.
     ledgers: BTreeMap<GroupId, Vec<(Bytes, Time)>>,
@@ -207,8 +207,8 @@ impl World {
                 .map(|_| Machine { sync_time: MS / 2, ..Machine::default() })
                 .collect(),
             cuts: BTreeSet::new(),
-            is_lost: Box::new(|_, _, _| false),
-            forger: Box::new(|_, _, _| {}),
+            is_lost: None,
+            forger: None,
             serial: 0,
             ledgers: (0..GROUPS).map(|group| (GroupId(group), Vec::new())).collect(),
             fetches: Vec::new(),
@@ -293,12 +293,12 @@ impl World {
 
     /// From now on, the network loses the packets that match.
     pub fn lose(&mut self, which: impl Fn(u8, u8, &Packet) -> bool + 'static) {
-        self.is_lost = Box::new(which);
+        self.is_lost = Some(Box::new(which));
     }
 
     /// From now on, this sees every packet before the network does.
     pub fn forge(&mut self, forger: impl FnMut(u8, u8, &mut Packet) + 'static) {
-        self.forger = Box::new(forger);
+        self.forger = Some(Box::new(forger));
     }
 
     pub fn heal(&mut self) {
@@ -386,12 +386,19 @@ impl World {
 
     fn carry_out(&mut self, me: NodeId, mut effect: Effect) {
         if let Effect::Send(to, packet) = &mut effect {
-            (self.forger)(me.0, to.0, packet);
+            // A test that looks at packets is shown each Raft message by itself.
+            let parts = packet.parts();
+            if (self.is_lost.is_some() || self.forger.is_some()) && !parts.is_empty() {
+                return parts.into_iter().for_each(|it| self.carry_out(me, Effect::Send(*to, it)));
+            }
+            self.forger.iter_mut().for_each(|forger| forger(me.0, to.0, packet));
         }
         let (at, delay, event) = match effect {
             Effect::Send(to, _) if self.topology.machine(to).is_none() => return,
             Effect::Send(to, _) if self.cuts.contains(&(me.0, to.0)) => return,
-            Effect::Send(to, packet) if (self.is_lost)(me.0, to.0, &packet) => return,
+            Effect::Send(to, packet) if self.is_lost.iter().any(|it| it(me.0, to.0, &packet)) => {
+                return;
+            }
             Effect::Send(to, packet) => {
                 let delay = match (self.topology.location(me), self.topology.location(to)) {
                     (Location::Witness, _) | (_, Location::Witness) => self.to_witness,
