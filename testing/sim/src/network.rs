@@ -40,10 +40,17 @@ impl Envelope {
         if let Message::Replication(packet) = &self.message { Some(packet) } else { None }
     }
 
-    /// One envelope for each Raft message in this one. It is empty if this one cannot be divided.
+    /// One envelope for each Raft message in this one, straight from its author to each receiver.
+    /// It is empty if this one cannot be divided.
     pub fn parts(&self) -> Vec<Self> {
-        let parts = self.packet().map(Packet::parts).unwrap_or_default().into_iter();
-        parts.map(|part| Self { message: Message::Replication(part), ..*self }).collect()
+        let parts = self.packet().map(|it| it.parts(self.from, self.to)).unwrap_or_default();
+        let seal =
+            |(from, to, part)| Self { from, to, message: Message::Replication(part), ..*self };
+        parts.into_iter().map(seal).collect()
+    }
+
+    pub fn is_forwarded(&self) -> bool {
+        self.packet().is_some_and(Packet::is_forwarded)
     }
 
     pub fn kind(&self) -> Option<PacketKind> {

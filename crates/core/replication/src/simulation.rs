@@ -13,8 +13,8 @@ pub use crate::grant::Grant;
 use crate::log::config::Applied;
 pub use crate::log::entry_id::EntryId;
 use crate::log_id::LogId;
-use crate::packet::Packet;
 pub use crate::packet::{Body, GroupMessage, Message};
+use crate::packet::{Hop, Packet};
 use crate::replica::GroupState;
 use crate::replica_status::Backlog;
 use crate::replicator::Replicator;
@@ -48,22 +48,36 @@ pub enum Assertion {
 }
 
 impl Packet {
-    /// The packets that would have carried this one's Raft messages one by one. It is empty if there is only one.
-    pub fn parts(&self) -> Vec<Packet> {
+    /// The packets that would have carried this one's Raft messages one by one, and with no forwarder, each with
+    /// its sender and its receiver. It is empty if this is such a packet.
+    pub fn parts(&self, from: NodeId, to: NodeId) -> Vec<(NodeId, NodeId, Packet)> {
         let Body::Groups(messages) = &self.body else { return Vec::new() };
-        if messages.len() == 1 {
+        if messages.len() == 1 && self.hop == Hop::Direct {
             return Vec::new();
         }
-        let part = |message: &GroupMessage| {
+        let from = if let Hop::ForwardedFrom(leader) = self.hop { leader } else { from };
+        let mut parts = Vec::new();
+        for message in messages {
             let is_ack = matches!(message.message, Message::AppendAck { .. });
-            Packet {
+            let part = Packet {
                 heard: self.heard.clone(),
                 reminders: if is_ack { self.reminders.clone() } else { Vec::new() },
                 body: Body::Groups(vec![message.clone()]),
                 ..*self
-            }
-        };
-        messages.iter().map(part).collect()
+            };
+            parts.extend(part.copies(Hop::Direct).map(|(to, copy)| (from, to, copy)));
+            parts.push((from, to, Packet { hop: Hop::Direct, ..part }));
+        }
+        parts
+    }
+
+    pub fn is_forwarded(&self) -> bool {
+        matches!(self.hop, Hop::ForwardedFrom(_))
+    }
+
+    /// Makes the packet claim to be another node's.
+    pub fn pose_as(&mut self, leader: NodeId) {
+        self.hop = Hop::ForwardedFrom(leader);
     }
 
     /// Its Raft message. The methods that use this are for a packet that has no `parts`.

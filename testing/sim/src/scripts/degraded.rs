@@ -337,10 +337,11 @@ fn lose_the_holder_under_load(world: &mut World) {
 /// A returning site is sent new entries at once, but the entries that it has missed must stay
 /// within the catch-up rate limit, so that they do not flood the link.
 fn returning_site_catches_up_within_its_rate_limit(world: &mut World) {
+    let partitions = u64::from(world.setup.placement.partitions.get());
     let tuning = &mut world.setup.tuning.replication;
-    // Every entry counts as at least 64 bytes, so this allows at most one entry in each tick of 10
-    // ms.
-    (tuning.catch_up_bytes_per_s, tuning.retain_absent_bytes) = (6400, 1 << 20);
+    // Every entry counts as at least 64 bytes, so this allows each partition at most one entry in each tick of 10
+    // ms, for the whole site.
+    (tuning.catch_up_bytes_per_s, tuning.retain_absent_bytes) = (6400 * partitions, 1 << 20);
     world.restart(ALL);
     world.reach("the cluster is back to normal", World::is_normal);
     cut_off_site_b(world);
@@ -355,6 +356,9 @@ fn returning_site_catches_up_within_its_rate_limit(world: &mut World) {
     let before = world.p0_replica(B1).last.index;
     world.repair_links();
     world.reach("b1 begins to catch up", |world| world.p0_replica(B1).last.index > before);
+    // The budget takes this long to grow to its limit.
+    world.run(ms(1200));
+    let before = world.p0_replica(B1).last.index;
     world.run(ms(500));
     let sent = world.p0_replica(B1).last.index - before;
     check!(sent <= 60, "b1 was sent {sent} entries in 50 ticks");

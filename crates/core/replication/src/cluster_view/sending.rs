@@ -9,7 +9,7 @@
 use super::ClusterView;
 use crate::answer::Relayed;
 use crate::effect::Effect;
-use crate::packet::{Body, GroupMessage, Message, Packet};
+use crate::packet::{Append, Body, GroupMessage, Hop, Message, Packet};
 use crate::rules::Rule;
 use crate::topology::voters::NodeSet;
 use crate::topology::{GroupId, NodeId};
@@ -35,16 +35,33 @@ impl ClusterView {
             }
             // An acknowledgement reminds the leader of its answers. One that has been reverted could otherwise
             // commit before the next heartbeat stops it, with followers that lack the entries which it has forgotten.
-            Message::AppendAck { .. } => {
-                self.bundle(to, message, self.tuning.keeps(Rule::FreshAcknowledgements))
-            }
-            _ => self.bundle(to, message, false),
+            Message::AppendAck { .. } => self.bundle(
+                to,
+                Hop::Direct,
+                message,
+                self.tuning.keeps(Rule::FreshAcknowledgements),
+            ),
+            _ => self.bundle(to, Hop::Direct, message, false),
         }
     }
 
     /// Sends an acknowledgement to a replica that only learns of commits, and so needs no reminders.
     pub fn send_to_follower(&mut self, to: NodeId, group: GroupId, term: u64, message: Message) {
-        self.bundle(to, GroupMessage { group, term, message }, false);
+        self.bundle(to, Hop::Direct, GroupMessage { group, term, message }, false);
+    }
+
+    /// Sends an append that `to` is to forward to `others`, which are the group's replicas in its site.
+    pub fn send_append(
+        &mut self,
+        to: NodeId,
+        others: NodeSet,
+        (group, term): (GroupId, u64),
+        append: Append,
+    ) {
+        let mut named = others.iter().map(|node| (node, self.peers.get(node).incarnation));
+        let also_for = std::array::from_fn(|_| named.next());
+        let hop = if others.is_empty() { Hop::Direct } else { Hop::AlsoFor(also_for) };
+        self.bundle(to, hop, GroupMessage { group, term, message: Message::Append(append) }, false);
     }
 
     pub fn send_body(&mut self, to: NodeId, body: Body) {
@@ -57,10 +74,10 @@ impl ClusterView {
         self.open_packets.clear();
     }
 
-    fn bundle(&mut self, to: NodeId, message: GroupMessage, reminds: bool) {
+    fn bundle(&mut self, to: NodeId, hop: Hop, message: GroupMessage, reminds: bool) {
         let append = if let Message::Append(it) = &message.message { Some(it) } else { None };
         let (is_append, bytes) = (append.is_some(), append.map_or(0, |it| it.payload_bytes()));
-        let blank = self.packet(to, Body::Groups(Vec::new()));
+        let blank = Packet { hop, ..self.packet(to, Body::Groups(Vec::new())) };
         let has_room = |it: &OpenPacket| it.payload_bytes < self.tuning.append_bytes_max as usize;
         let fits = |it: &OpenPacket| matches!(&self.effects[it.place], Effect::Send(_, open) if open.has_fencing_of(&blank));
         let found = self.open_packets.iter().position(|it| it.to == to && has_room(it) && fits(it));
@@ -106,6 +123,7 @@ impl ClusterView {
             since: self.since,
             grant: self.announced_grant,
             reminders: Vec::new(),
+            hop: Hop::Direct,
             body,
         }
     }

@@ -34,6 +34,9 @@ pub struct CatchUp {
     pub needs: Option<u64>,
     /// The index of the checkpoint that is being fetched, as far as is known.
     pub fetching: Option<u64>,
+    pub is_source_far: bool,
+    /// Since when only the other site has had the checkpoint that is needed.
+    far_since: Option<Time>,
     /// The index of the newest entry that could not be read from the disk.
     pub unreadable: Option<u64>,
     /// The sources that have been asked since the last success.
@@ -112,6 +115,11 @@ impl Replica {
         // If no peer has such a checkpoint, the leader that required it is gone. The next leader
         // may require less.
         self.catch_up.needs = source.and(self.catch_up.needs);
+        let is_far = source.is_some_and(|(from, _)| !self.group_config.site(self.site).has(from));
+        self.catch_up.far_since = is_far.then(|| self.catch_up.far_since.unwrap_or(cluster.now()));
+        if self.awaits_neighbours_copy(cluster) {
+            return false;
+        }
         let Some((from, index)) = source.filter(|_| cluster.now() >= self.catch_up.retry_at) else {
             return false;
         };
@@ -122,9 +130,28 @@ impl Replica {
         );
         let tried = self.catch_up.tried;
         self.catch_up.tried = if tried.has(from) { NodeSet::EMPTY } else { tried }.with(from);
-        self.catch_up.fetching = Some(index);
+        (self.catch_up.fetching, self.catch_up.is_source_far) = (Some(index), is_far);
         cluster.emit(Effect::FetchCheckpoint { group: self.group, from });
         true
+    }
+
+    /// Whether a replica of this site, which has less to copy, is about to bring the checkpoint across the link.
+    /// It need cross only once. A neighbour that has stopped fetching holds nobody up.
+    fn awaits_neighbours_copy(&self, cluster: &ClusterView) -> bool {
+        let CatchUp { needs: Some(needs), far_since: Some(since), .. } = self.catch_up else {
+            return false;
+        };
+        let own = (self.log().last().index, Reverse(self.me));
+        let neighbours = self.group_config.beside(self.me) & cluster.listening(self.group);
+        let fetching = cluster.fetching_across(neighbours);
+        let mut statuses = cluster.live_statuses(neighbours, self.group);
+        self.storage.stranded.is_none()
+            && statuses.any(|(node, status)| {
+                let may_yet_begin = cluster.now() < since + cluster.answer_time(node);
+                status.last.index < needs
+                    && (status.last.index, Reverse(node)) > own
+                    && (fetching.has(node) || may_yet_begin)
+            })
     }
 
     pub(super) fn has_untried_source(&self, cluster: &ClusterView, needs: u64) -> bool {

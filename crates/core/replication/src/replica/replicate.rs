@@ -7,18 +7,21 @@
 //! A follower that can learn of a commit from the voters gets the commit index with the next entry,
 //! or after a tick or two if there is none. Any other follower is told at once.
 //!
+//! Followers that are due the same entries form a *convoy*. In the other site only its voters are sent them, or
+//! else just one replica, and they forward them to the rest: see `replicator::forwarding`.
+//!
 //! A follower that is sent entries that are already committed is catching up, and is throttled so
-//! that live traffic keeps its latency. Its budget includes the growth of the log, so it always
-//! catches up in the end.
+//! that live traffic keeps its latency: see `cluster_view::catch_up_budget`.
 //!
 //! Invariant: a follower never has much more than `Tuning::in_flight_bytes_max` unacknowledged.
 
 use std::collections::VecDeque;
+use std::mem::take;
 
 use raft::eraftpb::Entry;
 
 use super::Replica;
-use crate::cluster_view::ClusterView;
+use crate::cluster_view::{ClusterView, Distance};
 use crate::disk::LogRead;
 use crate::effect::Effect;
 use crate::liveness::clock::{TICK, Time};
@@ -28,6 +31,11 @@ use crate::packet::{Append, Message, WireEntry};
 use crate::replica_status::Backlog;
 use crate::topology::voters::NodeSet;
 use crate::topology::{GroupId, NodeId};
+
+/// A follower waits for a convoy that is behind it by less than one in this many of the entries that it lacks.
+const JOIN_WITHIN: u64 = 4;
+/// A voter that lacks no more than this many committed entries is not throttled.
+const VOTERS_SPARED: u64 = 64;
 
 /// The leader's replication state for one follower, like `Progress` in other Raft libraries.
 pub struct FollowerStream {
@@ -42,10 +50,7 @@ pub struct FollowerStream {
     /// The last index and the size of each unacknowledged append.
     in_flight: VecDeque<(u64, u64)>,
     in_flight_bytes: u64,
-    /// How many bytes of committed entries may be sent before the next tick.
-    catch_up_budget: i64,
-    /// The number of bytes that the last tick added to the budget.
-    last_refill: u64,
+    credit: Credit,
     /// Entries from `next` on that came from the disk, and whether more have been asked for.
     read: VecDeque<Entry>,
     reading: bool,
@@ -55,6 +60,39 @@ pub struct FollowerStream {
     sent_at: Option<Time>,
 }
 
+/// One stream's part of the budget for catching up.
+#[derive(Default)]
+struct Credit {
+    /// How many bytes of committed entries may be sent now.
+    bytes: i64,
+    /// `CatchUpBudget::earned` and `Log::appended_bytes`, as far as they have been credited.
+    counted: Option<(u64, u64)>,
+    /// How much has been credited during this tick, and during the last.
+    this_tick: u64,
+    last_tick: u64,
+    /// How many copies of a batch its convoy needed, if it has been the head of one during this tick.
+    claims: u32,
+    /// Whether it made a claim at the last tick, and so has been counted among those that share the budget.
+    has_share: bool,
+}
+
+impl Credit {
+    /// An overdraft carries over to the next tick, but unused credit does not.
+    fn earn(&mut self, cluster: &mut ClusterView, distance: Distance, log: &Log, tick: bool) {
+        let now = (cluster.catch_up.earned(distance), log.appended_bytes());
+        let before = self.counted.replace(now).unwrap_or(now);
+        let growth = if cluster.catch_up.covers_growth(distance) { now.1 - before.1 } else { 0 };
+        let earned = growth + if self.has_share { now.0 - before.0 } else { 0 };
+        self.this_tick += earned;
+        if tick {
+            (self.bytes, self.last_tick) = (self.bytes.min(0), take(&mut self.this_tick));
+            self.has_share = self.claims > 0;
+            cluster.catch_up.claim(distance, take(&mut self.claims));
+        }
+        self.bytes += earned as i64;
+    }
+}
+
 /// The leader's state that every append is built from.
 struct Source<'a> {
     group: GroupId,
@@ -62,6 +100,118 @@ struct Source<'a> {
     log: &'a Log,
     committed: u64,
     unreadable: Option<u64>,
+    voters: NodeSet,
+    /// The replicas in the other site.
+    far: NodeSet,
+    is_throttled: bool,
+}
+
+impl Source<'_> {
+    fn append(&self, next: u64, entries: Vec<WireEntry>) -> Append {
+        let previous = self.log.entry_id(next - 1).expect("a stream stays within the log");
+        let oldest = previous.position == self.log.base();
+        Append { previous, oldest, entries, committed: self.committed }
+    }
+
+    fn distance(&self, node: NodeId) -> Distance {
+        if self.far.has(node) { Distance::OtherSite } else { Distance::SameSite }
+    }
+
+    /// Divides a convoy into those that are sent its entries, and those to which the first forward them.
+    ///
+    /// No commit waits for a forwarder, as every voter is sent its own. And both voters forward, so that the
+    /// learner's gateway does not wait either, whichever of them stalls.
+    fn divide(&self, convoy: NodeSet, cluster: &ClusterView) -> (NodeSet, NodeSet) {
+        let far = convoy & self.far;
+        let voters = far & self.voters;
+        let fittest =
+            || far.iter().min_by_key(|&node| cluster.drain_state(node)).into_iter().collect();
+        let carriers = if voters.is_empty() { fittest() } else { voters };
+        let statuses = carriers.iter().filter_map(|node| cluster.status(node, self.group));
+        let reached = statuses.fold(NodeSet::EMPTY, |all, status| all | status.fresh);
+        let riders = (far - carriers) & reached;
+        (convoy - riders, riders)
+    }
+
+    /// Sends the followers among `ready` all that they may be sent now, beginning with the furthest behind.
+    fn send_entries(
+        &self,
+        streams: &mut [FollowerStream],
+        mut ready: NodeSet,
+        cluster: &mut ClusterView,
+    ) {
+        let (last, in_flight_max) = (self.log.last().index, cluster.tuning().in_flight_bytes_max);
+        loop {
+            let has_room = |it: &&FollowerStream| {
+                ready.has(it.node) && it.next <= last && it.in_flight_bytes < in_flight_max
+            };
+            let due = streams.iter().filter(has_room);
+            let Some(head) = due.clone().min_by_key(|it| (it.next, it.read.is_empty())) else {
+                return;
+            };
+            let (node, next) = (head.node, head.next);
+            // Each site has its own budget.
+            let is_behind = next <= self.committed;
+            let due = due.filter(|it| !is_behind || self.distance(it.node) == self.distance(node));
+            let convoy: NodeSet =
+                due.clone().filter(|it| it.next == next).map(|it| it.node).collect();
+            // One that is only a little further waits for this convoy, and goes on as part of it.
+            let joining = due.filter(|it| {
+                let is_near = it.next - next < self.committed.saturating_sub(it.next) / JOIN_WITHIN;
+                it.next > next && is_near && Some(next) > self.unreadable
+            });
+            let until = joining.clone().map(|it| it.next).min().unwrap_or(u64::MAX);
+            let joining: NodeSet = joining.map(|it| it.node).collect();
+            if !self.send_batch(streams, (node, convoy), until, cluster) {
+                ready = ready - convoy - joining;
+            }
+        }
+    }
+
+    /// Sends a convoy one batch of the entries below `until`. Returns false if it must wait for credit or for the disk.
+    fn send_batch(
+        &self,
+        streams: &mut [FollowerStream],
+        (head, convoy): (NodeId, NodeSet),
+        until: u64,
+        cluster: &mut ClusterView,
+    ) -> bool {
+        let head = streams.iter_mut().find(|it| it.node == head).expect("it heads the convoy");
+        let (next, (direct, riders)) = (head.next, self.divide(convoy, cluster));
+        // The next commit may be waiting for a voter that has missed only a moment, as after an election.
+        let spared = if (convoy & self.voters).is_empty() { 0 } else { VOTERS_SPARED };
+        let is_throttled = self.is_throttled && next + spared <= self.committed;
+        let mut allowance = cluster.tuning().append_bytes_max;
+        if is_throttled {
+            allowance = allowance.min(head.credit.bytes.max(0) as u64);
+            head.credit.claims = direct.len();
+        }
+        let is_wanted = |entry: &&Entry| entry.index < until;
+        let (mut entries, bytes) = if next >= self.log.window_start() {
+            batch(self.log.entries_from(next).take_while(is_wanted), allowance)
+        } else {
+            head.read_ahead(cluster, self);
+            batch(head.read.iter().take_while(is_wanted), allowance)
+        };
+        if entries.is_empty() {
+            return false;
+        }
+        let credit = head.credit.bytes - if is_throttled { bytes as i64 } else { 0 };
+        for stream in streams.iter_mut().filter(|it| convoy.has(it.node)) {
+            stream.note_sent(cluster, self, entries.len());
+            stream.in_flight.push_back((stream.next - 1, bytes));
+            stream.in_flight_bytes += bytes;
+            stream.credit.bytes = credit;
+            stream.read.drain(..entries.len().min(stream.read.len()));
+            stream.reading = false;
+        }
+        for (sent, to) in (1..).zip(direct.iter()) {
+            let entries = if sent < direct.len() { entries.clone() } else { take(&mut entries) };
+            let others = if self.far.has(to) { riders } else { NodeSet::EMPTY };
+            cluster.send_append(to, others, (self.group, self.term), self.append(next, entries));
+        }
+        true
+    }
 }
 
 impl FollowerStream {
@@ -75,22 +225,13 @@ impl FollowerStream {
             checkpoint: 0,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
-            catch_up_budget: 0,
-            last_refill: 0,
+            credit: Credit::default(),
             read: VecDeque::new(),
             reading: false,
             commit_sent: 0,
             commit_known: 0,
             sent_at: None,
         }
-    }
-
-    /// Adds one tick's catch-up budget. An overdraft carries over to the next tick, but unused
-    /// budget does not.
-    pub fn refill_budget(&mut self, cluster: &ClusterView, growth: u64) {
-        let share = cluster.tuning().catch_up_bytes_per_s * TICK.as_millis() as u64 / 1000;
-        self.last_refill = share + growth;
-        self.catch_up_budget = self.catch_up_budget.min(0) + self.last_refill as i64;
     }
 
     fn probe_from(&mut self, next: u64) {
@@ -108,44 +249,16 @@ impl FollowerStream {
         self.checkpoint = checkpoint;
     }
 
-    fn send_entries(&mut self, cluster: &mut ClusterView, source: &Source, throttled: bool) {
-        let (log, append_bytes_max) = (source.log, cluster.tuning().append_bytes_max);
-        while self.next <= log.last().index
-            && self.in_flight_bytes < cluster.tuning().in_flight_bytes_max
-        {
-            let throttled = throttled && self.next <= source.committed;
-            let allowance = if throttled {
-                append_bytes_max.min(self.catch_up_budget.max(0) as u64)
-            } else {
-                append_bytes_max
-            };
-            let (entries, bytes) = if self.read.is_empty() && self.next >= log.window_start() {
-                batch(log.entries_from(self.next), allowance)
-            } else {
-                let (entries, bytes) = batch(self.read.iter(), allowance);
-                self.read.drain(..entries.len());
-                (entries, bytes)
-            };
-            if entries.is_empty() {
-                break;
-            }
-            self.send(cluster, source, entries);
-            self.in_flight.push_back((self.next - 1, bytes));
-            self.in_flight_bytes += bytes;
-            self.catch_up_budget -= if throttled { bytes as i64 } else { 0 };
-        }
-        if self.next < log.window_start()
-            && self.read.is_empty()
-            && !self.reading
-            && Some(self.next) > source.unreadable
-        {
+    /// Asks the disk for the next entries, unless they have come or are on their way.
+    fn read_ahead(&mut self, cluster: &mut ClusterView, source: &Source) {
+        if self.read.is_empty() && !self.reading && Some(self.next) > source.unreadable {
             // Read on past the start of the in-memory window. The window moves during the read, so
             // reads that stopped at its start would never reach it.
-            let to = log.applied().index + 1;
+            let (to, tuning) = (source.log.applied().index + 1, cluster.tuning());
             // One read covers a whole tick's budget, so that a slow disk does not keep a learner
             // behind the growth of the log.
             let bytes_max =
-                self.last_refill.min(cluster.tuning().in_flight_bytes_max).max(append_bytes_max)
+                self.credit.last_tick.min(tuning.in_flight_bytes_max).max(tuning.append_bytes_max)
                     as usize;
             let read = LogRead { group: source.group, from: self.next, to, bytes_max };
             cluster.emit(Effect::ReadLog(read));
@@ -168,22 +281,16 @@ impl FollowerStream {
             || self.matched < self.next - 1
             || self.commit_known < self.commit_owed(source.committed);
         if unanswered && self.quiet_for(cluster) >= 2 * cluster.answer_time(self.node) {
-            self.send(cluster, source, Vec::new());
+            self.note_sent(cluster, source, 0);
+            let append = Message::Append(source.append(self.next, Vec::new()));
+            cluster.send(self.node, source.group, source.term, append);
         }
     }
 
-    fn send(&mut self, cluster: &mut ClusterView, source: &Source, entries: Vec<WireEntry>) {
-        let previous = source.log.entry_id(self.next - 1).expect("a feed stays within the log");
-        self.next += entries.len() as u64;
+    fn note_sent(&mut self, cluster: &ClusterView, source: &Source, entries: usize) {
+        self.next += entries as u64;
         (self.commit_sent, self.sent_at) =
             (self.commit_owed(source.committed), Some(cluster.now()));
-        let append = Append {
-            previous,
-            oldest: previous.position == source.log.base(),
-            entries,
-            committed: source.committed,
-        };
-        cluster.send(self.node, source.group, source.term, Message::Append(append));
     }
 }
 
@@ -222,8 +329,13 @@ impl Replica {
             // it again. A leader that waited until its commits had stopped would hand over at the
             // same moment, and so would each successor, for ever.
             unreadable: self.catch_up.unreadable.filter(|_| !tick),
+            voters: log.config_at(log.last().index).voters.all(),
+            far: self.group_config.site(self.site.other()),
+            is_throttled: !starved,
         };
+        let mut ready = NodeSet::EMPTY;
         for follower in &mut leader.followers {
+            follower.credit.earn(cluster, source.distance(follower.node), log, tick);
             if follower.next <= log.base().index || !leader.listening.has(follower.node) {
                 follower.probe_from(follower.next.max(log.base().index + 1));
             }
@@ -233,9 +345,12 @@ impl Replica {
             if let Some(status) = cluster.status(follower.node, self.group) {
                 follower.note_checkpoint(status.checkpoint, log);
                 if !follower.probing && status.backlog != Backlog::Full {
-                    follower.send_entries(cluster, &source, !starved);
+                    ready = ready.with(follower.node);
                 }
             }
+        }
+        source.send_entries(&mut leader.followers, ready, cluster);
+        for follower in leader.followers.iter_mut().filter(|it| leader.listening.has(it.node)) {
             follower.send_empty_append(cluster, &source);
         }
         self.announce_commit(cluster);

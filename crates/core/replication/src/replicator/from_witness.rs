@@ -18,7 +18,7 @@ use crate::answer::Answer;
 use crate::claim::Claims;
 use crate::disk::UNKNOWN_END;
 use crate::log::entry_id::EntryId;
-use crate::packet::{Body, GroupMessage, Message, Packet};
+use crate::packet::{Body, GroupMessage, Hop, Message, Packet};
 use crate::replica_status::ReplicaStatus;
 use crate::topology::GroupId;
 
@@ -44,6 +44,7 @@ impl Replicator {
         // Its answers could stop a data node if they passed for another data node's word.
         let mark = |answer: &mut Answer| answer.by_witness = Some(packet.from_incarnation);
         packet.reminders.iter_mut().flat_map(|it| &mut it.answers).for_each(mark);
+        packet.hop = Hop::Direct;
         match &mut packet.body {
             // A witness that reported a checkpoint could be asked for it, and supply any balances.
             Body::Heartbeat(heartbeat) => {

@@ -203,8 +203,12 @@ fn under_load_the_leader_sends_no_commit_index_by_itself() {
         }
         false
     });
+    // Some appends were already on their way.
+    world.run(4 * MS);
+    counts.take();
     world.run(200 * MS);
-    assert_eq!(counts.get(), (5 * 50, 0));
+    // The far learner gets each entry by way of both voters of its site.
+    assert_eq!(counts.get(), (6 * 50, 0));
 }
 
 #[test]

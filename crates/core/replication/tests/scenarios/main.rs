@@ -1,6 +1,7 @@
 //! What a cluster of replicators does when things fail. Times are simulated, so they never vary.
 
 mod awaited;
+mod crossing;
 mod false_witness;
 mod late_peers;
 mod learnt_commits;

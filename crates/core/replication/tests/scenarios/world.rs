@@ -129,12 +129,39 @@ type Filter = Box<dyn Fn(u8, u8, &Packet) -> bool>;
 /// Changes a packet on its way, given its sender and its receiver.
 type Forger = Box<dyn FnMut(u8, u8, &mut Packet)>;
 
+/// The link from site A to site B, of which only the payloads take any room.
+#[derive(Default)]
+pub struct SiteLink {
+    pub bytes_per_s: Option<u64>,
+    pub bytes: u64,
+    pub longest_queue: Duration,
+    free_at: Time,
+}
+
+impl SiteLink {
+    /// Returns how long the packet waits.
+    fn queue(&mut self, now: Time, from: Location, packet: &Packet) -> Duration {
+        if from != Location::Site(Site::A) {
+            return Duration::ZERO;
+        }
+        let bytes = packet.payload_bytes() as u64;
+        let takes = self.bytes_per_s.map_or(0, |rate| bytes * 1_000_000_000 / rate);
+        self.free_at = self.free_at.max(now) + Duration::from_nanos(takes);
+        self.bytes += bytes;
+        self.longest_queue = self.longest_queue.max(self.free_at - now);
+        self.free_at - now
+    }
+}
+
 pub struct World {
     pub now: Time,
     pub tuning: Tuning,
     pub to_witness: Duration,
     /// What the packets from one node to another spend in a queue.
     pub queued: BTreeMap<(u8, u8), Duration>,
+    pub link: SiteLink,
+    /// The least length of a payload.
+    pub payload_len: usize,
     pub fetch_time: Duration,
     pub proposing: bool,
     pub checkpointing: bool,
@@ -198,6 +225,8 @@ impl World {
             tuning,
             to_witness: 5 * MS,
             queued: BTreeMap::new(),
+            link: SiteLink::default(),
+            payload_len: 0,
             fetch_time: 100 * MS,
             proposing: true,
             checkpointing: true,
@@ -249,6 +278,11 @@ impl World {
             machine.replicator = Some(replicator);
             machine.events.clear();
         }
+    }
+
+    /// Delivers a packet at once.
+    pub fn inject(&mut self, from: u8, to: u8, packet: Packet) {
+        self.schedule(NodeId(to), Duration::ZERO, Event::Packet(NodeId(from), packet));
     }
 
     /// Adds a4 as node 8, and starts it.
@@ -344,7 +378,7 @@ impl World {
                 && replicator.takes_proposals(group)
             {
                 self.serial += 1;
-                replicator.propose(group, self.serial.to_string().into());
+                replicator.propose(group, format!("{:1$}", self.serial, self.payload_len).into());
             }
         }
         let mut effects = Vec::new();
@@ -387,9 +421,10 @@ impl World {
     fn carry_out(&mut self, me: NodeId, mut effect: Effect) {
         if let Effect::Send(to, packet) = &mut effect {
             // A test that looks at packets is shown each Raft message by itself.
-            let parts = packet.parts();
+            let parts = packet.parts(me, *to);
             if (self.is_lost.is_some() || self.forger.is_some()) && !parts.is_empty() {
-                return parts.into_iter().for_each(|it| self.carry_out(me, Effect::Send(*to, it)));
+                let send = |(from, to, part)| self.carry_out(from, Effect::Send(to, part));
+                return parts.into_iter().for_each(send);
             }
             self.forger.iter_mut().for_each(|forger| forger(me.0, to.0, packet));
         }
@@ -403,7 +438,7 @@ impl World {
                 let delay = match (self.topology.location(me), self.topology.location(to)) {
                     (Location::Witness, _) | (_, Location::Witness) => self.to_witness,
                     (here, there) if here == there => STEP,
-                    _ => MS,
+                    (here, _) => MS + self.link.queue(self.now, here, &packet),
                 };
                 let queued = self.queued.get(&(me.0, to.0)).copied().unwrap_or_default();
                 (to, delay + queued, Event::Packet(me, packet))

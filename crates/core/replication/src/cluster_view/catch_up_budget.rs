@@ -1,0 +1,165 @@
+//! How fast replicas that are behind may be sent what they have missed.
+//!
+//! There is one budget for the link between the sites, and one for the leader's own site. All followers and groups
+//! share them, and state transfers take most of the link's while they run.
+//!
+//! Nobody tells a node how much the link can carry, so its budget follows the delay, as LEDBAT's does (RFC 6817). It
+//! grows while heartbeats cross as fast as ever, and shrinks once they meet a queue, which live traffic would meet too.
+
+use std::collections::VecDeque;
+use std::mem::take;
+use std::time::Duration;
+
+use super::ClusterView;
+use crate::liveness::clock::Time;
+use crate::packet::Heartbeat;
+use crate::topology::voters::NodeSet;
+use crate::topology::{Location, NodeId};
+
+/// The queue on the link at which the budget neither grows nor shrinks.
+const QUEUE_TARGET: Duration = Duration::from_millis(3);
+/// The most by which the budget grows and shrinks in one tick.
+const GROWTH_MAX: f64 = 1.0 / 32.0;
+const SHRINKAGE_MAX: f64 = 1.0 / 4.0;
+/// The parts of `Tuning::catch_up_bytes_per_s` at which the budget rests, and below which it never falls.
+const AT_REST: f64 = 1.0 / 32.0;
+const LEAST: f64 = 1.0 / 256.0;
+/// The part of the budget that goes to state transfers, while there are any.
+const FOR_COPIES: f64 = 7.0 / 8.0;
+/// The queue is judged by the fastest round trip of this many ticks, so that a busy peer does not pass for one.
+const TICKS_COMPARED: usize = 2;
+/// A delay that has outlasted this many ticks with hardly any catching up may be the link's own, as after a change
+/// of route. The empty link is then taken to become this much longer in each tick.
+const DRIFTS_AFTER_TICKS: u32 = 100;
+const DRIFT: Duration = Duration::from_micros(100);
+
+/// Where a follower is, as seen from its leader.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub enum Distance {
+    SameSite,
+    OtherSite,
+}
+
+#[derive(Default)]
+pub struct CatchUpBudget {
+    /// The part of `Tuning::catch_up_bytes_per_s` that the link is thought to have room for.
+    room: f64,
+    /// The round trip of the empty link, the fastest of this tick, and the fastest of each of the last few.
+    empty_link: Option<Duration>,
+    this_tick: Option<Duration>,
+    recent: VecDeque<Duration>,
+    is_congested: bool,
+    /// For how many ticks the link has carried hardly any catching up.
+    quiet_ticks: u32,
+    /// Indexed by `Distance`.
+    shares: [Share; 2],
+    copy_rate: u64,
+    earned_at: Time,
+}
+
+/// What each of the streams gets that draw on one budget.
+#[derive(Default)]
+struct Share {
+    bytes_per_s: f64,
+    /// The total since this node started.
+    earned: f64,
+    claims: u32,
+}
+
+impl CatchUpBudget {
+    /// How many bytes a stream could have sent since this node started.
+    pub fn earned(&self, distance: Distance) -> u64 {
+        self.shares[distance as usize].earned as u64
+    }
+
+    /// Whether a stream may also send as much as its log grows, without which it might never catch up. That stops
+    /// only while the link has a queue.
+    pub fn covers_growth(&self, distance: Distance) -> bool {
+        distance == Distance::SameSite || !self.is_congested
+    }
+
+    /// Counts streams that have wanted a share during this tick.
+    pub fn claim(&mut self, distance: Distance, streams: u32) {
+        self.shares[distance as usize].claims += streams;
+    }
+
+    pub fn copy_rate(&self) -> u64 {
+        self.copy_rate
+    }
+
+    fn follow_delay(&mut self, is_used: bool) {
+        if let Some(fastest) = self.this_tick.take() {
+            self.recent.truncate(TICKS_COMPARED - 1);
+            self.recent.push_front(fastest);
+        }
+        let Some(&now) = self.recent.iter().min() else { return self.room = AT_REST };
+        let is_quiet = !is_used || self.room == LEAST && self.is_congested;
+        self.quiet_ticks = if is_quiet { self.quiet_ticks.saturating_add(1) } else { 0 };
+        let drift = if self.quiet_ticks > DRIFTS_AFTER_TICKS { DRIFT } else { Duration::ZERO };
+        let empty = self.empty_link.map_or(now, |before| now.min(before + drift));
+        self.empty_link = Some(empty);
+        let slack = 1.0 - (now - empty).div_duration_f64(QUEUE_TARGET);
+        self.is_congested = slack < 0.0;
+        let change = if self.is_congested {
+            (slack * SHRINKAGE_MAX / 2.0).max(-SHRINKAGE_MAX)
+        } else if is_used || self.room < AT_REST {
+            slack * GROWTH_MAX
+        } else {
+            -GROWTH_MAX / 2.0
+        };
+        self.room = (self.room * (1.0 + change)).clamp(LEAST, 1.0);
+    }
+}
+
+impl ClusterView {
+    pub fn distance(&self, node: NodeId) -> Distance {
+        if self.site_of(node) == self.site_of(self.me) {
+            Distance::SameSite
+        } else {
+            Distance::OtherSite
+        }
+    }
+
+    /// Records the round trip that a heartbeat completes, if it has crossed the link.
+    pub fn time_the_link(&mut self, from: NodeId, heartbeat: &Heartbeat) {
+        let sent = self.peers.echoed(heartbeat);
+        if !sent.is_zero() && from != self.witness() && self.distance(from) == Distance::OtherSite {
+            let trip = self.now().saturating_sub(sent.saturating_add(heartbeat.echo.held));
+            let fastest = &mut self.catch_up.this_tick;
+            *fastest = Some(fastest.map_or(trip, |before| before.min(trip)));
+        }
+    }
+
+    /// Those of `nodes` that are fetching a checkpoint from the site that they are not in.
+    pub fn fetching_across(&self, nodes: NodeSet) -> NodeSet {
+        (nodes & self.peers.alive()).those(|node| {
+            let mut statuses = self.topology.groups().filter_map(|group| self.status(node, group));
+            statuses.any(|status| status.fetches_across)
+        })
+    }
+
+    /// Credits the time since the last call.
+    pub fn earn_catch_up_budget(&mut self) {
+        let now = self.now();
+        let elapsed = (now - std::mem::replace(&mut self.catch_up.earned_at, now)).as_secs_f64();
+        self.catch_up.shares.iter_mut().for_each(|it| it.earned += it.bytes_per_s * elapsed);
+    }
+
+    /// Sets the rates until the next tick, once the streams have made their claims.
+    pub fn divide_catch_up_budget(&mut self) {
+        let Some(site) = self.site_of(self.me) else { return };
+        let copies = self.fetching_across(self.topology.at(Location::Site(site.other()))).len();
+        // Other machines may lead too, and each takes the part of its groups.
+        let led = self.statuses.iter().flatten().filter(|status| status.leads).count();
+        let own_part = led as f64 / self.statuses.len() as f64;
+        let (budget, most) = (&mut self.catch_up, self.tuning.catch_up_bytes_per_s as f64);
+        let [near, far] = budget.shares.each_mut().map(|it| take(&mut it.claims));
+        budget.follow_delay(far + copies > 0);
+        let link = most * budget.room;
+        let for_logs = if copies > 0 { link * (1.0 - FOR_COPIES) } else { link };
+        budget.copy_rate = (link * FOR_COPIES) as u64 / u64::from(copies.max(1));
+        let [to_near, to_far] = &mut budget.shares;
+        to_near.bytes_per_s = most / f64::from(near.max(1));
+        to_far.bytes_per_s = for_logs * own_part / f64::from(far.max(1));
+    }
+}
