@@ -7,9 +7,9 @@
 
 use std::collections::VecDeque;
 
+use crate::commit::consumed::Consumed;
 use crate::commit::epoch::{Phase, Step};
 use crate::commit::message::{Body, Requests, Times, Verdicts, Votes};
-use crate::commit::receipt::Consumed;
 use crate::commit::shared::SharedBody;
 use crate::{Epoch, PartitionId, PassMessage, Timestamp};
 

@@ -125,6 +125,28 @@ pub(crate) struct Verdicts {
 }
 
 impl Body {
+    pub const fn empty(phase: Phase) -> Self {
+        match phase {
+            Phase::Requests => Self::Requests(Requests {
+                ids: Vec::new(),
+                credits: Vec::new(),
+                receipts: None,
+                steps: None,
+            }),
+            Phase::Votes => Self::Votes(Votes {
+                ids: Vec::new(),
+                credits: Vec::new(),
+                directives: Vec::new(),
+                stable: None,
+                reports: Vec::new(),
+                steps: None,
+            }),
+            Phase::Verdicts => {
+                Self::Verdicts(Verdicts { ids: Vec::new(), credits: Vec::new(), steps: None })
+            }
+        }
+    }
+
     pub fn phase(&self) -> Phase {
         match self {
             Self::Requests(_) => Phase::Requests,
@@ -158,7 +180,7 @@ impl Body {
 }
 
 /// All that a partition keeps of the times in one epoch's messages.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub(crate) struct Times {
     pub greatest: Timestamp,
     /// Their wrapping sum, which serves as their checksum.

@@ -23,10 +23,12 @@
 //! | `executor` | Runs the passes as log entries and messages arrive |
 //! | `mailboxes` | The messages that an executor has received, and those that it has sent |
 //! | `receipt` | How a replica replays its log alone, and how a wrong result is caught |
+//! | `consumed` | How a receipt packs its messages |
 //! | `dedup_window` | The latest decisions, kept in memory |
 //!
 //! See docs/design/transfers.md.
 
+pub(crate) mod consumed;
 pub(crate) mod dedup_window;
 pub(crate) mod epoch;
 pub(crate) mod executor;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::PartitionId;
 use crate::commit::epoch::{Phase, Step};
-use crate::commit::message::{Body, Requests, Verdicts, Votes};
+use crate::commit::message::Body;
 
 #[derive(Clone)]
 pub(crate) enum SharedBody {
@@ -23,18 +23,8 @@ pub(crate) enum SharedBody {
 }
 
 /// Indexed by the phase.
-static EMPTY: [Body; 3] = [
-    Body::Requests(Requests { ids: Vec::new(), credits: Vec::new(), receipts: None, steps: None }),
-    Body::Votes(Votes {
-        ids: Vec::new(),
-        credits: Vec::new(),
-        directives: Vec::new(),
-        stable: None,
-        reports: Vec::new(),
-        steps: None,
-    }),
-    Body::Verdicts(Verdicts { ids: Vec::new(), credits: Vec::new(), steps: None }),
-];
+static EMPTY: [Body; 3] =
+    [Body::empty(Phase::Requests), Body::empty(Phase::Votes), Body::empty(Phase::Verdicts)];
 
 impl SharedBody {
     /// See [`Body::checksum`]. It is 0 for an empty body. A body has one place in the exchange, so

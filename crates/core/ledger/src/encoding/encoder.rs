@@ -9,7 +9,7 @@ use serde::{Serialize, ser};
 pub(crate) trait Sink {
     fn byte(&mut self, byte: u8);
 
-    /// Takes the lowest `len` bytes of `word`, from one to eight, and the lowest first. The others are zero.
+    /// Takes the lowest `len` bytes of `word`, at most eight, and the lowest first. The others are zero.
     fn word(&mut self, word: u64, len: usize);
 
     /// Takes the bytes as words of eight, and then the rest.

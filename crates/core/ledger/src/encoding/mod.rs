@@ -4,12 +4,14 @@
 //! variants to an enum, and give a struct new fields only under a new version.
 
 mod encoder;
+mod rows;
 
 use std::io;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::encoder::{Sink, encode};
+pub(crate) use self::rows::Rows;
 
 /// Bytes that are intact, and that this release cannot read. They are not damage: another release
 /// wrote them, and its copies on the other nodes are no different. Nothing may move or replace them.
@@ -38,6 +40,36 @@ impl<'a> Decoder<'a> {
             postcard::take_from_bytes(self.0).map_err(|error| UnknownFormat(error.to_string()))?;
         self.0 = rest;
         Ok(value)
+    }
+
+    /// Reads what [`Sink::word`] wrote.
+    #[inline]
+    pub fn word(&mut self, len: usize) -> Option<u64> {
+        let (bytes, rest) = self.0.split_at_checked(len)?;
+        let word = match self.0.first_chunk() {
+            Some(&eight) => u64::from_le_bytes(eight) & ((1_u128 << (8 * len)) - 1) as u64,
+            None => bytes.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
+        };
+        self.0 = rest;
+        Some(word)
+    }
+
+    #[inline]
+    pub fn number(&mut self) -> Option<usize> {
+        let (number, rest) = postcard::take_from_bytes(self.0).ok()?;
+        self.0 = rest;
+        Some(number)
+    }
+
+    /// Reads a length, and that many items, each of at least one byte.
+    #[inline]
+    pub fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Option<T>) -> Option<Vec<T>> {
+        let len = self.number().filter(|&len| len <= self.0.len())?;
+        let mut items = Vec::with_capacity(len);
+        for _ in 0..len {
+            items.push(item(self)?);
+        }
+        Some(items)
     }
 
     pub fn last<T: Deserialize<'a>>(mut self) -> Result<T, UnknownFormat> {

@@ -3,17 +3,17 @@
 //! An upgraded node executes entries whose receipts an earlier release logged. Any difference in their
 //! results halts nodes, and may give one transfer two answers.
 
+use std::fmt::Debug;
+
 use meridian_ledger::{
-    AdminAction, Attribution, AuditAction, BackupCut, Change, Command, CutTag, Partition, Rules,
-    Timestamp, Upgrade,
+    AdminAction, Attribution, AuditAction, BackupCut, Change, Command, CutTag, Entry, Epoch,
+    Partition, Receipt, Rules, Timestamp, Upgrade,
 };
 
 use crate::bank::{ADMIN, Bank, account, transfer};
+use crate::receipts::replay;
 
 /// If this fails, a change has altered the first rules. Make it depend on `Partition::rules`.
-///
-/// A new version of `postcard` can also cause that, because the checksum of a message depends on the
-/// pieces in which it is serialized.
 #[test]
 fn this_release_executes_a_history_exactly_as_the_last_one_did() {
     let mut bank = Bank::under(Rules::V1, &[(100, 0), (0, 20), (i64::MAX - 100, 0), (1_000, 0)]);
@@ -41,10 +41,32 @@ fn this_release_executes_a_history_exactly_as_the_last_one_did() {
     bank.finish();
 
     // The logs hold the receipts, and those hold the digests of everything that was archived.
-    let logs = postcard::to_stdvec(&bank.logs).unwrap();
+    let frozen = include_bytes!("first_release.logs");
     let hash =
-        logs.iter().fold(0_u64, |hash, &byte| hash.wrapping_mul(257).wrapping_add(byte.into()));
+        frozen.iter().fold(0_u64, |hash, &byte| hash.wrapping_mul(257).wrapping_add(byte.into()));
     assert_eq!((hash, Partition::DEDUP_WINDOW), (10_482_101_634_760_126_894, 32_768));
+    let frozen: Vec<Vec<Entry>> = postcard::from_bytes(frozen).unwrap();
+    for (id, old) in bank.placement.all().zip(frozen) {
+        let new = &bank.logs[id.index()];
+        assert_eq!(without_messages(&old), without_messages(new));
+        for log in [&old, new] {
+            let alone = replay(&bank, id, log).unwrap();
+            assert_eq!(alone.partition().epoch(), bank.epoch().previous());
+            assert_eq!(alone.archive, bank.replica(id).archive);
+        }
+    }
+}
+
+/// Everything in a log but the form in which its receipts hold their messages.
+fn without_messages(log: &[Entry]) -> Vec<impl Debug + PartialEq> {
+    let receipt = |receipt: &Receipt| {
+        let bytes = postcard::to_stdvec(receipt).unwrap();
+        (postcard::from_bytes::<(Epoch, [u8; 16])>(&bytes).unwrap(), receipt.time())
+    };
+    let entry = |Entry { epoch, time, commands, receipts }: &Entry| {
+        (*epoch, *time, commands.clone(), Vec::from_iter(receipts.iter().map(receipt)))
+    };
+    log.iter().map(entry).collect()
 }
 
 fn rules(bank: &Bank) -> Vec<Rules> {
