@@ -3,10 +3,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::{Decoder, Rows, encode};
 use crate::{
     AdminOp, AdminOpId, ArchiveOffset, CutTag, Decision, Epoch, LivePosition, MemberId, Opening,
     OpeningBatch, OpeningResult, OwnBlock, OwnChange, OwnOpening, Receipt, StepDecision,
-    StepRequest, Timestamp, Transfer, TransferId, Upgrade, VerifyId,
+    StepRequest, Timestamp, Transfer, TransferId, UnknownFormat, Upgrade, VerifyId,
 };
 
 /// One entry of a partition's log.
@@ -19,6 +20,46 @@ pub struct Entry {
     pub commands: Vec<Command>,
     /// The receipts of earlier epochs. They continue from the last receipt in the log, with no gap.
     pub receipts: Vec<Receipt>,
+}
+
+/// In a packed entry, what a command that is no plain transfer begins with. The others begin with their
+/// place in [`PACKED_COMMANDS`].
+const OTHER_COMMAND: u8 = u8::MAX;
+const PACKED_COMMANDS: [fn(Request) -> Command; 2] = [Command::Transfer, Command::Chained];
+
+impl Entry {
+    /// Appends the entry as a log holds it: its plain transfers as [`Rows`], and the rest as postcard.
+    pub fn pack(&self, bytes: &mut Vec<u8>) {
+        let Self { epoch, time, commands, receipts } = self;
+        let receipt_bytes: usize = receipts.iter().map(Receipt::len_in_bytes).sum();
+        bytes.reserve(32 + commands.len() * size_of::<Request>() + receipt_bytes);
+        encode(&(epoch, time, commands.len()), bytes);
+        let mut rows = Rows::default();
+        for command in commands {
+            let (kind, request) = match command {
+                Command::Transfer(request) => (0, request),
+                Command::Chained(request) => (1, request),
+                other => {
+                    encode(&(OTHER_COMMAND, other), bytes);
+                    continue;
+                }
+            };
+            bytes.push(kind);
+            rows.write_request(request, bytes);
+        }
+        encode(receipts, bytes);
+    }
+
+    pub fn unpack(bytes: &[u8]) -> Result<Self, UnknownFormat> {
+        let (mut decoder, mut rows) = (Decoder(bytes), Rows::default());
+        let (epoch, time) = decoder.take()?;
+        let commands = decoder.list(|decoder| match decoder.word(1)? as u8 {
+            OTHER_COMMAND => decoder.take().ok(),
+            kind => Some(PACKED_COMMANDS.get(usize::from(kind))?(rows.read_request(decoder)?)),
+        });
+        let commands = commands.ok_or_else(|| UnknownFormat("an entry's command".into()))?;
+        Ok(Self { epoch, time, commands, receipts: decoder.last()? })
+    }
 }
 
 /// A command may be lost, delayed or duplicated on its way into the log.
