@@ -32,3 +32,17 @@ the faults apart, at 3,000 transfers a second, before the nodes judged their own
 | `thin-link` | 16 of 35 Mbit/s | 3,190 | 0 |
 | `lossy-link` | 11% | 614 | 36 |
 | `flapping`, for 25 s | Site B's syncs at 107 to 270 ms | 1,469 | 12, with 2 grants |
+
+## At the contract's rate
+On a quiet 32-core machine, with 300,000 accounts and three seeds each, before the nodes judged their own health and before an entry crossed the link only twice.
+No promise was broken. Each fault lasted 3 s, and the disks were full for 8 s. The other drills were not run at this rate.
+
+| Drill | Drawn | `slow_ms` | Longest gap, ms | Verdict |
+|---|---|---|---|---|
+| `disk-full` | 1.1 to 2.0 GB left | 0 | The 8 s | Passed. The reads' p99 was 11 to 12 ms |
+| `mild-loss` | 0.7 to 1.0% | 200; 400; 400 | 5 to 8 | Passed |
+| `link-traffic` | | | | Missed, with 203 to 207 Mbit/s |
+| `slow-leader` | 26 to 47 ms | 3,100 each | 28 to 47 | Missed |
+| `thin-link` | 112 to 164 Mbit/s | 3,700 each | 248 to 836 | Missed. With its repair, the run's mean rose to 304 to 343 Mbit/s |
+
+`slow_ms` leaves out transfers that were put off, which is why `disk-full` has none.

@@ -31,6 +31,9 @@ Within the reserve the archive stands still, and so does the ID index, whose mer
 checkpoints are taken. The log had at most 16 files of 64 MiB when this was sized, and a checkpoint is written before the old one goes. The reserve is therefore
 2 GiB plus twice the checkpoints, which at the full load is calculated to last four minutes or more.
 
+In 330 s within the reserve, all 170,656 reads were answered. The archive and the index did not grow by a block, and the log grew by 0.3 MB/s. That run was too
+short to reach a checkpoint, so the log's bound there follows from the code and was not measured.
+
 A share of the disk, such as 5%, was rejected. It is a terabyte of a 22 TB disk, and would stop the demo on a laptop with 20 GB free.
 
 The reserve is a threshold, and not a file. A ballast file would also survive another program that fills the disk to the last byte, but every write would have to be
