@@ -9,7 +9,7 @@
 //! # use meridian_client as client;
 //! # let (stored_ledger_id, store_ledger_id) = (|| None, drop);
 //! use client::{Client, KnownLedger, Options, TransferAnswer};
-//! use ledger::{Transfer, TransferId};
+//! use ledger::Transfer;
 //! use service::Caller;
 //!
 //! let cluster = config::Cluster::load("cluster.json".as_ref())?;
@@ -20,7 +20,7 @@
 //! };
 //! store_ledger_id(client.ledger().id());
 //! // Store the ID before sending. After a crash or an error, send the same transfer again.
-//! let id = TransferId(rand::random());
+//! let id = client::new_id();
 //! let transfer = Transfer::new(id, 12.try_into()?, 34.try_into()?, 500.try_into()?)?;
 //! match client.transfer(transfer).await? {
 //!     TransferAnswer::Settled { .. } => println!("paid"),
@@ -81,3 +81,9 @@ pub use status::{status, views};
 pub use stream::{Calls, Endpoint, NotSent, Replies};
 pub use upgrade::{UpgradeError, Upgraded, upgrade};
 pub use verification::{VerifyError, VerifyOptions, verify};
+
+/// Makes a time-ordered ID (UUIDv7), which costs a node the same however long the ledger's history is.
+pub fn new_id() -> ledger::TransferId {
+    // Without a counter, all the other 74 bits are random, so no payee can guess the next ID.
+    ledger::TransferId(uuid::Uuid::new_v7(uuid::Timestamp::now(uuid::NoContext)).as_u128())
+}

@@ -18,6 +18,8 @@ pub struct Shape {
     pub unaffordable_percent: u8,
     /// IDs are a prefix and a counter, and account numbers are multiples of a round number.
     pub structured: bool,
+    /// IDs are UUIDv7s, which carry the time at which they were drawn.
+    pub ordered_ids: bool,
 
     pub group: Group,
     pub arrivals: Arrivals,
@@ -117,6 +119,7 @@ impl Shape {
         funds: Funds::Ample,
         unaffordable_percent: 5,
         structured: false,
+        ordered_ids: false,
         group: Group::ALONE,
         arrivals: Arrivals::Poisson,
         burst: None,

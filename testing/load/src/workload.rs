@@ -213,7 +213,9 @@ impl Workload {
     /// twice on one cluster does not repeat an ID.
     fn id(&mut self, debit: u64) -> TransferId {
         let accounts = self.population.account(0).get();
-        if !self.population.shape.structured {
+        if self.population.shape.ordered_ids {
+            return client::new_id();
+        } else if !self.population.shape.structured {
             return TransferId(self.random.random::<u128>() ^ u128::from(accounts));
         }
         let (prefix, bank) = (scramble(self.own_seed, accounts), self.population.bank(debit));

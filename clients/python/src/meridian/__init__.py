@@ -24,6 +24,7 @@ from meridian._model import (
     StatementPage,
     Transfer,
     Unknown,
+    new_id,
 )
 
 __all__ = [
@@ -50,4 +51,5 @@ __all__ = [
     "StatementPage",
     "Transfer",
     "Unknown",
+    "new_id",
 ]

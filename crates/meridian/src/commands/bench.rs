@@ -174,6 +174,13 @@ struct Traffic {
     /// Build transfer IDs from prefixes and counters, and use round account numbers
     #[arg(long)]
     structured: bool,
+    // Time-ordered IDs need no disk read, however long the history. They are off because the contract
+    // workload has random ones. Turn them on to test a long history. See
+    // journal/decisions/213-time-ordered-ids-skip-old-runs.md.
+    /// Send random IDs, or time-ordered ones (UUIDv7) as the clients make
+    #[arg(long, value_name = "KIND", default_value = "random", value_parser = ["random", "ordered"])]
+    #[arg(conflicts_with = "structured")]
+    ids: String,
 }
 
 fn protocol(name: String) -> Protocol {
@@ -186,8 +193,9 @@ fn named_shape(name: String) -> NamedShape {
 
 impl Traffic {
     fn shape(&self) -> load::Shape {
+        let ordered_ids = self.ids == "ordered";
         if let Some(named) = self.named {
-            return named.shape;
+            return load::Shape { ordered_ids, ..named.shape };
         }
         let shape = load::Shape {
             hot_debit_percent: self.hot_debits,
@@ -195,6 +203,7 @@ impl Traffic {
             group: self.batch.map_or(Group::ALONE, |len| Group::batch(len, Relation::Unrelated)),
             burst: self.burst,
             structured: self.structured,
+            ordered_ids,
             ..load::Shape::CONTRACT
         };
         if self.near_limits { shape.near_limits() } else { shape }

@@ -18,6 +18,13 @@ fn structured_ids_and_a_very_hot_creditor_get_right_answers() {
 }
 
 #[test]
+fn time_ordered_ids_get_right_answers_when_they_are_resubmitted() {
+    let words = "bench --keep . --seconds 3 --rate 1000 --accounts 1000 --ids ordered";
+    let report = TestDir::new().spawn(words).keeps_the_promises();
+    assert!(report["resubmissions"].as_u64().unwrap() > 0, "{report:#}");
+}
+
+#[test]
 fn accounts_near_their_limits_get_right_answers_while_an_operator_changes_them_and_takes_cutoffs() {
     let load = "--seconds 3 --rate 1000 --accounts 140 --near-limits";
     let words = format!("bench --keep . {load} --changes --cutoff-every 1");

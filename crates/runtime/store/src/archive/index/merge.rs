@@ -8,8 +8,9 @@ use super::run::{Draft, Entry, Header, Run};
 
 pub struct Merge {
     pub draft: Draft,
-    /// One for each input.
-    cursors: Vec<Cursor>,
+    /// For each input, the cursors of its entries and of its early IDs.
+    entries: Vec<Cursor>,
+    early: Vec<Cursor>,
 }
 
 struct Cursor {
@@ -20,36 +21,48 @@ struct Cursor {
 impl Merge {
     pub fn begin(dir: &Path, inputs: &[&Run]) -> io::Result<Self> {
         let (first, last) = (&inputs[0].header, &inputs[inputs.len() - 1].header);
-        let span = first.span.start..last.span.end;
-        let ids = inputs.iter().map(|run| run.header.ids).sum();
-        let draft =
-            Draft::begin(dir, Header { key: first.key, span, ids, level: first.level + 1 })?;
-        let cursor =
-            |run: &&Run| Cursor { unread_pages: run.entry_pages(), read: Default::default() };
-        Ok(Self { draft, cursors: inputs.iter().map(cursor).collect() })
+        let header = Header {
+            key: first.key,
+            span: first.span.start..last.span.end,
+            ids: inputs.iter().map(|run| run.header.ids).sum(),
+            level: first.level + 1,
+            bound: inputs.iter().map(|run| run.header.bound).fold(0, u64::max),
+        };
+        let cursors = |pages: fn(&Run) -> Range<u64>| {
+            let cursor = |run: &&Run| Cursor { unread_pages: pages(run), read: Default::default() };
+            inputs.iter().map(cursor).collect()
+        };
+        let (entries, early) = (cursors(Run::entry_pages), cursors(Run::early_pages));
+        Ok(Self { draft: Draft::begin(dir, header)?, entries, early })
     }
 
     /// Moves this many entries, and returns whether the draft has them all.
     pub fn advance(&mut self, inputs: &[&Run], count: u64) -> io::Result<bool> {
         for _ in 0..count {
-            for (cursor, run) in self.cursors.iter_mut().zip(inputs) {
-                while cursor.next_hash().is_none() && !cursor.unread_pages.is_empty() {
-                    cursor.read = run.read_entries(&mut cursor.unread_pages)?.into_iter();
-                }
-            }
-            let live = self.cursors.iter_mut().filter(|cursor| cursor.next_hash().is_some());
-            match live.min_by_key(|cursor| cursor.next_hash()).and_then(|cursor| cursor.read.next())
-            {
-                Some(entry) => self.draft.push(entry)?,
-                None => return Ok(true),
+            if let Some(entry) = take_least(&mut self.entries, inputs)? {
+                self.draft.push(entry)?;
+            } else if let Some(early) = take_least(&mut self.early, inputs)? {
+                self.draft.push_early(early)?;
+            } else {
+                return Ok(true);
             }
         }
         Ok(false)
     }
 }
 
+fn take_least(cursors: &mut [Cursor], inputs: &[&Run]) -> io::Result<Option<Entry>> {
+    for (cursor, run) in cursors.iter_mut().zip(inputs) {
+        while cursor.peek().is_none() && !cursor.unread_pages.is_empty() {
+            cursor.read = run.read_entries(&mut cursor.unread_pages)?.into_iter();
+        }
+    }
+    let live = cursors.iter_mut().filter(|cursor| cursor.peek().is_some());
+    Ok(live.min_by_key(|cursor| cursor.peek()).and_then(|cursor| cursor.read.next()))
+}
+
 impl Cursor {
-    fn next_hash(&self) -> Option<u64> {
-        self.read.as_slice().first().map(|entry| entry[0])
+    fn peek(&self) -> Option<Entry> {
+        self.read.as_slice().first().copied()
     }
 }

@@ -18,6 +18,7 @@ mod pages;
 mod plan;
 mod run;
 mod runs;
+mod stamps;
 #[cfg(test)]
 mod tests;
 

@@ -1,6 +1,7 @@
 //! What the store's scenarios cannot reach in a few seconds: deep merges, crowded pages, a small
 //! budget.
 
+use std::cell::Cell;
 use std::os::unix::fs::FileExt;
 
 use ledger::{ArchiveOffset, StepKey, TransferId};
@@ -116,8 +117,13 @@ fn a_cut_keeps_the_runs_before_it_and_no_other() {
 fn hashes_that_are_equal_or_crowd_one_page_are_all_found() {
     for first in [0, u64::MAX / 2, u64::MAX - 9] {
         let dir = TempDir::new().unwrap();
-        let header =
-            Header { key: [0; 2], span: ArchiveOffset(0)..ArchiveOffset(1), ids: 1_020, level: 0 };
+        let header = Header {
+            key: [0; 2],
+            span: ArchiveOffset(0)..ArchiveOffset(1),
+            ids: 1_020,
+            level: 0,
+            bound: 0,
+        };
         let mut draft = Draft::begin(dir.path(), header).unwrap();
         (0..1_020).for_each(|number| draft.push([first + number / 170, number]).unwrap());
         let run = draft.finish(dir.path()).unwrap();
@@ -126,6 +132,65 @@ fn hashes_that_are_equal_or_crowd_one_page_are_all_found() {
             run.search(first + step, &mut found).unwrap();
             assert_eq!(found, Vec::from_iter((step * 170..1_020).take(170).map(ArchiveOffset)));
         }
+    }
+}
+
+thread_local! {
+    static CLOCK: Cell<u64> = const { Cell::new(1 << 40) };
+}
+
+fn stamped(stamp: u64, number: u64) -> StepKey {
+    key(u128::from(stamp) << 80 | 7 << 76 | 2 << 62 | u128::from(number))
+}
+
+/// Adds 200 runs, whose IDs have any stamps that `stamp` makes of the time. No filter is in memory.
+fn stamped_history(
+    dir: &TempDir,
+    step: fn() -> i64,
+    stamp: fn(u64) -> u64,
+) -> (Runs, Vec<StepKey>) {
+    let (mut runs, mut ids) = (open(dir, 0), Vec::new());
+    for count in 0..200 {
+        if count % 37 == 0 {
+            runs = open(dir, 0);
+            runs.clock = || CLOCK.get();
+        }
+        CLOCK.set(CLOCK.get().saturating_add_signed(step()));
+        let numbers = runs.through().0..runs.through().0 + RUN_IDS;
+        ids.extend(numbers.clone().map(|number| stamped(stamp(CLOCK.get()), number)));
+        let decisions = numbers.clone().map(|it| (ids[it as usize], ArchiveOffset(it)));
+        runs.add(decisions, ArchiveOffset(numbers.end)).unwrap();
+        runs.merge(RUN_IDS).unwrap();
+    }
+    (runs, ids)
+}
+
+#[test]
+fn a_stamped_id_is_found_whatever_the_stamps_and_the_clock() {
+    let dir = TempDir::new().unwrap();
+    // Whole pages share a stamp, and stamps meet bounds.
+    let step = || rand::random_range(-20..25) * 1_000;
+    let (runs, ids) = stamped_history(&dir, step, |now| now + rand::random_range(0..40) * 5_000);
+    let start = CLOCK.get();
+    for now in (0..12).map(|it| start - 90_000 + it * 30_000) {
+        CLOCK.set(now);
+        runs.merge(0).unwrap();
+        for (position, &id) in (0..).zip(&ids).step_by(7) {
+            assert!(!runs.rules_out(id) && !runs.rules_out_reading_filters(id));
+            assert_eq!(runs.search(id).unwrap(), [ArchiveOffset(position)]);
+        }
+    }
+}
+
+#[test]
+fn a_new_time_ordered_id_needs_no_read_although_others_have_sent_stamps_of_its_time() {
+    let dir = TempDir::new().unwrap();
+    let half_are_early = |now| now + rand::random_range(0..2) * rand::random_range(0..1_000_000);
+    let (runs, _) = stamped_history(&dir, || 1_000, half_are_early);
+    for _ in 0..100 {
+        CLOCK.set(CLOCK.get() + 10_000);
+        runs.merge(0).unwrap();
+        assert!((0..2_000).all(|age| runs.rules_out(stamped(CLOCK.get() - age, 1 << 50))));
     }
 }
 

@@ -14,4 +14,14 @@ public record Transfer(UUID id, long debit, long credit, long amount) {
   public Transfer {
     Objects.requireNonNull(id, "id");
   }
+
+  /**
+   * Makes a time-ordered ID (UUIDv7), which costs a node the same however long the ledger's history
+   * is.
+   */
+  public static UUID newId() {
+    UUID random = UUID.randomUUID();
+    long high = System.currentTimeMillis() << 16 | 0x7000 | random.getMostSignificantBits() & 0xfff;
+    return new UUID(high, random.getLeastSignificantBits());
+  }
 }

@@ -264,6 +264,14 @@ class ClientTest {
   }
 
   @Test
+  void newIdsAreDistinctAndCarryTheTime() {
+    long before = System.currentTimeMillis();
+    UUID id = Transfer.newId();
+    assertEquals(List.of(7, 2), List.of(id.version(), id.variant()));
+    assertTrue(id.getMostSignificantBits() >>> 16 >= before && !id.equals(Transfer.newId()));
+  }
+
+  @Test
   void aProgramCannotForgetTheLedgerId() {
     var error =
         assertThrows(
