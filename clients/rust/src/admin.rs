@@ -30,6 +30,8 @@ pub enum AdminError {
     Forbidden,
     #[error("this ID was already used for a different operation, so this one was not carried out")]
     Conflict,
+    #[error("{}", wire::Problem::not_enabled())]
+    NotEnabled,
     #[error(transparent)]
     NoAnswer(#[from] NoAnswer),
     #[error(transparent)]
@@ -97,6 +99,7 @@ impl Client {
         let accept = |reply| match reply {
             Reply::Forbidden => Some(Err(AdminError::Forbidden)),
             Reply::Conflict => Some(Err(AdminError::Conflict)),
+            Reply::NotEnabled => Some(Err(AdminError::NotEnabled)),
             other => accept(other).map(Ok),
         };
         self.retry_until_final(call, accept).await?

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use config::LedgerChanged;
-use ledger::{Account, DeclineReason, Outcome, Timestamp};
+use ledger::{AccountReport, DeclineReason, Outcome, Timestamp};
 use service::Reply;
 
 /// The final answer to a transfer.
@@ -33,8 +33,8 @@ pub enum TransferAnswer {
 /// The final answer to a balance read.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum BalanceAnswer {
-    /// The account, with its current balance.
-    Account(Account),
+    /// The account, with its current balance and what is held of it.
+    Account(AccountReport),
     /// The account does not exist.
     UnknownAccount,
     /// The caller may not read this account.

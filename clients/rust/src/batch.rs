@@ -11,8 +11,8 @@ use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use ledger::Transfer;
-use service::{Batch, Call, RETRY_AFTER, Reply, RetryReason};
+use ledger::{PaymentStep, Transfer};
+use service::{Batch, Call, PaymentCall, RETRY_AFTER, Reply, RetryReason};
 use tokio::time::sleep;
 use wire::BATCH_MAX;
 
@@ -33,6 +33,16 @@ impl Client {
         &self,
         batch: &Batch,
     ) -> Result<Vec<Result<TransferAnswer, NoAnswer>>, LedgerChanged> {
+        self.send_batch(batch, Call::Batch, |_, reply| TransferAnswer::of(reply)).await
+    }
+
+    /// `answer_of` returns `None` for a reply that is not final.
+    pub(crate) async fn send_batch<T: Copy + Into<PaymentStep>, A: Copy + Into<Reply>>(
+        &self,
+        batch: &Batch<T>,
+        call_of: fn(Batch<T>) -> Call,
+        answer_of: fn(T, Reply) -> Option<A>,
+    ) -> Result<Vec<Result<A, NoAnswer>>, LedgerChanged> {
         let client = self.pinned();
         let mut answers = vec![None; batch.transfers.len()];
         let mut first = 0;
@@ -43,16 +53,17 @@ impl Client {
                 return Ok(answers.into_iter().flatten().collect());
             };
             first = next;
-            let transfers = open.iter().map(|&index| batch.transfers[index]).collect();
-            let call = Call::Batch(Batch { transfers, ordered: batch.ordered });
-            let replies = match client.retry_until_final(call, |it| progress(it, open.len())).await
-            {
-                Ok(replies) => replies,
-                Err(CallError::LedgerChanged(change)) => return Err(change),
-                Err(CallError::NoAnswer(error)) => break Err(error),
-            };
+            let part: Vec<_> = open.iter().map(|&index| batch.transfers[index]).collect();
+            let call = call_of(Batch { transfers: part.clone(), ordered: batch.ordered });
+            let replies =
+                match client.retry_until_final(call, |it| progress(it, &part, answer_of)).await {
+                    Ok(replies) => replies,
+                    Err(CallError::LedgerChanged(change)) => return Err(change),
+                    Err(CallError::NoAnswer(error)) => break Err(error),
+                };
             let is_limited = replies.contains(&Reply::Retry(RetryReason::RateLimited));
-            let conclude = |(&index, reply)| client.conclude(batch.transfers[index], reply);
+            let conclude =
+                |(&index, reply)| client.conclude(batch.transfers[index], reply, answer_of);
             let concluded = try_join_all(open.iter().zip(replies).map(conclude)).await?;
             for (&index, answer) in open.iter().zip(concluded) {
                 answers[index] = answer;
@@ -60,7 +71,7 @@ impl Client {
             if batch.ordered && answers[first..].iter().any(Option::is_none) {
                 let answered = |&at: &usize| Some((&batch.transfers[at], answers[at].as_ref()?));
                 let part: Vec<_> = open.iter().filter_map(answered).collect();
-                if let Some(rest) = client.obstacle(part).await? {
+                if let Some(rest) = client.obstacle_of(part).await? {
                     break rest;
                 }
             }
@@ -70,8 +81,12 @@ impl Client {
         };
         let open = (first..answers.len()).filter(|&at| answers[at].is_none()).collect::<Vec<_>>();
         let rest = match rest {
-            Ok(_) => client.stopped(open.iter().map(|&at| batch.transfers[at]).collect()).await?,
-            Err(_) => vec![rest; open.len()],
+            Ok(_) => {
+                client
+                    .stopped_of(open.iter().map(|&at| batch.transfers[at]).collect(), answer_of)
+                    .await?
+            }
+            Err(error) => vec![Err(error); open.len()],
         };
         open.into_iter().zip(rest).for_each(|(at, answer)| answers[at] = Some(answer));
         Ok(answers.into_iter().flatten().collect())
@@ -79,15 +94,22 @@ impl Client {
 
     /// Takes the results of one part of an ordered batch. If the later transfers must not be sent,
     /// returns the result for them. A caller needs this only if it splits a batch itself.
-    pub async fn obstacle(
+    pub async fn obstacle<'a>(
         &self,
-        part: impl IntoIterator<Item = (&Transfer, &Result<TransferAnswer, NoAnswer>)>,
+        part: impl IntoIterator<Item = (&'a Transfer, &'a Result<TransferAnswer, NoAnswer>)>,
+    ) -> Result<Option<Result<TransferAnswer, NoAnswer>>, LedgerChanged> {
+        self.obstacle_of(part).await
+    }
+
+    async fn obstacle_of<'a, T: Copy + Into<PaymentStep> + 'a, A: Copy + Into<Reply> + 'a>(
+        &self,
+        part: impl IntoIterator<Item = (&'a T, &'a Result<A, NoAnswer>)>,
     ) -> Result<Option<Result<TransferAnswer, NoAnswer>>, LedgerChanged> {
         let (mut forbidden, mut is_stopped) = (BTreeSet::new(), false);
-        for (transfer, answer) in part {
-            match answer {
-                Ok(TransferAnswer::Forbidden) => _ = forbidden.insert(transfer.debit),
-                Ok(answer) => is_stopped |= *answer == TransferAnswer::BatchStopped,
+        for (&transfer, answer) in part {
+            match answer.as_ref().map(|&answer| answer.into()) {
+                Ok(Reply::Forbidden) => _ = forbidden.insert(transfer.into().payment.debit),
+                Ok(reply) => is_stopped |= reply == Reply::BatchStopped,
                 Err(_) => {
                     let last = HELD_BACK.into();
                     return Ok(Some(Err(NoAnswer { deadline: self.deadline, last })));
@@ -111,9 +133,28 @@ impl Client {
         &self,
         transfers: Vec<Transfer>,
     ) -> Result<Vec<Result<TransferAnswer, NoAnswer>>, LedgerChanged> {
-        let answer = async |transfer: Transfer| match self.call(Call::Lookup(transfer.id)).await? {
-            Reply::UnknownTransfer => self.confirm(transfer, TransferAnswer::BatchStopped).await,
-            _ => self.transfer(transfer).await,
+        self.stopped_of(transfers, |_, reply| TransferAnswer::of(reply)).await
+    }
+
+    async fn stopped_of<T: Copy + Into<PaymentStep>, A: Copy + Into<Reply>>(
+        &self,
+        transfers: Vec<T>,
+        answer_of: fn(T, Reply) -> Option<A>,
+    ) -> Result<Vec<Result<A, NoAnswer>>, LedgerChanged> {
+        let answer = async |item: T| {
+            let step = item.into();
+            let answer = match self.call(Call::Lookup(step.payment.id)).await? {
+                Reply::UnknownTransfer => {
+                    answer_of(item, Reply::BatchStopped).expect("it is final")
+                }
+                _ => {
+                    self.retry_until_final(PaymentCall::Begin(step).into(), |it| {
+                        answer_of(item, it)
+                    })
+                    .await?
+                }
+            };
+            self.confirm(step.payment.id, answer).await
         };
         let (len, mut results) = (transfers.len(), Vec::new());
         let mut answers = stream::iter(transfers).map(answer).buffered(LOOKUPS_IN_FLIGHT);
@@ -131,17 +172,19 @@ impl Client {
     }
 
     /// Returns the result of one transfer of a batch, or `None` if it must be sent again.
-    async fn conclude(
+    async fn conclude<T: Copy + Into<PaymentStep>, A: Copy + Into<Reply>>(
         &self,
-        transfer: Transfer,
+        item: T,
         reply: Reply,
-    ) -> Result<Option<Result<TransferAnswer, NoAnswer>>, LedgerChanged> {
+        answer_of: fn(T, Reply) -> Option<A>,
+    ) -> Result<Option<Result<A, NoAnswer>>, LedgerChanged> {
+        let transfer = item.into().payment.first_leg();
         if reply == Reply::Retry(RetryReason::OutcomeUnknown) {
             self.doubts.open(&[transfer]);
-            self.note_lost_answers(&[transfer]);
+            self.note_lost_answers(1);
         }
-        let Some(answer) = TransferAnswer::of(reply) else { return Ok(None) };
-        match self.confirm(transfer, answer).await {
+        let Some(answer) = answer_of(item, reply) else { return Ok(None) };
+        match self.confirm(transfer.id, answer).await {
             Ok(answer) => Ok(Some(Ok(answer))),
             Err(CallError::NoAnswer(unknown)) => Ok(Some(Err(unknown))),
             Err(CallError::LedgerChanged(change)) => Err(change),
@@ -149,9 +192,13 @@ impl Client {
     }
 }
 
-/// Accepts a reply to `count` transfers, if it has a final answer for at least one of them.
-fn progress(reply: Reply, count: usize) -> Option<Vec<Reply>> {
+/// Accepts a reply to these transfers, if it has a final answer for at least one of them.
+fn progress<T: Copy, A>(
+    reply: Reply,
+    part: &[T],
+    answer_of: fn(T, Reply) -> Option<A>,
+) -> Option<Vec<Reply>> {
     let Reply::Batch(replies) = reply else { return None };
-    let is_final = |reply: &Reply| TransferAnswer::of(reply.clone()).is_some();
-    (replies.len() == count && replies.iter().any(is_final)).then_some(replies)
+    let is_final = |(&item, reply): (&T, &Reply)| answer_of(item, reply.clone()).is_some();
+    (replies.len() == part.len() && part.iter().zip(&replies).any(is_final)).then_some(replies)
 }

@@ -8,7 +8,7 @@
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
-use service::Call;
+use service::{Call, Operation};
 use tokio::time::Instant;
 
 /// A call with this many transfers or accounts is bulky.
@@ -33,8 +33,12 @@ impl Pace {
     pub fn copies_of(&self, call: &Call) -> Option<Copies<'_>> {
         let gap = if is_bulk_opening(call) {
             OPENINGS_PATIENCE
-        } else if call.transfers().len() >= BULKY_LEN_MIN
+        } else if call.step_count() >= BULKY_LEN_MIN
             || matches!(call, Call::Feed(_) | Call::Statement(_) | Call::Audit { .. })
+            || matches!(
+                call.operation(),
+                Operation::ListAccounts | Operation::ListDeclines | Operation::ListCutoffs
+            )
         {
             2 * *self.0.lock().unwrap_or_else(PoisonError::into_inner)
         } else {

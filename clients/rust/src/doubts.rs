@@ -8,8 +8,9 @@ use std::collections::HashMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use ledger::{AccountId, Transfer, TransferId};
+use service::Reply;
 
-use crate::{BalanceAnswer, CallError, Client, NoAnswer, TransferAnswer};
+use crate::{BalanceAnswer, CallError, Client, NoAnswer};
 
 const IN_DOUBT: &str = "the transfer was forbidden, but an earlier attempt has no answer, and can \
     settle if the debit account is opened; if the account is wrong, correct it and keep the ID";
@@ -63,16 +64,16 @@ impl Doubts {
 
 impl Client {
     /// Returns a node's answer if it is final, and otherwise says that the outcome is unknown.
-    pub(crate) async fn confirm(
+    pub(crate) async fn confirm<Answer: Copy + Into<Reply>>(
         &self,
-        transfer: Transfer,
-        answer: TransferAnswer,
-    ) -> Result<TransferAnswer, CallError> {
-        if !matches!(answer, TransferAnswer::Forbidden | TransferAnswer::BatchStopped) {
-            self.doubts.ids().remove(&transfer.id);
+        id: TransferId,
+        answer: Answer,
+    ) -> Result<Answer, CallError> {
+        if !matches!(answer.into(), Reply::Forbidden | Reply::BatchStopped) {
+            self.doubts.ids().remove(&id);
             return Ok(answer);
         }
-        for debit in self.doubts.debits(transfer.id) {
+        for debit in self.doubts.debits(id) {
             if self.balance(debit).await? != BalanceAnswer::Forbidden {
                 return Err(NoAnswer { deadline: self.deadline, last: IN_DOUBT.into() }.into());
             }

@@ -52,6 +52,8 @@ mod json;
 mod known_ledger;
 mod link;
 pub mod machines;
+mod members;
+mod payments;
 mod policy;
 mod probes;
 mod queries;
@@ -74,6 +76,8 @@ pub use discovery::{DiscoveryError, discover};
 pub use follower::Follower;
 pub use import::{ImportError, ImportSummary, import};
 pub use known_ledger::KnownLedger;
+pub use members::OwnChangeAnswer;
+pub use payments::PaymentAnswer;
 pub use policy::{NoPolicy, NodePolicy, policies};
 pub use queries::ReadError;
 pub use service::Batch;
@@ -81,6 +85,7 @@ pub use status::{status, views};
 pub use stream::{Calls, Endpoint, NotSent, Replies};
 pub use upgrade::{UpgradeError, Upgraded, upgrade};
 pub use verification::{VerifyError, VerifyOptions, verify};
+pub use wire::Terms;
 
 /// Makes a time-ordered ID (UUIDv7), which costs a node the same however long the ledger's history is.
 pub fn new_id() -> ledger::TransferId {

@@ -285,8 +285,10 @@ impl Messages {
 
 fn is_large(call: &proto::Call) -> bool {
     match &call.kind {
-        Some(Kind::Openings(_) | Kind::Batch(_)) => true,
+        Some(Kind::Openings(_) | Kind::Batch(_) | Kind::PaymentBatch(_)) => true,
         Some(Kind::Feed(query)) => query.after.len() > SHORT_CURSOR_LEN_MAX,
+        Some(Kind::Accounts(query)) => query.after.len() > SHORT_CURSOR_LEN_MAX,
+        Some(Kind::Declines(query)) => query.after.len() > SHORT_CURSOR_LEN_MAX,
         Some(Kind::Statement(query)) => query.cursor.len() > SHORT_CURSOR_LEN_MAX,
         _ => false,
     }
@@ -310,7 +312,7 @@ impl Calls {
     /// thread.
     pub fn send(&self, tag: u64, call: Call) -> Result<(), NotSent> {
         if matches!(&call, Call::OpenAccounts(openings, _) if openings.len() > OPENINGS_MAX)
-            || call.transfers().len() > BATCH_MAX
+            || call.step_count() > BATCH_MAX
         {
             return Err(NotSent::TooLarge);
         }
@@ -361,12 +363,12 @@ impl Replies {
 }
 
 fn decode(reply: Option<proto::reply::Kind>) -> Result<Reply, AttemptError> {
-    match reply {
-        Some(proto::reply::Kind::Invalid(problem)) => Err(AttemptError(problem.message)),
-        other => wire::decode_reply(other).ok_or_else(|| {
-            AttemptError("the node sent a reply that this version cannot read".into())
-        }),
-    }
+    let why = match &reply {
+        Some(proto::reply::Kind::Invalid(problem)) => Some(problem.message.clone()),
+        _ => None,
+    };
+    let unreadable = || "the node sent a reply that this version cannot read".into();
+    wire::decode_reply(reply).ok_or_else(|| AttemptError(why.unwrap_or_else(unreadable)))
 }
 
 #[cfg(test)]

@@ -4,11 +4,12 @@ use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use client::{Client, Options};
 use config::{Cluster, Site};
-use ledger::{MemberId, TransferId};
+use ledger::{MemberId, TimeSpan, Timestamp, TransferId};
 use service::Caller;
 use wire::text;
 
@@ -60,6 +61,11 @@ impl ClientArgs {
         self.caller.member
     }
 
+    /// The member that a command is about: the one that it names, or else the caller.
+    pub fn member_or(&self, named: Option<MemberId>) -> anyhow::Result<MemberId> {
+        named.or(self.member()).context("name a member, by its number or with --member")
+    }
+
     pub fn with_timeout_of_at_least(self, seconds: u16) -> Self {
         Self { timeout: self.timeout.max(seconds), ..self }
     }
@@ -73,6 +79,22 @@ impl ClientArgs {
         let options =
             Options { site: self.site, deadline: Duration::from_secs(self.timeout.into()) };
         Client::first_contact(&self.cluster.load()?, self.caller.caller(), options)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct SpanArgs {
+    /// Show only what happened at or after this time, such as 2026-01-01T00:00:00+01:00
+    #[arg(long, value_name = "TIME", value_parser = text::time)]
+    from: Option<Timestamp>,
+    /// Show only what happened before this time
+    #[arg(long, value_name = "TIME", value_parser = text::time)]
+    to: Option<Timestamp>,
+}
+
+impl SpanArgs {
+    pub fn span(&self) -> Result<TimeSpan, wire::Problem> {
+        wire::time_span(self.from.unwrap_or_default(), self.to)
     }
 }
 

@@ -4,6 +4,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=../../../proto/meridian");
     let descriptors = protox::compile(["meridian/v1/ledger.proto"], ["../../../proto"])?;
     // As `Bytes`, an ID is a slice of the receive buffer and not an allocation.
-    tonic_prost_build::configure().build_transport(false).bytes(".").compile_fds(descriptors)?;
+    let builder = tonic_prost_build::configure().build_transport(false).bytes(".");
+    // Every call and every reply is as large as its largest kind, and these are large and rare.
+    let rare = ["Call.kind.payment", "Decision.payment", "Posting.detail", "Reply.kind.position"];
+    let builder = rare.iter().fold(builder, |it, field| it.boxed(format!(".meridian.v1.{field}")));
+    builder.compile_fds(descriptors)?;
     Ok(())
 }

@@ -128,7 +128,7 @@ impl From<&Reply> for Answer {
         match *reply {
             Reply::Decided { outcome, time, replayed } => Self::Decided { outcome, time, replayed },
             Reply::Conflict => Self::Conflict,
-            Reply::Account(account) => Self::Account(account),
+            Reply::Account(account) => Self::Account(account.account),
             Reply::UnknownAccount => Self::UnknownAccount,
             Reply::Forbidden => Self::Forbidden,
             Reply::Retry(reason) => Self::Retry(reason),

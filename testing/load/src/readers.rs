@@ -132,8 +132,11 @@ impl ReaderState {
             // have begun while transfers were still in flight, so wait for two.
             quiet_pages = if was_at_rest && page.postings.is_empty() { quiet_pages + 1 } else { 0 };
             page.postings.retain(|posting| self.population.has(posting.account));
-            let (postings, complete_through, is_last) =
-                (page.postings, page.complete_through, quiet_pages == 2);
+            let (postings, complete_through, is_last) = (
+                page.postings.iter().map(|it| it.movement).collect(),
+                page.complete_through,
+                quiet_pages == 2,
+            );
             let page = Page {
                 member,
                 number,

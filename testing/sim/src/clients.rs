@@ -8,7 +8,7 @@ use checker::{AdminAttempt, Answer, Attempt, Checker, Event, Request, Verdict};
 use ledger::{AdminAction, DeclineReason, OpeningResult, Outcome, Refusal, Transfer};
 use node::{CallId, Input, Time};
 use replication::NodeId;
-use service::{Call, Caller, Chain, PaymentCall, Reply, RetryReason};
+use service::{Call, Caller, Chain, Reply, RetryReason};
 use uuid::Uuid;
 
 use crate::clock::ms;
@@ -16,7 +16,7 @@ use crate::coverage::Seen;
 use crate::failure::check;
 use crate::invariants::Predecessors;
 use crate::nodes::{self, A, DATA, name};
-use crate::payment_workload::{PaymentWorkload, for_the_checker, is_party};
+use crate::payment_workload::{PaymentWorkload, for_the_checker, is_of_payments, is_party};
 use crate::recovery::FIRST_LEDGER;
 use crate::rng::{Purpose, SimRng};
 use crate::setup::Setup;
@@ -188,7 +188,7 @@ impl World<'_> {
         } else {
             calls.push(sent(call.clone()));
         }
-        let check = node::CheckValue::of(call.transfers());
+        let check = node::CheckValue::of_call(&call);
         self.give(node, Input::Call(id, caller, call, check));
         id
     }
@@ -310,6 +310,7 @@ impl World<'_> {
         let Sent { caller, call, at, .. } = &self.clients.calls[id.0 as usize];
         let (caller, call, sent) = (*caller, call.clone(), *at);
         match (&call, &reply) {
+            _ if is_of_payments(&call) => self.check_payment_reply(caller, &call, sent, &reply),
             (&Call::Transfer(transfer), &Reply::Decided { outcome, time, replayed }) => {
                 self.check_outcome(transfer, outcome, time);
                 if !replayed {
@@ -335,10 +336,6 @@ impl World<'_> {
             }
             (Call::Balance(_), Reply::Account(_) | Reply::UnknownAccount)
             | (Call::Lookup(_), Reply::UnknownTransfer) => self.check_read(node, sent),
-            (Call::Payment(call), reply) => self.check_payment_reply(caller, **call, sent, reply),
-            (&Call::Lookup(id), Reply::Payment(_)) => {
-                self.check_payment_reply(caller, PaymentCall::Steps(id), sent, &reply)
-            }
             (Call::AdminOp(operation), reply) => self.check_admin_reply(operation, reply),
             _ => {}
         }
@@ -353,7 +350,7 @@ impl World<'_> {
         } else {
             self.clients.pending.retain(|request| !same(request));
         }
-        if !matches!(reply, Reply::Payment(_)) {
+        if !is_of_payments(&call) {
             self.check_reply_as_reader(caller, &call, sent, &reply);
         }
         self.clients.calls[id.0 as usize].reply = Some((self.now, reply));

@@ -5,7 +5,7 @@ use ledger::{
     AccountId, Amount, Balance, Deadline, FollowUp, Leg, MemberId, Opening, Payment, PaymentStep,
     ReturnId, Timestamp, TransferId,
 };
-use service::{Call, Caller, PaymentCall, Reply};
+use service::{Call, Caller, MemberCall, PaymentCall, Reply};
 
 use crate::clock::WallClock;
 use crate::rng::{Purpose, SimRng};
@@ -37,6 +37,20 @@ pub fn owner(account: AccountId) -> MemberId {
 
 pub fn is_party(account: AccountId) -> bool {
     (party(0)..party(BALANCES.len() as u64)).contains(&account)
+}
+
+/// Whether `invariants::payments` judges the call's reply.
+pub fn is_of_payments(call: &Call) -> bool {
+    match call {
+        Call::Payment(_) | Call::Member(..) => true,
+        Call::Lookup(id) => (FIRST_ID..2 * FIRST_ID).contains(&id.0),
+        _ => false,
+    }
+}
+
+/// Unlike `into`, this keeps a plain transfer a payment's call.
+pub fn step_call(step: PaymentCall) -> Call {
+    Call::Payment(step.into())
 }
 
 /// Shows the payments' members as one in a cut-off, so that nothing moves that the checker was not told
@@ -74,12 +88,12 @@ impl PaymentWorkload {
         *self.begun.push_mut(step.expect("no leg credits the payer"))
     }
 
-    fn next(&mut self, now: Timestamp, rng: &mut SimRng) -> (Caller, PaymentCall) {
+    fn next(&mut self, now: Timestamp, rng: &mut SimRng) -> (Caller, Call) {
         let lately = &self.begun[self.begun.len().saturating_sub(rng.pick(&[1, 3, 6, 999]))..];
         let earlier = (!lately.is_empty() && rng.percent(75)).then(|| rng.pick(lately));
         let Some(step @ PaymentStep { payment, .. }) = earlier else {
             let step = self.first_step(now, rng);
-            return (caller(step.payment.debit, rng), PaymentCall::Begin(step));
+            return (caller(step.payment.debit, rng), step_call(PaymentCall::Begin(step)));
         };
         let Leg { credit: payee, amount: whole } = payment.legs.first();
         let part: Amount = amount(rng.within(1..=whole.get() + 2));
@@ -87,18 +101,19 @@ impl PaymentWorkload {
         let third = amount(whole.get().div_ceil(3));
         let give_back =
             FollowUp::Return(ReturnId([rng.within(0..5); 16]), rng.pick(&[third, part]), code);
-        let follow = |follow_up| (payee, PaymentCall::FollowUp(payment.id, follow_up));
+        let follow = |follow_up| (payee, step_call(PaymentCall::FollowUp(payment.id, follow_up)));
         let either = rng.pick(&[payment.debit, payee]);
-        let (account, call) = rng.weighted(&[
-            (2, (payment.debit, PaymentCall::Begin(step))),
+        let calls = [
+            (2, (payment.debit, step_call(PaymentCall::Begin(step)))),
             (4, follow(FollowUp::Post(None))),
             (2, follow(FollowUp::Post(Some(part)))),
             (2, follow(FollowUp::Void(code))),
             (8, follow(give_back)),
-            (3, (either, PaymentCall::Steps(payment.id))),
-            (2, (either, PaymentCall::Position(owner(either)))),
-        ]);
-        (caller(account, rng), call)
+            (3, (either, Call::Lookup(payment.id))),
+            (2, (either, Call::Member(owner(either), MemberCall::Position.into()))),
+        ];
+        let (account, call) = rng.weighted(&calls.each_ref().map(|(weight, it)| (*weight, it)));
+        (caller(*account, rng), call.clone())
     }
 
     /// Some credit an account that does not exist, and some reuse an ID.
@@ -143,7 +158,6 @@ impl World<'_> {
     pub fn next_payment(&mut self) -> Option<(Caller, Call)> {
         let (payments, now) =
             (self.clients.payments.as_mut()?, WallClock::synchronized(0).shows(self.now));
-        let (caller, call) = payments.next(now, self.streams.of(Purpose::Payments));
-        Some((caller, Call::Payment(call.into())))
+        Some(payments.next(now, self.streams.of(Purpose::Payments)))
     }
 }

@@ -42,7 +42,7 @@ async fn each_of_many_calls_at_once_gets_its_own_answer() {
     let emptied = world.book.lock().unwrap().accounts[&account(1)];
     assert_eq!(
         (bank.balance(account(1)).await.unwrap(), emptied.balance.0),
-        (BalanceAnswer::Account(emptied), 0)
+        (BalanceAnswer::Account(emptied.into()), 0)
     );
 }
 

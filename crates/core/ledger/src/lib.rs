@@ -12,8 +12,8 @@
 //! | `partition`, `command` | A partition's state, with its inputs and outputs |
 //! | `model` | Money, accounts, transfers, the settlement time and the records of the archive |
 //! | `commit` | The atomic commit across partitions, and the deduplication of IDs. Start here |
-//! | `payments` | Holds, references, deadlines, linked legs and returns. No ledger has them switched on |
-//! | `members` | A member's own accounts and its live position. Likewise |
+//! | `payments` | Holds, references, deadlines, linked legs and returns. |
+//! | `members` | A member's own accounts and its live position |
 //! | `admin` | Operators' changes, cut-offs and the audit log |
 //! | `rules` | The version of the rules, and the switch to a later one |
 //! | `query` | Feeds and statements |
@@ -58,7 +58,9 @@ pub use members::blocking::OwnBlock;
 pub use members::directory::{AccountsCursor, AccountsPage};
 pub use members::opening::{OwnOpening, Quota};
 pub use members::position::LivePosition;
-pub use model::account::{Account, AccountId, AccountStatus, MemberId, Opening, OpeningResult};
+pub use model::account::{
+    Account, AccountId, AccountReport, AccountStatus, MemberId, Opening, OpeningResult,
+};
 pub use model::money::{Amount, Balance, OverdraftLimit};
 pub use model::placement::{PartitionId, Placement};
 pub use model::record::{

@@ -20,22 +20,19 @@ use crate::{Attribution, AuditAction, AuditLog, Partition};
 
 /// A version of the ledger's rules that this release knows.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
-#[serde(try_from = "Stored")]
+#[serde(try_from = "u8")]
 pub struct Rules(u8);
 
 /// To add a version, add its constant, make it the newest, and describe it in docs/upgrading.md.
 impl Rules {
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
-    pub const NEWEST: Self = Self::V2;
+    pub const V3: Self = Self(3);
+    pub const NEWEST: Self = Self::V3;
 
-    /// The draft rules that bring holds, references, deadlines, linked legs and returns.
-    ///
-    /// They are off: neither a new ledger nor `meridian upgrade` reaches them, because the API and the
-    /// clients lack their calls. Only tests switch to them, so their formats may still change, and
-    /// their number is one that no release will use. Once a member can make a payment, give them the
-    /// next number and make them the newest. See journal/decisions/153-payments-behind-draft-rules.md.
-    pub const PAYMENTS: Self = Self(u8::MAX);
+    /// The rules that bring holds, references, deadlines, linked legs and returns, and the calls with
+    /// which a member and the house run their day.
+    pub const PAYMENTS: Self = Self::V3;
 
     pub const fn get(self) -> u8 {
         self.0
@@ -58,18 +55,6 @@ impl TryFrom<u8> for Rules {
     fn try_from(number: u8) -> Result<Self, UnknownRules> {
         let is_known = (Self::V1..=Self::NEWEST).contains(&Self(number));
         is_known.then_some(Self(number)).ok_or(UnknownRules(number))
-    }
-}
-
-/// The rules in a log or a checkpoint. Unlike those that a caller names, they may be the draft.
-#[derive(Deserialize)]
-struct Stored(u8);
-
-impl TryFrom<Stored> for Rules {
-    type Error = UnknownRules;
-
-    fn try_from(Stored(number): Stored) -> Result<Self, UnknownRules> {
-        if number == Self::PAYMENTS.0 { Ok(Self::PAYMENTS) } else { number.try_into() }
     }
 }
 

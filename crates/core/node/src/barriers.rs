@@ -77,8 +77,7 @@ impl Barriers {
             |read: &mut WaitingRead| (read.barrier.0..self.next.0).contains(&barrier.0);
         let WaitingRead { source, partition, origin, query, .. } =
             self.waiting.pop_front_if(is_covered)?;
-        // The audit log records an opening one epoch after it was acknowledged.
-        let after = if matches!(query, Query::Audit { .. }) { epoch } else { epoch.previous() };
+        let after = if query.needs_the_barriers_epoch() { epoch } else { epoch.previous() };
         Some((source, partition, Request { origin, after: Some(after), query }))
     }
 

@@ -7,15 +7,24 @@
 use std::iter::Sum;
 use std::ops::{Add, AddAssign};
 
-use ledger::{ArchiveOffset, Command, StepRequest, Transfer};
+use ledger::{ArchiveOffset, Command, PaymentStep, StepRequest, Transfer};
 use serde::{Deserialize, Serialize};
+use service::Call;
 
 /// The check value of several things is the sum of theirs, so batches can be split and joined.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct CheckValue(#[serde(with = "postcard::fixint::le")] u64);
 
 impl CheckValue {
-    pub fn of(transfers: &[Transfer]) -> Self {
+    pub fn of_call(call: &Call) -> Self {
+        match call {
+            Call::Payment(step) => Self::of_encoded(step),
+            Call::PaymentChain(chain) => chain.transfers().iter().map(Self::of_step).sum(),
+            _ => Self::of(call.transfers()),
+        }
+    }
+
+    pub(crate) fn of(transfers: &[Transfer]) -> Self {
         let of_one = |&Transfer { id, debit, credit, amount, .. }: &Transfer| {
             Self::mix([id.0 as u64, (id.0 >> 64) as u64, debit.get(), credit.get(), amount.get()])
         };
@@ -29,15 +38,24 @@ impl CheckValue {
 
     pub(crate) fn of_commands(commands: &[Command]) -> Self {
         let requests = commands.iter().filter_map(Command::request);
-        let steps = commands.iter().filter_map(Command::step).map(Self::of_step);
+        let steps = commands.iter().filter_map(Command::step).map(Self::of_request);
         requests.map(|it| Self::of(&[it.transfer]).absent_below(it.absent_below)).chain(steps).sum()
     }
 
-    /// A step's value begins when its gateway has made the request.
-    fn of_step(request: &StepRequest) -> Self {
-        let mut bytes = Vec::with_capacity(size_of::<StepRequest>());
-        ledger::append_encoded(request, &mut bytes);
-        Self::mix([crc32fast::hash(&bytes).into()])
+    pub(crate) fn of_step(step: &PaymentStep) -> Self {
+        Self::of_encoded(step)
+    }
+
+    /// A later step's value begins anew when its gateway has derived the request.
+    fn of_request(StepRequest { step, absent_below, basis, .. }: &StepRequest) -> Self {
+        let basis = basis.as_ref().map(Self::of_encoded).unwrap_or_default();
+        Self::of_step(step).absent_below(*absent_below) + basis
+    }
+
+    fn of_encoded(value: &impl Serialize) -> Self {
+        let mut buffer = [0; size_of::<StepRequest>()];
+        let bytes = postcard::to_slice(value, &mut buffer).expect("a step's parts are bounded");
+        Self::mix([crc32fast::hash(bytes).into()])
     }
 
     /// Each step is a bijection, so a change to any one word always changes the result.

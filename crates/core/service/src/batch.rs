@@ -1,13 +1,13 @@
-//! Calls that carry several transfers.
+//! Calls that carry several transfers, or the first steps of several payments.
 
 use std::collections::BTreeSet;
 
-use ledger::Transfer;
+use ledger::{PaymentStep, Transfer};
 
 /// Transfers that a client sends together. Each has its own outcome.
 #[derive(Clone, Debug, Eq, PartialEq)]
-pub struct Batch {
-    pub transfers: Vec<Transfer>,
+pub struct Batch<T = Transfer> {
+    pub transfers: Vec<T>,
     /// Whether the transfers take effect as if they had been sent one after another. Otherwise they
     /// are independent, as if each had been sent alone at the same moment.
     pub ordered: bool,
@@ -16,17 +16,17 @@ pub struct Batch {
 /// One or more debits of one account, with distinct IDs, that take effect in their order. They are
 /// logged together, so they take one round however many they are.
 #[derive(Clone, Debug, Eq, PartialEq)]
-pub struct Chain(Vec<Transfer>);
+pub struct Chain<T = Transfer>(Vec<T>);
 
-impl Chain {
+impl<T: Copy + Into<PaymentStep>> Chain<T> {
     /// Returns `None` if the transfers do not form a chain.
-    pub fn new(transfers: Vec<Transfer>) -> Option<Self> {
-        let debit = transfers.first()?.debit;
-        let mut ids = BTreeSet::new();
-        transfers.iter().all(|it| it.debit == debit && ids.insert(it.id)).then_some(Self(transfers))
+    pub fn new(transfers: Vec<T>) -> Option<Self> {
+        let mut payments = transfers.iter().map(|&it| it.into().payment).peekable();
+        let (debit, mut ids) = (payments.peek()?.debit, BTreeSet::new());
+        payments.all(|it| it.debit == debit && ids.insert(it.id)).then_some(Self(transfers))
     }
 
-    pub fn transfers(&self) -> &[Transfer] {
+    pub fn transfers(&self) -> &[T] {
         &self.0
     }
 

@@ -6,6 +6,7 @@
 
 mod batch;
 mod machines;
+mod members;
 mod operations;
 mod pages;
 mod payments;
@@ -16,17 +17,18 @@ mod versions;
 use std::time::Duration;
 
 use ledger::{
-    Account, AccountId, AdminOp, Attribution, AuditEntry, CutoffNumber, CutoffReport, Decision,
-    MemberId, Opening, OpeningBatch, OpeningResult, Outcome, Refusal, Timestamp, Transfer,
-    TransferId,
+    AccountId, AccountReport, AdminAction, AdminOp, Attribution, AuditEntry, CutoffNumber,
+    CutoffReport, Decision, MemberId, Opening, OpeningBatch, OpeningResult, Outcome, PaymentStep,
+    Refusal, Rules, TimeSpan, Timestamp, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
 pub use batch::{Batch, Chain};
 pub use machines::MachineChange;
+pub use members::{AccountList, DeclineList, MemberCall, MemberReply, OwnRefusal};
 pub use operations::{Handling, Operation, OperationSpec, Permission};
 pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
-pub use payments::{PaymentCall, PaymentReply};
+pub use payments::{PaymentCall, PaymentHistory, PaymentReply, StepKind, StepResult};
 pub use status::{
     CatchUp, DiskSpace, DrainState, MachineStatus, Mode, NodeStatus, PartitionStatus, Status,
 };
@@ -52,6 +54,10 @@ pub enum Caller {
 }
 
 impl Caller {
+    pub fn member(self) -> Option<MemberId> {
+        if let Self::Member(member) = self { Some(member) } else { None }
+    }
+
     /// Whether the caller may debit and read the accounts of `owner`.
     pub fn acts_for(self, owner: MemberId) -> bool {
         self == Self::Operator || self == Self::Member(owner)
@@ -70,8 +76,8 @@ pub enum Call {
     Chain(Chain),
     /// A linearizable read of an account.
     Balance(AccountId),
-    /// Asks for the decision on a transfer ID, and never executes the transfer. Operators may ask,
-    /// and so may the payer, and the payee of a transfer that settled.
+    /// Asks for the decisions under a transfer ID, and never executes the transfer. Operators may ask,
+    /// and so may the payer, and the owner of each credited account unless it was declined.
     Lookup(TransferId),
     Feed(FeedQuery),
     Statement(Box<StatementQuery>),
@@ -90,7 +96,17 @@ pub enum Call {
         after: u64,
         limit: u32,
     },
+    /// Lists the cut-offs after this one, oldest first. A page may be short before the last.
+    Cutoffs {
+        after: CutoffNumber,
+        limit: u16,
+    },
     Payment(Box<PaymentCall>),
+    /// Like [`Self::Batch`], for the first steps of payments. Some may be plain transfers.
+    PaymentBatch(Batch<PaymentStep>),
+    /// Likewise for [`Self::Chain`].
+    PaymentChain(Chain<PaymentStep>),
+    Member(MemberId, Box<MemberCall>),
 }
 
 impl Call {
@@ -105,13 +121,51 @@ impl Call {
         }
     }
 
-    /// Returns the transfers that the call makes.
+    /// Returns the transfers that the call makes, unless it is a call for payments.
     pub fn transfers(&self) -> &[Transfer] {
         match self {
             Self::Transfer(transfer) => std::slice::from_ref(transfer),
             Self::Batch(batch) => &batch.transfers,
             Self::Chain(chain) => chain.transfers(),
             _ => &[],
+        }
+    }
+
+    /// Returns the payments that the call begins.
+    pub fn first_steps(&self) -> &[PaymentStep] {
+        match self {
+            Self::Payment(call) => match &**call {
+                PaymentCall::Begin(step) => std::slice::from_ref(step),
+                PaymentCall::FollowUp(..) => &[],
+            },
+            Self::PaymentBatch(batch) => &batch.transfers,
+            Self::PaymentChain(chain) => chain.transfers(),
+            _ => &[],
+        }
+    }
+
+    /// How many transfers or steps the call asks for.
+    pub fn step_count(&self) -> usize {
+        match self {
+            Self::Payment(_) => 1,
+            _ => self.transfers().len() + self.first_steps().len(),
+        }
+    }
+
+    /// The earliest rules under which the call can be made. Until then it gets [`Reply::NotEnabled`].
+    pub fn first_rules(&self) -> Rules {
+        match self {
+            Self::Payment(_)
+            | Self::PaymentBatch(_)
+            | Self::PaymentChain(_)
+            | Self::Member(..)
+            | Self::Cutoffs { .. } => Rules::PAYMENTS,
+            Self::Statement(query) if query.span != TimeSpan::default() => Rules::PAYMENTS,
+            Self::AdminOp(op) => match op.action {
+                AdminAction::Change(change) => change.first_rules(),
+                AdminAction::CutOff => Rules::V1,
+            },
+            _ => Rules::V1,
         }
     }
 
@@ -142,7 +196,7 @@ pub enum Reply {
     /// The reply to each transfer of a batch or a chain, in order. Some may be [`Self::Retry`].
     Batch(Vec<Reply>),
     /// The account as it was at some instant during the call.
-    Account(Account),
+    Account(AccountReport),
     /// The account that was read does not exist.
     UnknownAccount,
     /// The transfer that used the ID, and its outcome.
@@ -170,7 +224,11 @@ pub enum Reply {
     UnknownCutoff,
     /// Entries of the audit log, oldest first.
     Audit(Vec<AuditEntry>),
+    Cutoffs(Vec<CutoffReport>),
     Payment(Box<PaymentReply>),
+    Member(Box<MemberReply>),
+    /// The ledger's rules do not have this call yet. It used nothing up.
+    NotEnabled,
     /// The caller does not own the account, or the call is for operators only. A forbidden transfer
     /// does not use up its ID.
     Forbidden,

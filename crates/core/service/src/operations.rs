@@ -7,21 +7,25 @@
 //! Which accounts a member may touch depends on the ledger, so the gateway decides that, with
 //! [`Caller::acts_for`].
 
-use crate::{Call, Caller, PaymentCall};
+use crate::{Call, Caller, MemberCall, PaymentCall};
 
 /// A kind of request, whether it comes by gRPC or by HTTP.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Operation {
+    /// Makes transfers, or the first steps of payments.
     Transfer,
-    BeginPayment,
     FollowUpPayment,
     ReadAccount,
     LookUpTransfer,
-    LookUpPayment,
     ReadPosition,
+    ListAccounts,
+    ListDeclines,
+    /// Opens, blocks or unblocks an account in its member's name.
+    ChangeOwnAccount,
     ReadFeed,
     ReadStatement,
     ReadCutoff,
+    ListCutoffs,
     ReadStatus,
     ReadOpenApi,
     OpenAccounts,
@@ -53,7 +57,7 @@ pub enum Permission {
     Monitor,
     /// To read about the members that the caller acts for.
     ReadAccounts,
-    /// To move the money of the members that the caller acts for.
+    /// To move the money, and to open and block the accounts, of the members that the caller acts for.
     Pay,
     /// To see how the ledger is run.
     Inspect,
@@ -84,11 +88,14 @@ impl Operation {
         use Handling::{AsRead, AsTransfer, Local, LocalInTouch};
         use Permission::{BackUp, Inspect, Monitor, Pay, ReadAccounts, RunCluster, RunTreasury};
         let (permission, handling) = match self {
-            Self::Transfer | Self::BeginPayment | Self::FollowUpPayment => (Pay, AsTransfer(1)),
+            Self::Transfer | Self::FollowUpPayment => (Pay, AsTransfer(1)),
+            Self::ChangeOwnAccount => (Pay, AsTransfer(4)),
 
             Self::ReadAccount | Self::LookUpTransfer => (ReadAccounts, AsRead(1)),
-            Self::LookUpPayment | Self::ReadPosition => (ReadAccounts, AsRead(4)),
+            Self::ReadPosition => (ReadAccounts, AsRead(4)),
             Self::ReadFeed | Self::ReadStatement | Self::ReadCutoff => (ReadAccounts, AsRead(16)),
+            Self::ListAccounts | Self::ListDeclines => (ReadAccounts, AsRead(16)),
+            Self::ListCutoffs => (ReadAccounts, AsRead(256)),
 
             Self::ReadStatus => (Monitor, AsRead(16)),
             Self::ReadOpenApi => (Monitor, Local),
@@ -135,10 +142,18 @@ impl Call {
             Self::Cutoff(_) => Operation::ReadCutoff,
             Self::Audit { .. } => Operation::ReadAuditLog,
             Self::Payment(call) => match **call {
-                PaymentCall::Begin(_) => Operation::BeginPayment,
+                PaymentCall::Begin(_) => Operation::Transfer,
                 PaymentCall::FollowUp(..) => Operation::FollowUpPayment,
-                PaymentCall::Steps(_) => Operation::LookUpPayment,
-                PaymentCall::Position(_) => Operation::ReadPosition,
+            },
+            Self::PaymentBatch(_) | Self::PaymentChain(_) => Operation::Transfer,
+            Self::Cutoffs { .. } => Operation::ListCutoffs,
+            Self::Member(_, call) => match **call {
+                MemberCall::Position => Operation::ReadPosition,
+                MemberCall::Accounts { .. } => Operation::ListAccounts,
+                MemberCall::Declines { .. } => Operation::ListDeclines,
+                MemberCall::Open(_) | MemberCall::Block(..) | MemberCall::Unblock(..) => {
+                    Operation::ChangeOwnAccount
+                }
             },
         }
     }

@@ -1,6 +1,6 @@
 //! Paginated reads of postings: a member's feed, and an account's statement.
 
-use ledger::{AccountId, CutoffNumber, MemberId, Movement, Period, Rest};
+use ledger::{AccountId, CutoffNumber, Line, MemberId, Notice, Period, Rest, TimeSpan};
 
 /// The most postings in a page.
 pub const PAGE_MAX: u16 = 1_000;
@@ -14,14 +14,16 @@ pub struct Cursor(pub String);
 pub struct FeedQuery {
     pub member: MemberId,
     pub after: Cursor,
-    /// The most postings to return, from 1 to [`PAGE_MAX`].
+    /// The most postings and notices to return, from 1 to [`PAGE_MAX`].
     pub limit: u16,
 }
 
 /// Each account's postings come in order. There is no order between accounts.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct FeedPage {
-    pub postings: Vec<Movement>,
+    /// The holds that have opened, or have ended without a posting. Read them before the postings.
+    pub notices: Vec<Notice>,
+    pub postings: Vec<Line>,
     pub next: Cursor,
     /// Whether more postings may be available at once.
     pub more: bool,
@@ -34,6 +36,7 @@ pub struct FeedPage {
 pub struct StatementQuery {
     pub account: AccountId,
     pub period: Period,
+    pub span: TimeSpan,
     pub cursor: Cursor,
     /// The most postings to return, from 1 to [`PAGE_MAX`].
     pub limit: u16,
@@ -43,8 +46,10 @@ pub struct StatementQuery {
 /// scan skips postings that are later than the period.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct StatementPage {
-    pub postings: Vec<Movement>,
+    pub postings: Vec<Line>,
     pub rest: Rest<Cursor>,
+    /// Whether the period or the span was over when the first page was read.
+    pub is_final: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]

@@ -1,21 +1,29 @@
-//! The calls and replies for payments. They have no wire format, so only the simulator makes them: see
-//! [`ledger::Rules::PAYMENTS`].
+//! The calls and replies for payments: holds, references, deadlines, linked legs and returns.
 
 use ledger::{
-    BadStep, FollowUp, LivePosition, MemberId, PaymentStep, StepDecision, Timestamp, TransferId,
+    Amount, BadStep, Decision, FollowUp, PaymentStep, ReasonCode, ReturnId, StepAction,
+    StepDecision, StepKey, StepOutcome, Timestamp, TransferId,
 };
+use serde::Serialize;
 
-/// Each is idempotent. An operator may act for any member.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+use crate::{Call, Reply};
+
+/// One step of a payment. Each is idempotent, and an operator may take it for any member.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
 pub enum PaymentCall {
-    /// The payer pays or holds. The step must come from [`PaymentStep::first`].
+    /// The payer pays or holds. The step must come from [`PaymentStep::first`]. One that is only a
+    /// plain transfer is answered like one.
     Begin(PaymentStep),
     /// The payee posts, voids or returns.
     FollowUp(TransferId, FollowUp),
-    /// Asks for every step of a payment. The owner of any of its accounts may, but only the payer sees a
-    /// declined payment, and only the payee sees a declined return.
-    Steps(TransferId),
-    Position(MemberId),
+}
+
+impl From<PaymentCall> for Call {
+    /// A plain transfer becomes [`Call::Transfer`], which works under all rules.
+    fn from(call: PaymentCall) -> Self {
+        let plain = if let PaymentCall::Begin(step) = call { step.as_transfer() } else { None };
+        plain.map_or_else(|| Self::Payment(call.into()), Self::Transfer)
+    }
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -23,19 +31,99 @@ pub enum PaymentReply {
     /// The step's final outcome. `replayed` is false only for the call that caused it, so it is always
     /// true for an expiry.
     Decided {
-        decision: Box<StepDecision>,
+        result: StepResult,
         replayed: bool,
     },
     Invalid(BadStep),
-    /// The ledger's rules have no payments.
-    NotEnabled,
-    /// In the order of their numbers. They include every step that was acknowledged before the call.
-    Steps(Vec<StepDecision>),
-    Position(LivePosition, Timestamp),
+    /// The answer to a lookup, unless it finds a plain transfer and no step after it.
+    History(PaymentHistory),
 }
 
-impl From<PaymentReply> for crate::Reply {
+impl From<PaymentReply> for Reply {
     fn from(reply: PaymentReply) -> Self {
         Self::Payment(reply.into())
+    }
+}
+
+/// How a step ended.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct StepResult {
+    pub number: u8,
+    /// What the step moved, held or released on the first leg, or would have.
+    pub amount: Amount,
+    pub outcome: StepOutcome,
+    pub time: Timestamp,
+    /// If the step granted a hold, the time from which that cannot be posted.
+    pub expires: Option<Timestamp>,
+}
+
+impl From<&StepDecision> for StepResult {
+    fn from(decision @ &StepDecision { step, outcome, time }: &StepDecision) -> Self {
+        let (number, amount) = (step.key().number, step.payment.legs.first().amount);
+        Self { number, amount, outcome, time, expires: decision.expires() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum StepKind {
+    Pay,
+    Hold,
+    Post,
+    Void(ReasonCode),
+    Expire,
+    Return(ReturnId, ReasonCode),
+}
+
+impl From<StepAction> for StepKind {
+    fn from(action: StepAction) -> Self {
+        match action {
+            StepAction::Pay(_) => Self::Pay,
+            StepAction::Hold(..) => Self::Hold,
+            StepAction::Post => Self::Post,
+            StepAction::Void(code) => Self::Void(code),
+            StepAction::Expire => Self::Expire,
+            StepAction::Return { label, .. } => Self::Return(label.return_id, label.code),
+        }
+    }
+}
+
+/// A payment's terms, and those of its steps that the caller may see.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct PaymentHistory {
+    pub terms: PaymentStep,
+    /// In the order of their numbers, beginning with step 0.
+    pub steps: Vec<(StepKind, StepResult)>,
+}
+
+impl PaymentHistory {
+    /// The decisions must begin with step 0.
+    pub fn of(decisions: &[StepDecision]) -> Self {
+        let steps = decisions.iter().map(|it| (it.step.action.into(), it.into())).collect();
+        Self { terms: decisions[0].step, steps }
+    }
+
+    /// The first step's decision, if that was a plain transfer.
+    pub fn as_plain(&self) -> Option<Decision> {
+        let StepResult { outcome, time, .. } = self.steps[0].1;
+        StepDecision { step: self.terms, outcome, time }.as_plain()
+    }
+
+    /// How the hold ended, or else how the payment began.
+    pub fn state(&self) -> StepResult {
+        let ending = self.steps.get(1).filter(|(_, it)| it.number == StepKey::ENDING);
+        ending.unwrap_or(&self.steps[0]).1
+    }
+
+    /// The sum of the returns that have settled.
+    pub fn returned(&self) -> u64 {
+        let returns = self.steps.iter().filter(|(kind, _)| matches!(kind, StepKind::Return(..)));
+        let settled = returns.filter(|(_, it)| it.outcome == StepOutcome::Settled);
+        settled.fold(0, |sum, (_, it)| sum.saturating_add(it.amount.get()))
+    }
+}
+
+impl From<Decision> for PaymentHistory {
+    fn from(plain: Decision) -> Self {
+        Self::of(&[plain.into()])
     }
 }

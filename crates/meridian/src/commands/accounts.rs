@@ -10,6 +10,7 @@ use serde_json::json;
 use service::Call;
 use wire::text;
 
+use super::member_day::{self, OwnAction, change_own};
 use crate::admin_op::AdminOpArgs;
 use crate::arguments::ClientArgs;
 use crate::progress::Progress;
@@ -21,7 +22,7 @@ Example:
   printf 'account,member,opening_balance,overdraft_limit\\n12,7,5000,0\\n34,8,-250,1000\\n' > accounts.csv
   meridian accounts import accounts.csv --cluster lab/lab.json";
 
-/// Open, fund, block and close accounts, and change their overdraft limits
+/// List, open, fund, block and close accounts, and change their overdraft limits
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
@@ -45,15 +46,20 @@ enum Action {
         #[command(flatten)]
         client: ClientArgs,
     },
+    /// List a member's accounts
+    #[command(after_help = example("list --member 7"))]
+    List(member_day::ListingArgs),
     /// Open one account. This is safe to run again
+    ///
+    /// With --member and without --owner, that member opens an empty account of its own, within its quota.
     #[command(after_help = example("open 12 --owner 7 --limit 1000"), allow_negative_numbers = true)]
     Open {
         /// The account's number
         #[arg(value_parser = text::account)]
         account: AccountId,
         /// The member that owns the account. It can never be changed
-        #[arg(long, value_name = "MEMBER", value_parser = text::member)]
-        owner: MemberId,
+        #[arg(long, value_name = "MEMBER", value_parser = text::member, required_unless_present = "member")]
+        owner: Option<MemberId>,
         /// Accept an owner that has no certificate in the cluster file, and no position in the
         /// latest cut-off
         #[arg(long)]
@@ -76,6 +82,15 @@ enum Action {
         #[command(flatten)]
         target: Target,
     },
+    /// Take available funds out of an account, to the issuer. Without a terminal, this needs --id
+    #[command(after_help = example("withdraw 12 --amount 5000"))]
+    Withdraw {
+        /// The amount, in whole minor units
+        #[arg(long, value_parser = text::amount)]
+        amount: Amount,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Change an account's overdraft limit. This is refused if the account is overdrawn by more
     /// than the new limit
     #[command(after_help = example("set-limit 12 --limit 250"))]
@@ -87,6 +102,8 @@ enum Action {
         target: Target,
     },
     /// Stop all money moving in or out of an account
+    ///
+    /// With --member, it is that member's own block. That and an operator's are independent.
     #[command(after_help = example("block 12"))]
     Block(Target),
     /// Let money move in and out of a blocked account again
@@ -110,6 +127,18 @@ impl Target {
     fn submit_change(self, change: impl FnOnce(AccountId) -> Change) -> anyhow::Result<Report> {
         self.operation.submit_change(change(self.account))
     }
+
+    /// A member makes its own change, and an operator the ledger's.
+    fn submit_either(
+        self,
+        own: OwnAction,
+        change: fn(AccountId) -> Change,
+    ) -> anyhow::Result<Report> {
+        match self.operation.client.member() {
+            Some(member) => change_own(&self.operation.client, member, self.account, own),
+            None => self.submit_change(change),
+        }
+    }
 }
 
 fn example(words: &str) -> String {
@@ -119,7 +148,15 @@ fn example(words: &str) -> String {
 pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
     match action {
         Action::Import { file, client } => import(&file, &client.client()?),
-        Action::Open { account, owner, new_member, balance, limit, client } => {
+        Action::List(listing) => member_day::accounts(listing),
+        Action::Open { account, owner: None, balance, limit, client, .. } => {
+            ensure!(
+                (balance, limit) == Default::default(),
+                "only an operator can give an account a balance or a limit, so nothing was opened"
+            );
+            change_own(&client, client.member_or(None)?, account, OwnAction::Open)
+        }
+        Action::Open { account, owner: Some(owner), new_member, balance, limit, client } => {
             let opening = Opening::new(account, owner, balance, limit)?;
             ensure!(
                 new_member || is_known(owner, &client)?,
@@ -133,11 +170,14 @@ pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
         Action::Fund { amount, target } => {
             target.submit_change(|account| Change::Fund(account, amount))
         }
+        Action::Withdraw { amount, target } => {
+            target.submit_change(|account| Change::Withdraw(account, amount))
+        }
         Action::SetLimit { limit, target } => {
             target.submit_change(|account| Change::SetLimit(account, limit))
         }
-        Action::Block(target) => target.submit_change(Change::Block),
-        Action::Unblock(target) => target.submit_change(Change::Unblock),
+        Action::Block(target) => target.submit_either(OwnAction::Block, Change::Block),
+        Action::Unblock(target) => target.submit_either(OwnAction::Unblock, Change::Unblock),
         Action::Close(target) => target.submit_change(Change::Close),
     }
 }

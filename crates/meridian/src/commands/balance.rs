@@ -2,7 +2,7 @@
 
 use api::AccountJson;
 use client::{BalanceAnswer, CallError};
-use ledger::{Account, AccountId};
+use ledger::{Account, AccountId, AccountReport};
 use wire::{Problem, text};
 
 use crate::arguments::ClientArgs;
@@ -38,7 +38,14 @@ pub fn run(Args { account, client }: Args) -> anyhow::Result<Report> {
     })
 }
 
-fn describe(Account { id, member, balance, limit, status }: Account) -> String {
+fn describe(report: AccountReport) -> String {
+    let Account { id, member, balance, limit, status } = report.account;
+    let held = match report.held {
+        0 => String::new(),
+        held => format!(", held {held}, available {}", report.available()),
+    };
     let (balance, limit, status) = (balance.0, limit.get(), format!("{status:?}").to_lowercase());
-    format!("account {id}: balance {balance} (overdraft limit {limit}, member {member}, {status})")
+    format!(
+        "account {id}: balance {balance}{held} (overdraft limit {limit}, member {member}, {status})"
+    )
 }

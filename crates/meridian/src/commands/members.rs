@@ -9,9 +9,10 @@ use crate::report::Report;
 const EXAMPLE: &str = "\
 Example:
   meridian members suspend 7 --cluster lab/lab.json
-  meridian members reinstate 7 --cluster lab/lab.json";
+  meridian members reinstate 7 --cluster lab/lab.json
+  meridian members set-quota 7 --accounts 1000 --cluster lab/lab.json";
 
-/// Suspend or reinstate a member bank
+/// Suspend or reinstate a member bank, or let it open accounts
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
@@ -27,6 +28,15 @@ enum Action {
     /// Lift a suspension; accounts that are blocked stay blocked
     #[command(after_help = EXAMPLE)]
     Reinstate(Target),
+    /// Set how many accounts a member may open by itself, including those that it has. It is 0 at first
+    #[command(after_help = EXAMPLE)]
+    SetQuota {
+        /// The number of accounts
+        #[arg(long, value_parser = text::count)]
+        accounts: u32,
+        #[command(flatten)]
+        target: Target,
+    },
 }
 
 #[derive(clap::Args)]
@@ -45,6 +55,9 @@ pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
         }
         Action::Reinstate(Target { number, operation }) => {
             operation.submit_change(Change::Reinstate(number))
+        }
+        Action::SetQuota { accounts, target: Target { number, operation } } => {
+            operation.submit_change(Change::SetQuota(number, accounts))
         }
     }
 }

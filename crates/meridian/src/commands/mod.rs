@@ -17,12 +17,14 @@ mod doctor;
 mod drain;
 mod drill;
 mod feed;
+mod follow_up;
 mod init;
 mod install;
 mod lab;
 mod limits;
 mod lookup;
 mod machines;
+mod member_day;
 mod members;
 mod migrate;
 mod node;
@@ -50,12 +52,17 @@ pub enum Command {
     Doctor(doctor::Args),
     Accounts(accounts::Args),
     Transfer(transfer::Args),
+    Post(follow_up::PostArgs),
+    Void(follow_up::VoidArgs),
+    Return(follow_up::ReturnArgs),
     Batch(batch::Args),
     Balance(balance::Args),
     Connect(connect::Args),
     Lookup(lookup::Args),
     Feed(feed::Args),
     Statement(statement::Args),
+    Position(member_day::PositionArgs),
+    Declines(member_day::DeclinesArgs),
     Cutoff(cutoff::Args),
     Members(members::Args),
     Audit(audit::Args),
@@ -96,6 +103,11 @@ impl Command {
             Self::Doctor(args) => doctor::run(args),
             Self::Accounts(args) => accounts::run(args),
             Self::Transfer(args) => transfer::run(args),
+            Self::Post(args) => follow_up::post(args),
+            Self::Void(args) => follow_up::void(args),
+            Self::Return(args) => follow_up::give_back(args),
+            Self::Position(args) => member_day::position(args),
+            Self::Declines(args) => member_day::declines(args),
             Self::Batch(args) => batch::run(args),
             Self::Connect(args) => connect::run(args),
             Self::Balance(args) => balance::run(args),

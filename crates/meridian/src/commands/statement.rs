@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use api::{CSV_HEADER, StatementJson, csv_row};
+use api::{StatementJson, postings_csv};
 use client::{Client, ReadError};
 use ledger::{AccountId, Rest};
 use service::{PAGE_MAX, StatementPage, StatementQuery};
@@ -10,14 +10,15 @@ use wire::text;
 
 use super::feed::table;
 use super::lookup::report_read_error;
-use crate::arguments::ClientArgs;
+use crate::arguments::{ClientArgs, SpanArgs};
 use crate::report::Report;
 use crate::runtime::block_on;
 
 const AFTER_HELP: &str = "\
 Examples:
   meridian statement 12 --cluster lab/lab.json --member 7 --limit 20
-  meridian statement 12 --cluster lab/lab.json --after-cutoff 2 --through-cutoff 3 --csv > day.csv";
+  meridian statement 12 --cluster lab/lab.json --after-cutoff 2 --through-cutoff 3 --csv > day.csv
+  meridian statement 12 --cluster lab/lab.json --from 2026-01-01T00:00:00Z --to 2026-01-02T00:00:00Z";
 
 /// Show an account's postings with their running balances, newest first
 #[derive(clap::Args)]
@@ -32,6 +33,8 @@ pub struct Args {
     /// Show only the postings up to and including this cut-off
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     through_cutoff: Option<u64>,
+    #[command(flatten)]
+    span: SpanArgs,
     /// Continue from the cursor that an earlier run with the same options printed
     #[arg(long, allow_hyphen_values = true)]
     cursor: Option<String>,
@@ -49,18 +52,21 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<Report> {
     let cutoffs = [args.after_cutoff, args.through_cutoff].map(Option::unwrap_or_default);
-    let query =
-        wire::statement_query(args.account, cutoffs, args.cursor.unwrap_or_default(), args.limit)?;
+    let (span, cursor) = (args.span.span()?, args.cursor.unwrap_or_default());
+    let query = wire::statement_query(args.account, cutoffs, span, cursor, args.limit)?;
     let statement = match block_on(read_pages(args.client.client()?, query, args.limit))? {
         Ok(statement) => statement,
         // With --csv, stdout is probably redirected to a file, so the error must go to stderr.
         Err(error) if args.csv => return Ok(report_read_error(error).could_not_run()),
         Err(error) => return Ok(report_read_error(error)),
     };
-    let ending = match &statement.rest {
+    let mut ending = match &statement.rest {
         Rest::From(cursor) => format!("There may be more. Continue with --cursor {}", cursor.0),
         Rest::OpeningBalance(balance) => format!("Opening balance: {}", balance.0),
     };
+    if span.to.is_some() && !statement.is_final {
+        ending += "\nThe end of this period has not come yet, so it may get more postings";
+    }
     let text = if args.csv {
         // Without this line, a statement that was cut short would pass for a whole one.
         if let Err(error) = writeln!(io::stderr(), "{ending}")
@@ -68,7 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
         {
             anyhow::bail!("cannot write to stderr: {error}");
         }
-        CSV_HEADER.to_owned() + &statement.postings.iter().map(csv_row).collect::<String>()
+        postings_csv(&statement.postings, None)
     } else {
         table(&statement.postings) + &ending
     };
@@ -89,7 +95,7 @@ async fn read_pages(
             (Rest::From(cursor), remaining @ 1..) => {
                 (query.cursor, query.limit) = (cursor, remaining.min(PAGE_MAX.into()) as u16);
             }
-            (rest, _) => return Ok(StatementPage { postings, rest }),
+            (rest, _) => return Ok(StatementPage { postings, rest, is_final: page.is_final }),
         }
     }
 }

@@ -181,7 +181,11 @@ fn calls() -> Vec<Call> {
         Call::Balance(payer),
         Call::Lookup(id(1)),
         Call::Feed(FeedQuery { member: bank, after: Cursor(String::new()), limit: 5 }),
-        Call::Statement(wire::statement_query(payer, [1, 2], String::new(), 5).unwrap().into()),
+        Call::Statement(
+            wire::statement_query(payer, [1, 2], Default::default(), String::new(), 5)
+                .unwrap()
+                .into(),
+        ),
         Call::open_accounts(vec![
             Opening::new(new, bank, Balance(9), 3.try_into().unwrap()).unwrap(),
         ]),

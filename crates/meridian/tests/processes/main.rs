@@ -17,6 +17,7 @@ mod frozen;
 mod full_disks;
 mod fuzzing;
 mod harness;
+mod holds;
 mod hosts;
 mod impostor;
 mod kills;

@@ -16,6 +16,7 @@ pub fn lab_with_examples() -> (TestDir, Document) {
     let accounts = "account,member,opening_balance,overdraft_limit\n12,7,100000,1000\n34,8,0,0\n";
     fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
     dir.succeed("lab up --dir . --accounts accounts.csv");
+    dir.succeed("members set-quota 7 --accounts 1 --cluster lab.json");
     let (document, operator) =
         (Document::fetch(&dir.cluster()), Connection::open(&dir.cluster(), Caller::Operator, "a1"));
     for example in document.examples() {

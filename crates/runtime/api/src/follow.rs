@@ -62,6 +62,7 @@ impl Subscriber {
             (self.query.after, self.has_more) = (page.next.clone(), page.more);
             let now = Instant::now();
             if !page.postings.is_empty()
+                || !page.notices.is_empty()
                 || page.complete_through > self.sent_cutoff
                 || now >= self.keepalive_at
             {

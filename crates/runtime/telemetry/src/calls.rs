@@ -4,11 +4,11 @@
 use std::sync::LazyLock;
 use std::time::Instant;
 
-use ledger::Outcome;
+use ledger::{Outcome, StepOutcome};
 use prometheus::{
     Histogram, IntCounter, IntCounterVec, register_histogram, register_int_counter_vec,
 };
-use service::{Call, Reply, RetryReason};
+use service::{Call, PaymentReply, Reply, RetryReason};
 
 use crate::hottest;
 
@@ -25,6 +25,9 @@ pub(crate) static COUNTS: LazyLock<Counts> =
 pub(crate) struct Counts {
     pub settled: IntCounter,
     pub declined: IntCounter,
+    held: IntCounter,
+    voided: IntCounter,
+    invalid: IntCounter,
     replayed: IntCounter,
     conflict: IntCounter,
     forbidden: IntCounter,
@@ -39,7 +42,7 @@ impl Counts {
         let bounds = || BOUNDS_MS.map(|millis| f64::from(millis) / 1e3).to_vec();
         let transfers = register_int_counter_vec!(
             "meridian_transfers_total",
-            "Well-formed transfers answered here. A repeat of a decided ID counts as replayed.",
+            "Well-formed transfers and steps answered here. A repeat of a decided ID counts as replayed.",
             &["outcome"]
         )?;
         let [settled, declined, replayed, conflict, forbidden, retry] =
@@ -48,6 +51,9 @@ impl Counts {
         Ok(Self {
             settled,
             declined,
+            held: transfers.with_label_values(&["held"]),
+            voided: transfers.with_label_values(&["voided"]),
+            invalid: transfers.with_label_values(&["invalid"]),
             replayed,
             conflict,
             forbidden,
@@ -75,6 +81,17 @@ impl Counts {
             Reply::Decided { replayed: true, .. } => &self.replayed,
             Reply::Decided { outcome: Outcome::Settled, .. } => &self.settled,
             Reply::Decided { .. } => &self.declined,
+            Reply::Payment(reply) => match **reply {
+                PaymentReply::Decided { replayed: true, .. } => &self.replayed,
+                PaymentReply::Decided { result, .. } => match result.outcome {
+                    StepOutcome::Settled => &self.settled,
+                    StepOutcome::Declined(_) => &self.declined,
+                    StepOutcome::Held => &self.held,
+                    StepOutcome::Voided | StepOutcome::Expired => &self.voided,
+                },
+                _ => &self.invalid,
+            },
+            Reply::NotEnabled => &self.invalid,
             Reply::Conflict => &self.conflict,
             Reply::Retry(_) => &self.retry,
             _ => &self.forbidden,
@@ -108,6 +125,10 @@ impl Timer {
             Call::Transfer(_) | Call::Chain(_) => {
                 call.transfers().iter().for_each(hottest::consider);
                 Kind::Transfers(call.transfers().len())
+            }
+            Call::Payment(_) | Call::PaymentChain(_) => {
+                call.first_steps().iter().for_each(|it| hottest::consider(&it.payment.first_leg()));
+                Kind::Transfers(call.step_count())
             }
             Call::Balance(_) => Kind::Read,
             _ => Kind::Other,

@@ -14,8 +14,8 @@ use std::time::Duration;
 pub use machines::machine_change;
 pub use problem::{Class, Problem};
 pub use protobuf::{
-    decode_call, decode_feed_query, decode_reply, decode_transfer, encode_call, encode_reply,
-    feed_query, open_accounts, statement_query,
+    Terms, cursor, decode_call, decode_feed_query, decode_payment, decode_reply, decode_transfer,
+    encode_call, encode_reply, feed_query, open_accounts, page_limit, statement_query, time_span,
 };
 
 /// The types and stubs that are generated from `proto/meridian/v1/ledger.proto`.

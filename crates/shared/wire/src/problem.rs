@@ -2,9 +2,9 @@
 //!
 //! Programs depend on `reason`, so a reason must never be renamed.
 
-use ledger::Invalid;
+use ledger::{BadStep, Invalid};
 use serde::Serialize;
-use service::{BadCursor, RetryReason};
+use service::{BadCursor, OwnRefusal, RetryReason};
 
 /// An error with a stable `reason` for programs, and a `message` for people.
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, thiserror::Error)]
@@ -72,6 +72,12 @@ impl Problem {
         Self::new(Class::NotFound, "unknown_cutoff", "no such cut-off has been taken")
     }
 
+    pub fn not_enabled() -> Self {
+        let message = "this ledger's rules do not have that yet; nothing was done, and an operator \
+            can switch them with `meridian upgrade`";
+        Self::invalid("not_enabled", message)
+    }
+
     pub fn machines_refused(why: Box<str>) -> Self {
         Self::new(Class::Conflict, "machines_refused", why)
     }
@@ -94,6 +100,63 @@ impl From<Invalid> for Problem {
         };
         Self::invalid(reason, invalid.to_string())
     }
+}
+
+const BAD_STEPS: [(BadStep, &str); 10] = [
+    (BadStep::Reference, "bad_reference"),
+    (BadStep::Code, "bad_code"),
+    (BadStep::Legs, "bad_legs"),
+    (BadStep::Time, "bad_time"),
+    (BadStep::UnknownTransfer, "unknown_transfer"),
+    (BadStep::NotHeld, "not_held"),
+    (BadStep::NotSettled, "not_settled"),
+    (BadStep::ExceedsHold, "exceeds_hold"),
+    (BadStep::ExceedsOriginal, "exceeds_original"),
+    (BadStep::TooManyReturns, "too_many_returns"),
+];
+
+impl From<BadStep> for Problem {
+    fn from(why: BadStep) -> Self {
+        let (_, reason) = BAD_STEPS.iter().find(|it| it.0 == why).expect("each has a reason");
+        Self::invalid(reason, why.to_string())
+    }
+}
+
+pub(crate) fn bad_step(reason: &str) -> Option<BadStep> {
+    BAD_STEPS.iter().find(|it| it.1 == reason).map(|it| it.0)
+}
+
+const OWN_REFUSALS: [(OwnRefusal, &str, &str); 6] = [
+    (OwnRefusal::AccountTaken, "account_taken", "another member has this account number"),
+    (OwnRefusal::MemberSuspended, "member_suspended", "a suspended member cannot open accounts"),
+    (
+        OwnRefusal::OverQuota,
+        "over_quota",
+        "the member's quota of accounts is used up, or was never set; ask an operator",
+    ),
+    (
+        OwnRefusal::PartitionFull,
+        "partition_full",
+        "the account's partition has no room for this change; ask an operator to make it",
+    ),
+    (OwnRefusal::AccountClosed, "account_closed", "the account is closed, for good"),
+    (
+        OwnRefusal::StaleRevision,
+        "stale_revision",
+        "the account has another block_revision; read it again, and decide anew",
+    ),
+];
+
+impl From<OwnRefusal> for Problem {
+    fn from(why: OwnRefusal) -> Self {
+        let row = OWN_REFUSALS.iter().find(|it| it.0 == why);
+        let &(_, reason, message) = row.expect("each has a reason");
+        Self::new(Class::Conflict, reason, message)
+    }
+}
+
+pub(crate) fn own_refusal(reason: &str) -> Option<OwnRefusal> {
+    OWN_REFUSALS.iter().find(|it| it.1 == reason).map(|it| it.0)
 }
 
 impl From<BadCursor> for Problem {

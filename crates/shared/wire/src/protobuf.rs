@@ -2,18 +2,28 @@
 //! code.
 
 mod admin;
+mod members;
 mod pages;
+mod payments;
 
 use bytes::Bytes;
 use ledger::{
-    Account, AccountStatus, AdminAction, AdminOp, Balance, CutoffNumber, DeclineReason, Invalid,
-    Opening, OpeningResult, Outcome, Refusal, Timestamp, Transfer, TransferId,
+    Account, AccountReport, AccountStatus, AdminAction, AdminOp, Balance, CutoffNumber,
+    DeclineReason, Invalid, Opening, OpeningResult, Outcome, Refusal, Timestamp, Transfer,
+    TransferId,
 };
-use service::{Batch, Call, OPENINGS_MAX, RETRY_AFTER, Reply, RetryReason};
+use service::{
+    Batch, Call, MemberReply, OPENINGS_MAX, PaymentCall, PaymentReply, RETRY_AFTER, Reply,
+    RetryReason,
+};
 
-pub use self::pages::{decode_feed_query, feed_query, statement_query};
+pub use self::pages::{
+    cursor, decode_feed_query, feed_query, page_limit, statement_query, time_span,
+};
+pub use self::payments::{Terms, decode_payment};
 use crate::Problem;
 use crate::machines::machine_change;
+use crate::problem::{bad_step, own_refusal};
 use crate::proto::{self, account, call, changed, declined, opened, reply, retry};
 
 pub fn encode_call(call: &Call) -> call::Kind {
@@ -42,7 +52,17 @@ pub fn encode_call(call: &Call) -> call::Kind {
             call::Kind::Cutoff(proto::CutoffQuery { cutoff: number.unwrap_or_default().0 })
         }
         &Call::Audit { after, limit } => call::Kind::Audit(proto::AuditQuery { after, limit }),
-        Call::Payment(_) => unreachable!("only the simulator makes this call"),
+        &Call::Cutoffs { after, limit } => {
+            call::Kind::Cutoffs(proto::CutoffsQuery { after: after.0, limit: limit.into() })
+        }
+        Call::Payment(call) => payments::encode_call(call),
+        Call::PaymentBatch(_) | Call::PaymentChain(_) => {
+            call::Kind::PaymentBatch(proto::PaymentBatch {
+                payments: call.first_steps().iter().map(payments::encode_payment).collect(),
+                ordered: !matches!(call, Call::PaymentBatch(Batch { ordered: false, .. })),
+            })
+        }
+        Call::Member(member, call) => members::encode_call(*member, call),
     }
 }
 
@@ -81,6 +101,21 @@ pub fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
             Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into())
         }
         call::Kind::Audit(proto::AuditQuery { after, limit }) => Call::Audit { after, limit },
+        call::Kind::Cutoffs(proto::CutoffsQuery { after, limit }) => {
+            Call::Cutoffs { after: CutoffNumber(after), limit: page_limit(limit.into()) }
+        }
+        call::Kind::Payment(payment) => PaymentCall::Begin(decode_payment(*payment)?).into(),
+        call::Kind::PaymentBatch(proto::PaymentBatch { payments, ordered }) => {
+            let steps = payments.into_iter().map(decode_payment);
+            Call::PaymentBatch(Batch { transfers: steps.collect::<Result<_, _>>()?, ordered })
+        }
+        call::Kind::Post(post) => payments::decode_post(post)?,
+        call::Kind::VoidHold(void) => payments::decode_void(void)?,
+        call::Kind::ReturnTransfer(it) => payments::decode_return(it)?,
+        call::Kind::Position(query) => members::decode_position_query(query)?,
+        call::Kind::Accounts(query) => members::decode_accounts_query(query)?,
+        call::Kind::Declines(query) => members::decode_declines_query(query)?,
+        call::Kind::OwnChange(change) => members::decode_own_change(change)?,
     })
 }
 
@@ -141,18 +176,46 @@ fn decode_opening(opening: proto::Opening) -> Result<Opening, Invalid> {
     )
 }
 
+fn encode_account(account: &AccountReport) -> proto::Account {
+    proto::Account {
+        account: account.id.get(),
+        member: account.member.get().into(),
+        balance: account.balance.0,
+        overdraft_limit: account.limit.get(),
+        status: account.status.number(),
+        held: account.held,
+        available: account.available().try_into().unwrap_or(0),
+        block_revision: account.block_revision,
+    }
+}
+
+fn decode_account(it: proto::Account) -> Option<AccountReport> {
+    let account = Account {
+        id: it.account.try_into().ok()?,
+        member: u64::from(it.member).try_into().ok()?,
+        balance: Balance(it.balance),
+        limit: it.overdraft_limit.try_into().ok()?,
+        status: Numbered::of(it.status)?,
+    };
+    Some(AccountReport { account, held: it.held, block_revision: it.block_revision })
+}
+
+fn encode_outcome(outcome: Outcome, time: Timestamp, replayed: bool) -> reply::Kind {
+    let (time_unix_ms, amount, step) = (time.0, 0, 0);
+    match outcome {
+        Outcome::Settled => {
+            reply::Kind::Settled(proto::Settled { replayed, time_unix_ms, amount, step })
+        }
+        Outcome::Declined(reason) => {
+            let reason = reason.number();
+            reply::Kind::Declined(proto::Declined { replayed, reason, time_unix_ms, amount, step })
+        }
+    }
+}
+
 pub fn encode_reply(reply: Reply) -> reply::Kind {
     match reply {
-        Reply::Decided { outcome: Outcome::Settled, time, replayed } => {
-            reply::Kind::Settled(proto::Settled { replayed, time_unix_ms: time.0 })
-        }
-        Reply::Decided { outcome: Outcome::Declined(reason), time, replayed } => {
-            reply::Kind::Declined(proto::Declined {
-                replayed,
-                reason: reason.number(),
-                time_unix_ms: time.0,
-            })
-        }
+        Reply::Decided { outcome, time, replayed } => encode_outcome(outcome, time, replayed),
         Reply::Conflict => reply::Kind::Conflict(Problem::conflict().into()),
         Reply::Batch(replies) => {
             let encode = |reply| proto::Reply { tag: 0, kind: Some(encode_reply(reply)) };
@@ -160,13 +223,7 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
                 replies: replies.into_iter().map(encode).collect(),
             })
         }
-        Reply::Account(account) => reply::Kind::Account(proto::Account {
-            account: account.id.get(),
-            member: account.member.get().into(),
-            balance: account.balance.0,
-            overdraft_limit: account.limit.get(),
-            status: account.status.number(),
-        }),
+        Reply::Account(account) => reply::Kind::Account(encode_account(&account)),
         Reply::UnknownAccount => reply::Kind::UnknownAccount(Problem::unknown_account().into()),
         Reply::Decision(decision) => reply::Kind::Decision(pages::encode_decision(*decision)),
         Reply::UnknownTransfer => reply::Kind::UnknownTransfer(Problem::unknown_transfer().into()),
@@ -194,7 +251,12 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
         Reply::Audit(entries) => reply::Kind::Audit(proto::AuditPage {
             entries: entries.into_iter().map(admin::encode_entry).collect(),
         }),
-        Reply::Payment(_) => reply::Kind::Invalid(unknown_call().into()),
+        Reply::Cutoffs(cutoffs) => reply::Kind::Cutoffs(proto::CutoffList {
+            cutoffs: cutoffs.iter().map(admin::encode_cutoff).collect(),
+        }),
+        Reply::Payment(reply) => payments::encode_reply(*reply),
+        Reply::Member(reply) => members::encode_reply(*reply),
+        Reply::NotEnabled => reply::Kind::Invalid(Problem::not_enabled().into()),
         Reply::Forbidden => reply::Kind::Forbidden(Problem::forbidden().into()),
         Reply::BatchStopped => reply::Kind::Forbidden(Problem::batch_stopped().into()),
         Reply::Retry(reason) => reply::Kind::Retry(proto::Retry {
@@ -212,24 +274,32 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
 /// get it.
 pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
     Some(match reply? {
-        reply::Kind::Settled(proto::Settled { replayed, time_unix_ms }) => {
+        reply::Kind::Settled(proto::Settled { replayed, time_unix_ms, amount: 0, .. }) => {
             Reply::Decided { outcome: Outcome::Settled, time: Timestamp(time_unix_ms), replayed }
         }
-        reply::Kind::Declined(proto::Declined { replayed, reason, time_unix_ms }) => {
+        reply::Kind::Declined(proto::Declined {
+            replayed,
+            reason,
+            time_unix_ms,
+            amount: 0,
+            ..
+        }) => {
             let outcome = Outcome::Declined(Numbered::of(reason)?);
             Reply::Decided { outcome, time: Timestamp(time_unix_ms), replayed }
+        }
+        kind @ (reply::Kind::Settled(_)
+        | reply::Kind::Declined(_)
+        | reply::Kind::Held(_)
+        | reply::Kind::Voided(_)
+        | reply::Kind::Expired(_)) => {
+            let (result, replayed) = payments::decode_result(kind)?;
+            PaymentReply::Decided { result, replayed }.into()
         }
         reply::Kind::Conflict(_) => Reply::Conflict,
         reply::Kind::Batch(proto::Replies { replies }) => Reply::Batch(
             replies.into_iter().map(|reply| decode_reply(reply.kind)).collect::<Option<_>>()?,
         ),
-        reply::Kind::Account(account) => Reply::Account(Account {
-            id: account.account.try_into().ok()?,
-            member: u64::from(account.member).try_into().ok()?,
-            balance: Balance(account.balance),
-            limit: account.overdraft_limit.try_into().ok()?,
-            status: Numbered::of(account.status)?,
-        }),
+        reply::Kind::Account(account) => Reply::Account(decode_account(account)?),
         reply::Kind::UnknownAccount(_) => Reply::UnknownAccount,
         reply::Kind::Opened(opened) => {
             Reply::Opened(opened.effects.into_iter().map(Numbered::of).collect::<Option<_>>()?)
@@ -260,7 +330,18 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
         reply::Kind::Feed(page) => pages::decode_feed(page)?,
         reply::Kind::Statement(page) => pages::decode_statement(page)?,
         reply::Kind::BadCursor(problem) => pages::decode_bad_cursor(&problem),
-        reply::Kind::Invalid(_) => return None,
+        reply::Kind::Cutoffs(list) => Reply::Cutoffs(
+            list.cutoffs.into_iter().map(admin::decode_cutoff).collect::<Option<_>>()?,
+        ),
+        reply::Kind::Position(position) => members::decode_position(*position)?.into(),
+        reply::Kind::Accounts(list) => members::decode_accounts(list)?.into(),
+        reply::Kind::Declines(list) => members::decode_declines(list)?.into(),
+        reply::Kind::OwnChanged(proto::OwnChanged { replayed, block_revision }) => {
+            MemberReply::Changed { replayed, block_revision }.into()
+        }
+        reply::Kind::OwnRefused(it) => MemberReply::Refused(own_refusal(&it.reason)?).into(),
+        reply::Kind::Invalid(it) if it.reason == Problem::not_enabled().reason => Reply::NotEnabled,
+        reply::Kind::Invalid(it) => PaymentReply::Invalid(bad_step(&it.reason)?).into(),
     })
 }
 
@@ -276,12 +357,11 @@ trait Numbered: Sized {
     fn of(number: i32) -> Option<Self>;
 }
 
-/// The variants after a semicolon occur only under [`ledger::Rules::PAYMENTS`], and have no number.
 macro_rules! numbered {
-    ($ours:ty, $wire:ty: $($variant:ident),+ $(; $($draft:ident),+)?) => {
+    ($ours:ty, $wire:ty: $($variant:ident),+) => {
         impl Numbered for $ours {
             fn number(self) -> i32 {
-                match self { $(Self::$variant => <$wire>::$variant.into(),)+ $($(Self::$draft => 0,)+)? }
+                match self { $(Self::$variant => <$wire>::$variant.into(),)+ }
             }
 
             fn of(number: i32) -> Option<Self> {
@@ -292,7 +372,7 @@ macro_rules! numbered {
 }
 
 numbered!(AccountStatus, account::Status: Open, Blocked, Closed, Suspended);
-numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow; DeadlinePassed, TooManyHolds);
+numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow, DeadlinePassed, TooManyHolds);
 numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict, MemberSuspended, TooManyMembers);
-numbered!(Refusal, changed::Refusal: UnknownAccount, AccountBlocked, AccountClosed, NotEmpty, LimitInUse, Overflow; FundsHeld, InsufficientFunds, NotEnabled);
+numbered!(Refusal, changed::Refusal: UnknownAccount, AccountBlocked, AccountClosed, NotEmpty, LimitInUse, Overflow, FundsHeld, InsufficientFunds, NotEnabled);
 numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, RateLimited, Draining, NotStarted, DiskFull);

@@ -5,8 +5,11 @@
 //! that two programs might read differently, such as "+5", "5.0", "1e3" and " 5", are refused.
 
 use ledger::{
-    AccountId, Amount, Balance, CutoffNumber, Invalid, MemberId, OverdraftLimit, TransferId,
+    AccountId, Amount, BadStep, Balance, CutoffNumber, Deadline, HoldSeconds, Invalid, MemberId,
+    OverdraftLimit, ReasonCode, Reference, ReturnId, Timestamp, TransferId,
 };
+use time::OffsetDateTime;
+use time::format_description::well_known::Rfc3339;
 use uuid::Uuid;
 use uuid::fmt::Hyphenated;
 
@@ -21,6 +24,45 @@ pub fn id(text: &str) -> Result<TransferId, Problem> {
 
 pub fn of_id(id: TransferId) -> String {
     Uuid::from_u128(id.0).to_string()
+}
+
+pub fn return_id(text: &str) -> Result<ReturnId, Problem> {
+    id(text).map(|id| ReturnId(id.0.to_be_bytes()))
+}
+
+pub fn of_return_id(ReturnId(id): ReturnId) -> String {
+    Uuid::from_bytes(id).to_string()
+}
+
+pub fn reference(text: &str) -> Result<Reference, Problem> {
+    Ok(text.parse()?)
+}
+
+pub fn code(text: &str) -> Result<ReasonCode, Problem> {
+    Ok(text.parse()?)
+}
+
+pub fn hold_seconds(text: &str) -> Result<HoldSeconds, Problem> {
+    Ok(number::<u32>(text).ok_or(BadStep::Time)?.try_into()?)
+}
+
+/// Parses RFC 3339. The ledger's times are whole milliseconds, so rounding up keeps every comparison.
+pub fn time(text: &str) -> Result<Timestamp, Problem> {
+    let parsed = OffsetDateTime::parse(text, &Rfc3339).ok();
+    let nanos = parsed.and_then(|it| u128::try_from(it.unix_timestamp_nanos()).ok());
+    let message = "a time is RFC 3339 text from 1970 on, such as 2026-01-01T09:30:00Z";
+    let nanos = nanos.ok_or_else(|| Problem::invalid("bad_time", message))?;
+    Ok(Timestamp(nanos.div_ceil(1_000_000) as u64))
+}
+
+pub fn deadline(text: &str) -> Result<Deadline, Problem> {
+    Ok(Deadline::at(time(text)?)?)
+}
+
+/// Parses a quota or a revision.
+pub fn count(text: &str) -> Result<u32, Problem> {
+    let message = "a count is a whole number from 0 to 4294967295";
+    number(text).ok_or_else(|| Problem::invalid("invalid_count", message))
 }
 
 pub fn account(text: &str) -> Result<AccountId, Problem> {

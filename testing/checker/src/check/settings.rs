@@ -51,10 +51,7 @@ impl AccountSettings {
             Change::Reinstate(member) => {
                 self.suspensions.entry(member).or_default().push((span, false))
             }
-            Change::Fund(..)
-            | Change::Withdraw(..)
-            | Change::SetQuota(..)
-            | Change::ListDeclines(_) => {}
+            Change::Fund(..) | Change::Withdraw(..) | Change::SetQuota(..) => {}
         }
     }
 

@@ -91,7 +91,7 @@ fn read(call: &Call, status: u16, fields: Fields) -> Option<Reply> {
             let replies = results.iter().zip(transfers).map(|(result, it)| result.result(it.id));
             Reply::Batch(replies.collect::<Option<_>>()?)
         }
-        (Call::Balance(_), 200, _) => Reply::Account(fields.account()?),
+        (Call::Balance(_), 200, _) => Reply::Account(fields.account()?.into()),
         (Call::Balance(_), 404, Some("unknown_account")) => Reply::UnknownAccount,
         (Call::Lookup(_), 200, _) => Reply::Decision(fields.decision()?.into()),
         (Call::Lookup(_), 404, Some("unknown_transfer")) => Reply::UnknownTransfer,

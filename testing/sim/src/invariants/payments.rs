@@ -7,10 +7,13 @@ use ledger::StepAction::{Expire, Hold, Pay, Post, Return, Void};
 use ledger::StepOutcome::{Declined, Expired, Held, Settled};
 use ledger::{
     AccountId, BadStep, Epoch, FollowUp, LivePosition, MemberId, Partition, Rules, StepDecision,
-    Timestamp, TransferId,
+    StepKey, Timestamp, TransferId,
 };
 use node::Time;
-use service::{Caller, PaymentCall, PaymentReply, Reply};
+use service::{
+    Call, Caller, MemberCall, MemberReply, PaymentCall, PaymentHistory, PaymentReply, Reply,
+    StepResult,
+};
 
 use crate::clock::WallClock;
 use crate::failure::check;
@@ -30,9 +33,37 @@ fn invalid(reason: BadStep) -> Option<Reply> {
     Some(PaymentReply::Invalid(reason).into())
 }
 
-fn replay_if(is_same: bool, &decision: &StepDecision) -> Option<Reply> {
-    let replay = PaymentReply::Decided { decision: decision.into(), replayed: true };
-    Some(if is_same { replay.into() } else { Reply::Conflict })
+fn replay_if(is_same: bool, decision: &StepDecision) -> Option<Reply> {
+    Some(if is_same { reply_of(decision, true) } else { Reply::Conflict })
+}
+
+/// The reply that tells of this decision.
+fn reply_of(decision: &StepDecision, replayed: bool) -> Reply {
+    match decision.as_plain() {
+        Some(plain) => Reply::Decided { outcome: plain.outcome, time: plain.time, replayed },
+        None => PaymentReply::Decided { result: decision.into(), replayed }.into(),
+    }
+}
+
+/// If a reply tells of a decision, its step's number and whether it is a replay.
+fn told_step(reply: &Reply) -> Option<(u8, bool)> {
+    match reply {
+        &Reply::Decided { replayed, .. } => Some((0, replayed)),
+        Reply::Payment(told) => match **told {
+            PaymentReply::Decided { result: StepResult { number, .. }, replayed } => {
+                Some((number, replayed))
+            }
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+fn id_of(call: PaymentCall) -> TransferId {
+    match call {
+        PaymentCall::Begin(step) => step.payment.id,
+        PaymentCall::FollowUp(id, _) => id,
+    }
 }
 
 /// The reply to the payee of a payment with these steps, or `None` if another must be decided first.
@@ -103,47 +134,44 @@ impl World<'_> {
         self.invariants.reference(self.setup.placement.of_id(id)).steps(id).unzip()
     }
 
-    pub fn check_payment_reply(
-        &self,
-        caller: Caller,
-        call: PaymentCall,
-        sent: Time,
-        reply: &Reply,
-    ) {
-        let told = if let Reply::Payment(told) = reply { Some(&**told) } else { None };
-        let id = match (call, told) {
-            _ if matches!(reply, Reply::Retry(_)) => return,
-            (_, Some(PaymentReply::NotEnabled)) => {
+    pub fn check_payment_reply(&self, caller: Caller, call: &Call, sent: Time, reply: &Reply) {
+        let id = match (call, reply) {
+            (_, Reply::Retry(_)) => return,
+            (_, Reply::NotEnabled) => {
                 let rules = self.invariants.references()[0].ledger().rules();
                 return check!(rules < Rules::PAYMENTS, "{call:?} is refused under rules {rules}");
             }
-            (PaymentCall::Position(member), Some(&PaymentReply::Position(position, time)))
-                if caller.acts_for(member) =>
+            (&Call::Member(member, _), _) if !caller.acts_for(member) => {
+                return check!(*reply == Reply::Forbidden, "{call:?} gets {reply:?}");
+            }
+            (Call::Member(member, asked), Reply::Member(told))
+                if let (MemberCall::Position, &MemberReply::Position(sums, time)) =
+                    (&**asked, &**told) =>
             {
-                return self.check_position(member, (position, time), sent);
+                return self.check_position(*member, (sums, time), sent);
             }
-            (PaymentCall::Position(member), _) => {
-                return check!(
-                    !caller.acts_for(member) && *reply == Reply::Forbidden,
-                    "{call:?} gets {reply:?}"
-                );
-            }
-            (PaymentCall::Begin(step), _) => step.payment.id,
-            (PaymentCall::FollowUp(id, _) | PaymentCall::Steps(id), _) => id,
+            (Call::Payment(call), _) => id_of(**call),
+            (&Call::Lookup(id), _) => id,
+            _ => return check!(false, "{call:?} gets {reply:?}"),
         };
         let ((epochs, steps), mut as_replay) = (self.steps(id), Some(reply.clone()));
         check_steps(&steps);
-        if let Some(PaymentReply::Decided { decision, replayed }) = told {
-            as_replay = replay_if(true, decision);
-            let first_answers =
-                self.answered_steps(Time::MAX).filter(|it| *it == (&**decision, false));
+        if let Some((number, replayed)) = told_step(reply) {
+            let key = StepKey { id, number };
+            let place = steps
+                .iter()
+                .position(|it| it.step.key() == key && reply_of(it, replayed) == *reply);
+            check!(place.is_some(), "P1: {call:?} gets {reply:?}, but the logs have {steps:?}");
+            let place = place.expect("it was just checked");
+            as_replay = replay_if(true, &steps[place]);
+            let mut first_answers =
+                self.answered_steps(Time::MAX).filter(|it| (it.0, it.2) == (key, false));
             check!(
-                *replayed || first_answers.count() == 0,
-                "P2: two calls have caused {decision:?}"
+                replayed || first_answers.next().is_none(),
+                "P2: two calls have caused {:?}",
+                steps[place]
             );
-            if let Some(place) = steps.iter().position(|it| *it == **decision) {
-                self.check_epoch_is_durable(epochs[place]);
-            }
+            self.check_epoch_is_durable(epochs[place]);
         }
         let known = epochs.partition_point(|&epoch| epoch <= self.last_acknowledged(sent));
         check!(
@@ -153,23 +181,21 @@ impl World<'_> {
         );
     }
 
-    fn right_reply(
-        &self,
-        caller: Caller,
-        call: PaymentCall,
-        steps: &[StepDecision],
-    ) -> Option<Reply> {
+    fn right_reply(&self, caller: Caller, call: &Call, steps: &[StepDecision]) -> Option<Reply> {
         let owns = |id: AccountId| {
             let account =
                 self.invariants.reference(self.setup.placement.of_account(id)).ledger().account(id);
             caller == Caller::Operator || account.is_some_and(|it| caller.acts_for(it.member))
         };
         let is_declined = |it: &StepDecision| matches!(it.outcome, Declined(_));
-        match (call, steps.first()) {
-            (PaymentCall::Begin(step), _) if !owns(step.payment.debit) => Some(Reply::Forbidden),
-            (PaymentCall::Begin(step), first) => replay_if(first?.step == step, first?),
-            (PaymentCall::FollowUp(..), None) => invalid(BadStep::UnknownTransfer),
-            (PaymentCall::FollowUp(_, follow_up), Some(first)) => {
+        let step = if let Call::Payment(step) = call { Some(**step) } else { None };
+        match (step, steps.first()) {
+            (Some(PaymentCall::Begin(step)), _) if !owns(step.payment.debit) => {
+                Some(Reply::Forbidden)
+            }
+            (Some(PaymentCall::Begin(step)), first) => replay_if(first?.step == step, first?),
+            (Some(PaymentCall::FollowUp(..)), None) => invalid(BadStep::UnknownTransfer),
+            (Some(PaymentCall::FollowUp(_, follow_up)), Some(first)) => {
                 let is_payee = owns(first.step.payment.legs.first().credit) && !is_declined(first);
                 if is_payee || caller == Caller::Operator {
                     follow_up_reply(follow_up, steps)
@@ -186,28 +212,41 @@ impl World<'_> {
                 shown.retain(|it| {
                     !is_declined(it) || it.step.action == Post || owns(it.step.payment.debit)
                 });
-                Some(if is_party { PaymentReply::Steps(shown).into() } else { Reply::Forbidden })
+                Some(match first.as_plain() {
+                    _ if !is_party => Reply::Forbidden,
+                    Some(plain) if shown.len() == 1 => Reply::Decision(plain.into()),
+                    _ => PaymentReply::History(PaymentHistory::of(&shown)).into(),
+                })
             }
         }
     }
 
-    /// The decisions that clients were told before this time, and whether as a replay.
-    fn answered_steps(&self, before: Time) -> impl Iterator<Item = (&StepDecision, bool)> {
-        self.clients.calls.iter().filter_map(move |sent| match sent.reply.as_ref()? {
-            (at, Reply::Payment(told)) if *at < before => match &**told {
-                PaymentReply::Decided { decision, replayed } => Some((&**decision, *replayed)),
-                _ => None,
-            },
-            _ => None,
+    /// The steps whose decisions clients were told before this time, each with that reply and whether it
+    /// was a replay.
+    fn answered_steps(&self, before: Time) -> impl Iterator<Item = (StepKey, &Reply, bool)> {
+        self.clients.calls.iter().filter_map(move |sent| {
+            let Call::Payment(call) = &sent.call else { return None };
+            let (_, reply) = sent.reply.as_ref().filter(|(at, _)| *at < before)?;
+            let (number, replayed) = told_step(reply)?;
+            Some((StepKey { id: id_of(**call), number }, reply, replayed))
         })
     }
 
     fn last_acknowledged(&self, before: Time) -> Epoch {
-        let latest = self.answered_steps(before).map(|(it, _)| it).max_by_key(|it| it.time);
-        let epoch = |decision: &StepDecision| {
-            let (epochs, steps) = self.steps(decision.step.payment.id);
-            let place = steps.iter().position(|it| it == decision);
-            check!(place.is_some(), "P1: {decision:?} was acknowledged, and is lost");
+        let time = |reply: &Reply| match reply {
+            &Reply::Decided { time, .. } => Some(time),
+            Reply::Payment(told) if let PaymentReply::Decided { result, .. } = **told => {
+                Some(result.time)
+            }
+            _ => None,
+        };
+        let latest = self.answered_steps(before).max_by_key(|it| time(it.1));
+        let epoch = |(key, reply, replayed): (StepKey, &Reply, bool)| {
+            let (epochs, steps) = self.steps(key.id);
+            let place = steps
+                .iter()
+                .position(|it| it.step.key() == key && reply_of(it, replayed) == *reply);
+            check!(place.is_some(), "P1: {reply:?} was acknowledged for {key:?}, and is lost");
             Some(epochs[place?])
         };
         latest.and_then(epoch).unwrap_or_default()

@@ -217,7 +217,7 @@ impl World<'_> {
         for (partition, read) in self.partitions().zip(read) {
             let is_here =
                 |posting: &&Movement| self.setup.placement.of_account(posting.account) == partition;
-            read.extend(page.postings.iter().filter(is_here));
+            read.extend(page.postings.iter().map(|it| &it.movement).filter(is_here));
             let reference = self.invariants.reference(partition);
             let committed: Vec<_> =
                 postings(reference).filter(|it| it.member == member).map(Movement::from).collect();
@@ -242,7 +242,7 @@ impl World<'_> {
             member,
             number: *number,
             answered: self.now.into(),
-            postings: page.postings.clone(),
+            postings: page.postings.iter().map(|it| it.movement).collect(),
             complete_through: page.complete_through,
             is_last: at_rest && !page.more,
         }));

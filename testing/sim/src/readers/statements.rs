@@ -21,7 +21,13 @@ impl World<'_> {
             .filter(|it| it.0 > 0 && rng.percent(50));
         let (period, limit) =
             (Period { after: CutoffNumber(after), through }, rng.pick(&[2, 30, 1000]));
-        let query = StatementQuery { account, period, cursor: Cursor::default(), limit };
+        let query = StatementQuery {
+            account,
+            period,
+            span: Default::default(),
+            cursor: Cursor::default(),
+            limit,
+        };
         self.call_anywhere(Caller::Operator, Call::Statement(query.into()));
     }
 
@@ -33,7 +39,7 @@ impl World<'_> {
     ) {
         let (begun, mut shown) =
             self.readers.statements.get(&query.cursor.0).cloned().unwrap_or((sent, Vec::new()));
-        shown.extend(&page.postings);
+        shown.extend(page.postings.iter().map(|it| it.movement));
         match &page.rest {
             Rest::From(cursor) => {
                 self.readers.statements.insert(cursor.0.clone(), (begun, shown));

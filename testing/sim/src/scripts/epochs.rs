@@ -130,6 +130,7 @@ fn statement_follows_a_debit_answered_by_a_lost_leader(world: &mut World) {
     let transfer = world.clients.workload.probe_transfer_between(P0, P1);
     answer_and_lose_the_leader(world, transfer, P0, 15);
     let query = StatementQuery {
+        span: Default::default(),
         account: transfer.debit,
         period: Period::default(),
         cursor: Cursor::default(),

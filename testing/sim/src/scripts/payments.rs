@@ -8,7 +8,7 @@ use ledger::{
     ReturnId, Rules, Transfer, TransferId, Upgrade,
 };
 use node::{CallId, Input, Message};
-use service::{Call, Caller, PaymentCall, PaymentReply, Reply};
+use service::{Call, Caller, PaymentCall, PaymentHistory, PaymentReply, Reply};
 
 use super::helpers::{P0, append};
 use super::scripts;
@@ -21,26 +21,26 @@ use crate::workload::amount;
 use crate::world::World;
 
 scripts![
-    payment_is_refused_until_the_switch,
-    post_and_void_race_through_two_gateways,
-    post_races_its_expiry,
-    post_is_delayed_until_its_hold_has_expired,
-    post_comes_before_its_hold,
-    post_meets_a_replica_that_lacks_its_hold,
-    returns_race_for_one_number,
-    accounts_change_under_their_holds,
-    posts_compete_for_the_room_in_an_account,
-    many_holds_expire_at_once_in_an_idle_cluster,
-    hold_outlasts_a_power_loss_and_a_site,
-    old_transfer_is_returned_from_the_archive,
-    plain_transfer_and_lookup_meet_the_id_of_a_hold,
+    payment_is_refused_until_the_switch: FirstRules,
+    post_and_void_race_through_two_gateways: FirstRules,
+    post_races_its_expiry: FirstRules,
+    post_is_delayed_until_its_hold_has_expired: FirstRules,
+    post_comes_before_its_hold: FirstRules,
+    post_meets_a_replica_that_lacks_its_hold: FirstRules,
+    returns_race_for_one_number: FirstRules,
+    accounts_change_under_their_holds: FirstRules,
+    posts_compete_for_the_room_in_an_account: FirstRules,
+    many_holds_expire_at_once_in_an_idle_cluster: FirstRules,
+    hold_outlasts_a_power_loss_and_a_site: FirstRules,
+    old_transfer_is_returned_from_the_archive: FirstRules,
+    plain_transfer_and_lookup_meet_the_id_of_a_hold: FirstRules,
 ];
 
 const POST: FollowUp = FollowUp::Post(None);
 
 fn payment_is_refused_until_the_switch(world: &mut World) {
     let call = follow(world, B1, TransferId(1), POST);
-    expect_reply(world, call, PaymentReply::NotEnabled.into());
+    expect_reply(world, call, Reply::NotEnabled);
     switch(world);
     world.wait_about_a_second();
 }
@@ -222,7 +222,7 @@ fn plain_transfer_and_lookup_meet_the_id_of_a_hold(world: &mut World) {
     switch_and_quiesce(world);
     let id = begin(world, 0, &[(1, 10)], 9);
     let transfer = Transfer::new(id, party(0), party(1), amount(10)).expect("the accounts differ");
-    let steps = PaymentReply::Steps(world.steps(id).1).into();
+    let steps = PaymentReply::History(PaymentHistory::of(&world.steps(id).1)).into();
     for (call, expected) in [(Call::Transfer(transfer), Reply::Conflict), (Call::Lookup(id), steps)]
     {
         let call = world.call(B1.id(), Caller::Member(owner(party(0))), call);
@@ -303,8 +303,13 @@ fn reply(world: &mut World, call: CallId) -> Reply {
 
 /// `None` for a conflict, or for a step that is invalid.
 fn outcome(world: &mut World, call: CallId) -> Option<StepOutcome> {
-    let Reply::Payment(told) = reply(world, call) else { return None };
-    if let PaymentReply::Decided { decision, .. } = *told { Some(decision.outcome) } else { None }
+    match reply(world, call) {
+        Reply::Decided { outcome, .. } => Some(outcome.into()),
+        Reply::Payment(told) if let PaymentReply::Decided { result, .. } = *told => {
+            Some(result.outcome)
+        }
+        _ => None,
+    }
 }
 
 fn expect_reply(world: &mut World, call: CallId, expected: Reply) {

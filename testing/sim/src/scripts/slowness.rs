@@ -201,7 +201,8 @@ fn disk_that_cannot_read_stops_no_feed_or_statement(world: &mut World) {
         for gateway in (DATA & world.setup.nodes).iter() {
             let feed = FeedQuery { member, after: Cursor::default(), limit: 10 };
             let (period, cursor) = (Period::default(), Cursor::default());
-            let statement = StatementQuery { account, period, cursor, limit: 10 };
+            let statement =
+                StatementQuery { account, period, span: Default::default(), cursor, limit: 10 };
             for call in [Call::Feed(feed), Call::Statement(statement.into())] {
                 calls.push(world.call(gateway, Caller::Operator, call));
             }

@@ -37,8 +37,8 @@ impl AuditLog {
         self.cutoffs.get(usize::try_from(number.checked_sub(1)?).ok()?)
     }
 
-    /// The same cut-off for a caller. A member is shown only its own position.
-    pub fn cutoff_report(
+    /// The same cut-off for a caller, without its totals. A member is shown only its own position.
+    pub(crate) fn cutoff_report(
         &self,
         number: Option<CutoffNumber>,
         member: Option<MemberId>,
@@ -50,7 +50,7 @@ impl AuditLog {
             (member, previous.and_then(|it| it.positions.get(&member)).map_or(0, |it| it.balance))
         };
         let previous_balances = cutoff.positions.keys().map(previous_balance).collect();
-        Some(CutoffReport { cutoff, previous_balances })
+        Some(CutoffReport { cutoff, previous_balances, totals: None })
     }
 
     /// The numbers of the cut-offs after this one, oldest first.

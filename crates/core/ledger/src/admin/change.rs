@@ -13,7 +13,7 @@ use crate::model::account_table::Row;
 use crate::model::booking::{PostingSource, book};
 use crate::{
     AccountId, AccountStatus, AdminOpId, Amount, DeclineReason, MemberId, OverdraftLimit,
-    Partition, Record,
+    Partition, Record, Rules,
 };
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -35,11 +35,17 @@ pub enum Change {
     Withdraw(AccountId, Amount),
     /// How many accounts the member may open by itself, including those that it has.
     SetQuota(MemberId, u32),
-    /// Keeps a list of the member's declined payments, from now on and for good.
-    ListDeclines(MemberId),
 }
 
 impl Change {
+    /// The earliest rules that have this change.
+    pub fn first_rules(self) -> Rules {
+        match self {
+            Self::Withdraw(..) | Self::SetQuota(..) => Rules::PAYMENTS,
+            _ => Rules::V1,
+        }
+    }
+
     /// The account to be changed. It is `None` for a change to a member, which concerns every
     /// partition.
     pub fn account(self) -> Option<AccountId> {
@@ -50,9 +56,7 @@ impl Change {
             | Self::SetLimit(account, _)
             | Self::Fund(account, _)
             | Self::Withdraw(account, _) => Some(account),
-            Self::Suspend(_) | Self::Reinstate(_) | Self::SetQuota(..) | Self::ListDeclines(_) => {
-                None
-            }
+            Self::Suspend(_) | Self::Reinstate(_) | Self::SetQuota(..) => None,
         }
     }
 }
@@ -77,7 +81,6 @@ impl fmt::Display for Change {
             Self::SetQuota(member, accounts) => {
                 write!(formatter, "let member {member} open {accounts} accounts")
             }
-            Self::ListDeclines(member) => write!(formatter, "list the declines of member {member}"),
         }
     }
 }
@@ -125,9 +128,6 @@ impl Partition {
             Change::Withdraw(account, amount) => self.withdraw(id, account, amount)?,
             Change::SetQuota(member, accounts) => {
                 self.state.payments.quotas.allow(member, accounts)
-            }
-            Change::ListDeclines(member) => {
-                self.state.payments.declines.begin(member, self.state.time)
             }
         }
         if let Some(before) = before

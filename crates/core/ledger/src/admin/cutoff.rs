@@ -10,7 +10,7 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Map, MemberId, Placement};
+use crate::{CutoffTotals, Map, MemberId, Placement};
 
 /// The most positions that all partitions together may report for one cut-off.
 ///
@@ -84,6 +84,9 @@ pub struct CutoffReport {
     pub cutoff: Cutoff,
     /// For each of the positions, the member's balance in the cut-off before, or 0 if it had none.
     pub previous_balances: BTreeMap<MemberId, i128>,
+    /// A cut-off from before [`Rules::PAYMENTS`](crate::Rules::PAYMENTS) has none. Otherwise each
+    /// position has its own.
+    pub totals: Option<CutoffTotals>,
 }
 
 impl Deref for CutoffReport {

@@ -10,7 +10,7 @@ use std::mem;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CutoffNumber, Map, MemberId, Partition};
+use crate::{CutoffNumber, CutoffReport, Map, MemberId, Partition};
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct MemberTotals {
@@ -91,6 +91,20 @@ impl Partition {
     /// Only the admin partition has them, and only for the cut-offs since the switch of the rules.
     pub fn cutoff_totals(&self, cutoff: CutoffNumber) -> Option<&CutoffTotals> {
         self.state.payments.cutoff_totals.get(&cutoff)
+    }
+
+    /// The cut-off with this number, or else the latest. A member is shown only its own part.
+    pub fn cutoff_report(
+        &self,
+        number: Option<CutoffNumber>,
+        member: Option<MemberId>,
+    ) -> Option<CutoffReport> {
+        let mut report = self.audit_log().cutoff_report(number, member)?;
+        report.totals = self.cutoff_totals(report.number).map(|all| {
+            let own = |&member| (member, all.members.get(&member).copied().unwrap_or_default());
+            CutoffTotals { members: report.positions.keys().map(own).collect(), ..*all }
+        });
+        Some(report)
     }
 
     /// Ends a period, and returns this partition's share of its totals if it keeps any.

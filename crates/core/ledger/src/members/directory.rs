@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::model::account_table::{AccountTable, PAGE_ROWS, Row};
-use crate::{Account, Map, MemberId, Partition};
+use crate::{Account, AccountReport, Map, MemberId, Partition};
 
 /// The most pages of rows that one listing searches, which bounds how long it keeps transfers waiting.
 const PAGES_MAX: usize = 64;
@@ -57,13 +57,20 @@ pub struct AccountsCursor(u32);
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct AccountsPage {
-    /// Each with the sum of its holds.
-    pub accounts: Vec<(Account, i128)>,
+    pub accounts: Vec<AccountReport>,
     /// `None` once the partition has no more. A page may be short even so.
     pub next: Option<AccountsCursor>,
 }
 
 impl Partition {
+    /// Adds what lies beside the row of one of this partition's accounts.
+    pub fn report(&self, account: Account) -> AccountReport {
+        // Holds never exceed a balance plus a limit, so their sum fits.
+        let (held, block_revision) =
+            (self.held(account.id) as u64, self.block_revision(account.id));
+        AccountReport { account, held, block_revision }
+    }
+
     /// Up to `limit` of the member's accounts here, in the order in which they were opened.
     pub fn accounts_of(&self, member: MemberId, from: AccountsCursor, limit: u16) -> AccountsPage {
         let (from, mut accounts) = (from.0 as usize, Vec::new());
@@ -78,7 +85,7 @@ impl Partition {
                 if searched == PAGES_MAX || accounts.len() == usize::from(limit) {
                     return AccountsPage { accounts, next: Some(AccountsCursor(place as u32)) };
                 }
-                accounts.push((row.account(&self.state.suspended), self.held(row.id)));
+                accounts.push(self.report(row.account(&self.state.suspended)));
             }
         }
         AccountsPage { accounts, next: None }

@@ -19,6 +19,11 @@ pub struct LivePosition {
 }
 
 impl LivePosition {
+    /// What the member's accounts could spend together, if none of them were blocked.
+    pub fn available(&self) -> i128 {
+        self.balance.saturating_add(self.overdraft_limit).saturating_sub(self.held)
+    }
+
     /// Only a corrupt share can make a sum wrap around, and the checksums of the messages catch that.
     fn plus(self, share: Self) -> Self {
         Self {

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::num::{NonZeroU16, NonZeroU64};
+use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +63,37 @@ pub struct Account {
     pub balance: Balance,
     pub limit: OverdraftLimit,
     pub status: AccountStatus,
+}
+
+/// An account as a read shows it, with what lies beside its row.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct AccountReport {
+    pub account: Account,
+    /// The sum of its open holds. That money is still part of the balance.
+    pub held: u64,
+    /// How often its member has blocked or unblocked it. It is odd while that block holds.
+    pub block_revision: u32,
+}
+
+impl AccountReport {
+    /// How much more its balance and its limit let it spend.
+    pub fn available(&self) -> i128 {
+        self.balance.spendable(self.limit) - i128::from(self.held)
+    }
+}
+
+impl From<Account> for AccountReport {
+    fn from(account: Account) -> Self {
+        Self { account, held: 0, block_revision: 0 }
+    }
+}
+
+impl Deref for AccountReport {
+    type Target = Account;
+
+    fn deref(&self) -> &Account {
+        &self.account
+    }
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]

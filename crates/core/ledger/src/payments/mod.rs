@@ -155,6 +155,7 @@ impl Partition {
                 window: DedupWindow::new(window_len),
                 holds: Holds::new(window_len * SLOTS_PER_DECISION),
                 blocks: Blocks::new(window_len * SLOTS_PER_DECISION),
+                declines: DeclineLists::new(state.time),
                 running_totals: RunningTotals::new(!state.feeds.is_empty()),
                 ..Payments::default()
             };

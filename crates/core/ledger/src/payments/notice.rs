@@ -33,6 +33,14 @@ impl PostingCause {
             Self::Return(label) => label.number,
         }
     }
+
+    /// The payee's leg is 0.
+    pub fn leg(self) -> u8 {
+        match self {
+            Self::Pay { leg } | Self::Post { leg } => leg,
+            Self::Return(_) => 0,
+        }
+    }
 }
 
 impl PaymentStep {

@@ -8,6 +8,8 @@
 //! Invariant: each return is derived from the step before it, and carries what is left of the original.
 //! A key is used only once, so the returns form one chain and cannot add up to more (P11).
 
+use serde::Serialize;
+
 use crate::{
     Amount, ArchiveOffset, BadStep, Basis, CallRef, Leg, Payment, PaymentStep, Placement,
     ReasonCode, ReturnId, ReturnLabel, StepAction, StepDecision, StepKey, StepOutcome, StepRequest,
@@ -15,7 +17,7 @@ use crate::{
 };
 
 /// What the payee can ask for once a payment has begun.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
 pub enum FollowUp {
     /// Without an amount, all that was held.
     Post(Option<Amount>),
@@ -120,6 +122,11 @@ impl StepDecision {
             StepOutcome::Held => StepKey::ENDING,
             _ => self.step.key().number.saturating_add(1).max(*StepKey::RETURNS.start()),
         }
+    }
+
+    /// Whether the payment is held, or has something left to return.
+    pub fn may_be_followed(&self) -> bool {
+        self.outcome == StepOutcome::Held || self.returnable().is_ok()
     }
 
     /// The largest return that may follow this step.

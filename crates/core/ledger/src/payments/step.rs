@@ -59,6 +59,12 @@ mod bare_id {
 }
 
 impl Payment {
+    /// The payee's leg, as if it were a transfer of its own.
+    pub fn first_leg(&self) -> Transfer {
+        let Leg { credit, amount } = self.legs.first();
+        Transfer { id: self.id, debit: self.debit, credit, amount }
+    }
+
     /// What a post of this amount moves, if this payment is held.
     pub(crate) fn posted(self, amount: Amount) -> Result<Self, BadStep> {
         let held = self.legs.first();
@@ -151,7 +157,7 @@ impl PaymentStep {
         matches!(self.action, StepAction::Post | StepAction::Void(_) | StepAction::Expire)
     }
 
-    pub(crate) fn deadline(&self) -> Option<Timestamp> {
+    pub fn deadline(&self) -> Option<Timestamp> {
         match self.action {
             StepAction::Pay(deadline) | StepAction::Hold(deadline, _) => deadline.get(),
             _ => None,
@@ -229,14 +235,11 @@ pub struct StepDecision {
 impl StepDecision {
     /// The plain decision from which this one can be made, if there is one. A reservation's counts.
     pub fn as_plain(&self) -> Option<Decision> {
-        let Payment { id, debit, legs, .. } = self.step.payment;
-        let Leg { credit, amount } = legs.first();
         let outcome = match self.outcome {
             StepOutcome::Declined(reason) => Outcome::Declined(reason),
             _ => Outcome::Settled,
         };
-        let plain =
-            Decision { transfer: Transfer { id, debit, credit, amount }, outcome, time: self.time };
+        let plain = Decision { transfer: self.step.payment.first_leg(), outcome, time: self.time };
         (Self::from(plain) == *self).then_some(plain)
     }
 
@@ -254,10 +257,15 @@ impl StepDecision {
 
 impl From<Decision> for StepDecision {
     fn from(Decision { transfer, outcome, time }: Decision) -> Self {
-        let outcome = match outcome {
-            Outcome::Settled => StepOutcome::Settled,
-            Outcome::Declined(reason) => StepOutcome::Declined(reason),
-        };
-        Self { step: transfer.into(), outcome, time }
+        Self { step: transfer.into(), outcome: outcome.into(), time }
+    }
+}
+
+impl From<Outcome> for StepOutcome {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Settled => Self::Settled,
+            Outcome::Declined(reason) => Self::Declined(reason),
+        }
     }
 }

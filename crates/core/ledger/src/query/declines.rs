@@ -3,20 +3,15 @@
 //! A decision lies in its ID's partition, which does not know whose it is. So the debit's partition writes
 //! a record of its own, in an index like the `feed`'s. Times never go back, so a binary search finds one.
 //!
-//! That record is off for a member until an operator asks for it with [`Change::ListDeclines`], because
-//! it adds about 50 bytes to a declined plain transfer. Turn it on for a member who wants the list. See
-//! journal/decisions/156-a-members-day-and-the-houses.md.
-//!
-//! [`Change::ListDeclines`]: crate::Change::ListDeclines
-
-use std::collections::BTreeMap;
+//! That record adds about 50 bytes to a declined plain transfer: see
+//! journal/decisions/211-declines-are-listed-for-every-member.md.
 
 use serde::{Deserialize, Serialize};
 
 use crate::query::feed::Index;
 use crate::{
-    AccountId, Amount, ArchiveOffset, DeclineReason, Leg, MemberId, Partition, Payment,
-    PaymentStep, Record, Reference, StepKey, TimeSpan, Timestamp,
+    AccountId, Amount, ArchiveOffset, DeclineReason, Leg, Map, MemberId, Partition, PartitionId,
+    Payment, PaymentStep, Record, Reference, StepKey, TimeSpan, Timestamp,
 };
 
 /// A declined step, as the owner of the account that it would have debited sees it.
@@ -31,13 +26,15 @@ pub struct Decline {
     pub time: Timestamp,
 }
 
-/// For each member whose declines are listed, since when, and where they are.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
-pub(crate) struct DeclineLists(BTreeMap<MemberId, (Timestamp, Index)>);
+pub(crate) struct DeclineLists {
+    listed_after: Timestamp,
+    members: Map<MemberId, Index>,
+}
 
 impl DeclineLists {
-    pub fn begin(&mut self, member: MemberId, now: Timestamp) {
-        self.0.entry(member).or_insert((now, Index::default()));
+    pub fn new(listed_after: Timestamp) -> Self {
+        Self { listed_after, members: Map::default() }
     }
 }
 
@@ -54,32 +51,44 @@ pub struct DeclinesRequest {
 pub struct DeclinesScanResult {
     /// Declines with this time or an earlier one may be missing.
     pub listed_after: Timestamp,
+    pub partition: PartitionId,
+    /// The number of the first of `declines` in the partition's list.
+    pub first: u64,
     pub declines: Vec<Decline>,
     pub next: Option<u64>,
+    /// Whether the span is over, so that it will get no more declines.
+    pub is_final: bool,
 }
 
 #[derive(Clone, Debug)]
 pub struct DeclinesScan {
     pub(crate) request: DeclinesRequest,
-    listed_after: Timestamp,
     index: Index,
+    page: DeclinesScanResult,
 }
 
 impl Partition {
-    /// `None` unless the member's declines are listed.
-    pub fn plan_declines(&self, request: DeclinesRequest) -> Option<DeclinesScan> {
-        let (listed_after, index) = self.state.payments.declines.0.get(&request.member)?.clone();
-        Some(DeclinesScan { request, listed_after, index })
+    pub fn plan_declines(&self, request: DeclinesRequest) -> DeclinesScan {
+        let DeclineLists { listed_after, members } = &self.state.payments.declines;
+        let page = DeclinesScanResult {
+            listed_after: *listed_after,
+            partition: self.id(),
+            first: 0,
+            declines: Vec::new(),
+            next: None,
+            is_final: request.span.ends_by(self.time()),
+        };
+        let index = members.get(&request.member).cloned().unwrap_or_default();
+        DeclinesScan { request, index, page }
     }
 
-    /// Lists a step that this partition has just declined, if its member's are listed.
+    /// Lists a step that this partition has just declined.
     pub(crate) fn list_decline(&mut self, step: &PaymentStep, reason: DeclineReason) {
         let (Payment { debit, legs, reference, .. }, time) = (step.payment, self.time());
-        let DeclineLists(lists) = &mut self.state.payments.declines;
-        if !lists.is_empty()
+        if !self.state.payments.is_off()
             && let Some(row) = self.accounts.get(debit)
-            && let Some((_, index)) = lists.get_mut(&row.member)
         {
+            let index = self.state.payments.declines.members.entry(row.member).or_default();
             let (key, first, total) = (step.key(), legs.first(), legs.total());
             let decline = Decline { key, debit, first, total, reference, reason, time };
             index.write(&Record::Declined(row.member, decline), &mut self.records);
@@ -92,8 +101,7 @@ impl DeclinesScan {
         self,
         record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
     ) -> Option<DeclinesScanResult> {
-        let Self { request: DeclinesRequest { member, span, from, limit }, listed_after, index } =
-            self;
+        let Self { request: DeclinesRequest { member, span, from, limit }, index, mut page } = self;
         let mut read = |number| match index.item(number, record_at)? {
             Record::Declined(owner, decline) if owner == member => Some(decline),
             _ => None,
@@ -103,7 +111,7 @@ impl DeclinesScan {
             let middle = first.midpoint(end);
             if read(middle)?.time < span.from { first = middle + 1 } else { end = middle }
         }
-        let mut page = DeclinesScanResult { listed_after, declines: Vec::new(), next: None };
+        page.first = first;
         for number in first..index.len() {
             let decline = read(number)?;
             if span.ends_by(decline.time) {

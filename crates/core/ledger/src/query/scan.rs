@@ -4,6 +4,8 @@
 //! Records never change, so the scan needs nothing more from the partition, and gives the same
 //! result on any replica.
 
+use std::ops::Deref;
+
 use serde::{Deserialize, Serialize};
 
 use crate::query::declines::{DeclinesScan, DeclinesScanResult};
@@ -19,8 +21,8 @@ use crate::{
 pub struct Movement {
     pub transfer: TransferId,
     pub account: AccountId,
-    /// This is `None` for a funding. The money then came from the issuer, and `transfer` is the ID
-    /// of the admin operation.
+    /// This is `None` for a funding or a withdrawal. The other side is then the issuer, and `transfer`
+    /// is the ID of the admin operation.
     pub counterparty: Option<AccountId>,
     /// Negative for a debit.
     pub change: i64,
@@ -44,6 +46,20 @@ impl From<Posting> for Movement {
 pub struct Line {
     pub movement: Movement,
     pub detail: Option<Box<PostingDetail>>,
+}
+
+impl From<Movement> for Line {
+    fn from(movement: Movement) -> Self {
+        Self { movement, detail: None }
+    }
+}
+
+impl Deref for Line {
+    type Target = Movement;
+
+    fn deref(&self) -> &Movement {
+        &self.movement
+    }
 }
 
 impl From<(&Posting, Option<&PostingDetail>)> for Line {

@@ -68,7 +68,7 @@ impl Bank {
     ) -> Option<DeclinesScanResult> {
         let replica = self.replica(self.partition_of(payer));
         let request = DeclinesRequest { member: member(payer), span, from, limit: 7 };
-        match replica.scan(Scan::Declines(replica.partition().plan_declines(request)?)) {
+        match replica.scan(Scan::Declines(replica.partition().plan_declines(request))) {
             ScanResult::Declines(page) => Some(page),
             other => panic!("the result is {other:?}"),
         }
@@ -112,7 +112,7 @@ fn a_members_accounts_are_listed_once_each_however_they_are_spread_also_after_a_
                 (Vec::new(), Some(AccountsCursor::default()), 0);
             while let Some(from) = cursor {
                 let page = partition.accounts_of(member(asker), from, limit);
-                listed.extend(page.accounts.iter().map(|(it, _)| it.id.get()));
+                listed.extend(page.accounts.iter().map(|it| it.id.get()));
                 (cursor, pages) = (page.next, pages + 1);
             }
             let own = (0..).zip(&numbers).filter(|&(row, _)| owner(row) == asker);
@@ -199,8 +199,6 @@ fn one_member_cannot_take_every_slot_for_blocks() {
 #[test]
 fn a_members_declines_are_listed_by_time_and_page_by_page() {
     let mut bank = Bank::with_payments(&[(0, 0), (0, 0)]);
-    bank.submit(transfer(999, 1, 2, 5));
-    bank.change(1_000, Change::ListDeclines(member(1)));
     // Two declines share each time, from 1 to 150.
     for id in 2..302 {
         bank.set_time(id / 2);
@@ -215,13 +213,12 @@ fn a_members_declines_are_listed_by_time_and_page_by_page() {
         assert_eq!(Vec::from_iter(ids), Vec::from_iter((2 * from).max(2)..(2 * to).min(302)));
     }
     assert_eq!(bank.declines(1, TimeSpan::default(), Some(u64::MAX)).unwrap().declines, []);
-    assert!(bank.declines(2, TimeSpan::default(), None).is_none());
+    assert_eq!(bank.declines(2, TimeSpan::default(), None).unwrap().declines, []);
 }
 
 #[test]
 fn a_declined_step_is_listed_only_for_the_member_that_it_would_have_debited() {
     let mut bank = Bank::with_payments(&[(100, 0), (0, 0)]);
-    (1..=2).for_each(|it| _ = bank.change(it.into(), Change::ListDeclines(member(it))));
     bank.begin(pay(11, 1, &[(2, 5), (9, 1)]));
     bank.begin(pay(12, 1, &[(2, 5)]));
     bank.begin(hold(13, 1, &[(2, 5)]));
@@ -243,7 +240,7 @@ fn a_fundings_reservation_is_no_members_decline() {
     let opening = Opening::new(reservation.debit, owner, Balance(0), Default::default()).unwrap();
     let partition = bank.placement.of_account(reservation.debit);
     bank.queue(partition, Command::Open(CallRef(0), vec![opening], Default::default()));
-    bank.change(1, Change::ListDeclines(owner));
+    bank.finish();
     assert!(bank.submit(reservation).is_some());
     assert!(
         !bank
@@ -268,7 +265,7 @@ fn p3_a_withdrawal_takes_only_available_funds_and_takes_them_once() {
 
 #[test]
 fn a_cutoff_has_each_members_totals_since_the_one_before_and_says_if_some_are_missing() {
-    let mut bank = Bank::with(&[(100, 0), (0, 0)]);
+    let mut bank = Bank::under(meridian_ledger::Rules::V2, &[(100, 0), (0, 0)]);
     let cut_off = |bank: &mut Bank, id| {
         bank.send_op(id, AdminAction::CutOff);
         bank.finish();
@@ -301,12 +298,8 @@ fn a_cutoff_has_each_members_totals_since_the_one_before_and_says_if_some_are_mi
 
 #[test]
 fn none_of_these_changes_is_made_before_the_switch() {
-    let mut bank = Bank::with(&[(100, 0)]);
-    let changes = [
-        Change::Withdraw(account(1), amount(1)),
-        Change::SetQuota(member(1), 1),
-        Change::ListDeclines(member(1)),
-    ];
+    let mut bank = Bank::under(meridian_ledger::Rules::V2, &[(100, 0)]);
+    let changes = [Change::Withdraw(account(1), amount(1)), Change::SetQuota(member(1), 1)];
     (1..)
         .zip(changes)
         .for_each(|(id, it)| assert_eq!(bank.change(id, it), Some(Refusal::NotEnabled)));

@@ -80,7 +80,7 @@ impl ExecutionStage {
             Call::OpenAccounts(..) if self.outbox.is_out_of_space && caller == Caller::Operator => {
                 Reply::Retry(RetryReason::DiskFull)
             }
-            _ if CheckValue::of(call.transfers()) != check => {
+            _ if CheckValue::of_call(&call) != check => {
                 tracing::warn!("refused a corrupt transfer; check this machine's memory");
                 Reply::Retry(RetryReason::OutcomeUnknown)
             }

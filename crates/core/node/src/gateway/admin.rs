@@ -14,8 +14,11 @@ pub(super) enum AdminTask {
 
 impl AdminTask {
     pub fn cutoff(number: Option<CutoffNumber>, caller: Caller) -> Self {
-        let member = if let Caller::Member(member) = caller { Some(member) } else { None };
-        Self::Read(Query::Cutoff(number, member))
+        Self::Read(Query::Cutoff(number, caller.member()))
+    }
+
+    pub fn cutoffs(after: CutoffNumber, limit: u16, caller: Caller) -> Self {
+        Self::Read(Query::Cutoffs(after, limit, caller.member()))
     }
 
     pub fn audit(after: u64, limit: u32) -> Self {
@@ -46,6 +49,7 @@ impl AdminTask {
             (Self::Read(_), Response::Cutoff(cutoff)) => {
                 Some(cutoff.map_or(Reply::UnknownCutoff, Reply::Cutoff))
             }
+            (Self::Read(_), Response::Cutoffs(cutoffs)) => Some(Reply::Cutoffs(cutoffs)),
             (Self::Read(_), Response::Audit(entries)) => Some(Reply::Audit(entries)),
             _ => None,
         }

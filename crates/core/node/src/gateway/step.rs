@@ -1,16 +1,15 @@
-//! The gateway's part in one step of a payment.
+//! The gateway's part in a post, a void or a return. A payment's first step goes the way of a `transfer`.
 //!
-//! As for a transfer, it checks the caller's rights and looks the step's key up before it logs anything. A
-//! later step first looks up the ones before it, as [`Preparation`] directs. The nearest replica will do
-//! for all that, so a step normally crosses the link once. But a missing step may only mean that the replica
+//! It looks up the steps before this one, as [`Preparation`] directs. The nearest replica will do
+//! for that, so a step normally crosses the link once. But a missing step may only mean that the replica
 //! is behind, so no call is refused for that until the replica has been asked again, after a barrier.
 //!
 //! Invariant: nothing about a payment is revealed, and nothing is logged, until the caller is known to own
 //! the account on whose behalf the step is taken.
 
 use ledger::{
-    AccountId, ArchiveOffset, BadStep, CallRef, Epoch, FollowUp, Foregone, PartitionId,
-    PaymentStep, Placement, Preparation, RecentStep, StepKey, StepOutcome, StepRequest, TransferId,
+    AccountId, ArchiveOffset, BadStep, CallRef, Epoch, FollowUp, Foregone, PartitionId, Placement,
+    Preparation, RecentStep, StepOutcome, StepRequest, TransferId,
 };
 use service::{Caller, PaymentReply, Reply, RetryReason};
 
@@ -21,24 +20,18 @@ use crate::outbox::Outbox;
 
 pub(super) struct StepTask {
     /// What was asked for, and how far its lookups have come.
-    asked: Goal,
-    goal: Goal,
+    asked: Preparation,
+    goal: Preparation,
     stage: Stage,
     caller: Caller,
     placement: Placement,
-    /// The account that the caller must own. A later step learns it from the first.
+    /// The payee's account, which the caller must own. The first step names it.
     account: Option<AccountId>,
     is_permitted: bool,
     has_logged: bool,
     /// A replica that has finished this epoch has every step that was acknowledged before the call.
     fresh_after: Option<Epoch>,
     needs_barrier: bool,
-}
-
-#[derive(Clone, Copy)]
-enum Goal {
-    First(PaymentStep),
-    Later(Preparation),
 }
 
 enum Stage {
@@ -48,33 +41,9 @@ enum Stage {
     Logged,
 }
 
-impl Goal {
-    fn wanted(&self) -> StepKey {
-        match self {
-            Self::First(step) => step.key(),
-            Self::Later(preparation) => preparation.wanted(),
-        }
-    }
-}
-
 impl StepTask {
-    pub fn first(step: PaymentStep, caller: Caller, placement: Placement) -> Self {
-        Self {
-            account: Some(step.payment.debit),
-            ..Self::new(Goal::First(step), caller, placement)
-        }
-    }
-
-    pub fn later(
-        id: TransferId,
-        follow_up: FollowUp,
-        caller: Caller,
-        placement: Placement,
-    ) -> Self {
-        Self::new(Goal::Later(Preparation::new(id, follow_up)), caller, placement)
-    }
-
-    fn new(goal: Goal, caller: Caller, placement: Placement) -> Self {
+    pub fn new(id: TransferId, follow_up: FollowUp, caller: Caller, placement: Placement) -> Self {
+        let goal = Preparation::new(id, follow_up);
         Self {
             asked: goal,
             goal,
@@ -89,7 +58,7 @@ impl StepTask {
         }
     }
 
-    /// A later step's partitions are not known in advance, and no epoch finishes without all of them.
+    /// The step's partitions are not known in advance, and no epoch finishes without all of them.
     pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
         self.placement.all().any(test)
     }
@@ -177,8 +146,9 @@ impl StepTask {
             _ if key != self.goal.wanted() => return,
             Finding::Decided(step, at) => self.take_decision(step, at, origin, outbox).map(Err),
             _ if !is_awaited => return,
-            Finding::AbsentBelow(offset) => self.unless_stale(self.request(offset, origin), after),
-            Finding::NotEnabled => self.unless_stale(Err(PaymentReply::NotEnabled), after),
+            Finding::AbsentBelow(offset) => {
+                self.unless_stale(self.goal.absent(offset, origin, &self.placement), after)
+            }
         };
         self.fresh_after = self.fresh_after.max(after);
         match next {
@@ -206,44 +176,26 @@ impl StepTask {
             self.account = Some(decision.step.payment.legs.first().credit);
             self.ask_for_owner(origin, outbox);
         }
-        let foregone = match &mut self.goal {
-            Goal::First(step) if *step == decision.step => Foregone::Replay,
-            Goal::First(_) => Foregone::Conflict,
-            Goal::Later(preparation) => preparation.found(decision, at)?,
-        };
-        Some(match foregone {
+        Some(match self.goal.found(decision, at)? {
             Foregone::Replay => {
-                PaymentReply::Decided { decision: decision.into(), replayed: cause != Some(origin) }
-                    .into()
+                let (result, replayed) = ((&decision).into(), cause != Some(origin));
+                PaymentReply::Decided { result, replayed }.into()
             }
             Foregone::Conflict => Reply::Conflict,
             Foregone::Invalid(reason) => PaymentReply::Invalid(reason).into(),
         })
     }
 
-    fn request(
-        &self,
-        absent_below: ArchiveOffset,
-        origin: CallRef,
-    ) -> Result<StepRequest, PaymentReply> {
-        match self.goal {
-            Goal::First(step) => Ok(StepRequest { step, origin, absent_below, basis: None }),
-            Goal::Later(preparation) => preparation
-                .absent(absent_below, origin, &self.placement)
-                .map_err(PaymentReply::Invalid),
-        }
-    }
-
     /// Returns `None` for a refusal that may only mean that the replica is behind.
     fn unless_stale(
         &mut self,
-        next: Result<StepRequest, PaymentReply>,
+        next: Result<StepRequest, BadStep>,
         after: Option<Epoch>,
     ) -> Option<Result<StepRequest, Reply>> {
         if after.is_none() && next.is_err() {
             self.needs_barrier = true;
             return None;
         }
-        Some(next.map_err(Reply::from))
+        Some(next.map_err(|why| PaymentReply::Invalid(why).into()))
     }
 }

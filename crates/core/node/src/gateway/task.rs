@@ -2,13 +2,14 @@
 
 use ledger::{
     AccountId, AuditLog, CallRef, Command, MemberId, Opening, OpeningBatch, OpeningResult,
-    PartitionId, Placement,
+    PartitionId, Rules,
 };
-use service::{Call, Caller, PaymentCall, PaymentReply, Reply, RetryReason};
+use service::{Call, Caller, MemberCall, MemberReply, PaymentCall, Reply, RetryReason};
 
 use super::admin::AdminTask;
 use super::funding::FundingTask;
-use super::queries::{Feed, HistoryQuery, Lookup, Statement, Steps};
+use super::own_account::OwnAccountTask;
+use super::queries::{Accounts, Declines, Feed, HistoryQuery, Lookup, Statement};
 use super::step::StepTask;
 use super::transfer::TransferTask;
 use crate::Config;
@@ -37,6 +38,10 @@ pub(super) enum Task {
     Step(Box<StepTask>),
     /// Any partition can log the question. Each member has its own, which spreads the load.
     Position(MemberId, PartitionId),
+    OwnAccount(OwnAccountTask),
+    /// A task that must not start until these rules are known to be in force. The ledger would leave a
+    /// step undecided, and would use a change's ID up for its refusal. The task is taken when it starts.
+    Gated(Rules, Option<Box<Task>>),
 }
 
 /// One partition's openings, and their indexes in the call.
@@ -57,7 +62,12 @@ impl Task {
             Call::Transfer(_) | Call::Chain(_) => {
                 Ok(Self::Transfer(TransferTask::new(call.transfers(), caller, placement)))
             }
-            Call::Batch(_) => unreachable!("the API splits a batch into transfers and chains"),
+            Call::PaymentChain(chain) => {
+                Ok(Self::Transfer(TransferTask::of_steps(chain.transfers(), caller, placement)))
+            }
+            Call::Batch(_) | Call::PaymentBatch(_) => {
+                unreachable!("the API splits a batch into transfers and chains")
+            }
             Call::Balance(account) => {
                 Ok(Self::Balance { account, partition: placement.of_account(account) })
             }
@@ -91,24 +101,44 @@ impl Task {
             Call::AdminOp(op) => Ok(Self::Admin(AdminTask::Op(op))),
             Call::Cutoff(number) => Ok(Self::Admin(AdminTask::cutoff(number, caller))),
             Call::Audit { after, limit } => Ok(Self::Admin(AdminTask::audit(after, limit))),
-            Call::Payment(call) => Self::of_payment(*call, caller, *placement),
+            Call::Cutoffs { after, limit } => {
+                Ok(Self::Admin(AdminTask::cutoffs(after, limit, caller)))
+            }
+            Call::Payment(call) => Ok(match *call {
+                PaymentCall::Begin(step) => {
+                    Self::Transfer(TransferTask::of_steps(&[step], caller, placement))
+                }
+                PaymentCall::FollowUp(id, it) => {
+                    Self::Step(StepTask::new(id, it, caller, *placement).into())
+                }
+            }),
+            Call::Member(member, _) if !caller.acts_for(member) => Err(Reply::Forbidden),
+            Call::Member(member, call) => Self::of_member(member, *call, config),
             Call::Status | Call::ChangeMachines(_) => {
                 unreachable!("the node answers these itself")
             }
         }
     }
 
-    fn of_payment(call: PaymentCall, caller: Caller, placement: Placement) -> Result<Self, Reply> {
+    fn of_member(member: MemberId, call: MemberCall, config: &Config) -> Result<Self, Reply> {
+        let placement = &config.placement;
         Ok(match call {
-            PaymentCall::Begin(step) => Self::Step(StepTask::first(step, caller, placement).into()),
-            PaymentCall::FollowUp(id, it) => {
-                Self::Step(StepTask::later(id, it, caller, placement).into())
-            }
-            PaymentCall::Steps(id) => Self::Query(Box::new(Steps::new(id, caller, placement))),
-            PaymentCall::Position(member) if caller.acts_for(member) => {
+            MemberCall::Position => {
                 Self::Position(member, PartitionId(member.get() % placement.partitions))
             }
-            PaymentCall::Position(_) => return Err(Reply::Forbidden),
+            MemberCall::Accounts { after, limit } => {
+                Self::Query(Box::new(Accounts::new(member, &after, limit, config)?))
+            }
+            MemberCall::Declines { span, after, limit } => {
+                Self::Query(Box::new(Declines::new(member, span, &after, limit, config)?))
+            }
+            MemberCall::Open(account) => Self::OwnAccount(OwnAccountTask::open(member, account)),
+            MemberCall::Block(account, seen) => {
+                Self::OwnAccount(OwnAccountTask::block(member, account, seen, placement))
+            }
+            MemberCall::Unblock(account, seen) => {
+                Self::OwnAccount(OwnAccountTask::unblock(member, account, seen, placement))
+            }
         })
     }
 
@@ -117,6 +147,7 @@ impl Task {
         match self {
             Self::Transfer(task) => task.len(),
             Self::Open { results, .. } => 1 + results.len() / OPENINGS_PER_WEIGHT,
+            Self::Gated(_, Some(task)) => task.weight(),
             _ => 1,
         }
     }
@@ -124,7 +155,7 @@ impl Task {
     /// Whether the task is retried when it has had no response. A large batch of openings is not,
     /// since it is usually slow because the log is busy, and a retry would add to that.
     pub fn is_cheap_to_repeat(&self) -> bool {
-        matches!(self, Self::Transfer(_)) || self.weight() == 1
+        matches!(self, Self::Transfer(_) | Self::Gated(..)) || self.weight() == 1
     }
 
     /// Whether `test` holds for any partition that the task still needs.
@@ -134,10 +165,11 @@ impl Task {
             Self::Balance { partition, .. } => test(*partition),
             Self::Query(query) => query.involves(&test),
             Self::Open { shares, .. } => shares.iter().any(|share| test(share.partition)),
-            Self::Admin(_) => test(AuditLog::ADMIN_PARTITION),
+            Self::Admin(_) | Self::Gated(..) => test(AuditLog::ADMIN_PARTITION),
             Self::Funding(task) => task.involves(test),
             Self::Step(task) => task.involves(test),
             Self::Position(_, partition) => test(*partition),
+            Self::OwnAccount(task) => test(task.partition),
         }
     }
 
@@ -160,6 +192,8 @@ impl Task {
             &mut Self::Position(member, partition) => {
                 outbox.log(partition, Command::Position(origin, member))
             }
+            Self::OwnAccount(task) => task.start(origin, outbox),
+            Self::Gated(..) => outbox.read(AuditLog::ADMIN_PARTITION, origin, Query::Rules),
         }
     }
 
@@ -180,6 +214,13 @@ impl Task {
         caller: Caller,
         outbox: &mut Outbox,
     ) -> Option<Reply> {
+        if let (Self::Gated(first_rules, task), Response::Rules(rules)) = (&mut *self, &response) {
+            if rules < first_rules {
+                return Some(Reply::NotEnabled);
+            }
+            *self = *task.take()?;
+            self.start(origin, outbox);
+        }
         match (self, response) {
             (Self::Transfer(task), response) => task.on_response(response, origin, outbox),
             (Self::Balance { .. }, Response::Account(_, account)) => Some(match account {
@@ -199,7 +240,10 @@ impl Task {
             (Self::Funding(task), response) => task.on_response(response, origin, outbox),
             (Self::Step(task), response) => task.on_response(response, origin, outbox),
             (Self::Position(..), Response::Position(position, time)) => {
-                Some(PaymentReply::Position(*position, time).into())
+                Some(MemberReply::Position(*position, time).into())
+            }
+            (Self::OwnAccount(task), Response::ChangedOwn(it)) => {
+                task.on_change(it, origin, outbox)
             }
             (Self::Admin(task), response) => task.on_response(response, origin),
             _ => None,

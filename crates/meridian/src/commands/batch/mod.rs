@@ -9,7 +9,7 @@ use anyhow::Result;
 use client::{Batch, CallError, Client, LedgerChanged, NoAnswer};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::Transfer;
-use service::{Call, Reply, RetryReason};
+use service::{Call, PaymentReply, Reply, RetryReason};
 use tempfile::SpooledTempFile;
 use wire::BATCH_MAX;
 
@@ -132,6 +132,12 @@ async fn look_up(client: &Client, part: Vec<Transfer>) -> Result<Answers, Ledger
     let look_up = async |&transfer: &Transfer| {
         Ok(match client.call(Call::Lookup(transfer.id)).await? {
             Reply::Decision(it) if it.transfer == transfer => {
+                Reply::Decided { outcome: it.outcome, time: it.time, replayed: true }
+            }
+            Reply::Payment(it)
+                if let PaymentReply::History(history) = &*it
+                    && let Some(it) = history.as_plain().filter(|it| it.transfer == transfer) =>
+            {
                 Reply::Decided { outcome: it.outcome, time: it.time, replayed: true }
             }
             Reply::UnknownTransfer => Reply::UnknownTransfer,

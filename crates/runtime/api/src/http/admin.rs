@@ -4,13 +4,14 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, RawQuery, Request};
 use axum::http::Uri;
-use ledger::{AdminAction, AdminOp, AdminOpId, Change};
+use ledger::{AdminAction, AdminOp, AdminOpId, Change, CutoffNumber};
 use serde::Deserialize;
 use serde_json::Value;
 use service::{Call, Reply};
 use uuid::Uuid;
 use wire::{Problem, text};
 
+use super::pages::parameters;
 use super::request::{self, Field, object, string};
 use super::response::refusal;
 use super::{Caller, ErrorResponse, SMALL_BYTES_MAX};
@@ -19,14 +20,14 @@ use crate::admin_json;
 type Response = Result<Json<Value>, ErrorResponse>;
 
 pub(super) async fn take_cutoff(session: Caller, request: Request) -> Response {
-    #[derive(Default, Deserialize)]
+    #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Fields<'a> {
         #[serde(borrow)]
         id: Field<'a>,
     }
     let body = request::body(request, SMALL_BYTES_MAX).await?;
-    let fields = if body.trim_ascii().is_empty() { Fields::default() } else { object(&body)? };
+    let fields: Fields = request::object_or_empty(&body)?;
     let id = match fields.id {
         Some(_) => string("id", fields.id, text::id)?,
         None => ledger::TransferId(Uuid::new_v4().as_u128()),
@@ -42,6 +43,20 @@ pub(super) async fn cutoff(
     request::no_parameters(&uri)?;
     let number = text::cutoff_or_latest(path.as_ref().map_or("", |path| path.as_str()))?;
     show_cutoff(session.call(Call::Cutoff(number)).await)
+}
+
+pub(super) async fn cutoffs(session: Caller, uri: Uri) -> Response {
+    #[derive(Default, Deserialize)]
+    #[serde(default, deny_unknown_fields)]
+    struct Parameters {
+        after: CutoffNumber,
+        limit: u64,
+    }
+    let Parameters { after, limit } = parameters(&uri)?;
+    match session.call(Call::Cutoffs { after, limit: wire::page_limit(limit) }).await {
+        Reply::Cutoffs(cutoffs) => Ok(Json(admin_json::cutoffs(&cutoffs, after))),
+        other => Err(refusal(other).into()),
+    }
 }
 
 fn show_cutoff(reply: Reply) -> Response {
@@ -72,8 +87,9 @@ fn change(json: &[u8]) -> Result<(AdminOpId, Change), Problem> {
         member: Field<'a>,
         overdraft_limit: Field<'a>,
         amount: Field<'a>,
+        quota: Field<'a>,
     }
-    let Fields { id, action, mut account, mut member, mut overdraft_limit, mut amount } =
+    let Fields { id, action, mut account, mut member, mut overdraft_limit, mut amount, mut quota } =
         object(json)?;
     let mut the_account = || string("account", account.take(), text::account);
     let mut the_member = || text::member(member.take().map_or("", |number| number.get()));
@@ -86,17 +102,23 @@ fn change(json: &[u8]) -> Result<(AdminOpId, Change), Problem> {
             string("overdraft_limit", overdraft_limit.take(), text::limit)?,
         ),
         "fund" => Change::Fund(the_account()?, string("amount", amount.take(), text::amount)?),
+        "withdraw" => {
+            Change::Withdraw(the_account()?, string("amount", amount.take(), text::amount)?)
+        }
+        "set_quota" => {
+            Change::SetQuota(the_member()?, request::number("quota", quota.take(), text::count)?)
+        }
         "suspend" => Change::Suspend(the_member()?),
         "reinstate" => Change::Reinstate(the_member()?),
         _ => {
-            let message =
-                "action must be block, unblock, close, set_limit, fund, suspend or reinstate";
+            let message = "action must be block, unblock, close, set_limit, fund, withdraw, \
+                set_quota, suspend or reinstate";
             return Err(Problem::invalid("unknown_action", message));
         }
     };
     // Refuse fields that the action does not use. For example, an operator who suspends a member
     // and also names an account may have meant to affect only that account.
-    if [account, member, overdraft_limit, amount].iter().any(Option::is_some) {
+    if [account, member, overdraft_limit, amount, quota].iter().any(Option::is_some) {
         return Err(Problem::invalid(
             "unexpected_field",
             "the request has a field that this action does not take",

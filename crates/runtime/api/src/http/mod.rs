@@ -8,7 +8,9 @@ mod backup;
 mod certificates;
 mod console;
 mod health;
+pub(crate) mod members;
 mod pages;
+mod payments;
 mod policy;
 pub(crate) mod postings;
 mod request;
@@ -28,14 +30,14 @@ use axum::{Extension, Json, Router};
 use config::PolicyFile;
 use ledger::Invalid;
 use serde_json::Value;
-use service::{Call, Reply, RetryReason, Status};
+use service::{Call, PaymentCall, Reply, RetryReason, Status};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 use wire::{Class, Problem, machine_change, text};
 
 use self::request::{Batch, ParsedTransfer};
 pub(crate) use self::response::ErrorResponse;
-pub use self::response::{AccountJson, TransferResult};
+pub use self::response::{AccountJson, TransferResult, outcome_and_reason};
 use self::response::{BatchResults, refusal};
 pub(crate) use self::unparsed::{JsonErrorStream, closing_response, head_too_large};
 use crate::backend::Session;
@@ -107,7 +109,9 @@ async fn transfer(session: Caller, request: Request) -> TransferResult {
         Err(problem) => ParsedTransfer::unreadable(problem),
     };
     match transfer {
-        Ok(transfer) => TransferResult::new(id, session.call(Call::Transfer(transfer)).await),
+        Ok(transfer) => {
+            TransferResult::new(id, session.call(PaymentCall::Begin(transfer).into()).await)
+        }
         Err(problem) => TransferResult::refused(id, problem),
     }
 }

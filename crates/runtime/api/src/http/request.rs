@@ -10,11 +10,11 @@ use axum::extract::Request;
 use axum::http::Uri;
 use axum::http::header::{CONTENT_TYPE, ORIGIN};
 use futures_util::StreamExt;
-use ledger::{Opening, Transfer};
+use ledger::{AccountId, Leg, Opening, PaymentStep, Transfer};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use service::Call;
-use wire::{BATCH_MAX, Class, Problem, text};
+use wire::{BATCH_MAX, Class, Problem, Terms, text};
 
 use crate::memory;
 
@@ -24,7 +24,7 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) struct ParsedTransfer {
     /// The ID exactly as the sender wrote it, or `None` if it is not a valid ID.
     pub id: Option<String>,
-    pub transfer: Result<Transfer, Problem>,
+    pub transfer: Result<PaymentStep, Problem>,
 }
 
 pub(super) struct Batch {
@@ -114,19 +114,49 @@ pub(super) fn transfer(json: &[u8]) -> ParsedTransfer {
         debit: Field<'a>,
         credit: Field<'a>,
         amount: Field<'a>,
+        reference: Field<'a>,
+        deadline: Field<'a>,
+        hold_seconds: Field<'a>,
+        linked: Option<Vec<&'a RawValue>>,
     }
     let read = |fields: Fields| ParsedTransfer {
         id: string("id", fields.id, |id| text::id(id).map(|_| id.to_owned())).ok(),
         transfer: (|| {
-            Ok(Transfer::new(
+            let transfer = Transfer::new(
                 string("id", fields.id, text::id)?,
                 string("debit", fields.debit, text::account)?,
                 string("credit", fields.credit, text::account)?,
                 string("amount", fields.amount, text::amount)?,
-            )?)
+            )?;
+            let hold = |it| number("hold_seconds", Some(it), text::hold_seconds);
+            let linked = fields.linked.iter().flatten().map(|it| leg(it));
+            let terms = Terms {
+                reference: optional("reference", fields.reference, text::reference)?
+                    .unwrap_or_default(),
+                deadline: optional("deadline", fields.deadline, text::deadline)?
+                    .unwrap_or_default(),
+                hold: fields.hold_seconds.map(hold).transpose()?,
+                linked: linked.collect::<Result<_, _>>().map_err(|it| it.within("linked"))?,
+            };
+            Ok(terms.first_step(transfer)?)
         })(),
     };
     object(json).map_or_else(ParsedTransfer::unreadable, read)
+}
+
+fn leg(json: &RawValue) -> Result<(AccountId, Leg), Problem> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Fields<'a> {
+        #[serde(borrow)]
+        debit: Field<'a>,
+        credit: Field<'a>,
+        amount: Field<'a>,
+    }
+    let fields: Fields = object(json.get().as_bytes())?;
+    let debit = string("debit", fields.debit, text::account)?;
+    let credit = string("credit", fields.credit, text::account)?;
+    Ok((debit, Leg { credit, amount: string("amount", fields.amount, text::amount)? }))
 }
 
 pub(super) fn batch(json: &[u8]) -> Result<Batch, Problem> {
@@ -190,6 +220,31 @@ pub(super) fn object<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Proble
     }
     serde_json::from_slice(json)
         .map_err(|error| Problem::invalid("malformed_json", error.to_string()))
+}
+
+/// Like [`object`], for a body that may be left out because all its fields may.
+pub(super) fn object_or_empty<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Problem> {
+    object(if json.trim_ascii().is_empty() { b"{}" } else { json })
+}
+
+/// Reads a small number. No digit of it can be lost, so it may be a JSON number or a string.
+pub(super) fn number<T>(
+    name: &str,
+    field: Field,
+    read: impl Fn(&str) -> Result<T, Problem>,
+) -> Result<T, Problem> {
+    match field.map(RawValue::get).filter(|text| !text.starts_with('"')) {
+        Some(digits) => read(digits).map_err(|problem| problem.within(name)),
+        None => string(name, field, read),
+    }
+}
+
+pub(super) fn optional<T>(
+    name: &str,
+    field: Field,
+    read: impl Fn(&str) -> Result<T, Problem>,
+) -> Result<Option<T>, Problem> {
+    field.map(|_| string(name, field, read)).transpose()
 }
 
 pub(super) fn string<T>(

@@ -4,10 +4,10 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
 use axum::response::{IntoResponse, Response};
-use ledger::{Account, AccountStatus, DeclineReason, OpeningResult, Outcome};
+use ledger::{AccountReport, AccountStatus, DeclineReason, OpeningResult, StepOutcome, Timestamp};
 use serde::Serialize;
 use serde_json::{Value, json};
-use service::{Reply, RetryReason};
+use service::{PaymentReply, Reply, RetryReason, StepResult};
 use wire::{Class, Problem};
 
 use crate::admin_json;
@@ -27,19 +27,54 @@ pub struct TransferResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub time: Option<String>,
     pub replayed: bool,
+    /// A plain transfer has none.
+    #[serde(flatten)]
+    pub step: Option<StepJson>,
+}
+
+/// What a step's result has besides the fields of a plain transfer's.
+#[derive(Clone, Debug, Serialize)]
+pub struct StepJson {
+    pub step: u8,
+    pub amount: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires: Option<String>,
+}
+
+impl From<StepResult> for StepJson {
+    fn from(StepResult { number, amount, expires, .. }: StepResult) -> Self {
+        let expires = expires.map(|time| admin_json::time(time.0));
+        Self { step: number, amount: amount.get().to_string(), expires }
+    }
 }
 
 impl TransferResult {
     pub fn new(id: Option<String>, reply: Reply) -> Self {
-        let Reply::Decided { outcome, time, replayed } = reply else {
-            return Self::refused(id, refusal(reply));
-        };
-        let (outcome, reason) = match outcome {
-            Outcome::Settled => ("settled", None),
-            Outcome::Declined(reason) => ("declined", Some(decline_reason(reason))),
-        };
-        let time = Some(admin_json::time(time.0));
-        Self { status: StatusCode::OK, id, outcome, reason, message: None, time, replayed }
+        match reply {
+            Reply::Decided { outcome, time, replayed } => {
+                Self::decided(id, outcome.into(), time, replayed)
+            }
+            Reply::Payment(reply) if let PaymentReply::Decided { result, replayed } = *reply => {
+                let decided = Self::decided(id, result.outcome, result.time, replayed);
+                Self { step: Some(result.into()), ..decided }
+            }
+            other => Self::refused(id, refusal(other)),
+        }
+    }
+
+    fn decided(id: Option<String>, outcome: StepOutcome, time: Timestamp, replayed: bool) -> Self {
+        let ((outcome, reason), time) =
+            (outcome_and_reason(outcome), Some(admin_json::time(time.0)));
+        Self {
+            status: StatusCode::OK,
+            id,
+            outcome,
+            reason,
+            message: None,
+            time,
+            replayed,
+            step: None,
+        }
     }
 
     pub(super) fn refused(id: Option<String>, Problem { class, reason, message }: Problem) -> Self {
@@ -60,11 +95,23 @@ impl TransferResult {
             message: Some(message),
             time: None,
             replayed: false,
+            step: None,
         }
     }
 }
 
-fn decline_reason(reason: DeclineReason) -> &'static str {
+/// The stable names of an outcome, and of the reason for a decline.
+pub fn outcome_and_reason(outcome: StepOutcome) -> (&'static str, Option<&'static str>) {
+    match outcome {
+        StepOutcome::Settled => ("settled", None),
+        StepOutcome::Declined(reason) => ("declined", Some(decline_reason(reason))),
+        StepOutcome::Held => ("held", None),
+        StepOutcome::Voided => ("voided", None),
+        StepOutcome::Expired => ("expired", None),
+    }
+}
+
+pub(super) fn decline_reason(reason: DeclineReason) -> &'static str {
     match reason {
         DeclineReason::InsufficientFunds => "insufficient_funds",
         DeclineReason::UnknownAccount => "unknown_account",
@@ -91,16 +138,22 @@ pub struct AccountJson {
     balance: String,
     overdraft_limit: String,
     status: AccountStatus,
+    held: String,
+    available: String,
+    block_revision: u32,
 }
 
-impl From<Account> for AccountJson {
-    fn from(account: Account) -> Self {
+impl From<AccountReport> for AccountJson {
+    fn from(account: AccountReport) -> Self {
         Self {
             account: account.id.to_string(),
             member: account.member.get(),
             balance: account.balance.0.to_string(),
             overdraft_limit: account.limit.get().to_string(),
             status: account.status,
+            held: account.held.to_string(),
+            available: account.available().to_string(),
+            block_revision: account.block_revision,
         }
     }
 }
@@ -128,6 +181,8 @@ pub(super) fn refusal(reply: Reply) -> Problem {
         Reply::BadCursor(why) => why.into(),
         Reply::UnknownCutoff => Problem::unknown_cutoff(),
         Reply::MachinesRefused(why) => Problem::machines_refused(why),
+        Reply::NotEnabled => Problem::not_enabled(),
+        Reply::Payment(reply) if let PaymentReply::Invalid(why) = *reply => why.into(),
         // A reply that belongs to another kind of call.
         _ => RetryReason::OutcomeUnknown.into(),
     }

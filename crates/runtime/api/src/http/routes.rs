@@ -19,8 +19,8 @@ use service::{Handling, Operation};
 use wire::{Class, Problem};
 
 use super::{
-    Caller, ErrorResponse, OPENAPI, Shared, admin, backup, certificates, console, health, pages,
-    policy, refuse, upgrade, verification,
+    Caller, ErrorResponse, OPENAPI, Shared, admin, backup, certificates, console, health, members,
+    pages, payments, policy, refuse, upgrade, verification,
 };
 
 type Route = (Method, &'static str, Operation, MethodRouter<Arc<Shared>>);
@@ -31,11 +31,21 @@ fn all() -> Vec<Route> {
         post("/v1/transfers", Transfer, super::transfer),
         post("/v1/transfers/batch", Transfer, super::transfers),
         get("/v1/transfers/{id}", LookUpTransfer, pages::look_up),
+        post("/v1/transfers/{id}/post", FollowUpPayment, payments::post),
+        post("/v1/transfers/{id}/void", FollowUpPayment, payments::void),
+        post("/v1/transfers/{id}/returns", FollowUpPayment, payments::give_back),
         get("/v1/members/{member}/feed", ReadFeed, pages::feed),
+        get("/v1/members/{member}/position", ReadPosition, members::position),
+        get("/v1/members/{member}/declines", ListDeclines, members::declines),
+        get("/v1/members/{member}/accounts", ListAccounts, members::accounts),
+        post("/v1/members/{member}/accounts", ChangeOwnAccount, members::open),
+        post("/v1/members/{member}/accounts/{account}/block", ChangeOwnAccount, members::block),
+        post("/v1/members/{member}/accounts/{account}/unblock", ChangeOwnAccount, members::unblock),
         post("/v1/accounts", OpenAccounts, super::open_accounts),
         get("/v1/accounts/{account}", ReadAccount, super::account),
         get("/v1/accounts/{account}/statement", ReadStatement, pages::statement),
         post("/v1/cutoffs", AdminOp, admin::take_cutoff),
+        get("/v1/cutoffs", ListCutoffs, admin::cutoffs),
         get("/v1/cutoffs/{cutoff}", ReadCutoff, admin::cutoff),
         post("/v1/changes", AdminOp, admin::make_change),
         get("/v1/audit", ReadAuditLog, admin::audit),

@@ -17,7 +17,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use service::Reply;
+use ledger::{Line, PostingDetail};
+use service::{MemberReply, PaymentReply, Reply};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use wire::{Class, Problem};
@@ -34,6 +35,13 @@ const CHECKS_PER_TIMEOUT: u32 = 12;
 const REPLY_BYTES: usize = 192;
 /// About what a status takes for each of its nodes and partitions.
 const STATUS_ROW_BYTES: usize = 1 << 10;
+/// About what a cut-off takes, with one member's position.
+const CUTOFF_BYTES: usize = 2 << 10;
+
+fn size_of_lines(lines: &[Line]) -> usize {
+    let details = lines.iter().filter(|it| it.detail.is_some()).count();
+    size_of_val(lines) + details * size_of::<PostingDetail>()
+}
 
 /// What one connection holds.
 #[derive(Debug, Default)]
@@ -78,8 +86,20 @@ impl Memory {
 
     pub fn charge_for_reply(self: &Arc<Self>, reply: &Reply) -> Charge {
         let lists = match reply {
-            Reply::Feed(page) => size_of_val(&page.postings[..]) + page.next.0.len(),
-            Reply::Statement(page) => size_of_val(&page.postings[..]),
+            Reply::Feed(page) => {
+                size_of_lines(&page.postings) + size_of_val(&page.notices[..]) + page.next.0.len()
+            }
+            Reply::Statement(page) => size_of_lines(&page.postings),
+            Reply::Member(reply) => match &**reply {
+                MemberReply::Accounts(list) => size_of_val(&list.accounts[..]),
+                MemberReply::Declines(list) => size_of_val(&list.declines[..]),
+                _ => 0,
+            },
+            Reply::Payment(reply) => match &**reply {
+                PaymentReply::History(history) => size_of_val(&history.steps[..]),
+                _ => 0,
+            },
+            Reply::Cutoffs(cutoffs) => cutoffs.len() * CUTOFF_BYTES,
             Reply::Batch(replies) => size_of_val(&replies[..]),
             Reply::Status(it) => (it.nodes.len() + it.partitions.len()) * STATUS_ROW_BYTES,
             _ => 0,

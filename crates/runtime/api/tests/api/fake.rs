@@ -295,6 +295,7 @@ impl State {
     fn empty_page(&self) -> Reply {
         let (next, complete_through) = (Cursor(self.name.clone()), ledger::CutoffNumber(0));
         Reply::Feed(Box::new(FeedPage {
+            notices: Vec::new(),
             postings: Vec::new(),
             next,
             more: false,
@@ -341,8 +342,8 @@ fn full_page(query: &service::StatementQuery) -> Reply {
         time: TIME,
     };
     let (postings, rest) =
-        (vec![posting; query.limit.into()], ledger::Rest::OpeningBalance(Balance(0)));
-    Reply::Statement(Box::new(service::StatementPage { postings, rest }))
+        (vec![posting.into(); query.limit.into()], ledger::Rest::OpeningBalance(Balance(0)));
+    Reply::Statement(Box::new(service::StatementPage { postings, rest, is_final: false }))
 }
 
 #[derive(Default)]
@@ -360,7 +361,9 @@ impl Book {
                 chain.transfers().iter().map(|&it| self.transfer(caller, it)).collect(),
             ),
             Call::Balance(id) => match self.accounts.get(&id) {
-                Some(account) if caller.acts_for(account.member) => Reply::Account(*account),
+                Some(account) if caller.acts_for(account.member) => {
+                    Reply::Account((*account).into())
+                }
                 Some(_) => Reply::Forbidden,
                 None => Reply::UnknownAccount,
             },

@@ -51,7 +51,12 @@ async fn an_id_is_the_same_id_in_grpc_and_in_json() {
         ledger!(bank).submit_transfer(proto::Transfer { id, debit: 1, credit: 2, amount: 5 }).await;
     assert_eq!(
         again.unwrap().into_inner().kind,
-        Some(reply::Kind::Settled(proto::Settled { replayed: true, time_unix_ms: TIME.0 }))
+        Some(reply::Kind::Settled(proto::Settled {
+            replayed: true,
+            time_unix_ms: TIME.0,
+            amount: 0,
+            step: 0
+        }))
     );
 }
 

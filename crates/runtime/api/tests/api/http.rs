@@ -93,6 +93,7 @@ async fn the_largest_numbers_keep_every_digit() {
 
     let expected = json!({
         "account": number, "member": 65535, "balance": format!("-{most}"), "overdraft_limit": most, "status": "open",
+        "held": "0", "available": "0", "block_revision": 0,
     });
     assert_eq!(operator.get(&format!("/v1/accounts/{number}")).await, (200, expected));
 }

@@ -79,8 +79,13 @@ async fn a_heavy_call_counts_as_many_light_ones() {
     for (name, _, kind) in rpcs() {
         let (room, weight) = match name {
             // These are made of other calls.
-            "SubmitBatch" | "FollowFeed" => continue,
-            "SubmitTransfer" => ((CALLS_MAX * 4).div_ceil(5), 1),
+            "SubmitBatch" | "SubmitPaymentBatch" | "FollowFeed" => continue,
+            "SubmitTransfer" | "SubmitPayment" | "PostHold" | "VoidHold" | "ReturnTransfer" => {
+                ((CALLS_MAX * 4).div_ceil(5), 1)
+            }
+            "ChangeOwnAccount" => ((CALLS_MAX * 4).div_ceil(5).next_multiple_of(4), 4),
+            "GetPosition" => (CALLS_MAX / 2, 4),
+            "ListAccounts" | "ListDeclines" => (CALLS_MAX / 2, 16),
             "GetAccount" | "LookUpTransfer" => (CALLS_MAX / 2, 1),
             "GetFeed" | "GetStatement" | "GetStatus" | "GetCutoff" => (CALLS_MAX / 2, 16),
             _ => (CALLS_MAX / 2, 256),
@@ -168,6 +173,10 @@ fn body(path: &str) -> Value {
         "/v1/accounts" => json!({ "accounts": [
             { "account": "50", "member": 7, "opening_balance": "9", "overdraft_limit": "0" },
         ] }),
+        "/v1/transfers/{id}/returns" => json!({ "return_id": ID, "amount": "5" }),
+        "/v1/transfers/{id}/post" | "/v1/transfers/{id}/void" => json!({}),
+        "/v1/members/{member}/accounts" => json!({ "account": "50" }),
+        _ if path.ends_with("block") => json!({ "block_revision": 1 }),
         "/v1/cutoffs" => json!({ "id": ID }),
         "/v1/changes" => json!({ "id": ID, "action": "fund", "account": "1", "amount": "5" }),
         "/v1/verification" => json!({ "id": 1, "begin": false, "mb_per_s": 1 }),
@@ -199,6 +208,18 @@ fn rpcs() -> Vec<(&'static str, Vec<u8>, Option<call::Kind>)> {
     };
     let machines = proto::MachineChange { json: body("/v1/machines").to_string() };
     let change = proto::Change { id: id(), action: Some(proto::change::Action::Block(1)) };
+    let payment = proto::Payment {
+        id: id(),
+        debit: 1,
+        credit: 2,
+        amount: 5,
+        hold_seconds: Some(9),
+        ..Default::default()
+    };
+    let payments = proto::PaymentBatch { payments: vec![payment.clone()], ordered: true };
+    let give_back = proto::Return { id: id(), return_id: id(), amount: 5, code: String::new() };
+    let action = Some(proto::own_change::Action::Block(1));
+    let own_change = proto::OwnChange { member: 7, action, block_revision: None };
     vec![
         both("SubmitTransfer", Kind::Transfer, transfer.clone()),
         both("SubmitBatch", Kind::Batch, proto::Batch { transfers: vec![transfer], ordered: true }),
@@ -214,6 +235,24 @@ fn rpcs() -> Vec<(&'static str, Vec<u8>, Option<call::Kind>)> {
         both("GetCutoff", Kind::Cutoff, proto::CutoffQuery { cutoff: 1 }),
         both("MakeChange", Kind::Change, change),
         both("ReadAuditLog", Kind::Audit, proto::AuditQuery::default()),
+        both("SubmitPayment", |it| Kind::Payment(Box::new(it)), payment),
+        both("SubmitPaymentBatch", Kind::PaymentBatch, payments),
+        both("PostHold", Kind::Post, proto::Post { id: id(), amount: None }),
+        both("VoidHold", Kind::VoidHold, proto::Void { id: id(), code: String::new() }),
+        both("ReturnTransfer", Kind::ReturnTransfer, give_back),
+        both("GetPosition", Kind::Position, proto::PositionQuery { member: 7 }),
+        both(
+            "ListAccounts",
+            Kind::Accounts,
+            proto::AccountsQuery { member: 7, ..Default::default() },
+        ),
+        both(
+            "ListDeclines",
+            Kind::Declines,
+            proto::DeclinesQuery { member: 7, ..Default::default() },
+        ),
+        both("ChangeOwnAccount", Kind::OwnChange, own_change),
+        both("ListCutoffs", Kind::Cutoffs, proto::CutoffsQuery::default()),
     ]
 }
 

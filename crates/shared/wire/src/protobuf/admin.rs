@@ -2,7 +2,7 @@
 
 use ledger::{
     AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditEntry, Change, Cutoff,
-    CutoffNumber, CutoffReport, MemberId, Position, Refusal,
+    CutoffNumber, CutoffReport, CutoffTotals, MemberId, MemberTotals, Position, Refusal, Turnover,
 };
 
 use super::{Numbered, decode_id, encode_id};
@@ -32,9 +32,12 @@ fn encode_change(id: AdminOpId, change: Change) -> proto::Change {
         }
         Change::Suspend(member) => change::Action::Suspend(member.get().into()),
         Change::Reinstate(member) => change::Action::Reinstate(member.get().into()),
-        // The protocol lacks these, so a node refuses them: see `Rules::PAYMENTS`.
-        Change::Withdraw(..) | Change::SetQuota(..) | Change::ListDeclines(_) => {
-            return proto::Change { id: encode_id(id), action: None };
+        Change::Withdraw(account, amount) => change::Action::Withdraw(proto::Funding {
+            account: account.get(),
+            amount: amount.get(),
+        }),
+        Change::SetQuota(member, accounts) => {
+            change::Action::SetQuota(proto::NewQuota { member: member.get().into(), accounts })
         }
     };
     proto::Change { id: encode_id(id), action: Some(action) }
@@ -58,6 +61,12 @@ pub(super) fn decode_change(
         }
         change::Action::Suspend(member) => Change::Suspend(u64::from(member).try_into()?),
         change::Action::Reinstate(member) => Change::Reinstate(u64::from(member).try_into()?),
+        change::Action::Withdraw(it) => {
+            Change::Withdraw(it.account.try_into()?, it.amount.try_into()?)
+        }
+        change::Action::SetQuota(it) => {
+            Change::SetQuota(u64::from(it.member).try_into()?, it.accounts)
+        }
     };
     Ok((decode_id(&id)?, change))
 }
@@ -74,6 +83,7 @@ pub(super) fn encode_cutoff(cutoff: &CutoffReport) -> proto::Cutoff {
         balance: position.balance.to_string(),
         opening_balance: position.opening_balance.to_string(),
         previous_balance: cutoff.previous_balances[member].to_string(),
+        totals: cutoff.totals.as_ref().and_then(|it| it.members.get(member)).map(encode_totals),
     };
     proto::Cutoff {
         cutoff: cutoff.number.0,
@@ -81,7 +91,31 @@ pub(super) fn encode_cutoff(cutoff: &CutoffReport) -> proto::Cutoff {
         total: cutoff.total.to_string(),
         issuer: cutoff.issuer.map(|issuer| issuer.to_string()),
         positions: cutoff.positions.iter().map(position).collect(),
+        totals_partial: cutoff.totals.as_ref().map(|it| it.is_partial),
     }
+}
+
+fn encode_totals(totals: &MemberTotals) -> proto::Totals {
+    proto::Totals {
+        net: totals.net().to_string(),
+        debits: totals.debits.sum.to_string(),
+        credits: totals.credits.sum.to_string(),
+        debit_count: totals.debits.count,
+        credit_count: totals.credits.count,
+        issued: totals.issued.to_string(),
+        held: totals.held.to_string(),
+    }
+}
+
+fn decode_totals(position: &proto::Position) -> Option<(MemberId, MemberTotals)> {
+    let it = position.totals.as_ref()?;
+    let totals = MemberTotals {
+        debits: Turnover { sum: it.debits.parse().ok()?, count: it.debit_count },
+        credits: Turnover { sum: it.credits.parse().ok()?, count: it.credit_count },
+        issued: it.issued.parse().ok()?,
+        held: it.held.parse().ok()?,
+    };
+    Some((u64::from(position.member).try_into().ok()?, totals))
 }
 
 pub(super) fn decode_cutoff(cutoff: proto::Cutoff) -> Option<CutoffReport> {
@@ -95,6 +129,13 @@ pub(super) fn decode_cutoff(cutoff: proto::Cutoff) -> Option<CutoffReport> {
     };
     let (positions, previous_balances) =
         cutoff.positions.iter().map(position).collect::<Option<_>>()?;
+    let totals = match cutoff.totals_partial {
+        None => None,
+        Some(is_partial) => {
+            let members = cutoff.positions.iter().map(decode_totals).collect::<Option<_>>()?;
+            Some(CutoffTotals { is_partial, members })
+        }
+    };
     let cutoff = Cutoff {
         number: CutoffNumber(cutoff.cutoff),
         asked_at_unix_ms: cutoff.asked_at_unix_ms,
@@ -102,7 +143,7 @@ pub(super) fn decode_cutoff(cutoff: proto::Cutoff) -> Option<CutoffReport> {
         issuer: cutoff.issuer.map(|issuer| issuer.parse()).transpose().ok()?,
         positions,
     };
-    Some(CutoffReport { cutoff, previous_balances })
+    Some(CutoffReport { cutoff, previous_balances, totals })
 }
 
 pub(super) fn encode_entry(

@@ -4,7 +4,7 @@
 use meridian_ledger::StepOutcome::{Held, Settled};
 use meridian_ledger::{
     Amount, ArchiveOffset, BadStep, Deadline, HoldSeconds, Leg, LinkedLegs, PaymentStep,
-    ReasonCode, Reference, Rules, StepAction, StepRequest, Timestamp,
+    ReasonCode, Reference, StepAction, StepRequest, Timestamp,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -41,11 +41,6 @@ fn terms_that_are_out_of_bounds_can_be_neither_made_nor_decoded() {
     }
     let to_itself = payment(1, 1, &[(2, 5), (1, 5)]);
     assert_eq!(PaymentStep::first(to_itself, Deadline::default(), None), Err(BadStep::Legs));
-}
-
-#[test]
-fn no_caller_can_name_the_draft_rules() {
-    assert!(Rules::NEWEST < Rules::PAYMENTS && Rules::try_from(Rules::PAYMENTS.get()).is_err());
 }
 
 #[test]

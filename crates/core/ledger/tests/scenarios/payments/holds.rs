@@ -6,7 +6,7 @@ use meridian_ledger::DeclineReason::{
 };
 use meridian_ledger::Foregone::{Conflict, Invalid, Replay};
 use meridian_ledger::StepOutcome::{Declined, Expired, Held, Settled, Voided};
-use meridian_ledger::{BadStep, Change, Command, HoldEvent, Refusal, Timestamp};
+use meridian_ledger::{BadStep, Change, HoldEvent, Refusal, Timestamp};
 
 use super::{POST, before, hold, pay, post, switch, void};
 use crate::bank::{ADMIN, Bank, DEDUP_WINDOW, account, transfer};
@@ -255,10 +255,7 @@ fn p2_a_plain_transfer_and_a_step_share_their_ids() {
 
 #[test]
 fn no_step_is_decided_until_the_epoch_after_the_switch() {
-    let mut bank = Bank::with(&[(100, 0), (0, 0)]);
-    let newest = meridian_ledger::Upgrade::of_new_ledger(meridian_ledger::Rules::NEWEST);
-    bank.queue(ADMIN, Command::Upgrade(newest.into()));
-    bank.run_epoch();
+    let mut bank = Bank::under(meridian_ledger::Rules::V2, &[(100, 0), (0, 0)]);
     let request = bank.first(hold(1, 1, &[(2, 60)]));
     bank.queue(ADMIN, switch());
     assert_eq!([bank.race([request]), bank.race([request])], [[None], [Some(Held)]]);

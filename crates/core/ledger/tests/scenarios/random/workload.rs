@@ -99,7 +99,6 @@ impl Workload {
                 let changes = [
                     Change::Withdraw(account, amount),
                     Change::SetQuota(member, quota),
-                    Change::ListDeclines(member),
                     // Few closures would fall between a hold and its post by chance.
                     Change::Close(self.transfers.last().map_or(account, |last| last.credit)),
                 ];

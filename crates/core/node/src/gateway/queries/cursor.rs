@@ -44,6 +44,23 @@ impl CursorCodec {
         place.transpose()
     }
 
+    /// For a place that may mean something else after a disaster recovery or a restore. The cursor
+    /// is valid only under this ledger ID, of which `ledger` is the random half.
+    pub fn encode_in(&self, ledger: u64, place: &impl Serialize) -> Cursor {
+        self.encode(&(ledger, place))
+    }
+
+    pub fn decode_in<Place: DeserializeOwned>(
+        &self,
+        ledger: u64,
+        cursor: &Cursor,
+    ) -> Result<Option<Place>, Reply> {
+        match self.decode::<(u64, Place)>(cursor)? {
+            Some((made_for, _)) if made_for != ledger => Err(Reply::BadCursor(BadCursor::Lost)),
+            decoded => Ok(decoded.map(|(_, place)| place)),
+        }
+    }
+
     fn tag(&self, place: &[u8]) -> [u8; 8] {
         self.placement.sign(&[&self.query, place].concat()).to_le_bytes()
     }

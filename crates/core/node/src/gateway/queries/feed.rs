@@ -7,8 +7,8 @@
 use std::mem;
 
 use ledger::{
-    CallRef, CutoffNumber, FeedCursor, FeedItem, FeedRequest, FeedScanResult, MemberId, Movement,
-    PartitionId, Placement, ScanResult,
+    CallRef, CutoffNumber, FeedCursor, FeedItem, FeedRequest, FeedScanResult, Line, MemberId,
+    Notice, PartitionId, Placement, ScanResult,
 };
 use service::{BadCursor, Caller, FeedPage, FeedQuery, Reply};
 
@@ -25,8 +25,9 @@ pub(in crate::gateway) struct Feed {
     /// The highest `complete_through` that the reader has been given, which its cursor holds too.
     completed: CutoffNumber,
     stages: Vec<Stage>,
-    postings: Vec<Movement>,
-    /// How many more postings fit in the page.
+    notices: Vec<Notice>,
+    postings: Vec<Line>,
+    /// How many more postings and notices fit in the page.
     room: u16,
     /// How often the gateway has started the query. More than once means that the scans are slow.
     starts: u32,
@@ -61,6 +62,7 @@ impl Feed {
             places,
             completed,
             stages: vec![Stage::Asked; partitions],
+            notices: Vec::new(),
             postings: Vec::new(),
             room: limit,
             starts: 0,
@@ -91,11 +93,15 @@ impl Feed {
         if (*place, *stage) != (after, Stage::Asked) {
             return;
         }
-        let taken = &items[..items.len().min(self.room.into())];
-        taken.iter().for_each(|item| place.pass(item));
-        self.postings.extend(taken.iter().filter_map(FeedItem::movement));
-        self.room -= taken.len() as u16;
-        let complete_through = complete_through.filter(|_| taken.len() == items.len());
+        let complete_through = complete_through.filter(|_| items.len() <= self.room.into());
+        for item in items.into_iter().take(self.room.into()) {
+            place.pass(&item);
+            self.room -= 1;
+            match item {
+                FeedItem::Posting(line) => self.postings.push(line),
+                FeedItem::Notice(notice) => self.notices.push(*notice),
+            }
+        }
         *stage = complete_through.map_or(Stage::HasMore, Stage::CompleteThrough);
     }
 
@@ -139,7 +145,8 @@ impl HistoryQuery for Feed {
         let complete_through = self.complete_through();
         // A slow page goes out before it is full. If it missed its deadline, its scans would have been
         // wasted, and so would those of every retry.
-        let is_enough = self.room == 0 || (self.starts > 1 && !self.postings.is_empty());
+        let is_empty = self.postings.is_empty() && self.notices.is_empty();
+        let is_enough = self.room == 0 || (self.starts > 1 && !is_empty);
         if !is_enough && complete_through.is_none() {
             self.stages
                 .iter_mut()
@@ -150,6 +157,7 @@ impl HistoryQuery for Feed {
         }
         let completed = self.completed.max(complete_through.unwrap_or_default());
         Some(Reply::Feed(Box::new(FeedPage {
+            notices: mem::take(&mut self.notices),
             postings: mem::take(&mut self.postings),
             next: self.codec.encode(&(completed, &self.places)),
             more: complete_through.is_none(),
@@ -176,7 +184,7 @@ mod tests {
                 FeedQuery { member: 7.try_into().unwrap(), after: Cursor::default(), limit: 9 };
             let mut feed = Feed::new(query, Caller::Operator, placement).unwrap();
             (0..starts).for_each(|_| feed.start(CallRef(0), &mut outbox));
-            let movement = Movement {
+            let movement = ledger::Movement {
                 transfer: ledger::TransferId(1),
                 account: 1.try_into().unwrap(),
                 counterparty: None,
@@ -188,7 +196,7 @@ mod tests {
             let scanned = ScanResult::Feed(FeedScanResult {
                 partition: PartitionId(0),
                 after: FeedCursor::default(),
-                items: vec![FeedItem::Posting(ledger::Line { movement, detail: None })],
+                items: vec![FeedItem::Posting(movement.into())],
                 complete_through: None,
             });
             feed.on_response(Response::Scanned(scanned.into()), CallRef(0), &mut outbox)

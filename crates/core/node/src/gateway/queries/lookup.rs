@@ -1,52 +1,108 @@
-//! Looks up a transfer by its ID. The ID's partition gives the decision. A member may see it only
-//! if it is a party, so the accounts' owners are read next. The payee is a party only to a transfer
-//! that settled, because a decline would tell it about the payer's funds.
+//! Looks up a transfer by its ID, with any later steps. The first lookup waits for a barrier, and the others reuse its epoch.
+//!
+//! A decline tells of its debit account's funds. So a member sees a declined payment only if it is the
+//! payer, and a declined return only if it is the payee.
 
 use ledger::{
-    AccountId, CallRef, Decision, DecisionNotice, Outcome, PartitionId, Placement, TransferId,
+    AccountId, CallRef, Epoch, PartitionId, Placement, StepDecision, StepKey, StepOutcome,
+    TransferId,
 };
-use service::{Caller, Reply};
+use service::{Caller, PaymentHistory, PaymentReply, Reply};
 
-use super::{HistoryQuery, Steps};
-use crate::message::{Query, Response};
+use super::HistoryQuery;
+use crate::message::{Finding, Query, Request, Response, StepFinding};
 use crate::outbox::Outbox;
 
 pub(in crate::gateway) struct Lookup {
-    id: TransferId,
     caller: Caller,
     placement: Placement,
-    decision: Option<Decision>,
-    /// The transfer's accounts whose owners have not been read yet.
-    parties: Vec<AccountId>,
-    /// Takes the call over if the ID was used by a payment that is no plain transfer.
-    steps: Option<Steps>,
+    /// `None` once the last step has been found.
+    wanted: Option<StepKey>,
+    fresh_after: Option<Epoch>,
+    steps: Vec<StepDecision>,
+    /// The payment's accounts whose owners have not been read yet, and those that are the caller's.
+    unread: Vec<AccountId>,
+    own: Vec<AccountId>,
 }
 
 impl Lookup {
     pub fn new(id: TransferId, caller: Caller, placement: Placement) -> Self {
-        Self { id, caller, placement, decision: None, parties: Vec::new(), steps: None }
+        let (fresh_after, steps, unread, own) = Default::default();
+        Self {
+            caller,
+            placement,
+            wanted: Some(StepKey::first(id)),
+            fresh_after,
+            steps,
+            unread,
+            own,
+        }
     }
 
-    fn open_queries(&self) -> impl Iterator<Item = (PartitionId, Query)> {
-        let id_partition = self
-            .decision
-            .is_none()
-            .then(|| (self.placement.of_id(self.id), Query::Decision(self.id, self.caller)));
-        let owner = |&account| (self.placement.of_account(account), Query::Account(account));
-        id_partition.into_iter().chain(self.parties.iter().map(owner))
+    fn look_up(&self, origin: CallRef, outbox: &mut Outbox) {
+        let Some(key) = self.wanted else { return };
+        let (home, query) = (self.placement.of_id(key.id), Query::Step(key, self.caller));
+        match self.fresh_after {
+            None => outbox.read(home, origin, query),
+            after => outbox.send_request(home, Request { origin, after, query }),
+        }
+    }
+
+    fn read_owners(&self, origin: CallRef, outbox: &mut Outbox) {
+        for &account in &self.unread {
+            outbox.read(self.placement.of_account(account), origin, Query::Account(account));
+        }
+    }
+
+    fn take_finding(&mut self, found: StepFinding, origin: CallRef, outbox: &mut Outbox) {
+        if self.wanted.take_if(|wanted| *wanted == found.key).is_some()
+            && let Finding::Decided(step, _) = found.finding
+            && step.decision.as_plain().is_none_or(|it| !it.transfer.is_reservation())
+        {
+            let payment = step.decision.step.payment;
+            if self.steps.is_empty() && self.caller != Caller::Operator {
+                self.unread = payment.legs.as_slice().iter().map(|leg| leg.credit).collect();
+                self.unread.push(payment.debit);
+                self.read_owners(origin, outbox);
+            }
+            self.steps.push(step.decision);
+            let next = StepKey { number: step.decision.next_number(), ..found.key };
+            self.wanted = Some(next).filter(|_| step.decision.may_be_followed());
+            self.fresh_after = found.after;
+            self.look_up(origin, outbox);
+        }
+    }
+
+    fn reply(&self) -> Reply {
+        let is_shown = |it: &StepDecision| match it.outcome {
+            _ if self.caller == Caller::Operator => true,
+            StepOutcome::Declined(_) if it.step.key().number != StepKey::ENDING => {
+                self.own.contains(&it.step.payment.debit)
+            }
+            _ => !self.own.is_empty(),
+        };
+        match self.steps.first() {
+            None => Reply::UnknownTransfer,
+            Some(first) if !is_shown(first) => Reply::Forbidden,
+            Some(first) => {
+                let shown: Vec<_> = self.steps.iter().copied().filter(is_shown).collect();
+                match first.as_plain().filter(|_| shown.len() == 1) {
+                    Some(plain) => Reply::Decision(plain.into()),
+                    None => PaymentReply::History(PaymentHistory::of(&shown)).into(),
+                }
+            }
+        }
     }
 }
 
 impl HistoryQuery for Lookup {
     fn involves(&self, test: &dyn Fn(PartitionId) -> bool) -> bool {
-        self.open_queries().any(|(partition, _)| test(partition))
+        self.placement.all().any(test)
     }
 
     fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
-        if let Some(steps) = &mut self.steps {
-            return steps.start(origin, outbox);
-        }
-        self.open_queries().for_each(|(partition, query)| outbox.read(partition, origin, query));
+        self.look_up(origin, outbox);
+        self.read_owners(origin, outbox);
     }
 
     fn on_response(
@@ -55,45 +111,12 @@ impl HistoryQuery for Lookup {
         origin: CallRef,
         outbox: &mut Outbox,
     ) -> Option<Reply> {
-        if let Some(steps) = &mut self.steps {
-            return steps.on_response(response, origin, outbox);
+        if let Response::Account(id, account) = response {
+            self.unread.retain(|&it| it != id);
+            self.own.extend(account.filter(|it| self.caller.acts_for(it.member)).map(|it| it.id));
+        } else {
+            self.take_finding(*response.into_finding()?, origin, outbox);
         }
-        let tell = |decision| Some(Reply::Decision(Box::new(decision)));
-        match (response, self.decision) {
-            (Response::Step(_), None) => {
-                self.steps
-                    .insert(Steps::new(self.id, self.caller, self.placement))
-                    .start(origin, outbox);
-                None
-            }
-            (Response::Unused(..), None) => Some(Reply::UnknownTransfer),
-            (Response::Decided(notice), None) if notice.decision.transfer.is_reservation() => {
-                Some(Reply::UnknownTransfer)
-            }
-            (Response::Decided(DecisionNotice { decision, .. }), None)
-                if self.caller == Caller::Operator =>
-            {
-                tell(decision)
-            }
-            (Response::Decided(DecisionNotice { decision, .. }), None) => {
-                self.decision = Some(decision);
-                self.parties = vec![decision.transfer.debit];
-                if decision.outcome == Outcome::Settled {
-                    self.parties.push(decision.transfer.credit);
-                }
-                self.start(origin, outbox);
-                None
-            }
-            (Response::Account(_, Some(account)), Some(decision))
-                if self.caller.acts_for(account.member) =>
-            {
-                tell(decision)
-            }
-            (Response::Account(account, _), Some(_)) => {
-                self.parties.retain(|&party| party != account);
-                self.parties.is_empty().then_some(Reply::Forbidden)
-            }
-            _ => None,
-        }
+        (self.wanted.is_none() && self.unread.is_empty()).then(|| self.reply())
     }
 }

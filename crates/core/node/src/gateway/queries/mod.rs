@@ -1,21 +1,24 @@
-//! The calls that read the past: a lookup, a page of a feed, and a page of a statement.
+//! The calls that read the past: a lookup, and a page of a feed, of a statement, or of a member's
+//! accounts or declines.
 //!
 //! Like every task, each may be restarted at any step, and may get a
 //! response late or twice.
 
+mod accounts;
 mod cursor;
+mod declines;
 mod feed;
 mod lookup;
 mod statement;
-mod steps;
 
 use ledger::{CallRef, PartitionId};
 use service::Reply;
 
+pub(super) use self::accounts::Accounts;
+pub(super) use self::declines::Declines;
 pub(super) use self::feed::Feed;
 pub(super) use self::lookup::Lookup;
 pub(super) use self::statement::Statement;
-pub(super) use self::steps::Steps;
 use crate::message::Response;
 use crate::outbox::Outbox;
 

@@ -6,8 +6,10 @@
 //! A cursor holds an offset in the archive. After a disaster recovery or a restore, that offset may
 //! hold a different record, so a cursor is valid only under the ledger ID for which it was issued.
 
-use ledger::{CallRef, PartitionId, Rest, ScanResult, StatementRequest, StatementScanResult};
-use service::{BadCursor, Caller, Reply, StatementPage, StatementQuery};
+use ledger::{
+    CallRef, PartitionId, Rest, ScanResult, StatementRequest, StatementScanResult, TimeSpan,
+};
+use service::{Caller, Reply, StatementPage, StatementQuery};
 
 use super::HistoryQuery;
 use super::cursor::CursorCodec;
@@ -17,6 +19,8 @@ use crate::outbox::{Outbox, Source};
 
 pub(in crate::gateway) struct Statement {
     request: StatementRequest,
+    /// What the first page said. A span that has ended since may have postings that it lacked.
+    was_final: Option<bool>,
     /// The random half of the ledger ID.
     ledger: u64,
     partition: PartitionId,
@@ -30,15 +34,18 @@ pub(in crate::gateway) struct Statement {
 impl Statement {
     pub fn new(query: StatementQuery, caller: Caller, config: &Config) -> Result<Self, Reply> {
         let (placement, ledger) = (config.placement, config.ledger_id as u64);
-        let StatementQuery { account, period, cursor, limit } = query;
-        let codec = CursorCodec::new(placement, "statement 5", (account, period));
-        let (made_for, from): (Option<u64>, _) = codec.decode(&cursor)?.unzip();
-        if made_for.is_some_and(|it| it != ledger) {
-            return Err(Reply::BadCursor(BadCursor::Lost));
+        let StatementQuery { account, period, span, cursor, limit } = query;
+        let (codec, from, was_final);
+        if span == TimeSpan::default() {
+            codec = CursorCodec::new(placement, "statement 5", (account, period));
+            (from, was_final) = (codec.decode_in(ledger, &cursor)?, None);
+        } else {
+            codec = CursorCodec::new(placement, "statement by time 1", (account, period, span));
+            (from, was_final) = codec.decode_in(ledger, &cursor)?.unzip();
         }
-        let request = StatementRequest { account, period, span: Default::default(), from, limit };
         Ok(Self {
-            request,
+            request: StatementRequest { account, period, span, from, limit },
+            was_final,
             ledger,
             partition: placement.of_account(account),
             caller,
@@ -57,13 +64,16 @@ impl Statement {
         outbox.read_from(Source::of_scan(self.starts), self.partition, origin, query);
     }
 
-    fn page(&self, StatementScanResult { lines, rest, .. }: StatementScanResult) -> Reply {
+    fn page(&self, StatementScanResult { lines, rest, is_final }: StatementScanResult) -> Reply {
+        let is_final = self.was_final.unwrap_or(is_final);
         let rest = match rest {
-            Rest::From(place) => Rest::From(self.codec.encode(&(self.ledger, place))),
+            Rest::From(place) if self.request.span == TimeSpan::default() => {
+                Rest::From(self.codec.encode_in(self.ledger, &place))
+            }
+            Rest::From(place) => Rest::From(self.codec.encode_in(self.ledger, &(place, is_final))),
             Rest::OpeningBalance(balance) => Rest::OpeningBalance(balance),
         };
-        let postings = lines.iter().map(|line| line.movement).collect();
-        Reply::Statement(Box::new(StatementPage { postings, rest }))
+        Reply::Statement(Box::new(StatementPage { postings: lines, rest, is_final }))
     }
 }
 
@@ -108,7 +118,7 @@ impl HistoryQuery for Statement {
 mod tests {
     use ledger::{ArchiveOffset, Placement, StatementCursor};
     use replication::NodeId;
-    use service::Cursor;
+    use service::{BadCursor, Cursor};
 
     use super::*;
 
@@ -126,6 +136,7 @@ mod tests {
             let query = StatementQuery {
                 account: 2.try_into().unwrap(),
                 period: Default::default(),
+                span: Default::default(),
                 cursor,
                 limit: 1,
             };

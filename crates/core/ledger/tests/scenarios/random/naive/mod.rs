@@ -34,7 +34,7 @@ pub struct NaiveLedger {
     granted: Vec<OwnOpening>,
     /// An account's own status shows only what operators have done.
     revisions: BTreeMap<AccountId, u32>,
-    /// The members whose declines are listed, and those declines.
+    /// Each member's declines since the switch.
     pub declines: BTreeMap<MemberId, BTreeSet<StepKey>>,
     totals: BTreeMap<MemberId, MemberTotals>,
     /// What this epoch has debited, and will credit at its end.
@@ -217,15 +217,12 @@ impl NaiveLedger {
         let id = match change {
             Change::Suspend(member) => return Ok(_ = self.suspended.insert(member)),
             Change::Reinstate(member) => return Ok(_ = self.suspended.remove(&member)),
-            Change::Withdraw(..) | Change::SetQuota(..) | Change::ListDeclines(_)
-                if self.switched.is_none() =>
-            {
+            Change::Withdraw(..) | Change::SetQuota(..) if self.switched.is_none() => {
                 return Err(Refusal::NotEnabled);
             }
             Change::SetQuota(member, accounts) => {
                 return Ok(_ = self.quotas.insert(member, accounts));
             }
-            Change::ListDeclines(member) => return Ok(_ = self.declines.entry(member).or_default()),
             _ => change.account().unwrap(),
         };
         let status = self.account(id).ok_or(Refusal::UnknownAccount)?.status;

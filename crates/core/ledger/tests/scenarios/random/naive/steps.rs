@@ -259,8 +259,9 @@ impl NaiveLedger {
                 self.credits.push(leg);
             }
         } else if let (Declined(_), Some(payer)) = (outcome, self.accounts.get(&step.payment.debit))
+            && self.switched.is_some()
         {
-            self.declines.entry(payer.member).and_modify(|keys| _ = keys.insert(step.key()));
+            self.declines.entry(payer.member).or_default().insert(step.key());
         }
         outcome
     }

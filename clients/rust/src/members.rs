@@ -1,0 +1,92 @@
+//! A member's position, its accounts and its declines, and its changes to its own accounts.
+
+use ledger::{AccountId, LivePosition, MemberId, TimeSpan, Timestamp};
+use service::{AccountList, Call, Cursor, DeclineList, MemberCall, MemberReply, PAGE_MAX, Reply};
+
+use crate::{Client, ReadError};
+
+/// The account is as the member asked.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct OwnChangeAnswer {
+    /// Whether it was so already, perhaps by an attempt whose reply was lost.
+    pub replayed: bool,
+    /// The revision that a block or an unblock has made.
+    pub block_revision: Option<u32>,
+}
+
+impl Client {
+    /// Reads the sums over a member's accounts at one instant, and the ledger's time then.
+    pub async fn position(&self, member: MemberId) -> Result<(LivePosition, Timestamp), ReadError> {
+        let accept = |reply| match reply {
+            MemberReply::Position(sums, time) => Some((sums, time)),
+            _ => None,
+        };
+        self.call_for(member, MemberCall::Position, accept).await
+    }
+
+    /// Fetches one page of a member's accounts. The first has the default cursor.
+    pub async fn accounts(
+        &self,
+        member: MemberId,
+        after: Cursor,
+    ) -> Result<AccountList, ReadError> {
+        let accept = |it| if let MemberReply::Accounts(list) = it { Some(list) } else { None };
+        self.call_for(member, MemberCall::Accounts { after, limit: PAGE_MAX }, accept).await
+    }
+
+    /// Fetches one page of the declined payments that would have debited a member, oldest first.
+    pub async fn declines(
+        &self,
+        member: MemberId,
+        span: TimeSpan,
+        after: Cursor,
+    ) -> Result<DeclineList, ReadError> {
+        let accept = |it| if let MemberReply::Declines(list) = it { Some(list) } else { None };
+        self.call_for(member, MemberCall::Declines { span, after, limit: PAGE_MAX }, accept).await
+    }
+
+    /// Opens an account with no money and no overdraft, within the member's quota.
+    pub async fn open_own(
+        &self,
+        member: MemberId,
+        account: AccountId,
+    ) -> Result<OwnChangeAnswer, ReadError> {
+        self.call_for(member, MemberCall::Open(account), changed).await
+    }
+
+    /// Blocks an account. Pass the `block_revision` that you last read, unless the block is wanted
+    /// whatever has happened since. A late copy of this call could then undo a newer unblock.
+    pub async fn block_own(
+        &self,
+        member: MemberId,
+        account: AccountId,
+        block_revision: Option<u32>,
+    ) -> Result<OwnChangeAnswer, ReadError> {
+        self.call_for(member, MemberCall::Block(account, block_revision), changed).await
+    }
+
+    /// Lifts the member's block that has this revision. An operator's block stays.
+    pub async fn unblock_own(
+        &self,
+        member: MemberId,
+        account: AccountId,
+        block_revision: u32,
+    ) -> Result<OwnChangeAnswer, ReadError> {
+        self.call_for(member, MemberCall::Unblock(account, block_revision), changed).await
+    }
+
+    async fn call_for<T>(
+        &self,
+        member: MemberId,
+        call: MemberCall,
+        accept: impl Fn(MemberReply) -> Option<T>,
+    ) -> Result<T, ReadError> {
+        let accept = |it| if let Reply::Member(reply) = it { accept(*reply) } else { None };
+        self.query(Call::Member(member, call.into()), accept).await
+    }
+}
+
+fn changed(reply: MemberReply) -> Option<OwnChangeAnswer> {
+    let MemberReply::Changed { replayed, block_revision } = reply else { return None };
+    Some(OwnChangeAnswer { replayed, block_revision })
+}

@@ -1,0 +1,95 @@
+//! Payments: holds, references, deadlines, linked legs and returns.
+//!
+//! Each step is idempotent. Store it before sending it, and after an error send the same step again.
+
+use ledger::{BadStep, FollowUp, PaymentStep, TransferId};
+use service::{Batch, Call, PaymentCall, PaymentReply, Reply, StepResult};
+
+use crate::{CallError, Client, LedgerChanged, NoAnswer};
+
+/// The answer to a step of a payment.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[must_use = "an answered step has not necessarily succeeded"]
+pub enum PaymentAnswer {
+    /// The step's outcome, which is final and is stored. `replayed` is as in a
+    /// [`TransferAnswer`](crate::TransferAnswer).
+    Decided { result: StepResult, replayed: bool },
+    /// A different request has used the ID or the return's ID, or has ended the hold.
+    Conflict,
+    /// Only the payer may begin a payment, and only the payee may follow it up.
+    Forbidden,
+    /// As [`TransferAnswer::BatchStopped`](crate::TransferAnswer::BatchStopped).
+    BatchStopped,
+    /// The step does not fit the earlier ones. It used nothing up. If it came too early, an attempt
+    /// that had no answer can still take effect once the step before it has.
+    Invalid(BadStep),
+    /// The ledger's rules have no payments yet. The step used nothing up.
+    NotEnabled,
+}
+
+impl PaymentAnswer {
+    fn of(reply: Reply) -> Option<Self> {
+        Some(match reply {
+            Reply::Payment(reply) => match *reply {
+                PaymentReply::Decided { result, replayed } => Self::Decided { result, replayed },
+                PaymentReply::Invalid(why) => Self::Invalid(why),
+                PaymentReply::History(_) => return None,
+            },
+            Reply::Conflict => Self::Conflict,
+            Reply::Forbidden => Self::Forbidden,
+            Reply::BatchStopped => Self::BatchStopped,
+            Reply::NotEnabled => Self::NotEnabled,
+            _ => return None,
+        })
+    }
+
+    /// A first step that is only a plain transfer gets a plain transfer's reply.
+    fn of_first(step: PaymentStep, reply: Reply) -> Option<Self> {
+        let Reply::Decided { outcome, time, replayed } = reply else { return Self::of(reply) };
+        let (amount, outcome) = (step.as_transfer()?.amount, outcome.into());
+        let result = StepResult { number: 0, amount, outcome, time, expires: None };
+        Some(Self::Decided { result, replayed })
+    }
+}
+
+impl From<PaymentAnswer> for Reply {
+    fn from(answer: PaymentAnswer) -> Self {
+        match answer {
+            PaymentAnswer::Decided { result, replayed } => {
+                PaymentReply::Decided { result, replayed }.into()
+            }
+            PaymentAnswer::Conflict => Self::Conflict,
+            PaymentAnswer::Forbidden => Self::Forbidden,
+            PaymentAnswer::BatchStopped => Self::BatchStopped,
+            PaymentAnswer::Invalid(why) => PaymentReply::Invalid(why).into(),
+            PaymentAnswer::NotEnabled => Self::NotEnabled,
+        }
+    }
+}
+
+impl Client {
+    /// Pays or holds, and retries like [`Self::transfer`]. Make the step with
+    /// [`Terms::first_step`](crate::Terms::first_step).
+    pub async fn pay(&self, step: PaymentStep) -> Result<PaymentAnswer, CallError> {
+        let (client, call) = (self.pinned(), PaymentCall::Begin(step).into());
+        let answer = client.retry_until_final(call, |it| PaymentAnswer::of_first(step, it)).await?;
+        client.confirm(step.payment.id, answer).await
+    }
+
+    /// Like [`Self::transfer_batch`], for the first steps of payments.
+    pub async fn pay_batch(
+        &self,
+        batch: &Batch<PaymentStep>,
+    ) -> Result<Vec<Result<PaymentAnswer, NoAnswer>>, LedgerChanged> {
+        self.send_batch(batch, Call::PaymentBatch, PaymentAnswer::of_first).await
+    }
+
+    /// As the payee of the payment with this ID, posts or voids its hold, or returns what it settled.
+    pub async fn follow_up(
+        &self,
+        id: TransferId,
+        step: FollowUp,
+    ) -> Result<PaymentAnswer, CallError> {
+        self.retry_until_final(PaymentCall::FollowUp(id, step).into(), PaymentAnswer::of).await
+    }
+}

@@ -1,0 +1,97 @@
+//! `meridian post`, `meridian void` and `meridian return`
+
+use ledger::{Amount, FollowUp, ReasonCode, ReturnId, TransferId};
+use service::Reply;
+use wire::text;
+
+use super::transfer::report_step;
+use crate::arguments::ClientArgs;
+use crate::report::Report;
+use crate::runtime::block_on;
+
+fn after_help(words: &str, success: &str) -> String {
+    format!(
+        "Example:\n  meridian {words} --cluster lab/lab.json --member 8\n\n\
+         Exit status: 0 {success}; 1 any other answer; 2 not sent, or the outcome is unknown.\n\
+         The same command is safe to run again."
+    )
+}
+
+#[derive(clap::Args)]
+struct Target {
+    /// The transfer's ID
+    #[arg(value_name = "UUID", value_parser = text::id)]
+    id: TransferId,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+/// As its payee, settle all or a part of a hold. The rest is released
+#[derive(clap::Args)]
+#[command(after_help = after_help("post 975835de-1c97-46ce-8000-0a0000000001", "settled"))]
+pub struct PostArgs {
+    /// How much to settle [default: all]
+    #[arg(long, value_parser = text::amount)]
+    amount: Option<Amount>,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// As its payee, refuse a hold and release its funds
+#[derive(clap::Args)]
+#[command(after_help = after_help("void 975835de-1c97-46ce-8000-0a0000000001 --code AC04", "voided or expired"))]
+pub struct VoidArgs {
+    /// Why, in four letters or digits
+    #[arg(long, value_parser = text::code)]
+    code: Option<ReasonCode>,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// As its payee, send all or a part of a settled transfer back, exactly once
+#[derive(clap::Args)]
+#[command(after_help = after_help(
+    "return 975835de-1c97-46ce-8000-0a0000000001 --amount 200 \\\n    --return-id 5e1f0c3a-7b2d-4c11-9a55-0a0000000002",
+    "settled",
+))]
+pub struct ReturnArgs {
+    /// The amount, in whole minor units. All returns together cannot exceed what was settled
+    #[arg(long, value_parser = text::amount)]
+    amount: Amount,
+    /// The return's idempotency key. Make one, for example with uuidgen, and pass it to every attempt
+    #[arg(long, value_name = "UUID", value_parser = text::return_id)]
+    return_id: ReturnId,
+    /// Why, in four letters or digits
+    #[arg(long, value_parser = text::code)]
+    code: Option<ReasonCode>,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn post(PostArgs { amount, target }: PostArgs) -> anyhow::Result<Report> {
+    target.send(FollowUp::Post(amount), &["settled"])
+}
+
+pub fn void(VoidArgs { code, target }: VoidArgs) -> anyhow::Result<Report> {
+    target.send(FollowUp::Void(code.unwrap_or_default()), &["voided", "expired"])
+}
+
+pub fn give_back(args: ReturnArgs) -> anyhow::Result<Report> {
+    let step = FollowUp::Return(args.return_id, args.amount, args.code.unwrap_or_default());
+    args.target.send(step, &["settled"])
+}
+
+impl Target {
+    fn send(self, step: FollowUp, successes: &[&str]) -> anyhow::Result<Report> {
+        let answer = block_on(self.client.client()?.follow_up(self.id, step))?.map(Reply::from);
+        Ok(report_step(self.id, answer, "unchanged", |result| {
+            let effect = match step {
+                FollowUp::Return(..) => "returned",
+                _ if result.outcome == "settled" => "posted",
+                _ => "released",
+            };
+            let amount = result.step.as_ref().map_or("", |step| &step.amount);
+            (format!("{amount} {effect}"), successes.contains(&result.outcome))
+        }))
+    }
+}

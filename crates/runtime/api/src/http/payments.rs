@@ -1,0 +1,74 @@
+//! The routes with which a payee posts or voids a hold, and returns a transfer.
+
+use axum::extract::Request;
+use ledger::FollowUp;
+use serde::Deserialize;
+use service::PaymentCall;
+use wire::{Problem, text};
+
+use super::pages::{Segment, segment};
+use super::request::{self, Field, object_or_empty, optional, string};
+use super::{Caller, SMALL_BYTES_MAX, TransferResult};
+
+pub(super) async fn post(session: Caller, id: Segment, request: Request) -> TransferResult {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Fields<'a> {
+        #[serde(borrow)]
+        amount: Field<'a>,
+    }
+    let read = |json: &[u8]| {
+        let Fields { amount } = object_or_empty(json)?;
+        optional("amount", amount, text::amount).map(FollowUp::Post)
+    };
+    follow_up(session, id, request, read).await
+}
+
+pub(super) async fn void(session: Caller, id: Segment, request: Request) -> TransferResult {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Fields<'a> {
+        #[serde(borrow)]
+        code: Field<'a>,
+    }
+    let read = |json: &[u8]| {
+        let Fields { code } = object_or_empty(json)?;
+        Ok(FollowUp::Void(optional("code", code, text::code)?.unwrap_or_default()))
+    };
+    follow_up(session, id, request, read).await
+}
+
+pub(super) async fn give_back(session: Caller, id: Segment, request: Request) -> TransferResult {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Fields<'a> {
+        #[serde(borrow)]
+        return_id: Field<'a>,
+        amount: Field<'a>,
+        code: Field<'a>,
+    }
+    let read = |json: &[u8]| {
+        let Fields { return_id, amount, code } = object_or_empty(json)?;
+        Ok(FollowUp::Return(
+            string("return_id", return_id, text::return_id)?,
+            string("amount", amount, text::amount)?,
+            optional("code", code, text::code)?.unwrap_or_default(),
+        ))
+    };
+    follow_up(session, id, request, read).await
+}
+
+async fn follow_up(
+    session: Caller,
+    id: Segment,
+    request: Request,
+    read: fn(&[u8]) -> Result<FollowUp, Problem>,
+) -> TransferResult {
+    let (body, written) = (request::body(request, SMALL_BYTES_MAX).await, segment(id));
+    let id = text::id(&written);
+    let written = id.is_ok().then_some(written);
+    match id.and_then(|id| Ok(PaymentCall::FollowUp(id, read(&body?)?))) {
+        Ok(call) => TransferResult::new(written, session.call(call.into()).await),
+        Err(problem) => TransferResult::refused(written, problem),
+    }
+}
