@@ -10,8 +10,8 @@ from uuid import UUID
 
 def new_id() -> UUID:
     """Makes a time-ordered ID (UUIDv7), which costs a node the same however long the ledger's history is."""
-    milliseconds = time.time_ns() // 1_000_000
-    return UUID(int=milliseconds << 80 | 7 << 76 | secrets.randbits(12) << 64 | 2 << 62 | secrets.randbits(62))
+    stamp = time.time_ns() // 1_000_000
+    return UUID(int=stamp << 80 | 7 << 76 | secrets.randbits(12) << 64 | 2 << 62 | secrets.randbits(62))
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
