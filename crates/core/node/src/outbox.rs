@@ -75,6 +75,18 @@ impl Outbox {
         }
     }
 
+    /// An empty outbox, for a replica that executes on another thread. It knows no routes, so it takes
+    /// only responses, scans and effects.
+    pub fn branch(&self) -> Self {
+        Self::new(self.me, 0, 0, self.now)
+    }
+
+    pub fn join(&mut self, mut branch: Self) {
+        self.local.append(&mut branch.local);
+        self.scans.append(&mut branch.scans);
+        self.effects.append(&mut branch.effects);
+    }
+
     pub fn leader(&self, partition: PartitionId) -> Option<NodeId> {
         match self.routes[partition.index()] {
             Route::Leader { node, .. } => Some(node),

@@ -84,6 +84,21 @@ impl ReplicatorProxy {
         batch.items
     }
 
+    /// Moves one group's log into a proxy of its own, for another thread to take entries from.
+    pub fn lend(&mut self, group: GroupId) -> Self {
+        let (view, peers, positions) =
+            (self.view.clone(), self.peers.clone(), self.positions.clone());
+        let logs = self.logs.iter().map(|_| Log::default()).collect();
+        let mut lent = Self { view, peers, positions, logs, orders: Vec::new(), ..*self };
+        mem::swap(self.log_mut(group), lent.log_mut(group));
+        lent
+    }
+
+    pub fn take_back(&mut self, group: GroupId, mut lent: Self) {
+        mem::swap(self.log_mut(group), lent.log_mut(group));
+        self.orders.append(&mut lent.orders);
+    }
+
     /// When replication made the view.
     pub fn made_at(&self) -> Time {
         self.made_at

@@ -81,7 +81,7 @@ impl ExecutionStage {
 
     fn execute(&mut self) -> Result<(), Halt> {
         let Self { replicas, replicator, config, outbox, .. } = self;
-        self.unfinished |= replica::execute(replicas, replicator, &config.tuning.bounds, outbox)?;
+        self.unfinished |= replica::execute(replicas, replicator, &config.tuning, outbox)?;
         Ok(())
     }
 

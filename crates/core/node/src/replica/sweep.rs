@@ -2,13 +2,18 @@
 //!
 //! The replicas go through an epoch's passes side by side, and share their messages by reference. One
 //! that lacks a message from another machine waits, and the others go on as far as they can.
+//!
+//! Replicas that each have much to do, as in a restart or an import, run on several threads at once.
+//! Each then has its own log and its own outbox, and the outboxes are joined in the order of the
+//! partitions. So nothing depends on how the threads are scheduled.
 
 use ledger::{Divergence, Executor, PartitionId};
 
 use super::{Replica, Replicas};
-use crate::Bounds;
 use crate::outbox::Outbox;
 use crate::proxy::ReplicatorProxy;
+use crate::tuning::Chore;
+use crate::{Tuning, group};
 
 /// The replica that is corrupt, and the proof of that.
 pub(crate) type Halt = (PartitionId, Divergence);
@@ -28,17 +33,29 @@ pub(super) struct Work {
 pub(crate) fn execute(
     replicas: &mut Replicas,
     replicator: &mut ReplicatorProxy,
-    bounds: &Bounds,
+    tuning: &Tuning,
     outbox: &mut Outbox,
 ) -> Result<bool, Halt> {
     for replica in replicas.values_mut() {
         replica.take_committed(replicator, outbox).map_err(|why| (replica.id, why))?;
     }
-    let mut work = Work::default();
+    let (bounds, mut work) = (&tuning.bounds, Work::default());
     loop {
         let (weight, answers) = (work.weight, work.answers);
+        let is_shared_out = replicas.values().filter(|it| it.has_much_to_do()).count() > 1;
+        let mut busy = Vec::new();
         for replica in replicas.values_mut() {
-            replica.execute(&mut work, replicator, outbox).map_err(|why| (replica.id, why))?;
+            if is_shared_out && replica.has_much_to_do() {
+                busy.push(replica);
+            } else if replica
+                .execute(&mut work, replicator, outbox)
+                .map_err(|it| (replica.id, it))?
+            {
+                replica.serve_waiting_requests(outbox);
+            }
+        }
+        if is_shared_out {
+            execute_side_by_side(busy, &mut work, replicator, tuning, outbox)?;
         }
         let mut executors: Vec<_> = replicas.values_mut().map(Replica::executor_mut).collect();
         let has_messages = Executor::share_messages(&mut executors);
@@ -52,5 +69,60 @@ pub(crate) fn execute(
         {
             return Ok(true);
         }
+    }
+}
+
+fn execute_side_by_side(
+    mut replicas: Vec<&mut Replica>,
+    work: &mut Work,
+    replicator: &mut ReplicatorProxy,
+    tuning: &Tuning,
+    outbox: &mut Outbox,
+) -> Result<(), Halt> {
+    let share = |replica: &&mut Replica| {
+        (replicator.lend(group(replica.id)), outbox.branch(), Work::default(), Ok(()))
+    };
+    let mut shares: Vec<_> = replicas.iter().map(share).collect();
+    let chores = replicas.iter_mut().zip(&mut shares).map(|(replica, share)| -> Chore {
+        let (replicator, outbox, work, result) = share;
+        Box::new(move || *result = replica.execute_share(work, replicator, outbox))
+    });
+    (tuning.run_side_by_side)(chores.collect());
+
+    let before = work.weight;
+    for (replica, (lent, branch, done, result)) in replicas.into_iter().zip(shares) {
+        result.map_err(|why| (replica.id, why))?;
+        replicator.take_back(group(replica.id), lent);
+        outbox.join(branch);
+        replica.serve_waiting_requests(outbox);
+        work.has_advanced |= done.has_advanced;
+        work.answers += done.answers;
+        // The poll has lasted as long as the longest share.
+        work.weight = work.weight.max(before + done.weight);
+    }
+    Ok(())
+}
+
+impl Replica {
+    /// Whether what it can do next is worth waking a thread for.
+    fn has_much_to_do(&self) -> bool {
+        let weight = self.executor.weight_of_running_epoch();
+        (self.has_enough_to_replay() || weight >= self.bounds.threaded_weight)
+            && !self.is_archive_behind()
+    }
+
+    /// Executes one epoch, or up to a whole poll's work from receipts. It begins no further epoch that
+    /// it might not finish, because scans are planned only between epochs.
+    fn execute_share(
+        &mut self,
+        work: &mut Work,
+        replicator: &mut ReplicatorProxy,
+        outbox: &mut Outbox,
+    ) -> Result<(), Divergence> {
+        while self.execute(work, replicator, outbox)?
+            && self.has_enough_to_replay()
+            && work.weight < self.bounds.execute_weight
+        {}
+        Ok(())
     }
 }
