@@ -18,6 +18,8 @@ pub enum Input {
     Message(NodeId, Message),
     /// This peer's address has refused a connection. See [`Replicator::connection_refused`].
     ConnectionRefused(NodeId),
+    /// A new connection to this peer has been made, so earlier messages may have been lost.
+    Reconnected(NodeId),
     /// The topology that a data node showed as it connected. See [`Replicator::learn_topology`].
     Topology(std::sync::Arc<Topology>),
     Disk(Done),

@@ -48,6 +48,9 @@ pub(crate) struct Outbox {
     pub local: VecDeque<Message>,
     /// For each partition, the commands that go to its leader as one batch in this poll.
     batches: Vec<(Vec<Command>, CheckValue)>,
+    /// These two describe the call whose task is running: see [`Self::log_once`].
+    drops_commands: bool,
+    has_commands: bool,
     pub barriers: Barriers,
     /// The ID lookups and the archive scans that go to the disk as two batches, at the end of the
     /// poll.
@@ -68,6 +71,8 @@ impl Outbox {
             is_out_of_space: false,
             local: VecDeque::new(),
             batches: vec![Default::default(); partitions],
+            drops_commands: false,
+            has_commands: false,
             barriers: Barriers::new(first_origin(me, incarnation)),
             lookups: Vec::new(),
             scans: Vec::new(),
@@ -101,9 +106,32 @@ impl Outbox {
 
     /// The same for a transfer, with the check value that has followed it since it arrived.
     pub fn log_checked(&mut self, partition: PartitionId, command: Command, check: CheckValue) {
+        if self.drops_commands {
+            return;
+        }
         let (commands, sum) = &mut self.batches[partition.index()];
         commands.push(command);
         *sum += check;
+        self.has_commands = true;
+    }
+
+    /// Runs a step of a task. If `is_logged` says that its commands are on their way already, the
+    /// step's are dropped, which to the task is a lost message. Otherwise it is set if there are any.
+    pub fn log_once<T>(&mut self, is_logged: &mut bool, step: impl FnOnce(&mut Self) -> T) -> T {
+        (self.drops_commands, self.has_commands) = (*is_logged, false);
+        let result = step(self);
+        *is_logged |= self.has_commands;
+        self.drops_commands = false;
+        result
+    }
+
+    /// Tells the gateways that these commands will not be logged. They repeat the other kinds anyway.
+    pub fn dropped(&mut self, commands: &[Command]) {
+        let origin =
+            |it: &Command| it.request().map(|it| it.origin).or(it.step().map(|it| it.origin));
+        let mut origins: Vec<_> = commands.iter().filter_map(origin).collect();
+        origins.dedup();
+        origins.into_iter().for_each(|origin| self.respond(origin, Response::Dropped));
     }
 
     /// Sends each batch to its leader, with any barrier that is due. A batch is dropped if its

@@ -7,11 +7,42 @@ use service::{Call, Caller};
 use super::helpers::{P0, P1, append};
 use super::scripts;
 use crate::clock::{ms, us};
-use crate::failure::fail;
+use crate::failure::{check, fail};
 use crate::nodes::*;
 use crate::world::World;
 
-scripts![one_transfer_at_two_gateways_at_once, new_calls_do_not_hold_up_a_transfer_that_is_logged];
+scripts![
+    one_transfer_at_two_gateways_at_once,
+    new_calls_do_not_hold_up_a_transfer_that_is_logged,
+    slow_commit_logs_a_transfer_once,
+    transfers_that_a_leader_drops_are_sent_again,
+];
+
+fn slow_commit_logs_a_transfer_once(world: &mut World) {
+    world.quiesce();
+    let logged = |world: &World| world.invariants.reference(P0).logged_transfers;
+    let before = logged(world);
+    (DATA & world.setup.nodes).iter().for_each(|node| world.slow_disk(node, ms(300)));
+    let call = world.pay(B3);
+    world.run(world.setup.tuning.resend_after + ms(50));
+    world.require("it is overdue", world.clients.reply(call).is_none());
+    world.expect("the transfer is answered", |world| world.is_answered(call));
+    world.await_quiet();
+    check!(logged(world) == before + 1, "it was logged {} times", logged(world) - before);
+}
+
+/// Nothing but the leader's word tells the gateways that they must.
+fn transfers_that_a_leader_drops_are_sent_again(world: &mut World) {
+    world.quiesce();
+    world.setup.tuning.bounds.backlog_weight = 1;
+    world.restart(ALL);
+    world.reach("a1 leads again", |world| world.is_normal() && world.p0_replica(A1).leads);
+    world.quiesce();
+    let calls = [B1, B2, B3].map(|gateway| world.pay(gateway));
+    world.wait(100..=110);
+    world.require("one was dropped", !calls.iter().all(|&call| world.is_answered(call)));
+    world.expect("all are answered", |world| calls.iter().all(|&call| world.is_answered(call)));
+}
 
 /// Whichever request is executed first, both calls must be answered before their gateways would resend them.
 fn one_transfer_at_two_gateways_at_once(world: &mut World) {

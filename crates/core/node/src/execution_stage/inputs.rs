@@ -53,6 +53,7 @@ impl ExecutionStage {
         match input {
             Input::Call(id, caller, call, check) => self.call(id, caller, call, check),
             Input::Abandon(calls) => self.gateway.abandon(calls, &mut self.outbox),
+            Input::Reconnected(peer) => self.gateway.reconnected(peer, &self.outbox),
             Input::Cut(tag) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Cut(tag)),
             Input::Verify(id) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Verify(id)),
             Input::Upgrade(to) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Upgrade(to)),
@@ -99,11 +100,10 @@ impl ExecutionStage {
             // This holds for its own gateway's requests too.
             _ if replicator.is_retired() || replicator.holds_lost_commits() => {}
             Message::Replication(_) => unreachable!("replication keeps its packets for itself"),
-            Message::Commands(partition, batch, check) => {
-                if let Some(replica) = replicas.get_mut(&partition) {
-                    replica.receive_commands(batch, check, outbox.now);
-                }
-            }
+            Message::Commands(partition, batch, check) => match replicas.get_mut(&partition) {
+                Some(replica) => replica.receive_commands(batch, check, outbox),
+                None => outbox.dropped(&batch),
+            },
             Message::Request(partition, request) => {
                 if let Some(replica) = replicas.get_mut(&partition) {
                     replica.receive_request(request, outbox);

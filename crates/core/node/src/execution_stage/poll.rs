@@ -112,14 +112,15 @@ impl ExecutionStage {
     /// Returns whether any leader on this node had yet to log the latest epoch.
     fn propose_latest_epoch(&mut self) -> Result<bool, Halt> {
         let (epoch, mut has_proposed) = (self.exchange.goals.logged, false);
-        let time = || self.clocks.entry_time(self.config.me, self.outbox.now);
+        let now = self.outbox.now;
+        let time = || self.clocks.entry_time(self.config.me, now);
         for replica in self.replicas.values_mut() {
             let proposed = replica.propose(
                 epoch,
                 time,
                 self.config.first_rules,
                 &mut self.replicator,
-                self.outbox.now,
+                &mut self.outbox,
             );
             has_proposed |= proposed.map_err(|divergence| (replica.id, divergence))?;
         }
@@ -142,7 +143,7 @@ impl ExecutionStage {
                 changed.push(partition);
             }
         }
-        self.gateway.routes_changed(&changed, self.outbox.now);
+        self.gateway.leaders_changed(&changed, self.outbox.now);
     }
 
     fn tick(&mut self) {

@@ -68,6 +68,18 @@ impl FairQueue {
         self.get(queue).waiting.push_back(call);
     }
 
+    /// The call that has waited longest in the queue.
+    pub fn oldest(
+        &mut self,
+        queue: QueueId,
+        mut is_pending: impl FnMut(CallRef) -> bool,
+    ) -> Option<CallRef> {
+        // The last call stays even if it has ended, as an empty queue must not be in the round.
+        let waiting = &mut self.get(queue).waiting;
+        while waiting.len() > 1 && waiting.pop_front_if(|call| !is_pending(*call)).is_some() {}
+        waiting.front().copied()
+    }
+
     /// Removes and returns the next call to start, if the limit has room for one.
     ///
     /// Calls that were refused while they waited are skipped, and do not use up their queue's place

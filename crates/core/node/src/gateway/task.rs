@@ -152,6 +152,12 @@ impl Task {
         }
     }
 
+    /// Whether a lookup shows what has become of its commands. Otherwise it must log them again to
+    /// recover from a lost response.
+    pub fn can_look_up_its_outcome(&self) -> bool {
+        matches!(self, Self::Transfer(_) | Self::Step(_))
+    }
+
     /// Whether the task is retried when it has had no response. A large batch of openings is not,
     /// since it is usually slow because the log is busy, and a retry would add to that.
     pub fn is_cheap_to_repeat(&self) -> bool {

@@ -60,6 +60,23 @@ fn a_call_whose_turn_does_not_come_is_refused_long_before_its_deadline() {
 }
 
 #[test]
+fn a_caller_whose_queue_stands_is_refused_at_once_and_another_is_not() {
+    let mut fixture = Fixture::with_calls(10, LEADER);
+    let mut is_refused_after = |wait: Time, caller| {
+        assert_eq!(fixture.run_until(wait), []);
+        let Fixture { gateway, config, outbox } = &mut fixture;
+        let call = Call::Balance(1.try_into().unwrap());
+        gateway.call(CallId(99), caller, call, Round::default, config, outbox);
+        let refusal = outbox.effects.pop();
+        matches!(refusal, Some(Effect::Reply(_, Reply::Retry(RetryReason::Overloaded))))
+    };
+    let standing = Tuning::default().queue_standing();
+    assert!(!is_refused_after(standing / 2, Caller::Operator));
+    assert!(is_refused_after(standing, Caller::Operator));
+    assert!(!is_refused_after(standing, Caller::Member(7.try_into().unwrap())));
+}
+
+#[test]
 fn the_wait_for_a_leader_is_not_held_against_a_call() {
     let mut fixture = Fixture::with_calls(10, Route::Pending);
     let Tuning { call_deadline, .. } = fixture.config.tuning;
@@ -164,6 +181,30 @@ fn the_start_of_a_chain_goes_ahead_when_later_lookups_are_dropped() {
     gateway.tick(config, outbox);
     assert_eq!(chain.respond([]), [(1, false), (2, true)]);
     assert_eq!(chain.respond([stored(1, 5), stored(2, 5), unused(3)]), [(3, false), (4, true)]);
+}
+
+#[test]
+fn a_slow_transfer_is_logged_again_only_if_it_may_have_been_lost() {
+    type News = fn(&mut Gateway, &mut Outbox);
+    let cases: [(News, usize); 6] = [
+        (|_, _| {}, 0),
+        (|it, outbox| it.routes_changed(&[PartitionId(0)], outbox.now), 0),
+        (|it, outbox| it.reconnected(NodeId(2), outbox), 0),
+        (|it, outbox| it.reconnected(NodeId(1), outbox), 4),
+        (|it, outbox| it.leaders_changed(&[PartitionId(0)], outbox.now), 4),
+        (|it, outbox| it.on_response(it.calls.oldest(), Response::Dropped, outbox), 4),
+    ];
+    for (case, (news, expected)) in cases.into_iter().enumerate() {
+        let (mut chain, lookups) = (ChainFixture::start(), || [1, 2, 3, 4].map(unused));
+        chain.respond([owner()]);
+        assert_eq!(chain.respond(lookups()).len(), 4);
+        let Fixture { gateway, config, outbox } = &mut chain.0;
+        news(gateway, outbox);
+        outbox.now += config.tuning.resend_after;
+        gateway.tick(config, outbox);
+        gateway.start_waiting_calls(config, outbox);
+        assert_eq!(chain.respond(lookups()).len(), expected, "case {case}");
+    }
 }
 
 #[test]
