@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledger::Timestamp;
-use node::{Effect, Input, Time};
+use node::{Effect, Input, Scope, Time};
 
 use crate::clock::{Clock, us};
 use crate::machine::Process;
@@ -79,6 +79,10 @@ impl Iteration<'_> {
         self.now + if is_delayed { self.rng.up_to(self.handover) } else { Duration::ZERO }
     }
 
+    fn has_halted(&self) -> bool {
+        matches!(self.effects.last(), Some(Effect::Halt(..)))
+    }
+
     fn next_turn(&self, wake_at: Time) -> Time {
         if wake_at == Time::MAX { wake_at } else { self.clock.when(wake_at).max(self.now + us(1)) }
     }
@@ -112,7 +116,7 @@ impl Process {
     pub fn iterate(&mut self, iteration: &mut Iteration) {
         self.replicate(iteration);
         self.execute(iteration);
-        if !iteration.effects.iter().any(|it| matches!(it, Effect::Halt(..))) {
+        if !iteration.has_halted() {
             self.replicate(iteration);
         }
     }
@@ -151,8 +155,13 @@ impl Process {
         while let Some(batch) = thread.next_batch(it.now) {
             stage.take(reading, batch);
         }
-        let batch = stage.poll(reading, it.wall_clock, it.effects);
-        self.replication.batches.extend(batch.map(|batch| (it.arrival(), batch)));
+        for scope in [Scope::Intake, Scope::Full] {
+            let batch = stage.poll(reading, it.wall_clock, scope, it.effects);
+            self.replication.batches.extend(batch.map(|batch| (it.arrival(), batch)));
+            if it.has_halted() {
+                return;
+            }
+        }
         it.has_answered = !stage.is_held_up();
         thread.next_turn = it.next_turn(stage.wake_at());
     }

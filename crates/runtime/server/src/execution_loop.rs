@@ -9,7 +9,7 @@ use api::Responder;
 use config::Policy;
 use ledger::Timestamp;
 use node::disk::{Done, Job, Lookup, LookupResult};
-use node::{CallId, CheckValue, Effect, ExecutionStage, Input, Time};
+use node::{CallId, CheckValue, Effect, ExecutionStage, Input, Scope, Time};
 use service::{Call, Caller, Reply, RetryReason};
 use slab::Slab;
 use store::Store;
@@ -73,20 +73,29 @@ impl ExecutionLoop {
         self.stage.wake_at().saturating_sub(self.started.elapsed())
     }
 
+    /// Whether it has work left that needs no further input.
+    pub fn is_due(&self) -> bool {
+        self.rest().is_zero()
+    }
+
     /// Does nothing unless something has arrived or is due.
     pub fn turn(&mut self) -> Result<()> {
         let mut work = std::mem::take(&mut self.work);
         self.inboxes.execution.take(&mut work);
-        if work.is_empty() && !self.rest().is_zero() {
+        if work.is_empty() && !self.is_due() {
             self.work = work;
             return Ok(());
         }
         let now = self.started.elapsed();
         self.superseded = self.peers.0.supersession.known();
+        let has_input = !work.is_empty();
         work.drain(..).for_each(|work| self.take(work, now));
         self.work = work;
         self.abandon_revoked_calls(now);
-        self.iterate()?;
+        if has_input {
+            self.iterate(Scope::Intake)?;
+        }
+        self.iterate(Scope::Full)?;
         self.peers.0.releases.require(self.stage.rules());
         Ok(())
     }
@@ -141,7 +150,7 @@ impl ExecutionLoop {
 
     /// Polls the stage and carries out its effects. Most ID lookups are answered from memory, so
     /// their results are fed back at once instead of in the next turn.
-    fn iterate(&mut self) -> Result<()> {
+    fn iterate(&mut self, mut scope: Scope) -> Result<()> {
         // Both clocks are read after the inputs, because the process may have been paused since the
         // turn began.
         let now = self.started.elapsed();
@@ -149,7 +158,7 @@ impl ExecutionLoop {
         let wall_clock = Timestamp(since_1970.as_millis() as u64);
         let mut replies = Vec::new();
         loop {
-            if let Some(batch) = self.stage.poll(now, wall_clock, &mut self.effects) {
+            if let Some(batch) = self.stage.poll(now, wall_clock, scope, &mut self.effects) {
                 self.inboxes.replication.push(Arrival::Batch(batch));
             }
             let findings = self.carry_out(&mut replies)?;
@@ -157,6 +166,7 @@ impl ExecutionLoop {
                 break;
             }
             self.stage.step(now, Input::Disk(Done::LookedUp(findings)));
+            scope = Scope::Intake;
         }
         if !replies.is_empty() {
             let _ = self.replies.send(replies);

@@ -69,8 +69,10 @@ fn run_while_busy(execution: &mut ExecutionLoop) -> Result<()> {
     let (mut interval, mut busy_at) = (BatchInterval::new(BATCH_INTERVAL), Instant::now());
     let mut load = Load::new(busy_at);
     while busy_at.elapsed() < QUIET_FOR {
-        interval.sleep_until_next();
-        wait(execution)?;
+        if !execution.is_due() {
+            interval.sleep_until_next();
+            wait(execution)?;
+        }
         interval.begin();
         let began = Instant::now();
         execution.turn()?;

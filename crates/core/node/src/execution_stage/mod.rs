@@ -12,6 +12,7 @@ use ledger::{BackupCut, Epoch, Executor, Partition, PartitionId, Rules};
 use replication::{Overview, Topology};
 use service::Status;
 
+pub use self::poll::Scope;
 use crate::clocks::Clocks;
 use crate::disk::Checkpoint;
 use crate::exchange::Exchange;

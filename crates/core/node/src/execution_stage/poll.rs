@@ -11,6 +11,15 @@ use crate::handover::Order;
 use crate::replica::{self, Halt, Replica};
 use crate::{Effect, Message, Time, ToReplication, group};
 
+/// How much of the stage a poll runs.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Scope {
+    /// Only the gateway and the leaders, which take little time. What they send is then on its way while
+    /// the replicas execute. Such a poll never replaces a full one.
+    Intake,
+    Full,
+}
+
 impl ExecutionStage {
     /// Runs one iteration. Appends the effects of that and of the steps before it, and returns the
     /// batch for replication, if there is one. After an [`Effect::Halt`] nothing else leaves the stage.
@@ -21,11 +30,12 @@ impl ExecutionStage {
         &mut self,
         now: Time,
         wall_clock: Timestamp,
+        scope: Scope,
         effects: &mut Vec<Effect>,
     ) -> Option<ToReplication> {
         self.outbox.now = now;
         if !self.is_held_up() {
-            if let Err((partition, divergence)) = self.iterate(now, wall_clock) {
+            if let Err((partition, divergence)) = self.iterate(now, wall_clock, scope) {
                 effects.push(Effect::Halt(partition, divergence));
                 return None;
             }
@@ -45,15 +55,15 @@ impl ExecutionStage {
         self.outbox.now > self.replicator.made_at() + self.config.tuning.stage_lead
     }
 
-    fn iterate(&mut self, now: Time, wall_clock: Timestamp) -> Result<(), Halt> {
+    fn iterate(&mut self, now: Time, wall_clock: Timestamp, scope: Scope) -> Result<(), Halt> {
         (self.outbox.now, self.outbox.wall_clock) = (now, wall_clock);
         self.clocks.note_own(self.config.me, wall_clock, now);
-        self.unfinished = false;
-        self.follow_topology();
-        self.execute()?;
-        self.exchange.deliver(&self.replicas, &mut self.outbox);
+        match scope {
+            Scope::Intake => self.check_memory()?,
+            Scope::Full => self.execute()?,
+        }
         self.follow_routes();
-        if now >= self.next_tick {
+        if scope == Scope::Full && now >= self.next_tick {
             self.tick();
         }
         // Local messages are delivered before the leaders propose, so that a command for a
@@ -79,9 +89,15 @@ impl ExecutionStage {
         self.epoch_due().into_iter().fold(self.next_tick, Time::min)
     }
 
+    fn check_memory(&self) -> Result<(), Halt> {
+        self.replicas.values().try_for_each(|it| it.check_memory().map_err(|why| (it.id, why)))
+    }
+
     fn execute(&mut self) -> Result<(), Halt> {
+        self.follow_topology();
         let Self { replicas, replicator, config, outbox, .. } = self;
-        self.unfinished |= replica::execute(replicas, replicator, &config.tuning, outbox)?;
+        self.unfinished = replica::execute(replicas, replicator, &config.tuning, outbox)?;
+        self.exchange.deliver(replicas, outbox);
         Ok(())
     }
 
