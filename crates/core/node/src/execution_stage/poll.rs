@@ -103,11 +103,9 @@ impl ExecutionStage {
 
     /// When a leader on this node should start a new epoch.
     fn epoch_due(&self) -> Option<Time> {
-        let tuning = &self.config.tuning;
-        let holds_all = self.replicas.len() == self.outbox.routes.len();
-        let interval = if holds_all { tuning.epoch_interval } else { tuning.epoch_interval_apart };
-        let limits = (interval, tuning.epoch_queue_time());
-        let due = |it: &Replica| it.epoch_due(self.exchange.goals, limits, &self.replicator);
+        let Self { config, exchange, replicator, .. } = self;
+        let apart = self.replicas.len() < self.outbox.routes.len();
+        let due = |it: &Replica| it.epoch_due(exchange.goals, apart, &config.tuning, replicator);
         self.replicas.values().filter_map(due).min().filter(|_| self.clocks.give_a_time())
     }
 
@@ -115,6 +113,7 @@ impl ExecutionStage {
     fn propose(&mut self) -> Result<(), Halt> {
         for replica in self.replicas.values_mut() {
             replica.reconcile_role(&self.replicator);
+            replica.note_turnaround(self.outbox.now);
             self.exchange.goals.raise(replica.goals());
         }
         if !self.propose_latest_epoch()? && self.epoch_due().is_some_and(|it| it <= self.outbox.now)
