@@ -17,7 +17,7 @@ pub enum Effect {
     Send(NodeId, Message),
     Disk(Job),
     /// A partition's state that is no longer needed. Drop it on another thread, because freeing it
-    /// would stall the event loop.
+    /// would stall execution.
     Discard(Box<Executor>),
     /// An image for a verification. Check it or drop it on another thread.
     VerifyImage(Box<VerifyImage>),
