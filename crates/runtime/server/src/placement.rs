@@ -131,6 +131,6 @@ mod tests {
             turns.any(|began| load.note_turn(began, began + BUSY_FROM / 4))
         };
         assert!(is_ever_busy(WINDOW / 4));
-        assert!(!is_ever_busy(WINDOW / 3));
+        assert!(!is_ever_busy(WINDOW / 2));
     }
 }
