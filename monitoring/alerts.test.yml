@@ -250,3 +250,19 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{node="a1"}', value: 1}
+
+  - name: a part that keeps being slow is a ticket, and one that was slow once is not
+    interval: 30s
+    input_series:
+      - series: 'meridian_peer_slow{node="b1", peer="a1", peer_site="a", part="disk"}'
+        values: 1 stale 1 stale 1 stale 1 stale 1 stale 1 1 1 1 1 1
+      - series: 'meridian_peer_slow{node="b1", peer="a2", peer_site="a", part="stalls"}'
+        values: 1 1 stale
+    alert_rule_test:
+      - eval_time: 7m
+        alertname: MeridianSlowPart
+        exp_alerts:
+          - exp_labels: {severity: ticket, peer: a1, part: disk}
+            exp_annotations:
+              summary: "a1 keeps being slow: disk."
+              runbook: docs/runbook.md#meridianslowpart

@@ -94,6 +94,14 @@ groups:
           summary: A sync on {{ $labels.peer }} takes {{ $value | humanizeDuration }}.
           runbook: docs/runbook.md#meridianslowdisk
 
+      - alert: MeridianSlowPart
+        expr: max by (peer, part) (max_over_time(meridian_peer_slow[2m])) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.peer }} keeps being slow: {{ $labels.part }}."
+          runbook: docs/runbook.md#meridianslowpart
+
       - alert: MeridianClockSkew
         expr: max by (peer) (abs(meridian_peer_clock_offset_seconds)) >= 1
         for: 2m

@@ -1,6 +1,6 @@
 # liveness-32: Each flap of the link that is shorter than the failure timeout costs its own pause
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** A testing model of the promises, on real processes.
 
@@ -12,7 +12,7 @@ Cuts of 200 and 300 ms cost one pause in all. No answer was wrong.
 A site asks for the grant only once the other has been silent for 130 ms, and the failure detector remembers no earlier silences.
 
 ## Fix
-None was tried. A detector that counts short silences would also give the grant on a busy machine, and leave transfers in one site without need. An operator can [evict a site](../../docs/operations.md#evict-a-site).
+In [the judgement of health](../decisions/193-one-judgement-of-health.md), a second silence of 75 ms within 10 s evicts a site. Nodes of both sites must have seen it, so a site that is merely paused does not count: its clock stands still. Shorter flaps are under the operators' threshold, and stay.
 
 ## Tests
-`link_flaps_for_less_than_the_failure_timeout` is expected to fail.
+`link_flaps_for_less_than_the_failure_timeout` failed before, with 8 of 8 flaps, and is unchanged.

@@ -1,6 +1,6 @@
 # liveness-4: A site whose fsyncs took just under a second stopped answers for seconds at a time
 
-**Status:** Partly fixed. The bug remains if a voter of the other site is drained, or its fsyncs take over 125 ms.
+**Status:** Fixed, in the end by [the judgement of health](../decisions/193-one-judgement-of-health.md), which replaced the first fix below. It compares the sites' delays, so it needs no disk to be fast, and it ignores drains.
 
 **Found by:** The reviewing models of `eb8aab4`.
 
@@ -27,7 +27,7 @@ While a site is that slow, transfers are saved in one site only, with no operato
 
 ## Review
 A second model ran the simulator with disks that flap, with drains and with six machines. Flapping did no harm in 6 runs. With site B at 900 ms, some reads went unanswered in 3 of 3 runs each if site A's
-fsyncs took 200 ms, if only a2's did, if a1 and a2 or all of site A were drained, and with six machines if a1 was. `site_has_very_slow_disks_while_the_other_is_not_fast` is expected to fail.
+fsyncs took 200 ms, if only a2's did, if a1 and a2 or all of site A were drained, and with six machines if a1 was. `site_has_very_slow_disks_while_the_other_is_not_fast` was expected to fail until the second fix.
 `very_slow_disks_cause_no_grant_unless_it_helps` failed in 4 of 4 runs without the rule that the other site must be fast.
 
 Raising the 125 ms was considered, and not tried. It would only move the gap, and the nearer it comes to the 250 ms at which a disk stops being very slow, the more often a site

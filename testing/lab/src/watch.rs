@@ -90,7 +90,7 @@ impl Watch {
 fn problem(view: &Status) -> Option<String> {
     let unready: Vec<_> =
         view.nodes.iter().filter(|node| !node.ready).map(|node| &*node.name).collect();
-    if view.mode == Mode::Normal && unready.is_empty() && !view.moving {
+    if view.do_both_sites_serve() && unready.is_empty() && !view.moving {
         None
     } else if !view.waiting_for.is_empty() {
         Some(view.waiting_for.join("; "))

@@ -43,6 +43,7 @@ mod run;
 mod schedule;
 mod scripts;
 mod setup;
+mod slow_faults;
 mod soak;
 mod stages;
 mod trace;

@@ -14,6 +14,7 @@ use crate::corruption::Memory;
 use crate::disk::{Contents, Disk, Task};
 use crate::recovery::{FIRST_LEDGER, Metadata};
 use crate::setup::Setup;
+use crate::slow_faults::Rhythm;
 use crate::stages::Thread;
 
 pub struct Machine {
@@ -23,6 +24,8 @@ pub struct Machine {
     /// The ledger ID in its cluster file.
     pub ledger: Uuid,
     pub process: Option<Process>,
+    /// When its process gets no CPU.
+    pub stutter: Option<Rhythm>,
     pub clock: Clock,
     pub wall_clock: WallClock,
     /// Whether either clock has ever jumped or drifted.
@@ -69,6 +72,7 @@ impl Machine {
             topology,
             ledger: FIRST_LEDGER,
             process: None,
+            stutter: None,
             clock,
             wall_clock: WallClock::synchronized(id.0),
             has_had_a_wrong_clock: false,
@@ -96,7 +100,9 @@ impl Machine {
     }
 
     pub fn iteration_due(&self) -> Time {
-        self.process.as_ref().map_or(Time::MAX, Process::due)
+        let Some(process) = &self.process else { return Time::MAX };
+        let due = process.due();
+        self.stutter.map_or(due, |rhythm| rhythm.next_run(due))
     }
 
     /// Whether no call and no lookup waits for its answer.

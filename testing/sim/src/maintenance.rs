@@ -5,6 +5,8 @@
 //! update, which is a harsher test.
 
 use node::Input;
+use std::time::Duration;
+
 use replication::{Maintenance, NodeId, Site};
 
 use crate::coverage::Seen;
@@ -78,23 +80,31 @@ impl World<'_> {
 
     pub fn clear_maintenance(&mut self) {
         if self.machines.iter().any(|machine| machine.maintenance != Maintenance::default()) {
-            self.set_maintenance(ALL, Nodes::default(), None);
+            self.amend(ALL, |maintenance| *maintenance = Maintenance::default());
         }
+    }
+
+    /// Sets how slow commits must stay before the witness evicts a site. `None` forbids that.
+    pub fn set_eviction_threshold(&mut self, threshold: Option<Duration>) {
+        self.amend(ALL, |maintenance| maintenance.eviction_threshold = threshold);
     }
 
     /// Replaces the drains and the eviction that the `recipients` know of. No combination is
     /// refused here, even one that makes no sense.
     pub fn set_maintenance(&mut self, recipients: Nodes, drained: Nodes, evicted: Option<Site>) {
-        let (recipients, drained) =
-            (recipients & self.setup.nodes, drained & DATA & self.setup.nodes);
-        let maintenance = Maintenance {
-            drained: drained.iter().map(|node| name(node).to_owned()).collect(),
-            evicted,
-        };
-        say!(self, Events, "MAINTENANCE at {recipients}: {maintenance}");
-        for node in recipients.iter() {
-            self.machine_mut(node).maintenance = maintenance.clone();
-            self.give(node, Input::Maintenance(maintenance.clone()));
+        let drained = drained & DATA & self.setup.nodes;
+        self.amend(recipients, |maintenance| {
+            maintenance.drained = drained.iter().map(|node| name(node).to_owned()).collect();
+            maintenance.evicted = evicted;
+        });
+    }
+
+    fn amend(&mut self, recipients: Nodes, change: impl Fn(&mut Maintenance)) {
+        for node in (recipients & self.setup.nodes).iter() {
+            change(&mut self.machine_mut(node).maintenance);
+            let maintenance = self.machine(node).maintenance.clone();
+            say!(self, Events, "MAINTENANCE at {}: {maintenance}", name(node));
+            self.give(node, Input::Maintenance(maintenance));
         }
     }
 }

@@ -19,6 +19,7 @@ use crate::clock::{ms, us};
 use crate::nodes::{self, A, B, Nodes, W};
 use crate::rng::SimRng;
 use crate::setup::Setup;
+use crate::slow_faults::Impairment;
 
 const WITHIN_A_SITE: Duration = us(100);
 const BETWEEN_SITES: Duration = ms(1);
@@ -99,6 +100,7 @@ pub struct Link {
     pub lag: Duration,
     /// The percentage of packets that arrive a second time, up to a second later.
     pub duplicate_percent: u32,
+    pub impairment: Option<Impairment>,
 }
 
 pub type Filter = Box<dyn Fn(&Envelope) -> bool>;
@@ -113,6 +115,10 @@ pub struct Network {
     in_flight: Slab<Envelope>,
     /// For each refused connection: when the dialler finds out, the peer, and the dialler.
     refusals: BinaryHeap<Reverse<(Time, NodeId, NodeId)>>,
+    /// For site A, site B and the witness: until when its capped links are in use.
+    busy_until: [Time; 3],
+    /// The bytes that capped links have carried out of site A.
+    bytes_across: u64,
     count: u64,
     last_straggler: Time,
     pub hold: Option<Filter>,
@@ -129,6 +135,8 @@ impl Network {
             arrivals: BinaryHeap::new(),
             in_flight: Slab::new(),
             refusals: BinaryHeap::new(),
+            busy_until: Default::default(),
+            bytes_across: 0,
             count: 0,
             last_straggler: Time::ZERO,
             hold: None,
@@ -155,8 +163,17 @@ impl Network {
         if parts.is_empty() && is_held(&envelope) {
             return self.held.push(envelope);
         }
+        let size = || {
+            let bytes = postcard::to_stdvec(&envelope.message).expect("it can be encoded").len();
+            self.bytes_across += if A.has(from) { bytes as u64 } else { 0 };
+            bytes
+        };
+        let busy_until =
+            &mut self.busy_until[usize::from(B.has(from)) + 2 * usize::from(W.has(from))];
+        let impaired = |it: Impairment| it.delay(now, size, busy_until, rng);
+        let Some(extra) = link.impairment.map_or(Some(Duration::ZERO), impaired) else { return };
         let last = &mut self.links[nodes::index(from)][nodes::index(to)].1;
-        *last = (now + delay + link.detour + rng.up_to(JITTER)).max(*last);
+        *last = (now + delay + link.detour + extra + rng.up_to(JITTER)).max(*last);
         let arrives = *last;
         if rng.percent(link.duplicate_percent) {
             self.launch_late(arrives + rng.up_to(DUPLICATE_DELAY_MAX), envelope.clone());
@@ -166,6 +183,10 @@ impl Network {
         } else {
             self.launch_late(arrives + rng.up_to(link.lag), envelope);
         }
+    }
+
+    pub fn bytes_across(&self) -> u64 {
+        self.bytes_across
     }
 
     pub fn due(&self) -> Time {

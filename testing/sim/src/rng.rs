@@ -23,6 +23,8 @@ pub enum Purpose {
     Setup,
     /// The choices of a script or of the random faults. This stream is `World::rng`.
     Faults,
+    /// The gray failures of a random run.
+    SlowFaults,
     /// How long a script or the random faults wait between two steps.
     Waits,
     /// The accounts, and the mix of requests.

@@ -113,11 +113,15 @@ pub(crate) fn status(
         rejoined: node.rejoined,
         ready: node.ready,
         drain_state: match node.drain_state {
-            replication::DrainState::Serving => DrainState::Serving,
+            replication::DrainState::Serving | replication::DrainState::Sidelined => {
+                DrainState::Serving
+            }
             replication::DrainState::Drained => DrainState::Drained,
             replication::DrainState::Stopping => DrainState::Stopping,
             replication::DrainState::Stopped => DrainState::Stopped,
         },
+        sidelined: node.is_sidelined,
+        slow: node.slow.iter().map(|part| part.name().to_owned()).collect(),
         release: None,
         protocol: None,
         newest_rules: None,
@@ -153,6 +157,7 @@ pub(crate) fn status(
         grant: overview.grant.map(|site| site.to_string()),
         grant_number: overview.grant_number,
         evicted: overview.evicted.map(|site| site.to_string()),
+        slow_site: overview.slow_site.map(|site| site.to_string()),
         draining: overview.draining,
         topology_version: topology.version(),
         moving: overview.moving,

@@ -16,8 +16,11 @@ pub struct Status {
     /// The site that an operator has evicted. The eviction has taken effect once the other site
     /// holds the grant.
     pub evicted: Option<String>,
+    /// The site that the witness has evicted because commits took too long with it, or is about to.
+    #[serde(default)]
+    pub slow_site: Option<String>,
     /// Whether the reporting node sends callers elsewhere, because it is starting, stopping,
-    /// drained or evicted.
+    /// drained, sidelined or evicted.
     pub draining: bool,
     /// Increases with each change to the machines, and with each step of moving a replica.
     pub topology_version: u64,
@@ -46,6 +49,11 @@ impl Status {
         self.nodes.iter().filter_map(obstacle).reduce(|all, next| format!("{all}. {next}"))
     }
 
+    /// Whether every partition commits in both sites, however slowly.
+    pub fn do_both_sites_serve(&self) -> bool {
+        self.mode != Mode::Unavailable && self.grant.is_none()
+    }
+
     /// Whether a load balancer should send calls to the reporting node.
     pub fn is_ready(&self) -> bool {
         self.mode != Mode::Unavailable
@@ -59,7 +67,7 @@ impl Status {
 pub enum Mode {
     /// Every partition commits in both sites.
     Normal,
-    /// One site serves alone, under the grant.
+    /// One site serves alone, under the grant. Or, if no site holds it, a slow part makes calls late.
     Degraded,
     /// One site serves under the grant, and the other is catching up.
     Recovering,
@@ -84,6 +92,13 @@ pub struct NodeStatus {
     /// partitions.
     pub ready: bool,
     pub drain_state: DrainState,
+    /// Whether it has given up its roles and its clients, because it was far slower than the others.
+    #[serde(default)]
+    pub sidelined: bool,
+    /// Its parts of the commit's path that are slow: "stalls", "disk", "execution", "network", "link"
+    /// or "commits".
+    #[serde(default)]
+    pub slow: Vec<String>,
     /// The release that the node ran when it last connected to the reporting node, if it ever has.
     pub release: Option<String>,
     /// The versions of the peer protocol that the node writes and reads.

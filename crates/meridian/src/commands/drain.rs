@@ -5,7 +5,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use config::{Amendment, Cluster, Eviction, Site};
+use config::{Amendment, Cluster, Eviction, EvictionThreshold, Site};
 use serde_json::json;
 use service::{Caller, DrainState, Mode, Status};
 
@@ -29,6 +29,7 @@ const EVICT_HELP: &str = "\
 Example:
   meridian evict b --cluster prod/cluster.json
   meridian evict b --undo --cluster prod/cluster.json
+  meridian evict --over-ms 300 --cluster prod/cluster.json
 
 Exit status: 0 once the change has taken effect; 1 if it was refused, or was saved and has not yet
 taken effect.";
@@ -52,15 +53,23 @@ pub struct DrainArgs {
 
 /// Stop a site from voting, so that the other site serves alone
 ///
-/// Use this for a site that is slow or intermittent, and is therefore never detected as failed. The
+/// Use this for a site that is slow or intermittent, but not enough to be evicted automatically. The
 /// witness gives the grant to the other site, and NEW TRANSFERS ARE THEN ACKNOWLEDGED BY ONE SITE
 /// ONLY. The evicted site tells clients to use the other, and keeps replicating as well as it can.
 /// An eviction survives restarts, and lasts until you run this command with --undo.
+///
+/// The witness evicts a site by itself while commits stay over 100 ms with it, and the other site
+/// would be far faster alone. --over-ms changes that time.
 #[derive(clap::Args)]
 #[command(after_help = EVICT_HELP)]
 pub struct EvictArgs {
     /// The site to evict: a or b
-    site: Site,
+    #[arg(required_unless_present = "over_ms")]
+    site: Option<Site>,
+    /// Evict no site now, but set how slow commits must stay before the witness does: 50 to 5000,
+    /// or 0 for never
+    #[arg(long, value_name = "MS", conflicts_with_all = ["site", "undo"], value_parser = threshold)]
+    over_ms: Option<EvictionThreshold>,
     #[command(flatten)]
     common: Common,
 }
@@ -126,7 +135,21 @@ pub fn drain(DrainArgs { target, common }: DrainArgs) -> Result<Report> {
     amend_and_wait(&cluster, Amendment { drain, ..Amendment::default() }, &common, awaited, done)
 }
 
-pub fn evict(EvictArgs { site, common }: EvictArgs) -> Result<Report> {
+fn threshold(text: &str) -> Result<EvictionThreshold> {
+    text.parse::<u64>()?.try_into().map_err(anyhow::Error::msg)
+}
+
+pub fn evict(EvictArgs { site, over_ms, common }: EvictArgs) -> Result<Report> {
+    let Some(site) = site else {
+        let done = match over_ms.and_then(EvictionThreshold::time) {
+            Some(time) => {
+                format!("The witness evicts a site if commits stay over {time:?} with it.")
+            }
+            None => "The witness evicts no site for being slow.".to_owned(),
+        };
+        let amendment = Amendment { evict_over_ms: over_ms, ..Amendment::default() };
+        return policy::amend(&common.cluster.load()?, &amendment, &done);
+    };
     let cluster = common.current_cluster()?;
     let eviction = Eviction::of(site).context("only site a or site b can be evicted")?;
     if common.undo {
@@ -137,7 +160,7 @@ pub fn evict(EvictArgs { site, common }: EvictArgs) -> Result<Report> {
         }
         let awaited = |views: &[Status]| {
             let not_yet_normal =
-                views.iter().find(|view| view.evicted.is_some() || view.mode != Mode::Normal);
+                views.iter().find(|view| view.evicted.is_some() || !view.do_both_sites_serve());
             not_yet_normal.map(|view| view.waiting_for.join("; "))
         };
         let amendment = Amendment { evict: Some(Eviction::None), ..Amendment::default() };

@@ -76,6 +76,9 @@ pub(super) fn headline(status: &Status) -> String {
             "out of space: new transfers are refused, and reads go on".into()
         }
         Mode::Normal => "normal: every transfer is saved in both sites".into(),
+        Mode::Degraded if status.grant.is_none() => {
+            "degraded: every transfer is saved in both sites, but slowly".into()
+        }
         Mode::Degraded => format!("degraded: {site} serves alone, under the witness's grant"),
         Mode::Recovering => format!("recovering: {site} serves, and the other is catching up"),
         Mode::Unavailable => "unavailable: some or all accounts cannot be served".into(),
@@ -113,7 +116,9 @@ fn table(status: &Status) -> Vec<String> {
 }
 
 fn row(status: &Status, node: &NodeStatus) -> [String; 6] {
-    let evicted = if status.evicted.as_ref() == Some(&node.site) { ", evicted" } else { "" };
+    let is_evicted =
+        [&status.evicted, &status.slow_site].iter().any(|it| it.as_ref() == Some(&node.site));
+    let evicted = if is_evicted { ", evicted" } else { "" };
     let (release, behind) =
         (node.release.clone().unwrap_or("?".into()), node.entries_behind.to_string());
     [
@@ -134,6 +139,7 @@ pub(super) fn led_by(status: &Status, node: &NodeStatus) -> String {
 
 pub(super) fn state(node: &NodeStatus) -> String {
     match node.drain_state {
+        DrainState::Serving if node.sidelined => health(node) + ", sidelined",
         DrainState::Serving => health(node),
         DrainState::Drained => health(node) + ", drained",
         DrainState::Stopping if node.up => "stopping".into(),

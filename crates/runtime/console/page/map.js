@@ -43,7 +43,7 @@ export function showCluster(cluster) {
   );
 }
 
-function verdict(cluster, { mode, grant, evicted, seen_by, nodes, out_of_space }) {
+function verdict(cluster, { mode, grant, evicted, slow_site, seen_by, nodes, out_of_space }) {
   const [holder, other] = grant ? [siteName(grant), siteName(OTHER[grant])] : [];
   if (out_of_space && mode !== "unavailable") {
     return { tone: "bad", title: "The disks are full", text: "New transfers are refused until space is freed. Reads go on." };
@@ -51,15 +51,20 @@ function verdict(cluster, { mode, grant, evicted, seen_by, nodes, out_of_space }
   if (mode === "normal") {
     const drained = nodes.filter((node) => node.drain_state === "drained");
     const idle = ["a", "b"].find((it) => cluster.nodesOf(it).every((node) => node.drain_state === "drained"));
-    const tone = nodes.every((node) => node.ready) && !drained.length ? "good" : "warn";
+    const tone = nodes.every((node) => node.ready && !node.sidelined) && !drained.length ? "good" : "warn";
     return {
       tone,
       title: idle ? sentence(`${siteName(idle)} is drained`) : "Both sites serve",
       text: "Every transfer is saved in both sites before it is acknowledged.",
     };
   }
+  if (mode === "degraded" && !grant) {
+    const text = "Every transfer is saved in both sites, but a slow part makes it late.";
+    return { tone: "warn", title: "Both sites serve, slowly", text };
+  }
   if (mode === "degraded") {
-    const why = evicted === OTHER[grant] ? `An operator has evicted ${other}.` : "The witness has granted it service.";
+    const granted = slow_site ? `Commits took too long with ${other}.` : "The witness has granted it service.";
+    const why = evicted === OTHER[grant] ? `An operator has evicted ${other}.` : granted;
     const text = `${why} New transfers are saved in ${holder} only.`;
     return { tone: "warn", title: sentence(`${holder} serves alone`), text };
   }
@@ -146,7 +151,7 @@ function machine(cluster, node) {
   );
 }
 
-function condition(cluster, { name, site, up, ready, drain_state, catch_up }) {
+function condition(cluster, { name, site, up, ready, drain_state, sidelined, catch_up }) {
   const { mode, seen_by, partitions } = cluster.status;
   if (drain_state === "stopping" || drain_state === "stopped") return ["warn", up ? "stopping" : "stopped"];
   if (!up && cluster.isAlive(name)) return ["warn", `cut off from ${seen_by}`];
@@ -161,7 +166,8 @@ function condition(cluster, { name, site, up, ready, drain_state, catch_up }) {
     return mode === "unavailable" ? ["warn", "waiting"] : ["busy", "catching up"];
   const led = partitions.filter((it) => it.leader === name).map((it) => it.id);
   if (!led.length && drain_state === "drained") return ["warn", "drained"];
-  if (!led.length && site === cluster.status.evicted) return ["warn", "evicted"];
+  if (sidelined) return ["warn", "sidelined"];
+  if (!led.length && [cluster.status.evicted, cluster.status.slow_site].includes(site)) return ["warn", "evicted"];
   return [
     "good",
     led.length > 4 ? `leads ${led.length} partitions` : led.length ? `leads ${led.join(", ")}` : "ready",

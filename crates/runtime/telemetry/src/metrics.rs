@@ -79,6 +79,21 @@ impl Gauges {
             Some(node.ready.into())
         });
         each(
+            "peer_sidelined",
+            "1 if the peer has given up its roles and its clients for being slow.",
+            |node| Some(node.sidelined.into()),
+        );
+        let slow = self.add(
+            "peer_slow",
+            "1 for each of the peer's parts of the commit's path that is slow.",
+            &["peer", "peer_site", "part"],
+        );
+        for node in &status.nodes {
+            for part in &node.slow {
+                slow.with_label_values(&[&node.name, &node.site, part]).set(1.0);
+            }
+        }
+        each(
             "peer_entries_behind",
             "Log entries that the peer lacks, over all its partitions.",
             |node| Some(node.entries_behind as f64),

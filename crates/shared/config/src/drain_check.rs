@@ -109,6 +109,7 @@ mod tests {
                 grant: None,
                 grant_number: 0,
                 evicted: None,
+                slow_site: None,
                 draining: false,
                 topology_version: 0,
                 moving: false,

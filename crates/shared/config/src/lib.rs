@@ -58,8 +58,8 @@ pub use ledger_id::{
 pub use node::{Node, NodePlan, Site, check_address, check_name, server_name};
 pub use notary::{Notary, Signed};
 pub use policy::{
-    Amendment, Eviction, Limit, LimitSet, Limited, Policy, REVOCATION_SPREADS_WITHIN, Stamp,
-    Versioned,
+    Amendment, Eviction, EvictionThreshold, Limit, LimitSet, Limited, Policy,
+    REVOCATION_SPREADS_WITHIN, Stamp, Versioned,
 };
 pub use policy_file::PolicyFile;
 pub use revocation_check::could_serve_without;

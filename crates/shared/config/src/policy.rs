@@ -1,5 +1,5 @@
 //! The policy, which operators set outside the ledger: the revoked certificates, the members' rate
-//! limits, the drained nodes and the evicted site.
+//! limits, the drained nodes, the evicted site, and how slow a site may be.
 //!
 //! The policy is deliberately not in the Raft log. A stolen key must be rejected even while the
 //! cluster has no quorum, and also by the witness, which receives no log entries. The policy needs
@@ -37,6 +37,9 @@ pub struct Policy {
     pub drained: BTreeMap<String, Versioned<bool>>,
     /// The evicted site. It is a single setting, so that no merge can evict both sites.
     pub evicted: Option<Versioned<Eviction>>,
+    /// When the witness evicts a site by itself, if an operator has changed that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub evict_over_ms: Option<Versioned<EvictionThreshold>>,
 }
 
 /// An operator's change to the policy. It is safe to repeat.
@@ -56,6 +59,8 @@ pub struct Amendment {
     pub drain: BTreeMap<String, bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub evict: Option<Eviction>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub evict_over_ms: Option<EvictionThreshold>,
     /// The time with which every node stamps the limits, the drains and the eviction. Without it, a node
     /// uses the time of arrival, so a request that was delayed undoes the changes that overtook it.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -75,6 +80,31 @@ pub enum Eviction {
     A,
     B,
     None,
+}
+
+/// How many milliseconds commits must keep taking before the witness evicts a site. It is written as
+/// that number, or as 0 for never.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[serde(try_from = "u64")]
+pub struct EvictionThreshold(u64);
+
+impl EvictionThreshold {
+    pub const NEVER: Self = Self(0);
+
+    pub fn time(self) -> Option<Duration> {
+        (self != Self::NEVER).then(|| Duration::from_millis(self.0))
+    }
+}
+
+impl TryFrom<u64> for EvictionThreshold {
+    type Error = &'static str;
+
+    /// A healthy machine's hiccups reach the lower limit. Calls have run out of time long before the upper.
+    fn try_from(millis: u64) -> Result<Self, Self::Error> {
+        matches!(millis, 0 | 50..=5000)
+            .then_some(Self(millis))
+            .ok_or("expected 50 to 5000 milliseconds, or 0 for never")
+    }
 }
 
 /// When a change was made, in Unix milliseconds by some node's clock, and by which operator.
@@ -142,18 +172,23 @@ impl Policy {
 
     /// Whether everything is already as the amendment asks.
     pub fn satisfies(&self, amendment: &Amendment) -> bool {
-        let Amendment { revoke, force: _, limits, drain, evict, at_ms: _ } = amendment;
+        let Amendment { revoke, force: _, limits, drain, evict, evict_over_ms, at_ms: _ } =
+            amendment;
         revoke.iter().all(|&serial| self.is_revoked(serial))
             && limits.iter().all(|(of, it)| self.limits.get(of).is_some_and(|set| set.limit == *it))
             && drain.iter().all(|(of, it)| self.drained.get(of).is_some_and(|set| set.value == *it))
             && evict.is_none_or(|it| self.evicted.is_some_and(|set| set.value == it))
+            && evict_over_ms.is_none_or(|it| self.evict_over_ms.is_some_and(|set| set.value == it))
     }
 
-    /// The time of the last change of a limit, a drain or the eviction.
+    /// The time of the last change of anything but the revocations.
     pub fn last_set_at_ms(&self) -> u64 {
         let limits = self.limits.values().map(|it| it.set);
         let drains = self.drained.values().map(|it| it.set);
-        let all = limits.chain(drains).chain(self.evicted.map(|it| it.set));
+        let all = limits
+            .chain(drains)
+            .chain(self.evicted.map(|it| it.set))
+            .chain(self.evict_over_ms.map(|it| it.set));
         all.map(|it| it.at_ms).max().unwrap_or(0)
     }
 
@@ -165,7 +200,8 @@ impl Policy {
             change.amend(amendment, Stamp { at_ms: at_ms.min(latest), ..stamp });
             return self.merge(change);
         }
-        let Amendment { revoke, force: _, limits, drain, evict, at_ms: _ } = amendment;
+        let Amendment { revoke, force: _, limits, drain, evict, evict_over_ms, at_ms: _ } =
+            amendment;
         for serial in revoke {
             self.revoked.entry(serial).or_insert(stamp);
         }
@@ -181,6 +217,10 @@ impl Policy {
             self.evicted =
                 Some(Versioned { set: stamp.after(self.evicted.map(|old| old.set)), value });
         }
+        if let Some(value) = evict_over_ms {
+            let set = stamp.after(self.evict_over_ms.map(|old| old.set));
+            self.evict_over_ms = Some(Versioned { set, value });
+        }
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -194,6 +234,7 @@ impl Policy {
             self.drained.entry(name).and_modify(|ours| *ours = theirs.max(*ours)).or_insert(theirs);
         }
         self.evicted = self.evicted.max(other.evicted);
+        self.evict_over_ms = self.evict_over_ms.max(other.evict_over_ms);
     }
 }
 

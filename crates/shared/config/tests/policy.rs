@@ -52,3 +52,18 @@ fn the_file_survives_a_restart_and_a_damaged_one_is_not_believed() {
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("AA", "AB")).unwrap();
     assert_eq!(*open().current(), Policy::default());
 }
+
+#[test]
+fn the_later_threshold_for_evicting_a_site_wins_and_an_absurd_one_is_refused() {
+    let raised = amended(&Policy::default(), 1_000, json!({ "evict_over_ms": 300 }));
+    let never = amended(&Policy::default(), 2_000, json!({ "evict_over_ms": 0 }));
+    let time =
+        |policy: &Policy| policy.evict_over_ms.unwrap().value.time().map(|it| it.as_millis());
+    assert_eq!(
+        [&raised, &merged(&raised, &never), &merged(&never, &raised)].map(time),
+        [Some(300), None, None]
+    );
+    for absurd in [json!(49), json!(5001), json!(-1), json!("100")] {
+        assert!(serde_json::from_value::<Amendment>(json!({ "evict_over_ms": absurd })).is_err());
+    }
+}

@@ -160,7 +160,6 @@ fn short_stalls_cause_no_election(world: &mut World) {
 
 /// The node has not restarted. Its clients' calls would wait behind its replay.
 fn node_that_is_far_behind_sends_its_clients_elsewhere(world: &mut World) {
-    world.setup.tuning.replication.far_behind_entries = 20;
     world.restart(ALL);
     world.reach("the cluster is back to normal", World::is_normal);
     let is_draining = |world: &World| world.replicator(B3.id()).is_draining();

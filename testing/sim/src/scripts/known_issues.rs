@@ -15,9 +15,7 @@ use super::duplicates::{
 };
 use super::helpers::{P0, P1, append};
 use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
-use super::slowness::{expect_every_read_to_be_answered, slow_disks};
 use crate::clock::ms;
-use crate::failure::check;
 use crate::faults::FOR_EVER;
 use crate::network::Envelope;
 use crate::nodes::*;
@@ -45,7 +43,6 @@ macro_rules! known_issues {
 
 known_issues![
     recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
-    site_has_very_slow_disks_while_the_other_is_not_fast => "reads were not answered",
     only_copy_of_an_entry_comes_before_a_damaged_one => "partitions settle transfers",
     node_that_has_posted_a_corrupt_amount_does_not_report_the_balance => "b3 has reported a wrong balance",
     corrupt_machine_halts_no_healthy_one => "b3 halts, because",
@@ -56,7 +53,6 @@ known_issues![
     reverted_leader_meets_a_quorum_that_it_never_answered_since: ProductionRoles => "differs from the reference",
     witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters: ProductionRoles => "partitions settle transfers",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
-    link_flaps_for_less_than_the_failure_timeout => "flaps have each held a transfer up",
     only_site_and_the_witness_freeze_in_turn => "partitions settle transfers",
 ];
 
@@ -70,29 +66,6 @@ fn only_site_and_the_witness_freeze_in_turn(world: &mut World) {
     }
     world.wait_about_a_second();
     world.expect_service();
-}
-
-/// No cut lasts long enough for a site to get the grant. A flapping link should cost 200 ms in all.
-fn link_flaps_for_less_than_the_failure_timeout(world: &mut World) {
-    let mut held_up = 0;
-    for _ in 0..8 {
-        world.expect_service();
-        world.cut(A, B);
-        let calls = [A1, B1].map(|node| world.pay(node));
-        world.wait(80..=80);
-        held_up += usize::from(!calls.iter().any(|&call| world.is_answered(call)));
-        world.repair_links();
-        world.wait(400..=500);
-    }
-    check!(held_up <= 2, "{held_up} of 8 flaps have each held a transfer up for 80 ms");
-}
-
-/// Site A alone could answer every read, but its disks are not fast enough for it to be given the grant.
-fn site_has_very_slow_disks_while_the_other_is_not_fast(world: &mut World) {
-    slow_disks(world, A, ms(200));
-    slow_disks(world, B, ms(900));
-    world.wait(3000..=3100);
-    expect_every_read_to_be_answered(world, A3);
 }
 
 /// The balance and its check value both follow the amount, so they agree.

@@ -20,6 +20,7 @@ scripts![
     epochs_that_outlast_their_calls_are_reported,
     site_with_very_slow_disks_only_slows_the_answers,
     site_with_very_slow_disks_votes_again_only_once_they_are_repaired,
+    site_has_very_slow_disks_while_the_other_is_not_fast,
     very_slow_disks_cause_no_grant_unless_it_helps,
     stall_of_every_disk_is_no_longer_for_the_members,
     stall_of_every_disk_causes_no_grant,
@@ -75,7 +76,7 @@ fn starve(world: &mut World, span: Duration) {
 
 /// No site is better than the other, so nothing can be done but to say so.
 fn epochs_that_outlast_their_calls_are_reported(world: &mut World) {
-    slow_disks(world, DATA, ms(950));
+    world.slow_disks(DATA, ms(950));
     world.expect("b2 says that it is not ready, and why", |world| {
         let status = world.node(B2.id()).expect("it is running").status();
         !status.is_ready() && status.waiting_for.iter().any(|it| it.contains("their deadline"))
@@ -85,12 +86,20 @@ fn epochs_that_outlast_their_calls_are_reported(world: &mut World) {
 /// Each fsync of site B takes 900 ms, which is just less than the time after which a disk counts
 /// as hung. Site A and the witness are healthy.
 fn site_with_very_slow_disks_only_slows_the_answers(world: &mut World) {
-    slow_disks(world, B, ms(900));
+    world.slow_disks(B, ms(900));
     world.wait(2000..=2100);
     expect_every_read_to_be_answered(world, A1);
 }
 
-pub(super) fn expect_every_read_to_be_answered(world: &mut World, gateway: Nodes) {
+/// Site A's disks are slow too, but it could answer every read by itself.
+fn site_has_very_slow_disks_while_the_other_is_not_fast(world: &mut World) {
+    world.slow_disks(A, ms(200));
+    world.slow_disks(B, ms(900));
+    world.wait(3000..=3100);
+    expect_every_read_to_be_answered(world, A3);
+}
+
+fn expect_every_read_to_be_answered(world: &mut World, gateway: Nodes) {
     let mut reads = Vec::new();
     for _ in 0..20 {
         reads.push(world.read(gateway));
@@ -105,7 +114,7 @@ pub(super) fn expect_every_read_to_be_answered(world: &mut World, gateway: Nodes
 /// own state shows that.
 fn site_with_very_slow_disks_votes_again_only_once_they_are_repaired(world: &mut World) {
     let sync = world.rng.millis(600..=950);
-    slow_disks(world, A, sync);
+    world.slow_disks(A, sync);
     world.wait(3000..=3100);
     expect_every_read_to_be_answered(world, B1);
     world.stop_load();
@@ -113,7 +122,7 @@ fn site_with_very_slow_disks_votes_again_only_once_they_are_repaired(world: &mut
     world.wait(6000..=6100);
     check!(world.holder() == Some(Site::B) && world.grant(W).number == 1, "site A has voted again");
     world.expect_reason(B2, "a1, a2, a3 to write faster");
-    slow_disks(world, A, world.setup.sync);
+    world.slow_disks(A, world.setup.sync);
     world.expect("the cluster is back to normal", World::is_normal);
     world.start_load();
 }
@@ -121,7 +130,7 @@ fn site_with_very_slow_disks_votes_again_only_once_they_are_repaired(world: &mut
 /// A grant leaves each transfer in one site, so it must be worth that.
 fn very_slow_disks_cause_no_grant_unless_it_helps(world: &mut World) {
     for slow in [B1, DATA] {
-        slow_disks(world, slow, ms(600));
+        world.slow_disks(slow, ms(600));
         world.wait(3000..=3100);
         check!(world.grant(W).number == 0, "the disks of {slow} have caused a grant");
         world.heal();
@@ -229,11 +238,4 @@ fn leadership_leaves_a_node_that_hears_no_second_clock(world: &mut World) {
     world.expect_service_at(A2);
     check!(world.leader(P0) != Some(A1.id()), "a1 leads without a second clock");
     world.resume();
-}
-
-pub(super) fn slow_disks(world: &mut World, nodes: Nodes, sync: Duration) {
-    for node in (nodes & world.setup.nodes).iter() {
-        world.slow_disk(node, sync);
-        world.machine_mut(node).disk.is_steady = true;
-    }
 }

@@ -13,14 +13,11 @@ const SAMPLES: u32 = 8;
 const SAMPLE_MAX: Time = Time::from_millis(100);
 /// An average of this much is far above that of a healthy machine under any load.
 const SLOW_FROM: Time = Time::from_millis(25);
-/// A replica that has finished no epoch for this long is not slow, but idle or stuck.
-const STOPPED_AFTER: Time = Time::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct Pace {
     /// The time since which the next epoch has been committed, and the one before it finished.
     began: Option<Time>,
-    finished_at: Time,
     average: Time,
 }
 
@@ -33,11 +30,7 @@ impl Pace {
     pub fn note_finished(&mut self, now: Time) {
         let sample = self.began.map_or(Time::ZERO, |began| now.saturating_sub(began));
         self.average = (self.average * (SAMPLES - 1) + sample.min(SAMPLE_MAX)) / SAMPLES;
-        (self.began, self.finished_at) = (None, now);
-    }
-
-    pub fn is_slow(&self, now: Time) -> bool {
-        self.average >= SLOW_FROM && now < self.finished_at + STOPPED_AFTER
+        self.began = None;
     }
 
     /// Whether epochs are slow, and this many of them are likely to take `limit` or more.

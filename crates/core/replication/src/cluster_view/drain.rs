@@ -2,6 +2,7 @@
 //! none of it affects safety.
 
 use super::ClusterView;
+use crate::health::report::Part;
 use crate::topology::drain::{DrainState, Maintenance};
 use crate::topology::{GroupId, Location, NodeId, Site};
 
@@ -14,37 +15,42 @@ impl ClusterView {
         self.own_drain_state = self.own_drain_state.max(state);
     }
 
+    /// A node whose execution is far behind, for example because it was cut off, has as much to catch up
+    /// on as after a restart. Its clients' calls would wait behind that work.
     pub fn note_if_caught_up(&mut self) {
-        self.has_caught_up = self.is_ready(self.me) || self.has_caught_up && !self.is_far_behind();
-    }
-
-    /// Whether this node has as much to catch up on as after a restart, for example because it was
-    /// frozen. Its clients' calls would then wait behind that work.
-    fn is_far_behind(&self) -> bool {
-        let entries_behind = |group| {
-            let ((_, leader), own) = (self.newest_leader(group)?, self.status(self.me, group)?);
-            Some(leader.committed.index.saturating_sub(own.durable.index))
-        };
-        self.lagging(self.me).any(|it| entries_behind(it) > Some(self.tuning.far_behind_entries))
+        let is_far_behind = self.health_of(self.me)[Part::Execution].is_slow;
+        self.has_caught_up = self.is_ready(self.me) || self.has_caught_up && !is_far_behind;
     }
 
     /// The site that an operator has asked to evict, whether or not that has taken effect.
-    pub fn site_to_evict(&self) -> Option<Site> {
+    pub fn evicted_by_operator(&self) -> Option<Site> {
         self.maintenance.evicted
     }
 
-    /// The drain state of `node`. Only a node itself can announce that it is stopping, and that
-    /// does not carry over to its next incarnation.
+    /// That site, or else the one that the witness finds too slow.
+    pub fn site_to_evict(&self) -> Option<Site> {
+        self.maintenance.evicted.or_else(|| self.slow_site())
+    }
+
+    /// Only a node itself can announce that it is sidelined or stopping, and that does not carry over
+    /// to its next start.
+    pub(super) fn announced_drain_state(&self, node: NodeId) -> DrainState {
+        let heard = || self.peers.get(node).heartbeat.as_ref().map(|it| it.drain_state);
+        match node == self.me {
+            true if self.is_self_sidelined() => self.own_drain_state.max(DrainState::Sidelined),
+            true => self.own_drain_state,
+            false => heard().unwrap_or_default(),
+        }
+    }
+
+    /// Whether a peer has been removed for being slow, and is so slow that no election should wait for it.
+    pub fn is_out_of_play(&self, node: NodeId) -> bool {
+        let is_evicted = self.is_excluded(node) && self.slow_site() == self.site_of(node);
+        node != self.me && (is_evicted || self.peers.late().has(node) && self.is_sidelined(node))
+    }
+
     pub fn drain_state(&self, node: NodeId) -> DrainState {
-        let reported = || {
-            self.peers
-                .get(node)
-                .heartbeat
-                .as_ref()
-                .map(|heartbeat| heartbeat.drain_state)
-                .unwrap_or_default()
-        };
-        let own_word = if node == self.me { self.own_drain_state } else { reported() };
+        let own_word = self.announced_drain_state(node);
         let is_drained = self
             .topology
             .machine(node)
@@ -58,14 +64,14 @@ impl ClusterView {
         self.site_to_evict() == Some(site) && self.grant.excludes(site)
     }
 
-    /// Whether clients should be sent to another node. A node that is drained, or is catching up
+    /// Whether clients should be sent to another node. A node that is drained or sidelined, or is catching up
     /// after a start or a long lag, still serves them while no other node can.
     pub fn is_draining(&self) -> bool {
         if self.own_drain_state >= DrainState::Stopping {
             return true;
         }
         let Some(site) = self.site_of(self.me) else { return false };
-        let is_drained = self.drain_state(self.me) == DrainState::Drained;
+        let is_drained = self.drain_state(self.me) > DrainState::Serving;
         let is_fit = !is_drained && (self.has_caught_up || self.is_ready(self.me));
         let relieves = |node| {
             let is_serving = !self.is_excluded(node)
@@ -91,11 +97,17 @@ impl ClusterView {
 
     /// Both sites, with the one that should preferably get a grant first.
     pub fn sites_by_preference(&self) -> [Site; 2] {
+        let mut sites = self.sites_by_drain_state();
+        sites.sort_by_key(|&site| self.site_to_evict() == Some(site));
+        sites
+    }
+
+    pub(super) fn sites_by_drain_state(&self) -> [Site; 2] {
         let best = |site| {
             self.topology.at(Location::Site(site)).iter().map(|node| self.drain_state(node)).min()
         };
         let mut sites = Site::BOTH;
-        sites.sort_by_key(|&site| (self.site_to_evict() == Some(site), best(site)));
+        sites.sort_by_key(|&site| best(site));
         sites
     }
 

@@ -59,7 +59,6 @@ pub fn decide(cluster: &ClusterView, flapping: bool) -> Grant {
         working: &|grant| groups().filter(|&group| would_work(cluster, group, grant)).count(),
         works_alone: &|grant| groups().all(|group| would_work_alone(cluster, group, grant)),
         to_evict: cluster.site_to_evict(),
-        very_slow: cluster.very_slow_site(),
         sites: cluster.sites_by_preference(),
         flapping,
         shared_stall: cluster.is_stall_shared(),
@@ -79,8 +78,6 @@ struct Evidence<'a> {
     /// Whether they all could without any replica of the site that the grant excludes.
     works_alone: &'a dyn Fn(Grant) -> bool,
     to_evict: Option<Site>,
-    /// The site whose disks are too slow to wait for.
-    very_slow: Option<Site>,
     /// Both sites, in order of preference.
     sites: [Site; 2],
     flapping: bool,
@@ -89,8 +86,8 @@ struct Evidence<'a> {
 }
 
 /// The grant's transitions. Nobody asks for a grant. The witness issues one when some group cannot
-/// commit and every group could under the new grant, or when an operator evicts the other site, or
-/// when that site's disks are very slow.
+/// commit and every group could under the new grant, or when the other site is evicted, by an
+/// operator or for being slow.
 ///
 /// Neither a failure nor an eviction takes the grant from its holder, which may have acknowledged
 /// transfers that the other site lacks. They wait until it is released.
@@ -102,12 +99,11 @@ fn next_grant(mut grant: Grant, evidence: &Evidence) -> Grant {
     let next = |site, flaps| Grant { number, released: false, site, flaps, first };
     let flaps = if evidence.flapping { grant.flaps.saturating_add(1) } else { 0 };
 
-    let unwanted = evidence.to_evict.map(|it| (it, 0)).or(evidence.very_slow.map(|it| (it, flaps)));
-    if let Some((site, flaps)) = unwanted.map(|(site, flaps)| (site.other(), flaps))
+    if let Some(site) = evidence.to_evict.map(Site::other)
         && grant.holder().is_none_or(|holder| holder == site && is_closing)
-        && works_alone(next(site, flaps))
+        && works_alone(next(site, 0))
     {
-        return next(site, flaps);
+        return next(site, 0);
     }
 
     let working_now = working(grant);
@@ -206,7 +202,6 @@ mod tests {
                 working: &working,
                 works_alone: &|it| working(it) == 2,
                 to_evict,
-                very_slow: None,
                 sites: Site::BOTH,
                 flapping: false,
                 shared_stall: false,

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use crate::health::gauge::LATE_FROM;
+
 /// Monotonic time since an arbitrary instant before this process started. Safety must never depend
 /// on it.
 pub type Time = Duration;
@@ -23,11 +25,19 @@ pub struct Clock {
     awake: Time,
     ran_for: Duration,
     jump: Option<Duration>,
+    /// See `take_stalls`.
+    stalls: (Duration, Duration),
 }
 
 impl Clock {
     pub fn start(outside: Time) -> Self {
-        Self { outside, awake: Time::ZERO, ran_for: Duration::ZERO, jump: None }
+        Self {
+            outside,
+            awake: Time::ZERO,
+            ran_for: Duration::ZERO,
+            jump: None,
+            stalls: Default::default(),
+        }
     }
 
     /// How long this process has been running, without its pauses.
@@ -46,12 +56,21 @@ impl Clock {
         self.jump.take()
     }
 
+    /// The longest stall since the last call, and the length of them all. Every tick advances the clock,
+    /// so a longer gap means that the process did not run. One over [`LOST_TIME_MAX`] counts as a crash.
+    pub fn take_stalls(&mut self) -> (Duration, Duration) {
+        std::mem::take(&mut self.stalls)
+    }
+
     pub fn advance(&mut self, outside: Time) {
         let gap = outside.saturating_sub(self.outside);
         if gap > LOST_TIME_MAX {
             self.jump = Some(gap);
         } else {
             self.ran_for += gap;
+        }
+        if (LATE_FROM..=LOST_TIME_MAX).contains(&gap) {
+            self.stalls = (self.stalls.0.max(gap), self.stalls.1 + gap);
         }
         self.awake += gap.min(STEP_MAX);
         self.outside = outside;

@@ -134,7 +134,7 @@ impl Replica {
             let followed = self.raft.leader_id == u64::from(node.0);
             if status.term < own.term { followed } else { status.leads }
         };
-        if able().any(leads) {
+        if able().filter(|&(node, _)| !cluster.is_out_of_play(node)).any(leads) {
             return None;
         }
         // A peer that still heard the lost leader when it last reported may have more entries by
@@ -148,10 +148,11 @@ impl Replica {
         // because one of them may hold the only complete log.
         let claims = || {
             able().filter(|(_, status)| status.backlog == Backlog::Small).map(|(node, status)| {
-                let proper = status.voters.all().has(node) && !cluster.is_excluded(node);
+                let proper = status.voters.all().has(node)
+                    && !cluster.is_excluded(node)
+                    && !cluster.is_out_of_play(node);
                 let rank = self.group_config.succession().position(|other| other == node);
-                let is_slow = cluster.disk_of(node).sync_time > cluster.tuning().slow_disk;
-                let drawbacks = (is_slow, cluster.drain_state(node), rank);
+                let drawbacks = (cluster.drain_state(node), rank);
                 (node, (proper, may_be_longer(status), status.last, Reverse(drawbacks)))
             })
         };

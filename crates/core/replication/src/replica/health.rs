@@ -1,25 +1,27 @@
 //! Whether this replica keeps up with its log and, if it leads, which of its peers do.
 //!
-//! Changes of voters and leadership transfers act on these judgements. Whether a node is up, and how
-//! fast its disk is, are the same for all its groups, so `liveness` and `cluster_view` judge those.
+//! Changes of voters and leadership transfers act on these judgements. Whether a node is up, and
+//! whether it is slow, are the same for all its groups, so `liveness` and `crate::health` judge those.
 
 use std::time::Duration;
 
 use super::Replica;
 use super::leader::Leader;
 use super::replicate::FollowerStream;
-use crate::cluster_view::ClusterView;
+use crate::cluster_view::{ClusterView, Waits};
+use crate::health::gauge::Lag;
 use crate::liveness::clock::Time;
-use crate::packet::DiskSpeed;
 use crate::replica_status::{Backlog, ExecutionHealth};
 use crate::topology::NodeId;
 use crate::topology::group_config::GroupConfig;
 use crate::topology::voters::NodeSet;
 
-/// What the caller last reported about its execution of this log.
+/// How long this log's entries wait, and what the caller last reported about their execution.
 #[derive(Default)]
 pub struct Health {
     execution: ExecutionHealth,
+    unsynced: Lag,
+    uncommitted: Lag,
 }
 
 impl Health {
@@ -98,6 +100,27 @@ impl PeerHealth {
 }
 
 impl Replica {
+    /// Ends the waits that are over. Every poll calls this, so that they are timed more finely than by
+    /// the tick.
+    pub fn follow_waits(&mut self, now: Time) {
+        let last = self.log().last().index;
+        self.health.unsynced.follow(self.storage.durable.index, last, now);
+        self.health.uncommitted.follow(self.commit_awaited(), last, now);
+    }
+
+    pub fn sample_waits(&mut self, now: Time) -> Waits {
+        let last = self.log().last().index;
+        let disk = self.health.unsynced.sample(self.storage.durable.index, last, now);
+        let commit = self.health.uncommitted.sample(self.commit_awaited(), last, now);
+        let commit = self.leader.is_some().then_some(commit);
+        Waits { disk, execution: self.health.execution.behind, commit }
+    }
+
+    /// The commit index of a leader. Any other replica waits for no commit.
+    fn commit_awaited(&self) -> u64 {
+        if self.leader.is_some() { self.raft.raft_log.committed } else { u64::MAX }
+    }
+
     pub(super) fn backlog(&self, cluster: &ClusterView) -> Backlog {
         match self.log().unapplied_bytes() {
             _ if self.log().applied().index == self.committed_here() => Backlog::Small,
@@ -123,11 +146,8 @@ impl Replica {
         };
         let witness = leader.gate.has_position().then_some(self.group_config.witness);
         let keeping_up = leader.followers.iter().filter(keeps_up).map(|follower| follower.node);
-        // A disk that every commit waits for never falls behind the commits, however slow it is.
-        let is_fast = cluster.disk_of(self.me).speed == DiskSpeed::Fast;
-        let too_slow = if is_fast { cluster.very_slow(leader.listening) } else { NodeSet::EMPTY };
-        let caught_up = keeping_up.chain(witness).chain([self.me]).collect::<NodeSet>()
-            & (leader.listening - too_slow);
+        let caught_up =
+            keeping_up.chain(witness).chain([self.me]).collect::<NodeSet>() & leader.listening;
         for lag in &mut leader.peers.lags {
             lag.caught_up_since =
                 caught_up.has(lag.node).then(|| lag.caught_up_since.unwrap_or(cluster.now()));

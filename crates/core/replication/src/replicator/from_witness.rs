@@ -17,6 +17,7 @@ use super::Replicator;
 use crate::answer::Answer;
 use crate::claim::Claims;
 use crate::disk::UNKNOWN_END;
+use crate::health::report::Report;
 use crate::log::entry_id::EntryId;
 use crate::packet::{Body, GroupMessage, Hop, Message, Packet};
 use crate::replica_status::ReplicaStatus;
@@ -81,6 +82,8 @@ impl Replicator {
                 heartbeat.statuses = statuses.map(believed).collect();
                 (heartbeat.has_withdrawn, heartbeat.former_logs) = Default::default();
                 heartbeat.disk.sync_time = heartbeat.disk.sync_time.min(SYNC_TIME_MAX);
+                // It judges the sites, and has no part in the commit's path to report on.
+                heartbeat.health = Report::verdict(heartbeat.health.slow_site);
                 let relayed = Arc::make_mut(&mut heartbeat.relayed).iter_mut();
                 relayed.flat_map(|it| &mut it.answers).chain(&mut heartbeat.answers).for_each(mark);
             }

@@ -4,3 +4,4 @@
 pub mod events;
 pub mod overview;
 pub mod routes;
+pub mod slowness;

@@ -9,17 +9,27 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::topology::Site;
 
 /// The drains and the eviction that operators have requested, as far as this node has heard.
-#[derive(Clone, Debug, Default, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq)]
 pub struct Maintenance {
     /// The names of the drained nodes.
     pub drained: BTreeSet<String>,
     pub evicted: Option<Site>,
+    /// The witness evicts a site with which commits stay slower than this. `None` forbids that.
+    pub eviction_threshold: Option<Duration>,
+}
+
+impl Default for Maintenance {
+    fn default() -> Self {
+        let eviction_threshold = Some(Duration::from_millis(100));
+        Self { drained: BTreeSet::new(), evicted: None, eviction_threshold }
+    }
 }
 
 impl fmt::Display for Maintenance {
@@ -32,6 +42,11 @@ impl fmt::Display for Maintenance {
             (_, Some(site)) => {
                 write!(formatter, "an operator has drained {drained}, and evicted site {site}")
             }
+        }?;
+        match self.eviction_threshold {
+            usual if usual == Self::default().eviction_threshold => Ok(()),
+            Some(time) => write!(formatter, "; a site is evicted if commits stay over {time:?}"),
+            None => write!(formatter, "; no site is evicted for being slow"),
         }
     }
 }
@@ -42,6 +57,8 @@ impl fmt::Display for Maintenance {
 pub enum DrainState {
     #[default]
     Serving,
+    /// The node has found itself far slower than the others, and acts as if it were drained.
+    Sidelined,
     /// The node still replicates the logs, but it leads, votes and takes calls only where no other
     /// node can.
     Drained,

@@ -72,15 +72,10 @@ fn the_others_name_a_late_machine_in_their_status() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "one late machine has stopped the ledger")]
-    fn the_others_serve_although_the_leader_is_behind_a_long_queue() {
-        let mut world = congest_the_way_into(&[1]);
-        world.run(5 * SECOND);
-        let serves = matches!(world.node(2).route(GroupId(0)), Route::Leader { .. });
-        assert!(serves, "one late machine has stopped the ledger");
-    }
+#[test]
+fn the_others_serve_although_the_leader_is_behind_a_long_queue() {
+    let mut world = congest_the_way_into(&[1]);
+    world.run(5 * SECOND);
+    let serves = matches!(world.node(2).route(GroupId(0)), Route::Leader { .. });
+    assert!(serves, "one late machine has stopped the ledger");
 }

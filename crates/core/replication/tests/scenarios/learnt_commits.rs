@@ -51,7 +51,7 @@ fn elect(world: &mut World, node: u8) {
 fn drain(world: &mut World, name: &str) {
     for &node in ALL {
         let drained = [name.to_owned()].into();
-        world.node(node).set_maintenance(Maintenance { drained, evicted: None });
+        world.node(node).set_maintenance(Maintenance { drained, ..Maintenance::default() });
     }
 }
 

@@ -319,6 +319,7 @@ impl State {
             grant_number: 0,
             waiting_for: Vec::new(),
             evicted: None,
+            slow_site: None,
             draining: false,
             topology_version: 0,
             moving: false,

@@ -1,0 +1,327 @@
+//! Takes this node's samples of the commit's path, and applies the verdicts. `crate::health` explains
+//! the judgement.
+
+use std::collections::BTreeMap;
+use std::mem::replace;
+use std::time::Duration;
+
+use super::ClusterView;
+use crate::health::gauge::LATE_FROM;
+use crate::health::probation::Probation;
+use crate::health::report::{Meter, Part, Report, Samples};
+use crate::health::verdict::{self, Member};
+use crate::liveness::clock::Time;
+use crate::topology::drain::DrainState;
+use crate::topology::voters::NodeSet;
+use crate::topology::{Location, NodeId, Site};
+
+/// A node must suspect itself for this long before it acts. By then the peers that have shared its
+/// stall have said so, or are no longer fresh.
+const CONFIRM_FOR: Duration = Duration::from_millis(50);
+/// The cluster counts as idle once no log has grown for this long.
+const IDLE_AFTER: Duration = Duration::from_secs(1);
+/// No distance between two sites explains a longer round trip.
+const DISTANCE_MAX: Duration = Duration::from_millis(50);
+
+/// How long the entries of one replica wait.
+#[derive(Clone, Copy, Default)]
+pub struct Waits {
+    pub disk: Duration,
+    pub execution: Duration,
+    /// `None` unless the replica leads.
+    pub commit: Option<Duration>,
+}
+
+impl Waits {
+    /// Those of the whole node. If only one of its replicas is behind, and does not lead, the node takes
+    /// that partition's results from another machine, and nobody waits.
+    fn of_node(replicas: &[Self]) -> Self {
+        let leading = || replicas.iter().filter(|it| it.commit.is_some());
+        let foremost = replicas.iter().map(|it| it.execution).min();
+        Self {
+            disk: replicas.iter().map(|it| it.disk).max().unwrap_or_default(),
+            execution: leading().map(|it| it.execution).max().or(foremost).unwrap_or_default(),
+            commit: leading().filter_map(|it| it.commit).max(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Health {
+    meter: Meter,
+    report: Report,
+    sampled_at: Time,
+    /// The shortest round trip so far within this site, and to the other. That much is distance.
+    distances: [Option<Duration>; 2],
+    /// When a node of the other site last completed a round trip.
+    heard_across_at: Option<Time>,
+    /// The sum of the logs' lengths, and when that last changed.
+    logged: (u64, Option<Time>),
+    suspected_since: Option<Time>,
+    own: Probation,
+    is_sidelined: bool,
+    /// The sidelined peers, and the peers that led a group, as of the last tick.
+    sidelined: NodeSet,
+    leaders: NodeSet,
+    /// When a peer was last seen to sideline itself.
+    stepped_at: Option<Time>,
+    /// The peers that have failed while they led.
+    failed_leaders: BTreeMap<NodeId, Probation>,
+    /// At the witness, the record of each site.
+    sites: [Probation; 2],
+    /// The site that was found too slow at the last tick, before its eviction could take effect.
+    condemned: Option<Site>,
+}
+
+impl ClusterView {
+    /// Runs on each tick. Returns whether a verdict has changed, which is worth an immediate heartbeat.
+    pub fn judge_health(&mut self, replicas: &[Waits]) -> bool {
+        let before = (self.health.is_sidelined, self.health.report.slow_site);
+        self.note_traffic();
+        self.note_steps();
+        if let Some(site) = self.site_of(self.me) {
+            self.note_failed_leaders();
+            self.take_samples(site, Waits::of_node(replicas));
+            self.judge_self();
+        } else {
+            self.judge_sites();
+        }
+        before != (self.health.is_sidelined, self.health.report.slow_site)
+    }
+
+    /// The last report of a node, which for a peer may be old.
+    pub fn health_of(&self, node: NodeId) -> Report {
+        let heard = || self.peers.get(node).heartbeat.as_ref().map(|it| it.health);
+        if node == self.me { self.health.report } else { heard().unwrap_or_default() }
+    }
+
+    pub(super) fn is_self_sidelined(&self) -> bool {
+        self.health.is_sidelined
+    }
+
+    pub fn is_sidelined(&self, node: NodeId) -> bool {
+        self.announced_drain_state(node) == DrainState::Sidelined
+    }
+
+    /// The site that the witness has evicted for being slow, or is about to.
+    pub fn slow_site(&self) -> Option<Site> {
+        let witness = self.witness();
+        self.health_of(witness).slow_site.filter(|_| self.peers.alive().has(witness))
+    }
+
+    /// Whether leadership may return to this node, which it may not soon after the node has failed
+    /// as a leader.
+    pub fn may_lead_again(&self, node: NodeId) -> bool {
+        self.health.failed_leaders.get(&node).is_none_or(|it| !it.lasts(self.now()))
+    }
+
+    /// Whether there are calls that a slow part could make late. If there are none, it is left alone.
+    /// Calls that are refused for want of a timely leader reach no log, and count too.
+    pub fn has_traffic(&self) -> bool {
+        self.health.logged.1.is_some_and(|at| self.now() < at + IDLE_AFTER)
+            || self.topology.groups().any(|group| {
+                self.serving_leader(group).is_some() && self.timely_leader(group).is_none()
+            })
+    }
+
+    /// Whether a grant would only follow the moments at which disks that have stalled together count
+    /// as hung, or resume.
+    pub fn is_stall_shared(&self) -> bool {
+        self.peers.alive().iter().any(|node| self.disk_of(node).hung)
+            && verdict::are_both_sites_slow(&self.members())
+    }
+
+    /// The live data nodes.
+    pub fn members(&self) -> Vec<Member> {
+        let leaders = self.leaders();
+        let member = |node| {
+            Some(Member {
+                node,
+                site: self.site_of(node)?,
+                report: self.health_of(node),
+                leads: leaders.has(node),
+                is_sidelined: self.is_sidelined(node),
+                is_excluded: self.is_excluded(node),
+                is_current: self.peers.fresh().has(node),
+            })
+        };
+        (self.peers.alive() - self.diverged).iter().filter_map(member).collect()
+    }
+
+    fn leaders(&self) -> NodeSet {
+        self.topology.groups().filter_map(|group| Some(self.newest_leader(group)?.0)).collect()
+    }
+
+    fn note_traffic(&mut self) {
+        let length = |group| self.data_statuses(group).map(|(_, it)| it.last.index).max();
+        let logged = self.topology.groups().filter_map(length).fold(0, u64::wrapping_add);
+        let is_waiting = |group| {
+            self.newest_leader(group).is_some_and(|(_, it)| it.committed.index < it.last.index)
+        };
+        if logged > self.health.logged.0 || self.topology.groups().any(is_waiting) {
+            self.health.logged.1 = Some(self.now());
+        }
+        self.health.logged.0 = logged;
+    }
+
+    /// One step at a time: a peer that has just sidelined itself may have caused what the others have
+    /// measured, so they begin their cases afresh.
+    fn note_steps(&mut self) {
+        let sidelined = self.peers.alive().without(self.me).those(|it| self.is_sidelined(it));
+        if !replace(&mut self.health.sidelined, sidelined).covers(sidelined) {
+            self.health.stepped_at = Some(self.now());
+            if !self.health.is_sidelined {
+                self.health.meter.forgive();
+            }
+        }
+    }
+
+    fn note_failed_leaders(&mut self) {
+        let (now, leaders) = (self.now(), self.leaders());
+        let down = self.topology.nodes().collect::<NodeSet>() - self.peers.alive();
+        let led = replace(&mut self.health.leaders, leaders);
+        for node in down.iter() {
+            let is_planned = self.announced_drain_state(node) >= DrainState::Stopping;
+            if led.has(node) && !is_planned || !self.may_lead_again(node) {
+                let record = self.health.failed_leaders.entry(node).or_default();
+                record.note_fault(self.tuning.stable_after, &self.tuning, now);
+            }
+        }
+    }
+
+    /// The shortest present round trip to a live data node of `site`, and its distance.
+    fn round_trip_to(&mut self, site: Site) -> Option<(Duration, Duration)> {
+        let nodes = (self.topology.at(Location::Site(site)) & self.peers.alive()).without(self.me);
+        let present = nodes.iter().map(|node| self.present_round_trip(node)).min()?;
+        let is_across = self.site_of(self.me) != Some(site);
+        let distance = self.health.distances[usize::from(is_across)].get_or_insert(DISTANCE_MAX);
+        *distance = present.min(*distance);
+        Some((present, *distance))
+    }
+
+    /// The last round trip, and the time by which the next is overdue.
+    fn present_round_trip(&self, node: NodeId) -> Duration {
+        let peer = self.peers.get(node);
+        let due = peer.echoed_at().unwrap_or_default() + 2 * self.tuning.heartbeat_interval;
+        peer.last_round_trip + self.now().saturating_sub(due)
+    }
+
+    fn take_samples(&mut self, site: Site, waits: Waits) {
+        let beyond = |(time, distance): (Duration, Duration)| {
+            if time >= distance + LATE_FROM { time } else { Duration::ZERO }
+        };
+        let (within, across) = (self.round_trip_to(site), self.round_trip_to(site.other()));
+        let (stalls, disk) = (self.clock.take_stalls(), waits.disk.max(self.disk.recent_write));
+        let commits = across.map(|(round_trip, distance)| match self.is_excluded(self.me) {
+            true => (round_trip + disk.max(stalls.0), distance),
+            false => (round_trip.max(waits.commit.unwrap_or_default()), distance),
+        });
+        let samples = Samples {
+            stalls,
+            disk,
+            execution: waits.execution,
+            network: within.into_iter().chain(across).map(beyond).min().unwrap_or_default(),
+            link: across.map(beyond).unwrap_or_default(),
+            commits: commits.map(beyond).unwrap_or_default(),
+        };
+        self.note_silence_of(site.other());
+        let is_catching_up = !self.has_caught_up && waits.commit.is_none();
+        let (now, threshold) = (self.now(), self.maintenance.eviction_threshold);
+        let health = &mut self.health;
+        if health.report.is_catching_up && !is_catching_up {
+            health.meter = Meter::default();
+        }
+        health.meter.note(samples, now - replace(&mut health.sampled_at, now), threshold);
+        health.report = health.meter.report(is_catching_up, now);
+    }
+
+    /// Calls wait for a silence, and then for what was lost to be sent again. So one counts from three
+    /// quarters of the threshold. One that outlasts the failure timeout is the failure detector's.
+    fn note_silence_of(&mut self, site: Site) {
+        let nodes = self.topology.at(Location::Site(site)) & self.peers.alive();
+        let heard_at = nodes.iter().filter_map(|node| self.peers.get(node).echoed_at()).max();
+        if let Some((before, after)) =
+            replace(&mut self.health.heard_across_at, heard_at).zip(heard_at)
+            && let Some(threshold) = self.maintenance.eviction_threshold
+            && after >= before + threshold * 3 / 4
+        {
+            self.health.meter.note_silence(self.clock.now());
+        }
+    }
+
+    fn judge_self(&mut self) {
+        let (me, now, was_sidelined) = (self.me, self.now(), self.health.is_sidelined);
+        if !was_sidelined && self.health.report.slow_parts().next().is_none() {
+            return self.health.suspected_since = None;
+        }
+        let members = self.members();
+        let suspects = verdict::suspects(&members, me);
+        let is_next = suspects.first() == Some(&me) && self.has_traffic();
+        let health = &mut self.health;
+        health.suspected_since = is_next.then(|| health.suspected_since.unwrap_or(now));
+        if health.suspected_since.is_some_and(|since| now >= since + CONFIRM_FOR)
+            || was_sidelined && suspects.contains(&me)
+        {
+            health.own.note_fault(self.tuning.stable_after, &self.tuning, now);
+        } else if members.iter().filter(|it| it.is_sidelined).count()
+            > verdict::sidelined_max(&members)
+        {
+            // Its place is needed for a node that is slow now.
+            health.own.lift(now);
+        }
+        health.is_sidelined = health.own.lasts(now);
+        if health.is_sidelined && !was_sidelined {
+            let parts: Vec<_> = health.report.slow_parts().map(Part::name).collect();
+            tracing::warn!(
+                event = "sidelined",
+                slow = parts.join(", "),
+                "this node is far slower than the others, and gives up its roles and its clients \
+                 until it has kept up for {:?}",
+                health.own.wait()
+            );
+        } else if was_sidelined && !health.is_sidelined {
+            tracing::info!(event = "reinstated", "this node takes roles and clients again");
+        }
+    }
+
+    fn judge_sites(&mut self) {
+        let (now, members) = (self.now(), self.members());
+        // Without the grant, a node that explains the delay must first have its turn.
+        let may_act = self.grant.holder().is_some()
+            || self.has_traffic()
+                && self.health.stepped_at.is_none_or(|at| now >= at + CONFIRM_FOR)
+                && verdict::suspects(&members, self.me).is_empty();
+        let is_too_slow = |&site: &Site| {
+            let staying = members
+                .iter()
+                .filter(|it| it.site != site && self.drain_state(it.node) < DrainState::Stopping);
+            let mut trips: Vec<_> = staying.map(|it| self.present_round_trip(it.node)).collect();
+            trips.sort_unstable();
+            self.grant.holder() != Some(site)
+                && trips.get(1).is_some_and(|&trip| verdict::is_too_slow(&members, site, trip))
+        };
+        let found =
+            self.sites_by_drain_state().into_iter().rev().find(|it| may_act && is_too_slow(it));
+        // A removal counts once it has taken effect. It gives up the second copy, so even the first
+        // lasts longer than that of a site which has failed outright.
+        let excluded = self.grant.holder().map(Site::other);
+        let condemned = replace(&mut self.health.condemned, found.filter(|_| found != excluded));
+        for (site, record) in Site::BOTH.into_iter().zip(&mut self.health.sites) {
+            if excluded != Some(site) || self.maintenance.eviction_threshold.is_none() {
+                record.lift(now);
+            } else if found.or(condemned) == Some(site) {
+                record.note_fault(2 * self.tuning.hold_down, &self.tuning, now);
+            }
+        }
+        let kept_out = excluded.filter(|&site| self.health.sites[site as usize].lasts(now));
+        let slow_site = found.or(kept_out);
+        if replace(&mut self.health.report.slow_site, slow_site) != slow_site
+            && let Some(site) = slow_site
+        {
+            tracing::warn!(
+                event = "slow_site",
+                "commits take too long with site {site}, so it is evicted"
+            );
+        }
+    }
+}

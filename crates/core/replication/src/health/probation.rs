@@ -1,0 +1,69 @@
+//! How long a node or a site stays out after it was last found at fault.
+
+use std::time::Duration;
+
+use crate::tuning::Tuning;
+
+/// Each relapse multiplies the wait by this. A fault that comes and goes for ten minutes then causes
+/// at most six removals, whatever its rhythm.
+const GROWTH: u32 = 4;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Probation {
+    /// How long it must be free of faults, and when that will be so unless there is another.
+    wait: Duration,
+    until: Duration,
+}
+
+impl Probation {
+    /// Records a fault at this moment. A removal's `first` wait grows if it follows another.
+    pub fn note_fault(&mut self, first: Duration, tuning: &Tuning, now: Duration) {
+        if !self.lasts(now) {
+            let is_relapse = now < self.until + tuning.forget_flaps_after;
+            let grown = if is_relapse { GROWTH * self.wait } else { Duration::ZERO };
+            self.wait = grown.min(tuning.forget_flaps_after).max(first);
+        }
+        self.until = now + self.wait;
+    }
+
+    pub fn lasts(&self, now: Duration) -> bool {
+        now < self.until
+    }
+
+    /// Ends it early. The next removal still counts as a relapse.
+    pub fn lift(&mut self, now: Duration) {
+        self.until = self.until.min(now);
+    }
+
+    pub fn wait(&self) -> Duration {
+        self.wait
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fault_that_comes_and_goes_for_ten_minutes_causes_at_most_seven_removals() {
+        let tuning = Tuning::default();
+        for period_ms in (200..600_000).step_by(700) {
+            let (mut probation, mut removals) = (Probation::default(), 0);
+            for now in (0..600_000).step_by(period_ms).map(Duration::from_millis) {
+                removals += u32::from(!probation.lasts(now));
+                probation.note_fault(tuning.stable_after, &tuning, now);
+            }
+            assert!(removals <= 7, "{removals} removals for a fault every {period_ms} ms");
+        }
+    }
+
+    #[test]
+    fn ten_minutes_without_a_fault_wipe_the_record() {
+        let (tuning, mut probation) = (Tuning::default(), Probation::default());
+        let mut wait_after = |seconds| {
+            probation.note_fault(tuning.stable_after, &tuning, Duration::from_secs(seconds));
+            probation.wait().as_secs()
+        };
+        assert_eq!([0, 10, 11, 20, 1000].map(&mut wait_after), [1, 4, 4, 16, 1]);
+    }
+}

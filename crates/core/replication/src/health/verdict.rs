@@ -1,0 +1,214 @@
+//! Which nodes or which site to remove, given the reports of the live data nodes.
+
+use std::time::Duration;
+
+use super::report::{Part, Report};
+use crate::topology::{NodeId, Site};
+
+/// A removal must promise to shorten the delay by this factor.
+const GAIN_MIN: u64 = 3;
+/// The parts whose delays no other node can cause, other than a whole site.
+const CAUSES: &[Part] = &[Part::Stalls, Part::Disk, Part::Network, Part::Link];
+/// Execution also falls behind if a peer is slow to pass something on, so it is looked at last.
+const CAUSES_AND_EXECUTION: &[Part] =
+    &[Part::Stalls, Part::Disk, Part::Network, Part::Link, Part::Execution];
+/// The parts that a site needs to serve alone.
+const LOCAL: &[Part] = &[Part::Stalls, Part::Disk, Part::Network];
+
+/// A live data node, as far as the judgement is concerned.
+#[derive(Clone, Copy, Debug)]
+pub struct Member {
+    pub node: NodeId,
+    pub site: Site,
+    pub report: Report,
+    pub leads: bool,
+    pub is_sidelined: bool,
+    /// Whether its site lacks the grant, so that no commit waits for it.
+    pub is_excluded: bool,
+    /// Whether it has been heard a moment ago. Otherwise its report may hide a stall.
+    pub is_current: bool,
+}
+
+impl Member {
+    fn is_judged(&self) -> bool {
+        !self.is_excluded && !self.report.is_catching_up
+    }
+
+    /// The greatest mean delay among `parts`.
+    fn delay(&self, parts: &[Part]) -> u64 {
+        parts.iter().map(|&part| u64::from(self.report[part].mean_us)).max().unwrap_or(0)
+    }
+
+    /// The same among those of them that are slow, if any is.
+    fn slowness(&self, parts: &[Part]) -> Option<u64> {
+        let readings = parts.iter().map(|&part| self.report[part]);
+        readings.filter(|it| it.is_slow).map(|it| u64::from(it.mean_us)).max()
+    }
+}
+
+/// How many nodes may be sidelined. The rest must be the majority, or they prove nothing.
+pub fn sidelined_max(members: &[Member]) -> usize {
+    (members.iter().filter(|it| it.is_judged()).count().saturating_sub(1) / 2).max(1)
+}
+
+/// The fewest slow nodes without which the rest are far faster, the slowest first. Nodes that are
+/// already sidelined are left out, except for `me`.
+pub fn suspects(members: &[Member], me: NodeId) -> Vec<NodeId> {
+    let (mut others_out, mut judged) = (0, Vec::new());
+    for member in members.iter().filter(|it| it.is_judged()) {
+        if member.is_sidelined && member.node != me {
+            others_out += usize::from(member.slowness(CAUSES_AND_EXECUTION).is_some());
+        } else {
+            judged.push(member);
+        }
+    }
+    let room = sidelined_max(members).saturating_sub(others_out);
+    let by = |parts| {
+        let mut ranked = judged.clone();
+        ranked.sort_by_key(|it| (std::cmp::Reverse(it.slowness(parts)), it.node));
+        let stands_out = |&count: &usize| {
+            let (slowness, rest) = (ranked[count - 1].slowness(parts), &ranked[count..]);
+            rest.iter().all(|it| it.is_current && Some(GAIN_MIN * it.delay(parts)) <= slowness)
+        };
+        let count = (1..ranked.len().min(room + 1)).find(stands_out)?;
+        Some(ranked[..count].iter().map(|it| it.node).collect())
+    };
+    by(CAUSES).or_else(|| by(CAUSES_AND_EXECUTION)).unwrap_or_default()
+}
+
+/// Whether `site` holds commits up beyond the threshold, or would if it voted, and the other would
+/// be far faster alone. Its calls would then wait for the witness, which is `to_witness` away.
+pub fn is_too_slow(members: &[Member], site: Site, to_witness: Duration) -> bool {
+    let at = |site| members.iter().filter(move |it| it.site == site);
+    let flaps = Site::BOTH.into_iter().all(|site| at(site).any(|it| it.report.link_flaps));
+    let could_vote = at(site).filter(|it| !it.report.is_over_threshold).count() >= 2;
+    let is_evidence = |it: &&Member| {
+        let counts = if it.is_excluded { !could_vote } else { it.leads && !it.is_sidelined };
+        it.report.is_over_threshold && counts || flaps && it.report.link_flaps
+    };
+    let readings = members.iter().filter(is_evidence).flat_map(|it| {
+        [Part::Commits, Part::Link].map(|part| (it.report[part].mean_us, it.report[part].peak_ms))
+    });
+    let (Some((mean_us, peak_ms)), Some(alone)) =
+        (readings.max(), delay_alone(members, site.other()))
+    else {
+        return false;
+    };
+    let is_far_shorter = |delay: u64| GAIN_MIN * delay <= mean_us.into();
+    // An overload slows the leaders down first, and would do the same to the other site's.
+    let is_the_sites_fault =
+        second_best(members, site).is_some_and(|it| GAIN_MIN * alone < it && !is_far_shorter(it));
+    let is_the_links_fault = delay_alone(members, site).is_none_or(is_far_shorter);
+    (is_the_sites_fault || is_the_links_fault)
+        && is_far_shorter(alone)
+        && 2 * to_witness < Duration::from_millis(peak_ms.into())
+}
+
+/// The mean delay that the site would have by itself. It needs its leaders, and two of its nodes that
+/// are current.
+fn delay_alone(members: &[Member], site: Site) -> Option<u64> {
+    let own = members.iter().filter(|it| it.site == site);
+    let leaders = own.filter(|it| it.leads && !it.is_sidelined).map(|it| it.delay(LOCAL));
+    Some(leaders.fold(second_best(members, site)?, u64::max))
+}
+
+fn second_best(members: &[Member], site: Site) -> Option<u64> {
+    let own = members.iter().filter(|it| it.site == site && it.is_current);
+    let mut delays: Vec<_> = own.map(|it| it.delay(LOCAL)).collect();
+    delays.sort_unstable();
+    delays.get(1).copied()
+}
+
+/// Whether both sites are slow by themselves, and neither is far faster than the other.
+pub fn are_both_sites_slow(members: &[Member]) -> bool {
+    let is_slow = |site| members.iter().any(|it| it.site == site && it.slowness(LOCAL).is_some());
+    let [a, b] = Site::BOTH.map(|site| delay_alone(members, site).filter(|_| is_slow(site)));
+    a.zip(b).is_some_and(|(a, b)| a.max(b) < GAIN_MIN * a.min(b))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Six nodes, of which the first leads. Each delay is a node's number, its part and milliseconds.
+    fn cluster(delays: &[(u8, Part, u16)]) -> Vec<Member> {
+        let member = |node| {
+            let own = delays.iter().filter(|it| it.0 == node);
+            let mut report = own.fold(Report::default(), |all, it| all.with(it.1, it.2));
+            report.is_over_threshold = report[Part::Commits].peak_ms >= 100;
+            Member {
+                node: NodeId(node),
+                site: if node <= 3 { Site::A } else { Site::B },
+                report,
+                leads: node == 1,
+                is_sidelined: false,
+                is_excluded: false,
+                is_current: true,
+            }
+        };
+        (1..=6).map(member).collect()
+    }
+
+    fn each(nodes: std::ops::RangeInclusive<u8>, part: Part, millis: u16) -> Vec<(u8, Part, u16)> {
+        nodes.map(|node| (node, part, millis)).collect()
+    }
+
+    #[test]
+    fn only_a_minority_that_is_far_slower_than_the_rest_is_suspected() {
+        use Part::*;
+        let and = |mut delays: Vec<_>, more| {
+            delays.push(more);
+            delays
+        };
+        let cases: [(_, _, &[u8]); 9] = [
+            ("nothing is slow", vec![(2, Disk, 5)], &[]),
+            ("one disk", vec![(2, Disk, 20), (4, Stalls, 2)], &[2]),
+            ("two nodes", vec![(2, Disk, 20), (4, Stalls, 40)], &[4, 2]),
+            ("a site's disks", each(4..=6, Disk, 50), &[]),
+            ("the link", each(1..=6, Link, 50), &[]),
+            ("the rest are little better", and(each(2..=6, Stalls, 10), (1, Stalls, 20)), &[]),
+            ("one is far worse", and(each(1..=6, Disk, 30), (1, Execution, 900)), &[1]),
+            ("others wait for it", and(each(5..=6, Execution, 90), (4, Stalls, 40)), &[4]),
+            ("commits are nobody's own fault", vec![(1, Commits, 500)], &[]),
+        ];
+        for (case, delays, expected) in cases {
+            let found: Vec<_> =
+                suspects(&cluster(&delays), NodeId(1)).iter().map(|it| it.0).collect();
+            assert_eq!(found, expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_node_that_wakes_first_from_a_shared_stall_does_not_suspect_itself() {
+        let mut members = cluster(&[(1, Part::Stalls, 300)]);
+        members[3].is_current = false;
+        assert_eq!(suspects(&members, NodeId(1)), []);
+    }
+
+    #[test]
+    fn an_overloaded_leader_gets_no_site_evicted() {
+        let members =
+            cluster(&[(1, Part::Commits, 300), (1, Part::Stalls, 150), (2, Part::Stalls, 40)]);
+        assert!(!Site::BOTH.iter().any(|&site| is_too_slow(&members, site, Duration::ZERO)));
+    }
+
+    #[test]
+    fn a_site_is_too_slow_only_if_commits_pass_the_threshold_and_the_other_would_be_far_faster() {
+        use Part::*;
+        // Each row has the commits' time, the disks' times in sites A and B, and the witness's distance.
+        let cases = [
+            ("under the threshold", 80, 0, 40, 10, [false, false]),
+            ("site B's disks", 300, 0, 200, 10, [false, true]),
+            ("site A's disks", 300, 200, 0, 10, [true, false]),
+            ("all disks", 300, 200, 200, 10, [false, false]),
+            ("site A is slow, and site B far slower", 1400, 300, 1400, 10, [false, true]),
+            ("the link, so either would do", 300, 0, 0, 10, [true, true]),
+            ("the witness is no nearer", 300, 0, 0, 200, [false, false]),
+        ];
+        for (case, commits, a, b, witness, expected) in cases {
+            let delays = [vec![(1, Commits, commits)], each(1..=3, Disk, a), each(4..=6, Disk, b)];
+            let (members, witness) = (cluster(&delays.concat()), Duration::from_millis(witness));
+            assert_eq!(Site::BOTH.map(|it| is_too_slow(&members, it, witness)), expected, "{case}");
+        }
+    }
+}

@@ -1,0 +1,383 @@
+//! Scripts that limit what a slow machine, disk or link may cost, and what is removed for it.
+//!
+//! The seed draws each fault's size and rhythm, so that no threshold can be tuned to one. Time is
+//! judged by a steady stream of reads, each of which waits for a commit. Transfers would also wait for
+//! the simulated disk's lookups, which are often slow.
+
+use std::time::Duration;
+
+use node::{CallId, Time};
+use replication::Site;
+use service::{Mode, Reply, Status};
+
+use super::helpers::P0;
+use super::scripts;
+use crate::clock::{ms, us};
+use crate::coverage::Seen;
+use crate::failure::check;
+use crate::nodes::*;
+use crate::slow_faults::Impairment;
+use crate::trace::say;
+use crate::world::World;
+
+scripts![
+    machine_that_is_far_away_is_sidelined,
+    machine_behind_a_growing_queue_is_sidelined,
+    machine_with_a_slow_disk_is_sidelined,
+    machine_that_stutters_is_sidelined,
+    leader_that_freezes_now_and_then_does_not_lead_again: ProductionRoles,
+    leader_that_keeps_crashing_does_not_lead_again: ProductionRoles,
+    two_slow_machines_are_sidelined_and_no_site_is_evicted,
+    queue_between_the_sites_grows_until_one_is_evicted,
+    site_with_slow_disks_is_evicted,
+    lossy_link_gets_a_site_evicted,
+    thin_link_gets_a_site_evicted,
+    link_flaps_for_less_than_the_failure_timeout,
+    slowness_below_the_threshold_is_reported_and_removes_nothing,
+    slowness_that_all_share_removes_nothing,
+    operator_moves_the_threshold_for_evicting_a_site,
+    fault_that_comes_and_goes_is_removed_ever_more_rarely: ProductionRoles,
+    distance_is_no_fault,
+    bursts_hiccups_and_silences_remove_nothing,
+];
+
+const READ_EVERY: Duration = ms(10);
+const TARGET: Duration = ms(20);
+
+fn machine_that_is_far_away_is_sidelined(world: &mut World) {
+    let (node, delay) = (world.leader_or_another(), world.rng.millis(10..=55));
+    world.impair(node, ALL, world.queue(delay, Duration::ZERO));
+    world.expect_sidelined(node, "to answer sooner");
+}
+
+fn machine_behind_a_growing_queue_is_sidelined(world: &mut World) {
+    let (node, over) = (world.leader_or_another(), world.rng.millis(1500..=6000));
+    world.impair(node, ALL, world.queue(ms(500), over));
+    world.expect_sidelined(node, "to answer sooner");
+}
+
+fn machine_with_a_slow_disk_is_sidelined(world: &mut World) {
+    let (node, sync) = (world.leader_or_another(), world.rng.millis(25..=400));
+    world.slow_disks(node, sync);
+    world.expect_sidelined(node, "to write faster");
+}
+
+fn machine_that_stutters_is_sidelined(world: &mut World) {
+    let (node, stop) = (world.leader_or_another(), world.rng.millis(20..=100));
+    let run = stop / 2 + world.rng.up_to(stop / 2);
+    world.stutter(node, world.rhythm(stop, run));
+    world.expect_sidelined(node, "to run without stalls");
+}
+
+fn leader_that_freezes_now_and_then_does_not_lead_again(world: &mut World) {
+    let (stop, run) = (world.rng.millis(155..=220), world.rng.millis(700..=1700));
+    world.stutter(A1, world.rhythm(stop, run));
+    let seen = world.watch(ms(8000));
+    seen.expect_at_most(ms(500), ms(200));
+    check!(seen.elections <= world.partitions().count() as u64, "a1 has led again: {seen:?}");
+}
+
+/// Each start wipes a1's own memory, so only its successor can hold its record against it.
+fn leader_that_keeps_crashing_does_not_lead_again(world: &mut World) {
+    let mut led = 0;
+    for _ in 0..6 {
+        led += usize::from(world.leader(P0) == Some(A1.id()));
+        world.crash(A1);
+        world.wait(100..=300);
+        world.start(A1);
+        world.wait(2000..=3000);
+    }
+    check!(led <= 2, "a1 has crashed {led} times while it led");
+}
+
+/// If both voters of a site pass the threshold, so do the commits that would replace them. The site is
+/// then evicted, as it would be if they had died.
+fn two_slow_machines_are_sidelined_and_no_site_is_evicted(world: &mut World) {
+    let (slow, longest) =
+        world.rng.pick(&[(A1 | A2, 45), (B1 | B2, 45), (A1 | B1, 300), (A2 | B3, 300)]);
+    let sync = world.rng.millis(25..=longest);
+    world.slow_disks(slow, sync);
+    world.watch(ms(2500));
+    world.watch(ms(1000)).expect_at_most(Duration::ZERO, TARGET);
+    check!(world.sidelined() == slow, "{} are sidelined", world.sidelined());
+    check!(world.grant(W).number == 0, "a site was evicted, although two nodes would have done");
+}
+
+/// Commits are slow from 10 ms on, and pass the threshold only once the queue is 50 ms long.
+fn queue_between_the_sites_grows_until_one_is_evicted(world: &mut World) {
+    let (delay, over) = (world.rng.millis(300..=900), world.rng.millis(1000..=4000));
+    world.impair(A, B, world.queue(delay, over));
+    world.expect_eviction(None, "the link between the sites", ms(200));
+}
+
+/// Nothing commits between two writes, so the longest gap is at least one of them.
+fn site_with_slow_disks_is_evicted(world: &mut World) {
+    let (site, sync) = (world.rng.pick(&Site::BOTH), world.rng.millis(100..=180));
+    world.slow_disks(Nodes::of_site(site), sync);
+    world.expect_eviction(Some(site), "to write faster", ms(200));
+}
+
+/// Nothing may commit from the start, and the link must first stay over the threshold. That takes longer
+/// than noticing a cut.
+fn lossy_link_gets_a_site_evicted(world: &mut World) {
+    let per_mille = world.rng.within(50..=150);
+    world.impair(A, B, Impairment::Loss { per_mille, resent_within: ms(200) });
+    world.expect_eviction(None, "is evicted", ms(450));
+}
+
+fn thin_link_gets_a_site_evicted(world: &mut World) {
+    let before = world.network.bytes_across();
+    world.impair(A, B, Impairment::Cap { bytes_per_s: u64::MAX });
+    world.watch(ms(1000));
+    let bytes_per_s = (world.network.bytes_across() - before) * world.rng.within(50..=80) / 100;
+    world.impair(A, B, Impairment::Cap { bytes_per_s });
+    world.expect_eviction(None, "is evicted", ms(200));
+}
+
+/// No cut lasts long enough for the failure detector. A flapping link should cost 200 ms in all.
+fn link_flaps_for_less_than_the_failure_timeout(world: &mut World) {
+    let mut held_up = 0;
+    for _ in 0..8 {
+        world.expect_service();
+        world.cut(A, B);
+        let calls = [A1, B1].map(|node| world.pay(node));
+        world.wait(80..=80);
+        held_up += usize::from(!calls.iter().any(|&call| world.is_answered(call)));
+        world.repair_links();
+        world.wait(400..=500);
+    }
+    check!(held_up <= 2, "{held_up} of 8 flaps have each held a transfer up for 80 ms");
+}
+
+fn slowness_below_the_threshold_is_reported_and_removes_nothing(world: &mut World) {
+    let (site, size) = (world.rng.pick(&[A, B]), world.rng.millis(20..=35));
+    for fault in 0..3 {
+        let named = match fault {
+            0 => (world.slow_disks(site, size), "to write faster"),
+            1 => (world.impair(A, B, world.queue(size, ms(0))), "the link between the sites"),
+            _ => {
+                let rhythm = world.rhythm(size + ms(20), 3 * size);
+                (world.impair(A, B, Impairment::Flapping(rhythm)), "")
+            }
+        };
+        world.expect_nothing_removed(ms(1000));
+        for _ in 0..10 {
+            let mode = world.status(A3).mode;
+            check!(mode == Mode::Degraded, "the status is {mode:?} while calls are late");
+            world.expect_reason(A3, named.1);
+            let seen = world.expect_nothing_removed(ms(200));
+            check!(seen.slowest < 5 * size, "the ledger has collapsed: {seen:?}");
+        }
+        world.heal();
+        world.expect("the cluster is back to normal", World::is_normal);
+    }
+}
+
+fn slowness_that_all_share_removes_nothing(world: &mut World) {
+    let size = world.rng.millis(20..=300);
+    world.slow_disks(DATA, size);
+    world.expect_nothing_removed(ms(3000));
+    world.heal();
+    world.expect_nothing_removed(ms(3000));
+    for node in (ALL & world.setup.nodes).iter() {
+        let (stop, run) = (world.rng.millis(25..=45), world.rng.millis(20..=40));
+        world.stutter(node.into(), world.rhythm(stop, run));
+    }
+    world.expect_nothing_removed(ms(3000));
+}
+
+fn operator_moves_the_threshold_for_evicting_a_site(world: &mut World) {
+    let sync = world.rng.millis(110..=150);
+    for threshold in [None, Some(ms(400))] {
+        world.set_eviction_threshold(threshold);
+        world.slow_disks(B, sync);
+        world.expect_nothing_removed(ms(2000));
+    }
+    world.set_eviction_threshold(Some(ms(80)));
+    world.expect_eviction(Some(Site::B), "to write faster", 3 * sync);
+    world.set_eviction_threshold(None);
+    world.slow_disks(B, ms(30));
+    world.expect("both sites serve again", |world| world.holder().is_none());
+}
+
+/// `health::probation` tests the full ten minutes.
+fn fault_that_comes_and_goes_is_removed_ever_more_rarely(world: &mut World) {
+    let (slow, mut removals) = (world.rng.pick(&[A1, B]), 0);
+    let is_out = |world: &World| world.holder().is_some() || !world.sidelined().is_empty();
+    for _ in 0..4 {
+        let (was_out, sync) = (is_out(world), world.rng.millis(120..=200));
+        world.slow_disks(slow, sync);
+        world.watch(ms(1000));
+        removals += usize::from(!was_out && is_out(world));
+        world.slow_disks(slow, world.setup.sync);
+        world.wait(3000..=if slow == B { 9000 } else { 4500 });
+    }
+    check!((1..=2).contains(&removals), "{slow} was removed {removals} times");
+}
+
+/// The nodes start with these distances, and have never known shorter ones.
+fn distance_is_no_fault(world: &mut World) {
+    let (link, witness) = (world.rng.millis(4..=20), world.rng.millis(5..=40));
+    world.kill(ALL);
+    world.impair(A, B, world.queue(link, Duration::ZERO));
+    world.impair(W, DATA, world.queue(witness, Duration::ZERO));
+    world.start(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.wait(2000..=2100);
+    for _ in 0..10 {
+        world.expect_nothing_removed(ms(300));
+        let Status { mode, waiting_for, .. } = world.status(B1);
+        check!(mode == Mode::Normal && waiting_for.is_empty(), "{mode:?}: {waiting_for:?}");
+    }
+}
+
+/// The hosts of virtual machines stall them, and their disks, for up to 65 ms now and then.
+fn bursts_hiccups_and_silences_remove_nothing(world: &mut World) {
+    for _ in 0..8 {
+        let (node, stall) = (world.leader_or_another(), world.rng.millis(10..=65));
+        match world.rng.within(0..3) {
+            0 => world.pause(node, stall),
+            1 => world.hang_disk(node.id(), stall),
+            _ => world.retry_storm(200),
+        }
+        world.expect_nothing_removed(ms(500));
+        world.stop_load();
+        world.wait(500..=2000);
+        world.start_load();
+    }
+    check!(world.status(A1).mode == Mode::Normal, "a healthy cluster is not normal");
+}
+
+/// What the readers saw for a while.
+#[derive(Debug)]
+struct Watched {
+    /// The tenths of a second in which over 5% of the reads that were due took 20 ms or more.
+    slow: Duration,
+    /// The longest time without any answer.
+    gap: Duration,
+    slowest: Duration,
+    elections: u64,
+}
+
+impl Watched {
+    fn expect_at_most(&self, slow: Duration, gap: Duration) {
+        check!(
+            self.slow <= slow && self.gap <= gap,
+            "over {slow:?} or a gap over {gap:?}: {self:?}"
+        );
+    }
+}
+
+/// A read, which is sent to one node after another until it is answered.
+struct Reader {
+    due: Time,
+    calls: Vec<CallId>,
+    answered: Option<Time>,
+}
+
+impl World<'_> {
+    fn leader_or_another(&mut self) -> Nodes {
+        self.rng.pick(&[A1, A1, A1, A2, A3, B1, B3])
+    }
+
+    fn status(&self, node: Nodes) -> Status {
+        self.node(node.id()).expect("it is running").status()
+    }
+
+    fn sidelined(&self) -> Nodes {
+        let is_sidelined =
+            |it| self.replicator(it).drain_state(it) == replication::DrainState::Sidelined;
+        self.running().those(is_sidelined)
+    }
+
+    fn expect_sidelined(&mut self, node: Nodes, reason: &str) {
+        let asked = if node == B2 { A3 } else { B2 };
+        let first = self.watch(ms(1000));
+        self.expect_reason(asked, &format!("{node} {reason}"));
+        first.expect_at_most(ms(500), ms(200));
+        self.watch(ms(3000)).expect_at_most(ms(500) - first.slow, ms(200));
+        let leaders: Nodes = self.partitions().filter_map(|it| self.leader(it)).collect();
+        check!((leaders & node).is_empty(), "{node} still leads");
+        check!(self.sidelined() == node, "{} are sidelined", self.sidelined());
+        check!(self.grant(W).number == 0, "one slow machine has cost the second copy");
+        check!(self.status(asked).mode == Mode::Normal, "the others do not serve as usual");
+    }
+
+    fn expect_eviction(&mut self, site: Option<Site>, reason: &str, gap: Duration) {
+        self.watch(ms(5000)).expect_at_most(ms(1500), gap);
+        let Status { mode, slow_site, grant, .. } = self.status(W);
+        let evicted = self.holder().map(Site::other);
+        check!(
+            evicted.is_some() && site.is_none_or(|it| evicted == Some(it)),
+            "{grant:?} has the grant"
+        );
+        check!(
+            mode == Mode::Degraded && slow_site.is_some(),
+            "{mode:?}, and {slow_site:?} is slow"
+        );
+        check!(self.grant(W).number == 1, "the slow site has come back in between");
+        self.expect_reason(W, reason);
+    }
+
+    fn expect_nothing_removed(&mut self, span: Duration) -> Watched {
+        let (grant, count) = (self.grant(W).number, self.trace.coverage.of(Seen::RetryDraining));
+        let seen = self.watch(span);
+        check!(seen.elections == 0, "there has been an election: {seen:?}");
+        check!(self.grant(W).number == grant, "a site has been evicted");
+        let is_refusing = self.trace.coverage.of(Seen::RetryDraining) > count;
+        check!(!is_refusing && self.sidelined().is_empty(), "a node has been sidelined");
+        seen
+    }
+
+    /// Reads at every data node in turn for this long. As the clients do, it leaves a node that has
+    /// answered `retry` or is silent, and tries another.
+    fn watch(&mut self, span: Duration) -> Watched {
+        let (began, elections) = (self.now, self.trace.coverage.of(Seen::Election));
+        let is_shunned = |node| self.replicator(node).is_draining();
+        let mut gateways: Vec<_> =
+            (DATA & self.running()).iter().map(|it| (it, is_shunned(it))).collect();
+        let (mut readers, mut open) = (Vec::<Reader>::new(), 0);
+        while self.now < began + span || open < readers.len() && self.now < began + span + ms(3000)
+        {
+            if self.now < began + span && self.now >= began + READ_EVERY * readers.len() as u32 {
+                readers.push(Reader { due: self.now, calls: Vec::new(), answered: None });
+            }
+            for reader in readers[open..].iter_mut().filter(|it| it.answered.is_none()) {
+                if reader.calls.iter().any(|&call| self.is_answered(call)) {
+                    reader.answered = Some(self.now);
+                    continue;
+                }
+                if let Some(sent) = reader.calls.last().map(|it| &self.clients.calls[it.0 as usize])
+                {
+                    if !matches!(sent.reply, Some((_, Reply::Retry(_))))
+                        && self.now < sent.at + ms(200)
+                    {
+                        continue;
+                    }
+                    let shunned = gateways.iter_mut().filter(|it| it.0 == sent.node);
+                    shunned.for_each(|it| it.1 = true);
+                }
+                gateways.rotate_left(1);
+                let next = gateways.iter().min_by_key(|it| it.1).expect("one runs").0;
+                reader.calls.push(self.read(next.into()));
+            }
+            open += readers[open..].iter().take_while(|it| it.answered.is_some()).count();
+            self.run(us(500));
+        }
+        let answered = |it: &Reader| it.answered.unwrap_or(self.now);
+        let is_slow = |tenth: &&[Reader]| {
+            20 * tenth.iter().filter(|it| answered(it) >= it.due + TARGET).count() > tenth.len()
+        };
+        let mut answers: Vec<_> = readers.iter().map(answered).chain([began]).collect();
+        answers.sort_unstable();
+        let per_tenth = ms(100).div_duration_f64(READ_EVERY) as usize;
+        let seen = Watched {
+            slow: ms(100) * readers.chunks(per_tenth).filter(is_slow).count() as u32,
+            gap: answers.windows(2).map(|it| it[1] - it[0]).max().unwrap_or_default(),
+            slowest: readers.iter().map(|it| answered(it) - it.due).max().unwrap_or_default(),
+            elections: self.trace.coverage.of(Seen::Election) - elections,
+        };
+        say!(self, Events, "{seen:?}");
+        seen
+    }
+}
