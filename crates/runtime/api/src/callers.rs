@@ -10,13 +10,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
 use config::{Certificate, PolicyFile, Serial, Sighting};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use service::Caller;
 use tracing::info;
 use wire::{Class, Problem};
 
 use crate::admission::{Capacity, Share};
+use crate::until::until;
 
 /// The most connections to one node. A caller may not hold more than are still free, so one caller
 /// cannot lock out a new one.
@@ -128,14 +127,9 @@ impl ConnectionSlot {
                 () = self.certificate.expiry(SystemTime::now) => "has expired",
             }
         };
-        // The set polls `invalid` only when it has been woken itself. Otherwise every read and write
-        // of every connection would take the policy's lock.
-        let mut invalid = FuturesUnordered::from_iter([invalid]);
-        let why = tokio::select! {
-            () = connection => return,
-            Some(why) = invalid.next() => why,
-        };
-        info!(%identity, %serial, "closed a connection whose certificate {why}");
+        if let Err(why) = until(invalid, connection).await {
+            info!(%identity, %serial, "closed a connection whose certificate {why}");
+        }
     }
 }
 
