@@ -37,13 +37,19 @@ pub(crate) struct Issued {
     pub key: String,
 }
 
+/// P-256 is as strong as the rest of a TLS connection. The library's default, P-384, makes each
+/// signature several times slower, and a handshake has three on each side.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 impl Authority {
     pub fn generate(cluster: Uuid) -> Result<(Self, Issued), Error> {
         let mut params =
             base_params(format!("Meridian cluster {cluster}"), Vec::new(), AUTHORITY_LIFETIME)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let issued = Issued { cert: params.self_signed(&key)?.pem(), key: key.serialize_pem() };
         let generations = Generations::new(cluster, []);
         Ok((Self { issuer: Issuer::new(params, key), generations }, issued))
@@ -63,7 +69,7 @@ impl Authority {
         hosts: Vec<String>,
         days: Option<u16>,
     ) -> Result<(Serial, Issued), Error> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let (serial, cert) = self.sign(identity, hosts, days, &key)?;
         Ok((serial, Issued { cert, key: key.serialize_pem() }))
     }
