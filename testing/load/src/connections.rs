@@ -29,7 +29,7 @@ const SILENCE: Duration = Duration::from_millis(200);
 /// A node that is given no work is probed this often.
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// TLS handshakes run on the worker's own thread, so only this many may be in progress to one node.
+/// gRPC's handshakes run on the worker's own thread, so only this many may be in progress to one node.
 const OPENING_MAX: usize = 2;
 const CONNECTIONS_PER_CLIENT: usize = 2;
 

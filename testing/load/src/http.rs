@@ -1,12 +1,13 @@
 //! Sends a client's calls as HTTP and JSON, with one request for each call.
 //!
 //! Over HTTP/2 a client has one connection. Over HTTP/1.1 it has a pool, which grows while requests
-//! are waiting for a connection. That wait counts in their latency.
+//! are waiting for a connection. That wait counts in their latency. As in Go's and Java's clients, it
+//! opens a connection for each waiting request, and the handshakes hold up no other request.
 
 mod json;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use anyhow::Result;
 use client::KnownLedger;
@@ -24,7 +25,9 @@ use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use service::{Call, Reply};
 use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
 use uuid::Uuid;
 
@@ -32,9 +35,14 @@ use crate::Protocol;
 
 /// The most HTTP/1.1 connections that one client opens to one node.
 const POOL_MAX: usize = 512;
-/// How many pools may be growing at once. Without a limit, a stall makes every pool grow, and the
-/// handshakes prolong the stall.
-static GROWING: Semaphore = Semaphore::const_new(8);
+/// How many connections may be opening at once, for all pools and for one. Without a limit, a stall
+/// makes every pool grow, and the handshakes prolong the stall.
+static GROWING: Semaphore = Semaphore::const_new(64);
+const POOL_OPENING_MAX: usize = 8;
+static HANDSHAKES: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut threads = Builder::new_multi_thread();
+    threads.worker_threads(4).thread_name("load-handshake").build().expect("threads can be started")
+});
 
 /// A node's address, and the certificate with which to call it.
 #[derive(Clone)]
@@ -90,7 +98,12 @@ impl Endpoint {
         let socket = TcpStream::connect(self.authority.as_str()).await?;
         socket.set_nodelay(true)?;
         let connector = TlsConnector::from(self.tls.clone());
-        let secured = connector.connect(self.server_name.clone(), socket).await?;
+        let name = self.server_name.clone();
+        // Dropping the set ends the handshake.
+        let mut handshake = JoinSet::new();
+        handshake
+            .spawn_on(async move { connector.connect(name, socket).await }, HANDSHAKES.handle());
+        let secured = handshake.join_next().await.expect("it has one task")??;
         if self.protocol == Protocol::Http1 {
             let (requests, connection) = http1::handshake(TokioIo::new(secured)).await?;
             tokio::spawn(connection);
@@ -140,12 +153,15 @@ impl Client {
             {
                 sent.push(origin.exchange(connection, tag, call));
             }
-            if !waiting.is_empty() && opening.is_empty() && sent.len() < POOL_MAX {
+            while opening.len() < waiting.len().min(POOL_OPENING_MAX)
+                && sent.len() + opening.len() < POOL_MAX
+            {
                 let permit = GROWING.try_acquire();
                 // A pool that has lost all its connections has no reply to wait for.
-                if permit.is_ok() || sent.is_empty() {
-                    opening.push(origin.endpoint.open().inspect(|_| drop(permit)));
+                if permit.is_err() && sent.len() + opening.len() > 0 {
+                    break;
                 }
+                opening.push(origin.endpoint.open().inspect(|_| drop(permit)));
             }
         }
     }

@@ -40,7 +40,7 @@ impl Pace {
     /// client's timeout.
     pub fn open_loop(rate: u64) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let workers = (rate.div_ceil(TRANSFERS_PER_WORKER) as usize).min(cores / 4).max(1);
+        let workers = (rate.div_ceil(TRANSFERS_PER_WORKER) as usize).min(cores * 3 / 8).max(1);
         let window = (4 * rate as usize / workers).clamp(1 << 12, 1 << 17);
         Self { workers, window, give_up_after: OUTAGE_TIMEOUT, surge: Range::default() }
     }
