@@ -59,8 +59,14 @@ struct Memtable {
 }
 
 impl Memtable {
-    fn after(through: ArchiveOffset) -> Self {
-        let (filling, flushing, unmerged) = Default::default();
+    /// Room enough that the map does not grow. Every replica of every partition would do that in the
+    /// same moment, while lookups wait for the lock.
+    fn room() -> Positions {
+        Positions::with_capacity(FLUSH_AT_IDS.end)
+    }
+
+    fn after(through: ArchiveOffset, filling: Positions) -> Self {
+        let (flushing, unmerged) = Default::default();
         let flush_at_ids = rand::random_range(FLUSH_AT_IDS);
         Self { through, flushed_through: through, flush_at_ids, filling, flushing, unmerged }
     }
@@ -81,7 +87,7 @@ pub struct Index {
 impl Index {
     pub fn new(runs: Runs) -> Self {
         Self {
-            memtable: Memtable::after(runs.through()).into(),
+            memtable: Memtable::after(runs.through(), Memtable::room()).into(),
             runs: runs.into(),
             damaged: false.into(),
         }
@@ -154,17 +160,15 @@ impl Index {
     /// Flushes the memtable to a new run, after `sync` has made the archive durable as far as the
     /// memtable reaches.
     pub fn flush(&self, sync: impl FnOnce(ArchiveOffset) -> io::Result<()>) -> io::Result<()> {
-        // Room enough that the map does not grow while lookups wait for the lock.
-        let filling = Positions::with_capacity(FLUSH_AT_IDS.end);
+        let filling = Memtable::room();
         let (flushing, through) = {
             let mut memtable = self.memtable.lock();
             let (flushing, unmerged) =
                 (Arc::new(mem::take(&mut memtable.filling)), memtable.unmerged);
             *memtable = Memtable {
-                filling,
                 flushing: flushing.clone(),
                 unmerged,
-                ..Memtable::after(memtable.through)
+                ..Memtable::after(memtable.through, filling)
             };
             (flushing, memtable.through)
         };
@@ -195,7 +199,7 @@ impl Index {
     pub fn truncate(&self, to: ArchiveOffset) -> io::Result<()> {
         let mut runs = self.runs.write();
         let cut = runs.truncate(to);
-        *self.memtable.lock() = Memtable::after(runs.through());
+        *self.memtable.lock() = Memtable::after(runs.through(), Memtable::room());
         cut
     }
 }
