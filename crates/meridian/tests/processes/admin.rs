@@ -125,7 +125,9 @@ fn over_http_a_member_sees_its_own_position_and_cannot_send_admin_operations() {
     assert_eq!([&whole["issuer"], &whole["total"]], ["-9223372036854775907", "0"]);
     let (_, own) = member("GET /v1/cutoffs/1", Value::Null);
     let position = json!({
-        "member": 8, "balance": "9223372036854775807", "opening_balance": "0", "previous_balance": "0"
+        "member": 8, "balance": "9223372036854775807", "opening_balance": "0", "previous_balance": "0",
+        "held": "0", "net": "0", "debits": "0", "credits": "0", "debit_count": 0, "credit_count": 0,
+        "issued": "9223372036854775807",
     });
     assert_eq!((&own["positions"], &own["issuer"]), (&json!([position]), &Value::Null));
     assert_eq!(

@@ -7,13 +7,15 @@
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 
-use ledger::{AdminAction, AdminOp, Balance, Change, Opening, Transfer, TransferId};
+use ledger::{
+    AdminAction, AdminOp, Balance, Change, FollowUp, Leg, Opening, ReturnId, Transfer, TransferId,
+};
 use mutate::{Dice, kinds_in, spoil_bytes, spoil_json, spoil_protobuf, spoil_text};
 use prost::Message;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use rustls::{ClientConnection, StreamOwned};
-use service::{Call, Caller, Cursor, FeedQuery};
+use service::{Call, Caller, Cursor, FeedQuery, MemberCall, PaymentCall};
 use wire::proto;
 
 use crate::connection::Connection;
@@ -176,6 +178,16 @@ fn calls() -> Vec<Call> {
     let (bank, amount) = (8.try_into().unwrap(), 5.try_into().unwrap());
     let id = |number: u128| TransferId(u128::from(u32::from_be_bytes(ID_PREFIX)) << 96 | number);
     let order = |number, action| Call::AdminOp(AdminOp::new(id(number), action).into());
+    let terms = wire::Terms {
+        reference: "INV 7".parse().unwrap(),
+        deadline: ledger::Deadline::LATEST,
+        hold: 9.try_into().ok(),
+        linked: vec![(payer, Leg { credit: payee, amount })],
+    };
+    let hold = terms.first_step(Transfer::new(id(7), payer, payee, amount).unwrap()).unwrap();
+    let follow_up = |step| PaymentCall::FollowUp(id(7), step).into();
+    let (of_member, code) =
+        (|call: MemberCall| Call::Member(bank, call.into()), "AC04".parse().unwrap());
     vec![
         Call::Transfer(Transfer::new(id(1), payer, payee, amount).unwrap()),
         Call::Balance(payer),
@@ -197,6 +209,21 @@ fn calls() -> Vec<Call> {
         order(6, AdminAction::Change(Change::Suspend(9.try_into().unwrap()))),
         Call::Cutoff(Some(ledger::CutoffNumber(1))),
         Call::Audit { after: 1, limit: 5 },
+        Call::Cutoffs { after: ledger::CutoffNumber(0), limit: 5 },
+        PaymentCall::Begin(hold).into(),
+        Call::PaymentBatch(service::Batch { transfers: vec![hold; 2], ordered: true }),
+        follow_up(FollowUp::Post(None)),
+        follow_up(FollowUp::Void(code)),
+        follow_up(FollowUp::Return(ReturnId([1; 16]), amount, code)),
+        of_member(MemberCall::Position),
+        of_member(MemberCall::Accounts { after: Cursor::default(), limit: 5 }),
+        of_member(MemberCall::Declines {
+            span: Default::default(),
+            after: Cursor::default(),
+            limit: 5,
+        }),
+        of_member(MemberCall::Open(new)),
+        of_member(MemberCall::Unblock(payer, 1)),
     ]
 }
 

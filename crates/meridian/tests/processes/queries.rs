@@ -83,7 +83,15 @@ fn a_lookup_shows_a_transfer_to_its_two_members_and_executes_nothing() {
     banks.pay(1, 2, 30);
     banks.pay(1, 2, 5_000);
     let time = &column(&banks.run("statement 2"), "time")[0];
-    let settled = json!({ "id": id(30), "debit": "1", "credit": "2", "amount": "30", "outcome": "settled", "reason": null, "time": time });
+    let step = json!({
+        "step": 0, "kind": "pay", "amount": "30", "outcome": "settled", "reason": null, "time": time,
+        "return_id": null, "code": null,
+    });
+    let settled = json!({
+        "id": id(30), "debit": "1", "credit": "2", "amount": "30", "outcome": "settled", "reason": null, "time": time,
+        "reference": null, "deadline": null, "hold_seconds": null, "expires": null, "linked": [],
+        "state": "settled", "steps": [step], "returned": "0",
+    });
     assert_eq!(banks.get(7, "a1", &path(30)), (200, settled.clone()));
     assert_eq!(banks.get(8, "b3", &path(30)), (200, settled.clone()));
     assert_eq!(banks.run(&format!("lookup {}", id(30))), settled);
