@@ -15,6 +15,7 @@ use crate::clock::ms;
 use crate::coverage::Seen;
 use crate::failure::check;
 use crate::invariants::Predecessors;
+use crate::invariants::members::Listings;
 use crate::nodes::{self, A, DATA, name};
 use crate::payment_workload::{PaymentWorkload, for_the_checker, is_of_payments, is_party};
 use crate::recovery::FIRST_LEDGER;
@@ -31,6 +32,7 @@ const PENDING_MAX: usize = 24;
 pub struct Clients {
     pub workload: Workload,
     pub payments: Option<PaymentWorkload>,
+    pub listings: Listings,
     /// The newest ledger from which the clients have had an answer.
     pub ledger: Uuid,
     /// Every call to the active ledger. A call's ID is its index here. A chain is recorded as one
@@ -71,6 +73,7 @@ impl Clients {
         Self {
             workload: Workload::new(setup.placement, rng),
             payments: None,
+            listings: Listings::default(),
             ledger: FIRST_LEDGER,
             calls: Vec::new(),
             predecessors: Predecessors::default(),

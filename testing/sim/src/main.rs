@@ -71,7 +71,7 @@ struct Args {
     production_roles: bool,
     // This tests holds, returns and linked legs under random faults. It is off because no real ledger has
     // their rules. Use it after a change to them. See journal/decisions/157-a-step-at-the-gateway.md.
-    /// Switch the draft rules for payments on, and have the clients use them
+    /// Have the clients make payments in every random run, and not only in about a third
     #[arg(long, conflicts_with = "script")]
     payments: bool,
     /// How many runs to do at once [default: one for each core]

@@ -5,7 +5,7 @@ use ledger::{
     AccountId, Amount, Balance, Deadline, FollowUp, Leg, MemberId, Opening, Payment, PaymentStep,
     ReturnId, Timestamp, TransferId,
 };
-use service::{Call, Caller, MemberCall, PaymentCall, Reply};
+use service::{Call, Caller, Chain, Cursor, FeedQuery, MemberCall, PaymentCall, Reply};
 
 use crate::clock::WallClock;
 use crate::rng::{Purpose, SimRng};
@@ -35,6 +35,10 @@ pub fn owner(account: AccountId) -> MemberId {
         .expect("a valid member")
 }
 
+pub fn parties() -> impl Iterator<Item = AccountId> {
+    (0..BALANCES.len() as u64).map(party)
+}
+
 pub fn is_party(account: AccountId) -> bool {
     (party(0)..party(BALANCES.len() as u64)).contains(&account)
 }
@@ -42,7 +46,8 @@ pub fn is_party(account: AccountId) -> bool {
 /// Whether `invariants::payments` judges the call's reply.
 pub fn is_of_payments(call: &Call) -> bool {
     match call {
-        Call::Payment(_) | Call::Member(..) => true,
+        Call::Payment(_) | Call::PaymentChain(_) | Call::Member(..) => true,
+        Call::Feed(query) => query.member.get() >= FIRST_MEMBER,
         Call::Lookup(id) => (FIRST_ID..2 * FIRST_ID).contains(&id.0),
         _ => false,
     }
@@ -92,8 +97,12 @@ impl PaymentWorkload {
         let lately = &self.begun[self.begun.len().saturating_sub(rng.pick(&[1, 3, 6, 999]))..];
         let earlier = (!lately.is_empty() && rng.percent(75)).then(|| rng.pick(lately));
         let Some(step @ PaymentStep { payment, .. }) = earlier else {
-            let step = self.first_step(now, rng);
-            return (caller(step.payment.debit, rng), step_call(PaymentCall::Begin(step)));
+            let step = self.first_step(None, now, rng);
+            let (payer, more) = (step.payment.debit, rng.pick(&[0, 0, 0, 0, 1, 3]));
+            let later = (0..more).map(|_| self.first_step(Some(payer), now, rng));
+            let chain = Chain::new([step].into_iter().chain(later).collect()).filter(|_| more > 0);
+            let call = chain.map_or(step_call(PaymentCall::Begin(step)), Call::PaymentChain);
+            return (caller(payer, rng), call);
         };
         let Leg { credit: payee, amount: whole } = payment.legs.first();
         let part: Amount = amount(rng.within(1..=whole.get() + 2));
@@ -103,6 +112,9 @@ impl PaymentWorkload {
             FollowUp::Return(ReturnId([rng.within(0..5); 16]), rng.pick(&[third, part]), code);
         let follow = |follow_up| (payee, step_call(PaymentCall::FollowUp(payment.id, follow_up)));
         let either = rng.pick(&[payment.debit, payee]);
+        let (member, limit) = (owner(either), rng.pick(&[1, 3, 1_000]));
+        let of_member = |call: MemberCall| (either, Call::Member(member, call.into()));
+        let (span, after) = (Default::default(), Cursor::default);
         let calls = [
             (2, (payment.debit, step_call(PaymentCall::Begin(step)))),
             (4, follow(FollowUp::Post(None))),
@@ -110,17 +122,26 @@ impl PaymentWorkload {
             (2, follow(FollowUp::Void(code))),
             (8, follow(give_back)),
             (3, (either, Call::Lookup(payment.id))),
-            (2, (either, Call::Member(owner(either), MemberCall::Position.into()))),
+            (2, of_member(MemberCall::Position)),
+            (1, of_member(MemberCall::Accounts { after: after(), limit })),
+            (1, of_member(MemberCall::Declines { span, after: after(), limit })),
+            (1, (either, Call::Feed(FeedQuery { member, after: after(), limit }))),
         ];
         let (account, call) = rng.weighted(&calls.each_ref().map(|(weight, it)| (*weight, it)));
         (caller(*account, rng), call.clone())
     }
 
     /// Some credit an account that does not exist, and some reuse an ID.
-    fn first_step(&mut self, now: Timestamp, rng: &mut SimRng) -> PaymentStep {
+    fn first_step(
+        &mut self,
+        payer: Option<AccountId>,
+        now: Timestamp,
+        rng: &mut SimRng,
+    ) -> PaymentStep {
         let (parties, legs) =
             (BALANCES.len() as u64 + u64::from(rng.percent(10)), rng.pick(&[1, 1, 1, 2, 4]));
-        let payer = rng.within(0..parties);
+        let payer = payer.map_or_else(|| rng.within(0..parties), |it| it.get() - FIRST_ACCOUNT);
+        let parties = parties.max(payer + 1);
         let leg = |_| ((payer + rng.within(1..parties)) % parties, rng.within(1..=90));
         let mut payment = self.payment(payer, &Vec::from_iter((0..legs).map(leg)));
         payment.reference = rng.pick(&["", "INV 7"]).parse().unwrap_or_default();

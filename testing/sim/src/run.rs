@@ -28,7 +28,7 @@ pub struct Plan {
     /// Whether the roles are placed as in production. Otherwise they rotate from partition to
     /// partition in a script, and in half of the random runs.
     pub production_roles: bool,
-    /// Whether a random run has the draft rules, and clients who make payments.
+    /// Whether every random run has clients who make payments. Otherwise about a third have.
     pub payments: bool,
 }
 
@@ -52,9 +52,6 @@ impl Plan {
         }
         setup.rotates_roles &=
             !self.production_roles && !self.script.is_some_and(Script::needs_production_roles);
-        if self.payments {
-            setup.first_rules = ledger::Rules::PAYMENTS;
-        }
         setup.tuning.replication.removed = self.removed;
         let mut world = World::new(setup, seed, &mut trace);
         say!(world, Events, "{:?}", world.setup);
@@ -69,7 +66,7 @@ impl Plan {
                         world.setup.first_rules = ledger::Rules::V1;
                     }
                     world.begin();
-                    if self.payments {
+                    if self.payments || seed % 11 < 4 {
                         world.begin_payments();
                     }
                     let tasks = OperatorTasks {

@@ -24,6 +24,7 @@ mod double_entry;
 mod durability;
 mod execution;
 mod logs;
+pub mod members;
 mod order;
 mod payments;
 mod protocol;

@@ -6,19 +6,16 @@
 use ledger::StepAction::{Expire, Hold, Pay, Post, Return, Void};
 use ledger::StepOutcome::{Declined, Expired, Held, Settled};
 use ledger::{
-    AccountId, BadStep, Epoch, FollowUp, LivePosition, MemberId, Partition, Rules, StepDecision,
-    StepKey, Timestamp, TransferId,
+    AccountId, BadStep, Epoch, FollowUp, LivePosition, MemberId, Partition, PaymentStep, Rules,
+    StepDecision, StepKey, Timestamp, TransferId,
 };
 use node::Time;
-use service::{
-    Call, Caller, MemberCall, MemberReply, PaymentCall, PaymentHistory, PaymentReply, Reply,
-    StepResult,
-};
+use service::{Call, Caller, PaymentCall, PaymentHistory, PaymentReply, Reply, StepResult};
 
 use crate::clock::WallClock;
 use crate::failure::check;
 use crate::nodes::DATA;
-use crate::payment_workload::party;
+use crate::payment_workload::{party, step_call};
 use crate::world::World;
 
 /// Wrong clocks can have pushed the ledger's time further ahead than a run can wait.
@@ -134,21 +131,28 @@ impl World<'_> {
         self.invariants.reference(self.setup.placement.of_id(id)).steps(id).unzip()
     }
 
-    pub fn check_payment_reply(&self, caller: Caller, call: &Call, sent: Time, reply: &Reply) {
+    pub fn check_payment_reply(&mut self, caller: Caller, call: &Call, sent: Time, reply: &Reply) {
         let id = match (call, reply) {
             (_, Reply::Retry(_)) => return,
             (_, Reply::NotEnabled) => {
-                let rules = self.invariants.references()[0].ledger().rules();
-                return check!(rules < Rules::PAYMENTS, "{call:?} is refused under rules {rules}");
+                // A switch during the call does not count, unless a step had shown it before.
+                let is_right = self.setup.first_rules < Rules::PAYMENTS
+                    && (self.rules() < Rules::PAYMENTS
+                        || self.answered_steps(sent).next().is_none());
+                return check!(is_right, "{call:?} is refused under rules {}", self.rules());
             }
             (&Call::Member(member, _), _) if !caller.acts_for(member) => {
                 return check!(*reply == Reply::Forbidden, "{call:?} gets {reply:?}");
             }
-            (Call::Member(member, asked), Reply::Member(told))
-                if let (MemberCall::Position, &MemberReply::Position(sums, time)) =
-                    (&**asked, &**told) =>
-            {
-                return self.check_position(*member, (sums, time), sent);
+            (Call::Member(member, asked), _) => {
+                return self.check_member_reply(*member, asked, sent, reply);
+            }
+            (Call::Feed(query), Reply::Feed(page)) if caller.acts_for(query.member) => {
+                return self.check_first_page(query.member, page);
+            }
+            (Call::Feed(query), Reply::Forbidden) if !caller.acts_for(query.member) => return,
+            (Call::PaymentChain(chain), _) => {
+                return self.check_chain(caller, chain.transfers(), sent, reply);
             }
             (Call::Payment(call), _) => id_of(**call),
             (&Call::Lookup(id), _) => id,
@@ -179,6 +183,25 @@ impl World<'_> {
                 .any(|len| self.right_reply(caller, call, &steps[..len]) == as_replay),
             "{call:?} by {caller:?} gets {reply:?}, after {known} or more of {steps:?}"
         );
+    }
+
+    /// Each step is judged alone. One that this call decided must not have overtaken an earlier one.
+    fn check_chain(&mut self, caller: Caller, chain: &[PaymentStep], sent: Time, reply: &Reply) {
+        let replies =
+            if let Reply::Batch(all) = reply { all } else { &vec![reply.clone(); chain.len()] };
+        check!(replies.len() == chain.len(), "{chain:?} gets {reply:?}");
+        let mut epochs = Vec::new();
+        for (&step, reply) in chain.iter().zip(replies) {
+            self.check_payment_reply(caller, &step_call(PaymentCall::Begin(step)), sent, reply);
+            let epoch = self.steps(step.payment.id).0.first().copied();
+            let has_overtaken =
+                epochs.iter().any(|&earlier: &Option<_>| earlier.is_none() || earlier > epoch);
+            check!(
+                told_step(reply) != Some((0, false)) || !has_overtaken,
+                "{step:?} overtakes in {chain:?}"
+            );
+            epochs.push(epoch);
+        }
     }
 
     fn right_reply(&self, caller: Caller, call: &Call, steps: &[StepDecision]) -> Option<Reply> {
@@ -223,7 +246,10 @@ impl World<'_> {
 
     /// The steps whose decisions clients were told before this time, each with that reply and whether it
     /// was a replay.
-    fn answered_steps(&self, before: Time) -> impl Iterator<Item = (StepKey, &Reply, bool)> {
+    pub(super) fn answered_steps(
+        &self,
+        before: Time,
+    ) -> impl Iterator<Item = (StepKey, &Reply, bool)> {
         self.clients.calls.iter().filter_map(move |sent| {
             let Call::Payment(call) = &sent.call else { return None };
             let (_, reply) = sent.reply.as_ref().filter(|(at, _)| *at < before)?;
@@ -253,7 +279,12 @@ impl World<'_> {
     }
 
     /// A position must be the sum of the member's accounts as an epoch with its time began.
-    fn check_position(&self, member: MemberId, told: (LivePosition, Timestamp), sent: Time) {
+    pub(super) fn check_position(
+        &self,
+        member: MemberId,
+        told: (LivePosition, Timestamp),
+        sent: Time,
+    ) {
         let references = self.invariants.references();
         let sums_after = |epoch| {
             let images = references.iter().filter_map(|it| it.state_at(Epoch(epoch)));

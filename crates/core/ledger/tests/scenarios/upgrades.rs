@@ -6,11 +6,13 @@
 use std::fmt::Debug;
 
 use meridian_ledger::{
-    AdminAction, Attribution, AuditAction, BackupCut, Change, Command, CutTag, Entry, Epoch,
-    Partition, Receipt, Rules, Timestamp, Upgrade,
+    AdminAction, Attribution, AuditAction, BackupCut, CallRef, Change, Command, CutTag, Entry,
+    Epoch, OwnBlock, Partition, Receipt, Rules, Timestamp, Upgrade,
 };
 
 use crate::bank::{ADMIN, Bank, account, transfer};
+use crate::members::own_opening;
+use crate::payments::{POST, amount, before, give_back, hold, pay, post, void};
 use crate::receipts::replay;
 
 /// If this fails, a change has altered the first rules. Make it depend on `Partition::rules`.
@@ -67,6 +69,39 @@ fn without_messages(log: &[Entry]) -> Vec<impl Debug + PartialEq> {
         (*epoch, *time, commands.clone(), Vec::from_iter(receipts.iter().map(receipt)))
     };
     log.iter().map(entry).collect()
+}
+
+/// If this fails, a change has altered rules 3, or the records that they write. Those are never rewritten.
+#[test]
+fn rules_3_execute_every_kind_of_step_as_they_first_did() {
+    let mut bank = Bank::under(Rules::V3, &[(1_000, 0), (0, 20), (0, 0)]);
+    bank.set_time(5);
+    let firsts =
+        [pay(1, 1, &[(2, 60), (3, 1)]), pay(2, 1, &[(9, 1)]), before(4, pay(3, 1, &[(2, 1)]))];
+    firsts
+        .into_iter()
+        .chain((4..=7).map(|id| hold(id, 1, &[(2, 50)])))
+        .for_each(|it| _ = bank.begin(it));
+    for (id, step) in [(4, post(30)), (5, void()), (1, give_back(1, 10)), (4, give_back(1, 30))] {
+        bank.follow(id, step).unwrap();
+    }
+    bank.submit(transfer(8, 3, 1, 999));
+    let member = 1.try_into().unwrap();
+    bank.change(20, Change::SetQuota(member, 1));
+    bank.change(21, Change::Withdraw(account(1), amount(7)));
+    bank.queue(ADMIN, own_opening(1, 50));
+    let block = OwnBlock { member, account: account(1), revision: 1 };
+    bank.queue(bank.placement.of_account(block.account), Command::BlockOwn(CallRef(0), block));
+    bank.send_op(22, AdminAction::CutOff);
+    bank.finish();
+    bank.follow(6, POST).unwrap();
+    bank.set_time(2_000);
+    bank.expire(1, 9);
+    bank.finish();
+    // A digest covers every message and every record so far.
+    let digests = bank.placement.all().map(|id| bank.replica(id).partition().digest());
+    let digests = postcard::to_stdvec(&Vec::from_iter(digests)).unwrap();
+    assert_eq!(crc32fast::hash(&digests), 1_758_107_930);
 }
 
 fn rules(bank: &Bank) -> Vec<Rules> {
