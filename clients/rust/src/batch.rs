@@ -11,12 +11,14 @@ use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use ledger::{PaymentStep, Transfer};
+use ledger::PaymentStep;
 use service::{Batch, Call, PaymentCall, RETRY_AFTER, Reply, RetryReason};
 use tokio::time::sleep;
 use wire::BATCH_MAX;
 
-use crate::{BalanceAnswer, CallError, Client, LedgerChanged, NoAnswer, TransferAnswer};
+use crate::{
+    BalanceAnswer, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer, TransferAnswer,
+};
 
 const LOOKUPS_IN_FLIGHT: usize = 100;
 const HELD_BACK: &str =
@@ -71,7 +73,7 @@ impl Client {
             if batch.ordered && answers[first..].iter().any(Option::is_none) {
                 let answered = |&at: &usize| Some((&batch.transfers[at], answers[at].as_ref()?));
                 let part: Vec<_> = open.iter().filter_map(answered).collect();
-                if let Some(rest) = client.obstacle_of(part).await? {
+                if let Some(rest) = client.obstacle(part).await? {
                     break rest;
                 }
             }
@@ -94,14 +96,7 @@ impl Client {
 
     /// Takes the results of one part of an ordered batch. If the later transfers must not be sent,
     /// returns the result for them. A caller needs this only if it splits a batch itself.
-    pub async fn obstacle<'a>(
-        &self,
-        part: impl IntoIterator<Item = (&'a Transfer, &'a Result<TransferAnswer, NoAnswer>)>,
-    ) -> Result<Option<Result<TransferAnswer, NoAnswer>>, LedgerChanged> {
-        self.obstacle_of(part).await
-    }
-
-    async fn obstacle_of<'a, T: Copy + Into<PaymentStep> + 'a, A: Copy + Into<Reply> + 'a>(
+    pub async fn obstacle<'a, T: Copy + Into<PaymentStep> + 'a, A: Copy + Into<Reply> + 'a>(
         &self,
         part: impl IntoIterator<Item = (&'a T, &'a Result<A, NoAnswer>)>,
     ) -> Result<Option<Result<TransferAnswer, NoAnswer>>, LedgerChanged> {
@@ -131,9 +126,9 @@ impl Client {
     /// whose ID is already used gets the answer that is stored.
     pub async fn stopped(
         &self,
-        transfers: Vec<Transfer>,
-    ) -> Result<Vec<Result<TransferAnswer, NoAnswer>>, LedgerChanged> {
-        self.stopped_of(transfers, |_, reply| TransferAnswer::of(reply)).await
+        transfers: Vec<PaymentStep>,
+    ) -> Result<Vec<Result<PaymentAnswer, NoAnswer>>, LedgerChanged> {
+        self.stopped_of(transfers, PaymentAnswer::of_first).await
     }
 
     async fn stopped_of<T: Copy + Into<PaymentStep>, A: Copy + Into<Reply>>(

@@ -44,7 +44,7 @@ impl PaymentAnswer {
     }
 
     /// A first step that is only a plain transfer gets a plain transfer's reply.
-    fn of_first(step: PaymentStep, reply: Reply) -> Option<Self> {
+    pub(crate) fn of_first(step: PaymentStep, reply: Reply) -> Option<Self> {
         let Reply::Decided { outcome, time, replayed } = reply else { return Self::of(reply) };
         let (amount, outcome) = (step.as_transfer()?.amount, outcome.into());
         let result = StepResult { number: 0, amount, outcome, time, expires: None };
@@ -81,7 +81,17 @@ impl Client {
         &self,
         batch: &Batch<PaymentStep>,
     ) -> Result<Vec<Result<PaymentAnswer, NoAnswer>>, LedgerChanged> {
-        self.send_batch(batch, Call::PaymentBatch, PaymentAnswer::of_first).await
+        // Plain transfers get the call that every node knows.
+        let call_of = |batch: Batch<PaymentStep>| match batch
+            .transfers
+            .iter()
+            .map(PaymentStep::as_transfer)
+            .collect()
+        {
+            Some(transfers) => Call::Batch(Batch { transfers, ordered: batch.ordered }),
+            None => Call::PaymentBatch(batch),
+        };
+        self.send_batch(batch, call_of, PaymentAnswer::of_first).await
     }
 
     /// As the payee of the payment with this ID, posts or voids its hold, or returns what it settled.

@@ -301,6 +301,19 @@ fn an_ordered_payroll_with_references_keeps_its_order_and_its_declines_are_liste
     }
     assert_eq!(seen, [33, 67]);
 
+    let file = format!(
+        "id,debit,credit,amount,reference\n{},13,34,1,\"May, 1\"\n{},13,34,1,\n",
+        id(1),
+        id(2)
+    );
+    fs::write(dir.path().join("file.csv"), file).unwrap();
+    for (options, fate) in [("--references", "new"), ("--references --dry-run", "replayed")] {
+        let report =
+            dir.succeed(&format!("batch file.csv {options} --member 7 --cluster lab.json"));
+        assert_eq!(report["summary"][fate]["rows"], 2);
+    }
+    assert_eq!(dir.get(8, &format!("/v1/transfers/{}", id(1)))["reference"], "May, 1");
+
     // A second account's declines lie in another list, and must be merged by time.
     for number in 200..206 {
         dir.pay(number, json!({ "debit": if number % 2 == 0 { "13" } else { "12" } }));

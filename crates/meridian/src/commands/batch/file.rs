@@ -7,8 +7,8 @@ use std::io::{self, BufReader, BufWriter, Seek, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use client::{Cell, CsvFile, Repeats};
-use ledger::Transfer;
+use client::{Cell, CsvFile, Repeats, Terms};
+use ledger::{PaymentStep, Transfer};
 use tempfile::SpooledTempFile;
 use wire::{Problem, text};
 
@@ -19,7 +19,7 @@ use crate::report::remark_on_ignored_columns;
 const ROWS_PER_PROGRESS: u64 = 100_000;
 
 /// A transfer, after the number of its line.
-pub type Row = (u64, Transfer);
+pub type Row = (u64, PaymentStep);
 
 /// Well-formed transfers, each with an ID of its own.
 pub struct CheckedFile {
@@ -28,13 +28,28 @@ pub struct CheckedFile {
 }
 
 impl CheckedFile {
-    pub fn read(path: &Path, progress: &Progress) -> Result<Self> {
-        let csv = CsvFile::open(path, ["id", "debit", "credit", "amount"])?;
+    pub fn read(path: &Path, has_references: bool, progress: &Progress) -> Result<Self> {
+        if has_references {
+            let columns = ["id", "debit", "credit", "amount", "reference"];
+            Self::read_columns(path, columns, payment, progress)
+        } else {
+            let plain = |cells: [Cell; 4]| transfer(cells).map(Into::into);
+            Self::read_columns(path, ["id", "debit", "credit", "amount"], plain, progress)
+        }
+    }
+
+    fn read_columns<const N: usize>(
+        path: &Path,
+        columns: [&'static str; N],
+        parse: fn([Cell; N]) -> Result<PaymentStep, Problem>,
+        progress: &Progress,
+    ) -> Result<Self> {
+        let csv = CsvFile::open(path, columns)?;
         remark_on_ignored_columns(csv.ignored_columns());
         let (mut spool, mut ids, mut len) = (BufWriter::new(spool()), Repeats::default(), 0);
-        for row in csv.rows(transfer) {
+        for row in csv.rows(parse) {
             let row: Row = row?;
-            ids.note(row.1.id)?;
+            ids.note(row.1.payment.id)?;
             spool.write_all(&postcard::to_stdvec(&row)?).context(SPOOL_FAILED)?;
             len += 1;
             if len % ROWS_PER_PROGRESS == 0 {
@@ -42,7 +57,7 @@ impl CheckedFile {
             }
         }
         let mut file = Self { spool: spool.into_inner().context(SPOOL_FAILED)?, len };
-        let rows = file.rows()?.map(|row| row.map(|(line, transfer)| (line, transfer.id)));
+        let rows = file.rows()?.map(|row| row.map(|(line, transfer)| (line, transfer.payment.id)));
         if let Some(repeats) = ids.describe(rows, |id| format!("ID {}", text::of_id(id)))? {
             bail!(
                 "{}: nothing was sent, because an ID is repeated. An ID pays only once, so give \
@@ -60,6 +75,13 @@ impl CheckedFile {
             Ok(postcard::from_io((&mut spool, &mut [0; 256])).context(SPOOL_FAILED)?.0)
         }))
     }
+}
+
+fn payment([id, debit, credit, amount, reference]: [Cell; 5]) -> Result<PaymentStep, Problem> {
+    let optional =
+        |text: &str| if text.is_empty() { Ok(Default::default()) } else { text::reference(text) };
+    let terms = Terms { reference: reference.parse(optional)?, ..Terms::default() };
+    Ok(terms.first_step(transfer([id, debit, credit, amount])?)?)
 }
 
 fn transfer([id, debit, credit, amount]: [Cell; 4]) -> Result<Transfer, Problem> {

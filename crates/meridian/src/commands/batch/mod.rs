@@ -5,13 +5,13 @@ mod tally;
 
 use std::path::PathBuf;
 
-use anyhow::Result;
-use client::{Batch, CallError, Client, LedgerChanged, NoAnswer};
+use anyhow::{Result, ensure};
+use client::{Batch, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::Transfer;
-use service::{Call, PaymentReply, Reply, RetryReason};
+use ledger::{CutoffNumber, Outcome, PaymentStep, StepOutcome};
+use service::{Call, PaymentHistory, PaymentReply, Reply, RetryReason};
 use tempfile::SpooledTempFile;
-use wire::BATCH_MAX;
+use wire::{BATCH_MAX, Problem};
 
 use self::file::CheckedFile;
 use self::tally::Tally;
@@ -59,6 +59,12 @@ pub struct Args {
     /// if the funds run out, any of them may be declined
     #[arg(long)]
     ordered: bool,
+    // It shows both parties what each payment is for. It is off because a file may have a column of
+    // that name for its owner's use, which must not be published, and whose rows were paid without it.
+    // Turn it on for a new file. See journal/decisions/209-payments-in-the-protocol.md.
+    /// Send the column `reference` too, which both parties then see for ever. A cell may be empty
+    #[arg(long)]
+    references: bool,
     /// Check the file, add it up and look up which rows are already decided, but send no transfer
     #[arg(long)]
     dry_run: bool,
@@ -70,7 +76,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Report> {
     let progress = Progress::start();
-    let file = CheckedFile::read(&args.file, &progress)?;
+    let file = CheckedFile::read(&args.file, args.references, &progress)?;
     block_on(run_parts(&args, file, &progress))?.or_else(|error| match error.downcast()? {
         change if args.dry_run => Ok(Report::ledger_changed(change)),
         change => Ok(Report::ledger_changed_during(change, None)),
@@ -80,6 +86,10 @@ pub fn run(args: Args) -> Result<Report> {
 /// Takes the file a part at a time, so that its length does not matter.
 async fn run_parts(args: &Args, mut file: CheckedFile, progress: &Progress) -> Result<Report> {
     let (client, mut tally) = (args.client.client()?, Tally::new(args.json, args.dry_run));
+    if args.references {
+        let probe = Call::Cutoffs { after: CutoffNumber(u64::MAX), limit: 1 };
+        ensure!(!matches!(client.call(probe).await, Ok(Reply::NotEnabled)), Problem::not_enabled());
+    }
     let (len, mut done, mut is_stopped) = (file.len, 0, false);
     let mut rows = file.rows()?;
     while done < len {
@@ -109,40 +119,35 @@ async fn run_parts(args: &Args, mut file: CheckedFile, progress: &Progress) -> R
 /// An answer for each row of a part, and one for all later rows if those must be left alone.
 type Answers = (Vec<Result<Reply, NoAnswer>>, Option<Reply>);
 
-async fn send(client: &Client, part: Batch) -> Result<Answers, LedgerChanged> {
-    let answers = client.transfer_batch(&part).await?;
+async fn send(client: &Client, part: Batch<PaymentStep>) -> Result<Answers, LedgerChanged> {
+    let answers = client.pay_batch(&part).await?;
     let stop = if part.ordered {
         let obstacle = client.obstacle(part.transfers.iter().zip(&answers)).await?;
         obstacle.map(|answer| answer.map_or(NOT_STARTED, Reply::from))
     } else {
         answers.iter().all(Result::is_err).then_some(NOT_STARTED)
     };
-    Ok((answers.into_iter().map(|answer| answer.map(Reply::from)).collect(), stop))
+    Ok((answers.into_iter().map(|answer| answer.map(as_plain)).collect(), stop))
 }
 
 /// Answers a part that follows the row at which an ordered batch has stopped.
-async fn send_none(client: &Client, part: Vec<Transfer>) -> Result<Answers, LedgerChanged> {
+async fn send_none(client: &Client, part: Vec<PaymentStep>) -> Result<Answers, LedgerChanged> {
     let answers = client.stopped(part).await?;
     let stop = answers.iter().any(Result::is_err).then_some(NOT_STARTED);
-    Ok((answers.into_iter().map(|answer| answer.map(Reply::from)).collect(), stop))
+    Ok((answers.into_iter().map(|answer| answer.map(as_plain)).collect(), stop))
 }
 
 /// Finds the answer that each transfer would get because its ID is used, or else `UnknownTransfer`.
-async fn look_up(client: &Client, part: Vec<Transfer>) -> Result<Answers, LedgerChanged> {
-    let look_up = async |&transfer: &Transfer| {
-        Ok(match client.call(Call::Lookup(transfer.id)).await? {
-            Reply::Decision(it) if it.transfer == transfer => {
-                Reply::Decided { outcome: it.outcome, time: it.time, replayed: true }
-            }
-            Reply::Payment(it)
-                if let PaymentReply::History(history) = &*it
-                    && let Some(it) = history.as_plain().filter(|it| it.transfer == transfer) =>
-            {
-                Reply::Decided { outcome: it.outcome, time: it.time, replayed: true }
-            }
-            Reply::UnknownTransfer => Reply::UnknownTransfer,
-            _ => Reply::Conflict,
-        })
+async fn look_up(client: &Client, part: Vec<PaymentStep>) -> Result<Answers, LedgerChanged> {
+    let look_up = async |&step: &PaymentStep| {
+        let history = match client.call(Call::Lookup(step.payment.id)).await? {
+            Reply::Decision(plain) => PaymentHistory::from(*plain),
+            Reply::Payment(ref reply) if let PaymentReply::History(it) = &**reply => it.clone(),
+            Reply::UnknownTransfer => return Ok(Reply::UnknownTransfer),
+            _ => return Ok(Reply::Conflict),
+        };
+        let replay = PaymentAnswer::Decided { result: history.steps[0].1, replayed: true };
+        Ok(if history.terms == step { as_plain(replay) } else { Reply::Conflict })
     };
     let replies = stream::iter(&part).map(look_up).buffered(LOOKUPS_IN_FLIGHT);
     match replies.map_ok(Ok).try_collect().await {
@@ -150,6 +155,17 @@ async fn look_up(client: &Client, part: Vec<Transfer>) -> Result<Answers, Ledger
         Err(CallError::NoAnswer(error)) => Ok((vec![Err(error); part.len()], Some(NOT_STARTED))),
         Err(CallError::LedgerChanged(change)) => Err(change),
     }
+}
+
+/// A file has no holds, so each of its answers can be told as a plain transfer's.
+fn as_plain(answer: PaymentAnswer) -> Reply {
+    let PaymentAnswer::Decided { result, replayed } = answer else { return answer.into() };
+    let outcome = match result.outcome {
+        StepOutcome::Settled => Outcome::Settled,
+        StepOutcome::Declined(reason) => Outcome::Declined(reason),
+        _ => return answer.into(),
+    };
+    Reply::Decided { outcome, time: result.time, replayed }
 }
 
 /// Returns a temporary file, which stays in memory while it is small.

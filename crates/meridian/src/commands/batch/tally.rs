@@ -90,10 +90,11 @@ impl Tally {
     /// replay does not prove an earlier run. A dry run has `UnknownTransfer` for a new row.
     pub fn count(
         &mut self,
-        (line, transfer): Row,
+        (line, step): Row,
         answer: Result<Reply, NoAnswer>,
         was_resent: bool,
     ) -> Result<()> {
+        let transfer = step.payment.first_leg();
         let reply = answer.unwrap_or_else(|error| {
             self.no_answer.get_or_insert(error);
             Reply::Retry(RetryReason::OutcomeUnknown)
