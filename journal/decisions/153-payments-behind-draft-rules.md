@@ -1,6 +1,6 @@
 # 153 Payments are built behind draft rules that no ledger reaches
 
-**Status:** Current, until a member can make a payment. **No member can yet.**
+**Status:** Superseded by [209](209-payments-in-the-protocol.md) and [210](210-one-gate-before-the-switch.md). The draft became rules 3.
 
 ## The problem
 
@@ -24,7 +24,7 @@ part had to come before the hot path is redesigned. But the archive is never rew
 | [156](156-a-members-day-and-the-houses.md) | Positions, listings, members' own accounts, totals and withdrawals |
 | [157](157-a-step-at-the-gateway.md) | The gateway, the ID index, the leader's expiries and the simulator |
 
-The tests name these promises. They belong in `docs/promises.md` once the rules are on. P2 and P4 hold for each step, and P3 counts held funds as spent.
+The tests name these promises. P2 and P4 hold for each step, and P3 counts held funds as spent.
 
 | # | Promise |
 |---|---|
@@ -35,34 +35,6 @@ The tests name these promises. They belong in `docs/promises.md` once the rules 
 | P12 | Linked legs settle together, with one time and in one cut-off, or not at all |
 | P13 | No pay, hold or post succeeds at or after the deadline |
 
-## What remains
+## What came of it
 
-**The gateway.** It has single steps, a payment's lookup and the live position (`service::PaymentCall`). It lacks:
-1. Steps in batches. The ledger has `Command::ChainedStep`, but `Chain` and `TransferTask` take only plain transfers.
-2. Notices and each posting's `PostingDetail` in `FeedPage` and `StatementPage`. The scans return both, and `queries/feed.rs` and `queries/statement.rs` drop
-   them. The live feed must also send a page that has only notices.
-3. `held`, `available` and the block's revision in an account's reply (`Partition::held`, `block_revision`).
-4. A statement's `span` and `is_final`. It must wait for the barrier's own epoch, or an idle ledger's time is old. Sign the span into the cursor.
-5. Calls for `accounts_of`, `plan_declines`, `quota`, `cutoffs_after` and `cutoff_totals`, with their rights and cursors.
-6. Calls that log `OpenOwn` and `BlockOwn`. `Replica::answer` drops `Event::ChangedOwn`.
-7. `not_enabled` for those two, `Position` and the three new `Change`s, **before** they are logged. A node of an earlier release could not read them, and the
-   ledger's own refusal of a change uses its ID up. Steps are refused in time.
-8. A check value for a step between the API and the gateway. It has one from there to the entry.
-
-**The API.** Everything: the protocol's calls and replies (new ones, since an old node would skip a new field of `Transfer` and settle a hold outright), the
-HTTP routes, the OpenAPI file, a stable reason for each `BadStep` and `OwnChange`, roles, admission as a transfer, the log of an operator's steps, and metrics
-for open and overdue holds. `wire` and `admin_json.rs` have placeholders; search for `Rules::PAYMENTS` and `Call::Payment`.
-
-**The clients.** All three libraries, the command line, the console, quoting in CSV, `bench --confirmed`, and the integration guide with its test. No latency
-has been measured: neither a step's, nor a feed's, nor that of transfers while a million holds expire.
-
-**The simulator.** It has 13 scripts and `--payments`. It lacks the calls above, feeds and statements of the payments' members, admin operations on their
-accounts in random runs, a script in which a recovery takes a step's basis away (the ledger's tests have that), and the run of 100,000 seeds. Payments should then
-join the ordinary load.
-
-**The checkers.** Neither `checker` nor the Go checkers know a step. They need P8 to P13, and P6 with holds. The simulator keeps payments from `checker`
-(`payment_workload::for_the_checker`). `verify` does not compare listed declines or a cut-off's totals with the archive.
-
-**The switch.** Give the rules the next number, add a history with every step to `upgrades.rs` with its own pinned hash, freeze a fixture, and return a
-transfer of `d1827beb` in the upgrade drill. Members must be told first that a posting's key becomes (transfer, step, leg, account), since any may receive a return.
-A member-wide debit cap, currencies and an ISO 20022 gateway are left out on purpose.
+No stored record had to change when clients arrived. One change was dropped ([211](211-declines-are-listed-for-every-member.md)), which real rules would have kept for ever.

@@ -1,6 +1,6 @@
 # 154 Plain transfers and steps travel in two lanes of fixed-width rows
 
-**Status:** Current, [behind the draft rules](153-payments-behind-draft-rules.md).
+**Status:** Current. The draft rules below became rules 3.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # 155 Holds live with their payer, and a later step proves what it was derived from
 
-**Status:** Current, [behind the draft rules](153-payments-behind-draft-rules.md).
+**Status:** Current.
 
 ## The problem
 

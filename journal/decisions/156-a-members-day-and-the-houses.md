@@ -1,6 +1,6 @@
 # 156 A member's day and the house's: positions, listings, own accounts, declines, totals and withdrawals
 
-**Status:** Current. The ledger has all of it, [behind the draft rules](153-payments-behind-draft-rules.md). The options that lost were argued, and not built.
+**Status:** Current, except that [declines are now listed for every member](211-declines-are-listed-for-every-member.md). The options that lost were argued, and not built.
 
 A bank that tried Meridian could not list its accounts, see its position, get a statement by date or find its declines. It needed an operator to open
 or block an account. A cut-off gave no turnover, and money could not go back to the issuer.

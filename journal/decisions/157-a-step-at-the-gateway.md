@@ -1,6 +1,6 @@
 # 157 A step at the gateway, in the ID index and in the simulator
 
-**Status:** Current, [behind the draft rules](153-payments-behind-draft-rules.md). Only the simulator makes these calls. The options that lost were argued, and not built.
+**Status:** Current. [209](209-payments-in-the-protocol.md) has what changed when clients arrived. The options that lost were argued, and not built.
 
 ## The gateway
 
