@@ -68,6 +68,18 @@ impl ClusterView {
         self.emit_packet(to, self.packet(to, body));
     }
 
+    /// The nodes to send a heartbeat to now. Those that share no group with this one are in none of its quorums, and
+    /// their number grows with the cluster. So unless there is news, they get only enough to stay in contact.
+    pub(super) fn due_a_heartbeat(&mut self, urgent: bool) -> NodeSet {
+        let all = self.topology.nodes().collect::<NodeSet>().without(self.me);
+        if urgent || self.now() >= self.next_heartbeat_to_all {
+            self.next_heartbeat_to_all = self.now() + self.tuning.failure_timeout / 5;
+            return all;
+        }
+        let close = self.topology.sharing_a_group(self.me).with(self.witness());
+        all - (self.peers.fresh() - close)
+    }
+
     /// Lets no more messages join the packets so far. It must be called whenever a packet arrives, which may change
     /// what this node knows of its peers' answers.
     pub fn close_packets(&mut self) {
