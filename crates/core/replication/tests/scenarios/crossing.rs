@@ -1,13 +1,14 @@
-//! How often entries cross the link, and how fast a site that is behind may use it. Node 1 leads every group.
+//! What replication costs: its packets and writes, how often entries cross the link, and how fast a site that is
+//! behind may use it. Node 1 leads every group.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use meridian_replication::{GroupId, Mode, NodeId};
+use meridian_replication::{Effect, GroupId, Mode, NodeId, Packet};
 
-use crate::SECOND;
 use crate::world::{GROUPS, MS, SITE_A, SITE_B, World};
+use crate::{SECOND, assert_whole, short_logs};
 
 const GROUP: GroupId = GroupId(0);
 const PAYLOAD_LEN: u64 = 1000;
@@ -18,6 +19,13 @@ fn loaded_world() -> World {
     let mut world = World::founded_as_in_production();
     world.payload_len = PAYLOAD_LEN as usize;
     world.run(100 * MS);
+    world
+}
+
+fn idle_world() -> World {
+    let mut world = loaded_world();
+    world.proposing = false;
+    world.run(50 * MS);
     world
 }
 
@@ -71,9 +79,7 @@ fn an_entry_crosses_the_link_twice_and_once_to_a_site_without_voters() {
 #[test]
 fn the_far_learner_waits_no_longer_than_a_voter_whichever_forwarder_freezes() {
     for (frozen, other) in [(4, 5), (5, 4)] {
-        let mut world = loaded_world();
-        world.proposing = false;
-        world.run(50 * MS);
+        let mut world = idle_world();
         world.machine(frozen).paused = true;
         let voter = time_until_handed(&mut world, other);
         world.run(10 * MS);
@@ -90,24 +96,111 @@ fn a_learner_that_no_forwarder_reaches_is_sent_its_own_copy() {
     assert_eq!(catch_up(&mut world, &[6]), Duration::ZERO);
 }
 
+/// Has node 1 propose an entry, and returns the append that `node` then fails to get.
+fn intercept_append(world: &mut World, node: u8) -> Packet {
+    let seen = Rc::new(RefCell::new(None));
+    let kept = Rc::clone(&seen);
+    world.lose(move |_, to, packet| {
+        let is_wanted = to == node && packet.last_entry().is_some();
+        if is_wanted {
+            kept.replace(Some(packet.clone()));
+        }
+        is_wanted
+    });
+    world.node(1).propose(GROUP, "entry".into());
+    world.run(MS);
+    seen.take().unwrap()
+}
+
+/// Polls a node, and returns how many Raft messages there are in each of its packets to `to`.
+fn packet_lengths(world: &mut World, from: u8, to: u8) -> Vec<usize> {
+    let (now, mut effects) = (world.now, Vec::new());
+    world.node(from).poll(now, &mut effects);
+    let length = |effect| match effect {
+        Effect::Send(NodeId(node), packet) if node == to && !packet.is_urgent() => {
+            Some(packet.parts(NodeId(from), NodeId(to)).len().max(1))
+        }
+        _ => None,
+    };
+    effects.into_iter().filter_map(length).collect()
+}
+
+#[test]
+fn the_appends_of_all_groups_share_a_packet() {
+    let mut world = idle_world();
+    (0..GROUPS).for_each(|group| world.node(1).propose(GroupId(group), "entry".into()));
+    assert_eq!(packet_lengths(&mut world, 1, 2), [usize::from(GROUPS)]);
+}
+
+#[test]
+fn a_message_does_not_join_a_packet_from_before_the_last_arrival() {
+    let mut world = idle_world();
+    intercept_append(&mut world, 2);
+    let (after_a_gap, now) = (intercept_append(&mut world, 2), world.now);
+    world.node(2).receive(now, NodeId(1), after_a_gap.clone());
+    world.node(2).receive(now, NodeId(1), after_a_gap);
+    assert_eq!(packet_lengths(&mut world, 2, 1), [1, 1]);
+}
+
+#[test]
+fn a_learner_writes_lazily_only_while_every_voter_is_at_work() {
+    let writes_of_learner = |world: &mut World| {
+        let before = world.machine(3).writes;
+        for _ in 0..100 {
+            world.node(1).propose(GROUP, "entry".into());
+            world.run(MS);
+        }
+        world.machine(3).writes - before
+    };
+    let mut world = idle_world();
+    assert!((24..=27).contains(&writes_of_learner(&mut world)));
+    world.kill(&[5]);
+    world.run(80 * MS);
+    assert!(writes_of_learner(&mut world) >= 99);
+}
+
+#[test]
+fn nodes_that_share_no_group_stay_in_contact_on_a_third_of_the_heartbeats() {
+    let mut world = World::founded_with_twelve_machines();
+    let counts = Rc::new(RefCell::new([0; 14]));
+    let counted = Rc::clone(&counts);
+    world.lose(move |from, to, packet| {
+        counted.borrow_mut()[usize::from(to)] += u32::from(from == 1 && packet.is_urgent());
+        false
+    });
+    for _ in 0..120 {
+        world.run(10 * MS);
+        assert!((1..=13).all(|node| world.node(1).is_alive(NodeId(node))));
+    }
+    assert_eq!(counts.take()[2..], [120, 120, 120, 120, 120, 120, 40, 40, 40, 40, 40, 40]);
+}
+
+#[test]
+fn a_site_fetches_each_checkpoint_across_the_link_once_even_if_the_first_fetcher_dies() {
+    for dies in [false, true] {
+        let mut world = World::founded(short_logs());
+        world.kill(SITE_B);
+        world.run(8 * SECOND);
+        world.start(SITE_B);
+        while dies && world.fetches.is_empty() {
+            world.run(MS);
+        }
+        let first: Vec<_> = world.fetches.drain(..).map(|(node, _)| node.0).collect();
+        world.kill(&first);
+        world.run(2 * SECOND);
+        world.start(&first);
+        world.run(6 * SECOND);
+        assert_whole(&mut world);
+        let across = world.fetches.iter().filter(|(_, from)| SITE_A.contains(&from.0)).count();
+        assert_eq!(across, usize::from(GROUPS), "{:?}", world.fetches);
+    }
+}
+
 #[test]
 fn only_a_neighbour_may_forward_a_leaders_append() {
     for (forwarder, is_believed) in [(7, false), (2, false), (4, true)] {
-        let mut world = loaded_world();
-        world.proposing = false;
-        world.run(50 * MS);
-        let seen = Rc::new(RefCell::new(None));
-        let kept = Rc::clone(&seen);
-        world.lose(move |_, to, packet| {
-            let is_for_learner = to == 6 && packet.last_entry().is_some();
-            if is_for_learner {
-                kept.replace(Some(packet.clone()));
-            }
-            is_for_learner
-        });
-        world.node(1).propose(GROUP, "entry".into());
-        world.run(MS);
-        let mut packet = seen.take().unwrap();
+        let mut world = idle_world();
+        let mut packet = intercept_append(&mut world, 6);
         packet.pose_as(NodeId(1));
         world.inject(forwarder, 6, packet);
         world.run(MS);

@@ -110,6 +110,7 @@ pub struct Machine {
     pub disk: Disk,
     pub sync_time: Duration,
     pub paused: bool,
+    pub writes: u64,
     /// For each group, how many payloads it has applied.
     applied: BTreeMap<GroupId, usize>,
     events: BTreeMap<(Time, u64), Event>,
@@ -468,6 +469,7 @@ impl World {
                 self.schedule(me, STEP, event)
             }
             Event::Write(began, write) => {
+                self.machine(me.0).writes += 1;
                 self.machine(me.0).disk.write(write);
                 replicator.log_written(now, now - began);
             }
