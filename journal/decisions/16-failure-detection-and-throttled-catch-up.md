@@ -1,6 +1,6 @@
 # 16 Detect a failure after 180 ms without a round trip, and throttle catch-up
 
-**Status:** Current, except that [122](122-fail-over-on-a-refusal-or-after-130-ms.md) has shortened the timeout and added a faster way to notice a crash.
+**Status:** Current, except that [122](122-fail-over-on-a-refusal-or-after-130-ms.md) has shortened the timeout and added a faster way to notice a crash, and [178](178-one-budget-for-catching-up.md) has replaced the fixed rate.
 
 - Nodes exchange heartbeats every 20 ms, and a peer counts as down after 180 ms without a completed round trip.
 - Timers read a clock that almost stops while the process is paused, so a node that wakes does not suspect all its peers.
