@@ -5,6 +5,9 @@
 //!
 //! Nobody tells a node how much the link can carry, so its budget follows the delay, as LEDBAT's does (RFC 6817). It
 //! grows while heartbeats cross as fast as ever, and shrinks once they meet a queue, which live traffic would meet too.
+//!
+//! A link can also become longer or uneven by itself. So a budget that stays at its least pauses for a moment, and
+//! tolerates the delay that remains. A replica would otherwise fall further behind for ever.
 
 use std::collections::VecDeque;
 use std::mem::take;
@@ -28,10 +31,14 @@ const LEAST: f64 = 1.0 / 256.0;
 const FOR_COPIES: f64 = 7.0 / 8.0;
 /// The queue is judged by the fastest round trip of this many ticks, so that a busy peer does not pass for one.
 const TICKS_COMPARED: usize = 2;
-/// A delay that has outlasted this many ticks with hardly any catching up may be the link's own, as after a change
+/// A delay that has outlasted this many ticks without any catching up may be the link's own, as after a change
 /// of route. The empty link is then taken to become this much longer in each tick.
 const DRIFTS_AFTER_TICKS: u32 = 100;
 const DRIFT: Duration = Duration::from_micros(100);
+/// The budget pauses once it has been near its least for this many ticks. In the first half of the pause its own
+/// queue drains, and in the second it measures.
+const PAUSES_AFTER_TICKS: u32 = 100;
+const PAUSE_TICKS: u32 = 60;
 
 /// Where a follower is, as seen from its leader.
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -49,8 +56,12 @@ pub struct CatchUpBudget {
     this_tick: Option<Duration>,
     recent: VecDeque<Duration>,
     is_congested: bool,
-    /// For how many ticks the link has carried hardly any catching up.
+    /// For how many ticks the link has carried no catching up, or the budget has been near its least.
     quiet_ticks: u32,
+    starved_ticks: u32,
+    /// The delays of half a pause's ticks, and the longest that the link is thought to have by itself.
+    delays: VecDeque<Duration>,
+    tolerated: Duration,
     /// Indexed by `Distance`.
     shares: [Share; 2],
     copy_rate: u64,
@@ -93,12 +104,15 @@ impl CatchUpBudget {
             self.recent.push_front(fastest);
         }
         let Some(&now) = self.recent.iter().min() else { return self.room = AT_REST };
-        let is_quiet = !is_used || self.room == LEAST && self.is_congested;
-        self.quiet_ticks = if is_quiet { self.quiet_ticks.saturating_add(1) } else { 0 };
+        self.quiet_ticks = if is_used { 0 } else { self.quiet_ticks.saturating_add(1) };
         let drift = if self.quiet_ticks > DRIFTS_AFTER_TICKS { DRIFT } else { Duration::ZERO };
         let empty = self.empty_link.map_or(now, |before| now.min(before + drift));
         self.empty_link = Some(empty);
-        let slack = 1.0 - (now - empty).div_duration_f64(QUEUE_TARGET);
+        if self.pause_if_starved(is_used, now - empty) {
+            return (self.room, self.is_congested) = (LEAST, true);
+        }
+        let queue = (now - empty).saturating_sub(self.tolerated);
+        let slack = 1.0 - queue.div_duration_f64(QUEUE_TARGET);
         self.is_congested = slack < 0.0;
         let change = if self.is_congested {
             (slack * SHRINKAGE_MAX / 2.0).max(-SHRINKAGE_MAX)
@@ -108,6 +122,21 @@ impl CatchUpBudget {
             -GROWTH_MAX / 2.0
         };
         self.room = (self.room * (1.0 + change)).clamp(LEAST, 1.0);
+    }
+
+    /// Returns whether this tick is part of a pause.
+    fn pause_if_starved(&mut self, is_used: bool, delay: Duration) -> bool {
+        let is_starved = is_used && self.room < 2.0 * LEAST;
+        self.starved_ticks = if is_starved { self.starved_ticks + 1 } else { 0 };
+        self.delays.truncate(PAUSE_TICKS as usize / 2);
+        self.delays.push_front(delay);
+        let longest = self.delays.iter().copied().fold(delay, Duration::max);
+        if self.starved_ticks == PAUSES_AFTER_TICKS + PAUSE_TICKS {
+            (self.tolerated, self.starved_ticks) = (longest, 0);
+        }
+        // Otherwise catching up would take the place of a queue that has gone.
+        self.tolerated = self.tolerated.min(longest);
+        self.starved_ticks > PAUSES_AFTER_TICKS
     }
 }
 

@@ -259,3 +259,32 @@ fn catching_up_yields_to_live_traffic_on_a_link_that_has_no_room_for_both() {
     world.link.bytes_per_s = None;
     assert!(catch_up(&mut world, &[6]) < 3 * SECOND);
 }
+
+/// The delay is not of the sender's making, so it does not go away however little is sent.
+#[test]
+fn catching_up_ends_on_a_link_that_has_become_longer_or_uneven() {
+    let cases = [(5 * MS, Duration::ZERO), (5 * MS, MS), (Duration::ZERO, 12 * MS)];
+    for (longer, jitter) in cases {
+        let mut world = loaded_world();
+        world.kill(&[6]);
+        world.run(10 * SECOND);
+        (world.link.detour, world.link.jitter) = (longer, jitter);
+        world.start(&[6]);
+        let took = catch_up(&mut world, &[6]);
+        assert!(took < 6 * SECOND, "{took:?}, if {longer:?} longer with {jitter:?} of jitter");
+    }
+}
+
+#[test]
+fn catching_up_does_not_take_the_place_of_a_delay_that_has_gone() {
+    let mut world = loaded_world();
+    world.link.bytes_per_s = Some(5 * GROWTH);
+    world.kill(&[6]);
+    world.run(10 * SECOND);
+    world.link.detour = 30 * MS;
+    world.start(&[6]);
+    world.run(2 * SECOND);
+    world.link.detour = Duration::ZERO;
+    catch_up(&mut world, &[6]);
+    assert!(world.link.longest_queue < 20 * MS, "{:?}", world.link.longest_queue);
+}

@@ -4,6 +4,7 @@
 //! This is for scripted scenarios. Random schedules and narrow races belong to the simulator.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -136,7 +137,12 @@ pub struct SiteLink {
     pub bytes_per_s: Option<u64>,
     pub bytes: u64,
     pub longest_queue: Duration,
+    /// Every packet takes this much longer, and up to `jitter` more, by an amount that changes every 10 ms.
+    pub detour: Duration,
+    pub jitter: Duration,
     free_at: Time,
+    /// When the last packet has waited enough. None overtakes it.
+    arrives_at: Time,
 }
 
 impl SiteLink {
@@ -150,7 +156,10 @@ impl SiteLink {
         self.free_at = self.free_at.max(now) + Duration::from_nanos(takes);
         self.bytes += bytes;
         self.longest_queue = self.longest_queue.max(self.free_at - now);
-        self.free_at - now
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(now.as_millis() / 10);
+        let delay = self.detour + self.jitter * (hash % 100) as u32 / 100;
+        self.arrives_at = self.arrives_at.max(self.free_at + delay);
+        self.arrives_at - now
     }
 }
 
