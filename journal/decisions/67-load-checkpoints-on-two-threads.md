@@ -1,6 +1,6 @@
 # 67 A restarting node loads and catches up on two threads
 
-**Status:** Current.
+**Status:** The limit on loading is superseded by [183](183-replay-on-several-threads.md).
 
 - In a rolling restart at 40,000 transfers a second, the worst latency came from the starting process, and not from the leadership transfers.
 - A node now loads its checkpoints on two threads in place of six, and at first catches up on two.

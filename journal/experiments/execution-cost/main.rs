@@ -110,6 +110,7 @@ fn replay(executor: &mut Executor, log: &[Bytes]) {
 fn main() {
     let arguments: Vec<u64> = std::env::args().skip(1).map(|it| it.parse().unwrap()).collect();
     let [accounts, epochs, per_epoch] = arguments[..] else { panic!("three numbers") };
+    let rules = std::env::var("RULES").map_or(2, |it| it.parse::<u8>().unwrap()).try_into().unwrap();
     let placement = Placement { key: [1; 16], partitions: 6.try_into().unwrap() };
     let new = |id| Executor::new(Partition::new(id, placement));
     let mut executors: Vec<_> = placement.all().map(new).collect();
@@ -132,7 +133,7 @@ fn main() {
         }
         let log = |(executor, openings): (&Executor, _)| {
             let open = Command::Open(CallRef(0), openings, Default::default());
-            let upgrade = Command::Upgrade(Upgrade::of_new_ledger(Rules::V2).into());
+            let upgrade = Command::Upgrade(Upgrade::of_new_ledger(rules).into());
             let receipts = (executor.receipted().0 + 1..).map_while(|it| executor.receipt(Epoch(it)));
             let (commands, receipts) = (vec![open, upgrade], receipts.collect());
             entry::encode(&Entry { epoch: Epoch(epoch), commands, receipts, ..Entry::default() })

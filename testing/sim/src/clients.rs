@@ -285,7 +285,15 @@ impl World<'_> {
     /// Takes the reply to each transfer. The client then resends those that got `retry`, in order.
     fn replied_to_chain(&mut self, node: NodeId, first: CallId, chain: Chain, reply: Reply) {
         let len = chain.transfers().len();
-        let replies = if let Reply::Batch(replies) = reply { replies } else { vec![reply; len] };
+        let mut replies =
+            if let Reply::Batch(replies) = reply { replies } else { vec![reply; len] };
+        // A chain may be cut where its debit account changes. The API then offers the rest again.
+        if let Some([last, next]) =
+            chain.transfers().get(replies.len().saturating_sub(1)..).and_then(<[_]>::first_chunk)
+            && last.debit != next.debit
+        {
+            replies.resize(len, Reply::Retry(RetryReason::NotStarted));
+        }
         check!(replies.len() == len, "a chain of {len} is answered with {replies:?}");
         let mut rest = Vec::new();
         for ((id, reply), &transfer) in (first.0..).zip(replies).zip(chain.transfers()) {

@@ -146,11 +146,14 @@ impl Workload {
         self.transfers[self.transfers.len() - 1]
     }
 
-    /// Returns debits of one account. Some reuse an earlier transfer's ID, with or without its content.
+    /// Returns debits of one account, or transfers that each debit the account that the last credited.
+    /// Some reuse an earlier transfer's ID, with or without its content.
     fn chain(&mut self, rng: &mut SimRng) -> (Caller, Call) {
-        let (debit, len) = (self.any_account(rng), rng.within(2..=6));
+        let (payer, len) = (self.any_account(rng), rng.within(2..=6));
+        let (is_passed_on, is_operators) = (self.ids % 5 >= 3, self.ids % 5 == 4);
         let mut transfers: Vec<Transfer> = Vec::new();
         while transfers.len() < len {
+            let debit = transfers.last().filter(|_| is_passed_on).map_or(payer, |last| last.credit);
             let earlier = self.earlier_transfer(rng).filter(|_| rng.percent(20));
             let earlier = earlier.filter(|earlier| transfers.iter().all(|it| it.id != earlier.id));
             let id = earlier.map_or_else(|| self.new_id(), |earlier| earlier.id);
@@ -163,7 +166,8 @@ impl Workload {
             }
         }
         let chain = Chain::new(transfers).expect("the transfers form a chain");
-        (self.caller(debit, rng), Call::Chain(chain))
+        let caller = self.caller(payer, rng);
+        (if is_operators { Caller::Operator } else { caller }, Call::Chain(chain))
     }
 
     /// Returns a transfer that has enough funds, and involves no other partition.

@@ -25,7 +25,8 @@ pub struct Entry {
 /// In a packed entry, what a command that is no plain transfer begins with. The others begin with their
 /// place in [`PACKED_COMMANDS`].
 const OTHER_COMMAND: u8 = u8::MAX;
-const PACKED_COMMANDS: [fn(Request) -> Command; 2] = [Command::Transfer, Command::Chained];
+const PACKED_COMMANDS: [fn(Request) -> Command; 4] =
+    [Command::Transfer, Command::Chained, Command::Ordered, Command::ChainedOrdered];
 
 impl Entry {
     /// Appends the entry as a log holds it: its plain transfers as [`Rows`], and the rest as postcard.
@@ -39,6 +40,8 @@ impl Entry {
             let (kind, request) = match command {
                 Command::Transfer(request) => (0, request),
                 Command::Chained(request) => (1, request),
+                Command::Ordered(request) => (2, request),
+                Command::ChainedOrdered(request) => (3, request),
                 other => {
                     encode(&(OTHER_COMMAND, other), bytes);
                     continue;
@@ -96,14 +99,28 @@ pub enum Command {
     OpenOwn(CallRef, OwnOpening),
     /// A member blocks or unblocks one of its accounts in this partition.
     BlockOwn(CallRef, OwnBlock),
+    /// A transfer of an ordered batch, which may debit an account of any partition, and spend what the
+    /// ordered transfers before it in the entry have brought in. Before rules 3 it stays undecided.
+    Ordered(Request),
+    /// The same, if it must not overtake the transfer before it.
+    ChainedOrdered(Request),
 }
 
 impl Command {
     pub fn request(&self) -> Option<&Request> {
         match self {
             Self::Transfer(request) | Self::Chained(request) => Some(request),
+            Self::Ordered(request) | Self::ChainedOrdered(request) => Some(request),
             _ => None,
         }
+    }
+
+    pub(crate) fn is_ordered(&self) -> bool {
+        matches!(self, Self::Ordered(_) | Self::ChainedOrdered(_))
+    }
+
+    pub(crate) fn is_chained(&self) -> bool {
+        matches!(self, Self::Chained(_) | Self::ChainedStep(_) | Self::ChainedOrdered(_))
     }
 
     pub fn step(&self) -> Option<&StepRequest> {

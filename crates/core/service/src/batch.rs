@@ -13,17 +13,24 @@ pub struct Batch<T = Transfer> {
     pub ordered: bool,
 }
 
-/// One or more debits of one account, with distinct IDs, that take effect in their order. They are
-/// logged together, so they take one round however many they are.
+/// One or more transfers with distinct IDs, that take effect in their order. They are logged together,
+/// so they take one round however many they are.
+///
+/// Plain transfers may debit several accounts, which pays only from rules 3. The reply to such a chain may
+/// cover only its start: it ends before the first further account that is not known to be the caller's.
+/// The rest has then not been logged.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct Chain<T = Transfer>(Vec<T>);
 
 impl<T: Copy + Into<PaymentStep>> Chain<T> {
     /// Returns `None` if the transfers do not form a chain.
     pub fn new(transfers: Vec<T>) -> Option<Self> {
-        let mut payments = transfers.iter().map(|&it| it.into().payment).peekable();
-        let (debit, mut ids) = (payments.peek()?.debit, BTreeSet::new());
-        payments.all(|it| it.debit == debit && ids.insert(it.id)).then_some(Self(transfers))
+        let mut steps = transfers.iter().map(|&it| it.into());
+        let (debit, mut ids) = (steps.clone().next()?.payment.debit, BTreeSet::new());
+        let is_chain = (steps.clone().all(|it| it.payment.debit == debit)
+            || steps.clone().all(|it| it.as_transfer().is_some()))
+            && steps.all(|it| ids.insert(it.payment.id));
+        is_chain.then_some(Self(transfers))
     }
 
     pub fn transfers(&self) -> &[T] {

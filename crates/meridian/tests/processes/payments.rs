@@ -111,6 +111,41 @@ fn ordered_batches_keep_their_order_near_overflow_and_when_sent_to_both_sites_at
 }
 
 #[test]
+fn an_ordered_batch_that_passes_money_on_takes_few_epochs_and_skips_a_foreign_account() {
+    let dir = TestDir::new();
+    let own: String = (2..=300).map(|account| format!("{account},7,0,0\n")).collect();
+    let accounts =
+        format!("account,member,opening_balance,overdraft_limit\n1,7,50,0\n{own}999,8,9,0\n");
+    fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
+    dir.succeed("lab up --dir . --accounts accounts.csv");
+    let (cluster, bank) = (dir.cluster(), Caller::Member(7.try_into().unwrap()));
+    let row = |number: usize, debit: usize, credit: usize| {
+        let id = format!("975835de-1c97-46ce-8000-{number:012}");
+        json!({ "id": id, "debit": debit.to_string(), "credit": credit.to_string(), "amount": "50" })
+    };
+    let mut transfers = Vec::from_iter((1..300).map(|from| row(from, from, from + 1)));
+    transfers.insert(200, row(999, 999, 1));
+    let body = json!({ "transfers": transfers, "ordered": true });
+    let send = |node| loop {
+        let (_, answer) = https(&cluster, bank, node, "POST /v1/transfers/batch", &body).unwrap();
+        let results = answer["results"].as_array().unwrap().clone();
+        if results.iter().all(|it| it["outcome"] != "retry") {
+            break results;
+        }
+    };
+    for node in ["b1", "a2"] {
+        let mut results = send(node);
+        assert_eq!(results.remove(200)["outcome"], "forbidden");
+        assert!(results.iter().all(|it| it["outcome"] == "settled"), "{results:?}");
+        assert!(results[0]["time"].is_string(), "{}", results[0]);
+        // One after another, every transfer would have a time of its own.
+        let times = results.chunk_by(|one, next| one["time"] == next["time"]).count();
+        assert!(times < 30, "{times} settlement times");
+    }
+    assert_eq!(dir.succeed("balance 300 --cluster lab.json")["balance"], "50");
+}
+
+#[test]
 fn a_member_needs_only_its_three_files_and_a_mistyped_owner_opens_nothing() {
     let dir = TestDir::new();
     let accounts = "account,member,opening_balance,overdraft_limit\n1,7,1000,0\n2,8,0,0\n";

@@ -48,8 +48,9 @@ impl World<'_> {
     /// The epoch in which the ID was decided, the partition that decided it, and how many decisions
     /// that partition had made before.
     fn position(&self, id: TransferId) -> Option<(Epoch, PartitionId, usize)> {
-        let (epoch, decision) = self.decision(id)?;
-        let log = self.setup.placement.of_account(decision.transfer.debit);
-        Some((epoch, log, *self.invariants.reference(log).decision_places.get(&id)?))
+        let (epoch, _) = self.decision(id)?;
+        let place_in = |log| Some((log, *self.invariants.reference(log).decision_places.get(&id)?));
+        let (log, place) = self.setup.placement.all().find_map(place_in)?;
+        Some((epoch, log, place))
     }
 }

@@ -1,5 +1,5 @@
-//! Scripts for chains, in which a transfer stays undecided because a smaller credit later in the
-//! same chain has taken the room in its account.
+//! Scripts for chains. In some a transfer stays undecided, because a smaller credit later in the same
+//! chain has taken the room in its account. In others each transfer spends what the last brought in.
 
 use ledger::DeclineReason::{InsufficientFunds, Overflow};
 use ledger::Outcome::{self, Declined, Settled};
@@ -17,6 +17,11 @@ scripts![
     chain_does_not_go_on_after_an_undecided_transfer,
     chain_is_not_sent_again_whole,
     late_copy_of_a_chain_overtakes_nothing,
+    chain_across_accounts_is_decided_in_one_epoch,
+    chain_across_accounts_goes_on_after_its_decided_start,
+    chain_across_accounts_and_a_rival_never_spend_the_same_funds,
+    chain_across_accounts_survives_a_power_loss_after_its_answer,
+    chain_ends_before_another_members_account,
 ];
 
 /// The balance of an account that has room for 100 more.
@@ -61,6 +66,82 @@ fn late_copy_of_a_chain_overtakes_nothing(world: &mut World) {
     for call in [late, second] {
         expect_outcomes(world, call, &[Settled, Settled, unfunded, unfunded]);
     }
+}
+
+fn chain_across_accounts_is_decided_in_one_epoch(world: &mut World) {
+    let chain = sweep(world);
+    let call = send(world, B1, &chain);
+    expect_outcomes(world, call, &[Settled; SWEEP_LEN]);
+    let epochs = Vec::from_iter(chain.iter().map(|it| world.decision(it.id).map(|it| it.0)));
+    check!(epochs.iter().all(|&it| it == epochs[0]), "the chain is decided in {epochs:?}");
+}
+
+/// Two gateways get the whole chain at once, after its start has been decided.
+fn chain_across_accounts_goes_on_after_its_decided_start(world: &mut World) {
+    let chain = sweep(world);
+    let start = send(world, A1, &chain[..2]);
+    world.wait(0..=8);
+    let copies = [send(world, B1, &chain), send(world, A2, &chain)];
+    expect_outcomes(world, start, &[Settled; 2]);
+    copies.into_iter().for_each(|call| expect_outcomes(world, call, &[Settled; SWEEP_LEN]));
+}
+
+/// One gateway logs both in the same poll, so they usually share an epoch. Either may get the funds.
+fn chain_across_accounts_and_a_rival_never_spend_the_same_funds(world: &mut World) {
+    let [first, contested, last] = open(world, [10, 100, 0]);
+    let chain =
+        [chain(world, first, &[(contested, 10)]), self::chain(world, contested, &[(last, 110)])];
+    let rival = world.clients.workload.script_transfer(contested, first, 100);
+    let call = send(world, B1, &chain.concat());
+    let calls = [CallId(call.0 + 1), world.call(B1.id(), Caller::Operator, Call::Transfer(rival))];
+    let outcome = |world: &World, call| match world.clients.reply(call) {
+        Some(&Reply::Decided { outcome, .. }) => Some(outcome),
+        _ => None,
+    };
+    world.expect("both are decided", |world| calls.iter().all(|&it| outcome(world, it).is_some()));
+    let outcomes = calls.map(|call| outcome(world, call));
+    let is_one_each =
+        [Settled, Declined(InsufficientFunds)].iter().all(|&it| outcomes.contains(&Some(it)));
+    check!(is_one_each, "the chain and its rival end as {outcomes:?}");
+}
+
+/// The answer comes from the second pass, before any partition has posted a debit.
+fn chain_across_accounts_survives_a_power_loss_after_its_answer(world: &mut World) {
+    let chain = sweep(world);
+    let call = send(world, B1, &chain);
+    expect_outcomes(world, call, &[Settled; SWEEP_LEN]);
+    world.crash(ALL);
+    world.start(ALL);
+    world.quiesce();
+    let last = chain[SWEEP_LEN - 1];
+    let spending = self::chain(world, last.credit, &[(last.debit, 100)]);
+    let call = send(world, A1, &[chain, spending].concat());
+    expect_outcomes(world, call, &[Settled; SWEEP_LEN + 1]);
+}
+
+fn chain_ends_before_another_members_account(world: &mut World) {
+    let chain = sweep(world);
+    let owner = |world: &World, it: &Transfer| {
+        let partition = world.setup.placement.of_account(it.debit);
+        world.invariants.reference(partition).ledger().account(it.debit).map(|it| it.member)
+    };
+    let member = owner(world, &chain[0]).expect("the account is open");
+    world.require("two members own the accounts", owner(world, &chain[1]) != Some(member));
+    let call = Call::Chain(Chain::new(chain.clone()).expect("the transfers form a chain"));
+    let call = world.call(B1.id(), Caller::Member(member), call);
+    expect_outcomes(world, call, &[Settled]);
+    world.quiesce();
+    let is_decided = chain[1..].iter().any(|it| world.decision(it.id).is_some());
+    check!(!is_decided, "a member has debited another's account");
+}
+
+const SWEEP_LEN: usize = 5;
+
+/// Opens accounts, and returns transfers that pass the first one's 100 on through all of them.
+fn sweep(world: &mut World) -> Vec<Transfer> {
+    let accounts: [_; SWEEP_LEN + 1] = open(world, [100, 0, 0, 0, 0, 0]);
+    let workload = &mut world.clients.workload;
+    accounts.array_windows().map(|&[from, to]| workload.script_transfer(from, to, 100)).collect()
 }
 
 /// Stops the load, and opens accounts with these balances.

@@ -77,16 +77,18 @@ impl Consumed {
 #[inline]
 fn without_transfers(body: &Body) -> Body {
     match body {
-        Body::Requests(Requests { ids: _, credits: _, receipts, steps }) => {
-            let (receipts, steps) = (receipts.clone(), steps.clone());
-            Body::Requests(Requests { receipts, steps, ..Requests::default() })
+        Body::Requests(Requests { ids: _, credits: _, receipts, steps, debits }) => {
+            let (receipts, steps, debits) = (receipts.clone(), steps.clone(), debits.clone());
+            Body::Requests(Requests { receipts, steps, debits, ..Requests::default() })
         }
-        Body::Votes(Votes { ids: _, credits: _, directives, stable, reports, steps }) => {
-            let (directives, reports, steps) = (directives.clone(), reports.clone(), steps.clone());
-            Body::Votes(Votes { directives, stable: *stable, reports, steps, ..Votes::default() })
+        Body::Votes(Votes { ids: _, credits: _, directives, stable, reports, steps, quotes }) => {
+            let (directives, stable, reports) = (directives.clone(), *stable, reports.clone());
+            let (steps, quotes) = (steps.clone(), quotes.clone());
+            Body::Votes(Votes { directives, stable, reports, steps, quotes, ..Votes::default() })
         }
-        Body::Verdicts(Verdicts { ids: _, credits: _, steps }) => {
-            Body::Verdicts(Verdicts { steps: steps.clone(), ..Verdicts::default() })
+        Body::Verdicts(Verdicts { ids: _, credits: _, steps, debits }) => {
+            let (steps, debits) = (steps.clone(), debits.clone());
+            Body::Verdicts(Verdicts { steps, debits, ..Verdicts::default() })
         }
     }
 }

@@ -3,12 +3,14 @@
 //! Each partition sends three to every partition, including itself, even if they are empty. Votes
 //! and verdicts name no transfer. They are lists in the order of the requests that they answer.
 //!
-//! The steps of payments travel in a second part of each message, which is left out if it is empty.
+//! The steps of payments travel in a second part of each message, and the debits of ordered batches in a
+//! third. Each is left out if it is empty.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::admin::{Directive, Report};
 use crate::commit::epoch::{Phase, Step};
+use crate::commit::ordered::{Debit, Quote};
 use crate::commit::receipt::ReceiptChecksums;
 use crate::commit::shared::SharedBody;
 use crate::encoding::{Sink, encode};
@@ -31,21 +33,43 @@ pub(crate) enum Body {
     Verdicts(Verdicts),
 }
 
-/// A [`Body`] as it is encoded. Its second part is no field, because even an absent one would take a
+/// A [`Body`] as it is encoded. Its further parts are no fields, because even an absent one would take a
 /// byte, and so change the checksums in every receipt that has been logged.
 #[derive(Deserialize, Serialize)]
-enum Encoded<Requests, Votes, Verdicts, StepRequests, StepVotes, StepVerdicts> {
+enum Encoded<
+    Requests,
+    Votes,
+    Verdicts,
+    StepRequests,
+    StepVotes,
+    StepVerdicts,
+    Debits,
+    Quotes,
+    Outcomes,
+> {
     Requests(Requests),
     Votes(Votes),
     Verdicts(Verdicts),
     WideRequests(Requests, StepRequests),
     WideVotes(Votes, StepVotes),
     WideVerdicts(Verdicts, StepVerdicts),
+    OrderedRequests(Requests, Option<StepRequests>, Debits),
+    OrderedVotes(Votes, Option<StepVotes>, Quotes),
+    OrderedVerdicts(Verdicts, Option<StepVerdicts>, Outcomes),
 }
 
 impl Serialize for Body {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let encoded = match self {
+            Self::Requests(it) if !it.debits.is_empty() => {
+                Encoded::OrderedRequests(it, it.steps.as_ref(), &it.debits)
+            }
+            Self::Votes(it) if !it.quotes.is_empty() => {
+                Encoded::OrderedVotes(it, it.steps.as_ref(), &it.quotes)
+            }
+            Self::Verdicts(it) if !it.debits.is_empty() => {
+                Encoded::OrderedVerdicts(it, it.steps.as_ref(), &it.debits)
+            }
             Self::Requests(it @ Requests { steps: Some(steps), .. }) => {
                 Encoded::WideRequests(it, steps)
             }
@@ -74,6 +98,13 @@ impl<'de> Deserialize<'de> for Body {
             Encoded::WideVerdicts(it, steps) => {
                 Self::Verdicts(Verdicts { steps: Some(steps), ..it })
             }
+            Encoded::OrderedRequests(it, steps, debits) => {
+                Self::Requests(Requests { steps, debits, ..it })
+            }
+            Encoded::OrderedVotes(it, steps, quotes) => Self::Votes(Votes { steps, quotes, ..it }),
+            Encoded::OrderedVerdicts(it, steps, debits) => {
+                Self::Verdicts(Verdicts { steps, debits, ..it })
+            }
         })
     }
 }
@@ -89,6 +120,9 @@ pub(crate) struct Requests {
     pub receipts: Option<Box<ReceiptChecksums>>,
     #[serde(skip)]
     pub steps: Option<Box<StepRequests>>,
+    /// The ordered transfers that debit the receiver's accounts.
+    #[serde(skip)]
+    pub debits: Vec<Debit>,
 }
 
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -104,6 +138,8 @@ pub(crate) struct Votes {
     pub reports: Vec<Report>,
     #[serde(skip)]
     pub steps: Option<Box<StepVotes>>,
+    #[serde(skip)]
+    pub quotes: Vec<Quote>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -122,6 +158,8 @@ pub(crate) struct Verdicts {
     pub credits: Vec<bool>,
     #[serde(skip)]
     pub steps: Option<Box<StepVerdicts>>,
+    #[serde(skip)]
+    pub debits: Vec<Option<Outcome>>,
 }
 
 impl Body {
@@ -132,6 +170,7 @@ impl Body {
                 credits: Vec::new(),
                 receipts: None,
                 steps: None,
+                debits: Vec::new(),
             }),
             Phase::Votes => Self::Votes(Votes {
                 ids: Vec::new(),
@@ -140,10 +179,14 @@ impl Body {
                 stable: None,
                 reports: Vec::new(),
                 steps: None,
+                quotes: Vec::new(),
             }),
-            Phase::Verdicts => {
-                Self::Verdicts(Verdicts { ids: Vec::new(), credits: Vec::new(), steps: None })
-            }
+            Phase::Verdicts => Self::Verdicts(Verdicts {
+                ids: Vec::new(),
+                credits: Vec::new(),
+                steps: None,
+                debits: Vec::new(),
+            }),
         }
     }
 
@@ -157,14 +200,20 @@ impl Body {
 
     pub fn is_empty(&self) -> bool {
         match self {
-            Self::Requests(Requests { ids, credits, receipts: None, steps: None }) => {
-                ids.is_empty() && credits.is_empty()
+            Self::Requests(Requests { ids, credits, receipts: None, steps: None, debits }) => {
+                ids.is_empty() && credits.is_empty() && debits.is_empty()
             }
-            Self::Votes(Votes { ids, credits, directives, stable: None, reports, steps: None }) => {
-                ids.is_empty() && credits.is_empty() && directives.is_empty() && reports.is_empty()
-            }
-            Self::Verdicts(Verdicts { ids, credits, steps: None }) => {
-                ids.is_empty() && credits.is_empty()
+            Self::Votes(Votes {
+                ids,
+                credits,
+                directives,
+                stable: None,
+                reports,
+                steps: None,
+                quotes,
+            }) => ids.len() + credits.len() + directives.len() + reports.len() + quotes.len() == 0,
+            Self::Verdicts(Verdicts { ids, credits, steps: None, debits }) => {
+                ids.is_empty() && credits.is_empty() && debits.is_empty()
             }
             _ => false,
         }

@@ -18,6 +18,7 @@
 //! | Module | Subject |
 //! |---|---|
 //! | `passes` | The rules that decide a transfer. Start here |
+//! | `ordered` | What those rules add for an ordered batch that debits several accounts |
 //! | `message` | What the partitions send each other |
 //! | `shared` | How replicas on one node share a message |
 //! | `executor` | Runs the passes as log entries and messages arrive |
@@ -34,6 +35,7 @@ pub(crate) mod epoch;
 pub(crate) mod executor;
 pub(crate) mod mailboxes;
 pub(crate) mod message;
+pub(crate) mod ordered;
 pub(crate) mod passes;
 pub(crate) mod receipt;
 pub(crate) mod shared;

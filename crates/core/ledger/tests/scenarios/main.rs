@@ -8,6 +8,7 @@ mod epochs;
 mod feeds;
 mod malformed;
 mod members;
+mod ordered;
 mod payments;
 mod proofs;
 mod random;

@@ -35,6 +35,7 @@ fn bank_busy_with_transfers() -> Bank {
     let mut bank = Bank::with(&[(50, 0), (i64::MAX - 10, 0), (5, 5)]);
     bank.send(&[transfer(1, 1, 2, 6), transfer(2, 3, 2, 6), transfer(3, 1, 9, 1)]);
     bank.send_chain(&[transfer(4, 3, 1, 7), transfer(5, 3, 1, 7)]);
+    bank.send_ordered(2, &[transfer(6, 1, 3, 20), transfer(7, 3, 1, 15), transfer(8, 9, 1, 1)]);
     bank.queue(bank.partition_of(4), opening(4, 1, 0));
     bank.send_op(1, AdminAction::Change(Close(account(1))));
     bank.send_op(2, AdminAction::Change(Fund(account(3), 9.try_into().unwrap())));

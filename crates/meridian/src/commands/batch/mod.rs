@@ -49,10 +49,8 @@ pub struct Args {
     /// The CSV file of transfers. Nothing is sent if any row is malformed, or any ID is repeated
     #[arg(value_name = "FILE.csv")]
     file: PathBuf,
-    // Order lets a transfer rely on the earlier ones in its batch. It is off because each change of
-    // the debit account costs a round, about 4 ms in a lab. A payroll of 1,000 from one account
-    // took about twice one transfer's wait, in order or not. Turn it on when it matters which
-    // transfers get the funds. See
+    // Order lets a transfer rely on the earlier ones in its batch. It is off because one transfer
+    // that must wait then holds up the rest. Turn it on when it matters which get the funds. See
     // journal/decisions/111-batches-are-independent-and-chains-keep-order.md and
     // journal/bugs/clients-10-ordered-batch-overtakes.md.
     /// Make the transfers take effect in the order of the file. Otherwise they are independent, and
