@@ -106,7 +106,6 @@ fn run(name: Option<String>, as_witness: bool, common: Common) -> Result<Report>
     }
     let via = via_if_present.into_iter().chain(via).collect();
     let _flush_on_return = telemetry::log_to_stderr(log_json);
-    crate::memory::keep_a_warm_reserve()?;
     match server::run(&cluster, &server::Options { name, data, listen, via }) {
         Ok(()) => Ok(Report::new(&serde_json::json!({ "stopped": true }), "")),
         // After status 2, systemd would leave the node down.
