@@ -49,6 +49,5 @@ unknown. The first test on a real cluster found that, and no test over HTTP coul
 
 ## What remains
 
-- No metric counts open or overdue holds.
 - `verify` does not compare listed declines or a cut-off's totals with the archive.
 - The simulator's random runs make no own openings or blocks, and no statements by time. The ledger's tests and the tests on real processes have those.

@@ -162,6 +162,7 @@ pub(crate) fn status(
         topology_version: topology.version(),
         moving: overview.moving,
         out_of_space: false,
+        holds: Default::default(),
         rules: None,
         nodes: nodes.collect(),
         partitions: partitions.collect(),

@@ -30,7 +30,8 @@ pub use operations::{Handling, Operation, OperationSpec, Permission};
 pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
 pub use payments::{PaymentCall, PaymentHistory, PaymentReply, StepKind, StepResult};
 pub use status::{
-    CatchUp, DiskSpace, DrainState, MachineStatus, Mode, NodeStatus, PartitionStatus, Status,
+    CatchUp, DiskSpace, DrainState, MachineStatus, Mode, NodeStatus, OpenHolds, PartitionStatus,
+    Status,
 };
 pub use verification::{
     Damage, OtherVerification, ReplicaCheck, StoredPart, Verification, VerifyRequest,

@@ -29,6 +29,8 @@ pub struct Status {
     /// Whether the reporting node refuses new transfers, because disks are down to their reserve.
     #[serde(default)]
     pub out_of_space: bool,
+    #[serde(default)]
+    pub holds: OpenHolds,
     /// The version of the ledger's rules that is in force. It is `None` at the witness, and at a node
     /// that has executed nothing yet.
     pub rules: Option<u8>,
@@ -36,6 +38,14 @@ pub struct Status {
     pub waiting_for: Vec<String>,
     pub nodes: Vec<NodeStatus>,
     pub partitions: Vec<PartitionStatus>,
+}
+
+/// The holds in the partitions of which the reporting node has a replica.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct OpenHolds {
+    pub open: u64,
+    /// For how long, by the ledger's time, the earliest has been expired without being released.
+    pub overdue_ms: u64,
 }
 
 impl Status {

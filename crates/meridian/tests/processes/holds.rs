@@ -95,6 +95,7 @@ fn p10_a_hold_is_posted_voided_or_expires_exactly_once_and_both_feeds_tell() {
         ["conflict"; 2]
     );
     assert_eq!(fields(&dir.get(7, "/v1/accounts/12"), "balance held available"), "1000 200 800");
+    until(|| dir.get(7, "/v1/status")["holds"] == json!({ "open": 2, "overdue_ms": 0 }));
     assert_eq!(dir.pay(9, json!({ "amount": "801" }))["reason"], "insufficient_funds");
 
     let part = |amount: &str| json!({ "amount": amount });

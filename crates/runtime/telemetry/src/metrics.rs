@@ -49,6 +49,12 @@ impl Gauges {
             "1 if new transfers are refused, because disks are down to their reserve.",
             status.out_of_space.into(),
         );
+        self.one("holds_open", "Open holds in this node's replicas.", status.holds.open as f64);
+        self.one(
+            "holds_overdue_seconds",
+            "For how long the earliest of those has been expired without being released.",
+            status.holds.overdue_ms as f64 / 1e3,
+        );
         self.one(
             "grant_number",
             "The latest grant's number, which increases with each grant.",

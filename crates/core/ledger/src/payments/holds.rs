@@ -144,6 +144,10 @@ impl Partition {
         self.held_funds.get(account)
     }
 
+    pub fn hold_count(&self) -> usize {
+        self.state.payments.holds.open.size()
+    }
+
     /// When the first of this partition's holds expires. From that time on its leader should log
     /// [`Command::Expire`](crate::Command::Expire).
     pub fn next_expiry(&self) -> Option<Timestamp> {

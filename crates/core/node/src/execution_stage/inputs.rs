@@ -2,7 +2,7 @@
 
 use ledger::{AuditLog, Command, Executor, Partition, PartitionId, Step};
 use replication::{Location, LogId, NodeId};
-use service::{Call, Caller, Reply, RetryReason};
+use service::{Call, Caller, MemberCall, Reply, RetryReason};
 
 use super::{ExecutionStage, hosted};
 use crate::disk::{Done, Job};
@@ -79,6 +79,11 @@ impl ExecutionStage {
             }
             _ if self.replicator.is_draining() => Reply::Retry(RetryReason::Draining),
             Call::OpenAccounts(..) if self.outbox.is_out_of_space && caller == Caller::Operator => {
+                Reply::Retry(RetryReason::DiskFull)
+            }
+            Call::Member(_, ref asked)
+                if self.outbox.is_out_of_space && matches!(**asked, MemberCall::Open(_)) =>
+            {
                 Reply::Retry(RetryReason::DiskFull)
             }
             _ if CheckValue::of_call(&call) != check => {

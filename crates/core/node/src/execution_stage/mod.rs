@@ -90,6 +90,11 @@ impl ExecutionStage {
         let mut status =
             status::status(overview, state_transfers, clocks, topology, config.me, outbox.now);
         self.reserve.add_to(&mut status, topology, outbox);
+        for ledger in self.replicas.values().map(Replica::ledger) {
+            let overdue = ledger.next_expiry().map_or(0, |it| ledger.time().0.saturating_sub(it.0));
+            status.holds.open += ledger.hold_count() as u64;
+            status.holds.overdue_ms = status.holds.overdue_ms.max(overdue);
+        }
         Status { rules: self.rules().map(Rules::get), ..status }
     }
 

@@ -324,6 +324,7 @@ impl State {
             topology_version: 0,
             moving: false,
             out_of_space: false,
+            holds: Default::default(),
             rules: None,
             nodes: vec![NodeStatus { name, site, up: true, ready: true, ..NodeStatus::default() }],
             partitions: Vec::new(),
