@@ -1,17 +1,21 @@
 //! Logs what an operator does in a member's name. The ledger stores the act, but not who asked for it.
 
-use ledger::{OperatorName, Transfer};
+use ledger::{OperatorName, PaymentStep, StepAction, Transfer};
 use service::{Call, Operation, PaymentCall};
 use telemetry::OPERATOR_TARGET;
 use tracing::info;
 use wire::text;
 
 pub(crate) fn write(operator: OperatorName, call: &Call) {
-    let plain = call.transfers().iter().map(|&transfer| (transfer, None));
-    let payments = call.first_steps().iter().map(|it| (it.payment.first_leg(), Some(it)));
-    for (Transfer { id, debit, credit, amount, .. }, terms) in plain.chain(payments) {
-        let (id, amount, terms) = (text::of_id(id), amount.get(), terms.map(tracing::field::debug));
-        info!(target: OPERATOR_TARGET, act = "transfer", %operator, id, %debit, %credit, amount, terms, "an operator sent a transfer");
+    let plain = call.transfers().iter().map(|&transfer| transfer.into());
+    for PaymentStep { payment, action } in plain.chain(call.first_steps().iter().copied()) {
+        let Transfer { id, debit, credit, amount, .. } = payment.first_leg();
+        let (id, amount) = (text::of_id(id), amount.get());
+        let hold_seconds = if let StepAction::Hold(_, it) = action { Some(it.get()) } else { None };
+        let linked = payment.legs.as_slice()[1..].iter();
+        let linked = linked.map(|it| format!("{}:{}", it.credit, it.amount.get()));
+        let linked = linked.reduce(|all, next| format!("{all},{next}"));
+        info!(target: OPERATOR_TARGET, act = "transfer", %operator, id, %debit, %credit, amount, hold_seconds, linked, "an operator sent a transfer");
     }
     match call {
         Call::Payment(payment) => {
