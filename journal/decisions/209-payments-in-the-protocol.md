@@ -47,7 +47,15 @@ Quoting does not stop a spreadsheet from running `=...`. Such a reference gets a
 The Rust client took every `invalid` for a broken attempt, since no well-formed call could get one. A post for too much was retried for ten seconds, and reported as
 unknown. The first test on a real cluster found that, and no test over HTTP could have.
 
+A batch of 1,000 with every term and 20-digit accounts exceeds the 512 KiB of a batch over HTTP. The limit is published and the refusal is clear, so it stays.
+
+## On a real cluster
+
+116,000 holds of four legs, on one account, expired at one instant. They were released in 16 s, about 7,400 a second against a pace of 8,000, and the payee's feed had
+exactly two notices for each. Ten transfers of that account meanwhile took 5 to 56 ms, on a machine with a load of 120 on 32 cores, which says nothing about the aim of 20 ms.
+
 ## What remains
 
+- No step's latency has been measured on a quiet machine, nor that of transfers while a million holds expire.
 - `verify` does not compare listed declines or a cut-off's totals with the archive.
 - The simulator's random runs make no own openings or blocks, and no statements by time. The ledger's tests and the tests on real processes have those.

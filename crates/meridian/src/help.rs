@@ -8,10 +8,8 @@ use crate::commands::Command;
 /// Each heading, with the names of its commands in the order in which they are shown.
 const GROUPS: &[(&str, &str)] = &[
     ("Try it out", "demo lab"),
-    (
-        "Transfers and accounts",
-        "connect transfer batch balance lookup statement feed accounts members cutoff",
-    ),
+    ("Payments", "connect transfer batch post void return lookup declines"),
+    ("Accounts and the day", "balance position statement feed accounts members cutoff"),
     ("Set up a cluster", "init pack install doctor node witness"),
     ("Watch and inspect", "status console verify audit"),
     ("Maintenance", "drain evict machines certs limits migrate upgrade"),

@@ -371,7 +371,11 @@ fn nothing_is_used_up_before_the_switch_and_an_earlier_releases_transfer_is_retu
     }
     assert_eq!(operator(&format!("GET {path}"), Value::Null)["returned"], "1");
     let log = || fs::read_to_string(dir.lab().log_file("b1")).unwrap();
-    let acts = ["hold_seconds=9", "act=\"step\" operator=operator", "act=\"own_account\" operator=operator"];
+    let acts = [
+        "hold_seconds=9",
+        "act=\"step\" operator=operator",
+        "act=\"own_account\" operator=operator",
+    ];
     until(|| acts.iter().all(|act| log().contains(act)));
     dir.succeed("verify --cluster lab.json");
 }
