@@ -17,6 +17,7 @@ from pathlib import Path
 from uuid import UUID, uuid4
 
 import pytest
+from conftest import Lab
 
 CLIENTS = Path(__file__).parents[2] / "clients"
 EXAMPLES: dict[str, list[str | Path]] = {
@@ -231,3 +232,36 @@ def test_a_key_works_as_the_usual_tools_write_it_or_is_refused_with_the_reason(l
         assert "a certificate and its key, as PEM without a passphrase" in refusal()
     certify("genpkey -algorithm ed25519")
     assert "an EC or RSA key" in refusal()
+
+
+CONFIRMED_PAYMENT = """\
+Held
+available 895
+HELD INV 7 105
+Settled Conflict
+Settled
+HOLD 100 POST 100 RETURN 30 30
+Held Held Declined
+Voided Settled
+15 1 ; -30 2 INV 7AM09; 100 1 INV 7;
+5000 INSUFFICIENT_FUNDS
+revision 2
+accounts 12 13
+position 910
+cutoff 1 400
+"""
+
+
+@pytest.mark.parametrize("language", EXAMPLES)
+def test_a_client_confirms_and_returns_a_payment(lab: Lab, tmp_path: Path, language: str) -> None:
+    rows = [(12, 7, 600, 0), (34, 8, 0, 0), (90, 9, 0, 0)]
+    header = "account,member,opening_balance,overdraft_limit"
+    lab.run("up", "--accounts", write_csv(tmp_path / "a.csv", header, rows))
+    lab.operate("accounts", "fund", 12, "--amount", 400, "--id", uuid4())
+    lab.operate("members", "set-quota", 7, "--accounts", 1)
+    lab.operate("cutoff", "take")
+    *runner, bank = EXAMPLES[language]
+    name = {"python": "confirmed_payment.py", "java": "ConfirmedPayment.java"}[language]
+    command = [*runner, Path(bank).with_name(name), lab.folder, *lab.addresses("a"), *lab.addresses("b")]
+    result = subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=HANG_SECONDS, check=True)
+    assert result.stdout == CONFIRMED_PAYMENT

@@ -18,13 +18,23 @@ from os import environ, fsync
 from pathlib import Path
 from uuid import UUID
 
-from meridian import FIRST_CONTACT, Client, Conflict, Declined, Outcome, Rejected, Settled, Transfer, Unknown
+from meridian import (
+    FIRST_CONTACT,
+    Client,
+    Conflict,
+    Declined,
+    PaymentOutcome,
+    Rejected,
+    Settled,
+    Transfer,
+    Unknown,
+)
 
 HEADER = "id,debit,credit,amount"
 LEDGER_FILE = Path("ledger-id")  # A real bank keeps the ID in the same database as its books.
 
 
-def describe(outcome: Outcome) -> str:
+def describe(outcome: PaymentOutcome) -> str:
     match outcome:
         case Settled():
             return "settled"

@@ -7,7 +7,8 @@ from collections.abc import Sequence
 
 from meridian.v1 import ledger_pb2 as wire
 
-Content = tuple[int, int, int]  # The debit account, the credit account and the amount.
+Sent = wire.Transfer | wire.Payment
+Content = tuple[int, bytes]  # The debit account, and the whole request.
 
 
 class Doubts:
@@ -16,19 +17,19 @@ class Doubts:
         self._attempts: dict[bytes, dict[Content, int]] = {}
 
     def open(self, call: wire.Call) -> None:
-        for transfer in _transfers(call):
+        for transfer in transfers_of(call):
             counts, content = self._attempts.setdefault(transfer.id, {}), _content(transfer)
             counts[content] = counts.get(content, 0) + 1
 
     def close(self, call: wire.Call, reply: wire.Reply) -> None:
         """Takes a node's reply to one attempt."""
-        transfers = _transfers(call)
+        transfers = transfers_of(call)
         replies = reply.batch.replies if reply.HasField("batch") else [reply] * len(transfers)
         for transfer, answer in zip(transfers, replies, strict=False):
             counts, content = self._attempts.get(transfer.id, {}), _content(transfer)
-            if answer.WhichOneof("kind") in ("settled", "declined", "conflict"):
+            if answer.WhichOneof("kind") in ("settled", "declined", "held", "conflict"):
                 counts.clear()
-            elif answer.HasField("invalid"):
+            elif answer.HasField("invalid") and answer.invalid.reason != "not_enabled":
                 counts.pop(content, None)  # Every attempt with this content is as malformed.
             elif answer.retry.reason != wire.Retry.REASON_OUTCOME_UNKNOWN and content in counts:
                 counts[content] -= 1
@@ -39,12 +40,19 @@ class Doubts:
 
     def debits(self, id: bytes) -> list[int]:
         """Returns the accounts that an unanswered attempt with this ID could still debit."""
-        return [debit for debit, _, _ in self._attempts.get(id, ())]
+        return [debit for debit, _ in self._attempts.get(id, ())]
 
 
-def _content(transfer: wire.Transfer) -> Content:
-    return transfer.debit, transfer.credit, transfer.amount
+def _content(transfer: Sent) -> Content:
+    return transfer.debit, transfer.SerializeToString()
 
 
-def _transfers(call: wire.Call) -> Sequence[wire.Transfer]:
-    return [call.transfer] if call.HasField("transfer") else call.batch.transfers
+def transfers_of(call: wire.Call) -> Sequence[Sent]:
+    match call.WhichOneof("kind"):
+        case "transfer":
+            return [call.transfer]
+        case "payment":
+            return [call.payment]
+        case "payment_batch":
+            return call.payment_batch.payments
+    return call.batch.transfers

@@ -30,8 +30,38 @@ class Transfer:
         if not isinstance(self.id, UUID):
             raise TypeError(f"id must be a UUID, not {self.id!r}")
         for name, number in [("debit", self.debit), ("credit", self.credit), ("amount", self.amount)]:
-            if type(number) is not int or not 0 <= number < 2**64:
-                raise ValueError(f"{name} must be an unsigned whole number of 64 bits, not {number!r}")
+            check_number(name, number)
+
+
+def check_number(name: str, number: int, bits: int = 64) -> None:
+    if type(number) is not int or not 0 <= number < 2**bits:
+        raise ValueError(f"{name} must be an unsigned whole number of {bits} bits, not {number!r}")
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Leg:
+    """A further credit from a payment's debit account, such as a fee."""
+
+    credit: int
+    amount: int
+
+    def __post_init__(self) -> None:
+        check_number("credit", self.credit)
+        check_number("amount", self.amount)
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Payment:
+    """A transfer with more terms. The two share one space of IDs."""
+
+    transfer: Transfer
+    reference: str = ""  # Up to 35 printable ASCII characters, which both parties see for ever.
+    deadline: datetime | None = None  # It is declined from this time on, and a hold expires no later.
+    hold_seconds: int | None = None  # Holds the funds until the payee posts or voids them.
+    linked: tuple[Leg, ...] = ()  # Up to three. All the legs settle together, or none does.
+
+    def __post_init__(self) -> None:
+        check_number("hold_seconds", 0 if self.hold_seconds is None else self.hold_seconds, 32)
 
 
 class _OpenEnum(Enum):
@@ -49,6 +79,8 @@ class DeclineReason(_OpenEnum):
     ACCOUNT_BLOCKED = 3
     ACCOUNT_CLOSED = 4
     OVERFLOW = 5
+    DEADLINE_PASSED = 6
+    TOO_MANY_HOLDS = 7
 
 
 @dataclass(frozen=True, slots=True)
@@ -102,11 +134,61 @@ Outcome = Settled | Declined | Conflict | Rejected | Unknown
 
 
 @dataclass(frozen=True, slots=True)
+class Held:
+    """The funds are held until the payee posts or voids them, or until they expire."""
+
+    replayed: bool
+    time: datetime
+    expires: datetime
+
+
+@dataclass(frozen=True, slots=True)
+class Voided:
+    """The payee has ended the hold, and its funds are released."""
+
+    replayed: bool
+    time: datetime
+
+
+@dataclass(frozen=True, slots=True)
+class Expired:
+    """The hold ran out before it was posted, and its funds are released."""
+
+    time: datetime
+
+
+PaymentOutcome = Outcome | Held | Voided | Expired
+
+
+class StepKind(_OpenEnum):
+    OTHER = 0
+    PAY = 1
+    HOLD = 2
+    POST = 3
+    VOID = 4
+    EXPIRE = 5
+    RETURN = 6
+
+
+@dataclass(frozen=True, slots=True)
+class Step:
+    kind: StepKind
+    outcome: PaymentOutcome
+    amount: int  # On the first leg.
+    return_id: UUID | None
+    code: str
+
+
+@dataclass(frozen=True, slots=True)
 class Decision:
-    """A transfer with its final outcome."""
+    """A transfer with its final outcome. For a hold that is `Held`, and `steps` says how it has ended."""
 
     transfer: Transfer
-    outcome: Settled | Declined
+    outcome: Settled | Declined | Held
+    # A plain transfer that has no return has none of these.
+    payment: Payment | None = None
+    steps: tuple[Step, ...] = ()
+    returned: int = 0  # The sum of the settled returns.
 
 
 class AccountStatus(_OpenEnum):
@@ -124,11 +206,14 @@ class Account:
     balance: int
     overdraft_limit: int
     status: AccountStatus
+    held: int = 0  # The sum of its open holds, which is still part of `balance`.
+    available: int = 0  # `balance` + `overdraft_limit` - `held`.
+    block_revision: int = 0  # It is odd while its member blocks it.
 
 
 @dataclass(frozen=True, slots=True)
 class Posting:
-    """One leg of a settled transfer."""
+    """One side of a settled leg. Its key is (`transfer`, `step`, `leg`, `account`)."""
 
     transfer: UUID
     account: int
@@ -137,6 +222,35 @@ class Posting:
     balance: int  # The account's balance after this posting.
     cutoff: int  # The first cut-off that includes this posting, which may not have been taken yet.
     time: datetime  # The settlement time, in UTC. It is never before that of the account's previous posting.
+    step: int = 0  # 0 for a payment, 1 for a post, and from 2 for a return.
+    leg: int = 0  # From 1 for the linked legs.
+    reference: str = ""
+    return_id: UUID | None = None
+    code: str = ""
+
+
+class HoldEvent(_OpenEnum):
+    OTHER = 0
+    HELD = 1
+    VOIDED = 2
+    EXPIRED = 3
+    DECLINED = 4  # The post was declined, which has released the funds.
+
+
+@dataclass(frozen=True, slots=True)
+class Notice:
+    """Tells the payer and the payee that a hold has opened, or has ended without a posting."""
+
+    event: HoldEvent
+    transfer: Transfer  # The hold's first leg.
+    account: int  # Your own side of it.
+    total: int  # The sum of all the legs.
+    reference: str
+    time: datetime
+    cutoff: int
+    expires: datetime | None
+    code: str
+    reason: DeclineReason | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -144,12 +258,28 @@ class FeedPage:
     postings: tuple[Posting, ...]
     next: str  # The next cursor. Store it in the same transaction as the effects of these postings.
     complete_through: int  # You now have every posting up to and including this cut-off.
+    notices: tuple[Notice, ...] = ()  # Read these before the postings.
 
 
 @dataclass(frozen=True, slots=True)
 class StatementPage:
     postings: tuple[Posting, ...]  # Newest first.
     opening_balance: int | None  # On the last page: the balance before the statement's oldest posting.
+    is_final: bool = False  # The statement's end has passed, so it will never have more postings.
+
+
+@dataclass(frozen=True, slots=True)
+class Totals:
+    """What a member has paid and received since the cut-off before. Each leg counts by itself."""
+
+    net: int
+    debits: int
+    credits: int
+    debit_count: int
+    credit_count: int
+    issued: int  # Its fundings less its withdrawals, which are in none of the fields above.
+    held: int
+    is_partial: bool  # The period began before the ledger had payments, and that part is not counted.
 
 
 @dataclass(frozen=True, slots=True)
@@ -159,6 +289,43 @@ class Position:
     balance: int
     opening_balance: int
     previous_balance: int  # `balance` in the cut-off before, or 0 if the member had no position there.
+    totals: Totals | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class LivePosition:
+    """The sums over a member's accounts at one instant."""
+
+    balance: int
+    opening_balance: int
+    held: int
+    overdraft_limit: int
+    available: int
+    time: datetime
+
+
+@dataclass(frozen=True, slots=True)
+class AccountsPage:
+    accounts: tuple[Account, ...]
+    quota: int  # How many accounts the member may open by itself, for all time.
+    quota_used: int
+
+
+@dataclass(frozen=True, slots=True)
+class Decline:
+    transfer: Transfer  # The step's first leg. For a return, `debit` is the original's payee.
+    step: int
+    total: int
+    reference: str
+    reason: DeclineReason
+    time: datetime
+
+
+@dataclass(frozen=True, slots=True)
+class DeclinesPage:
+    declines: tuple[Decline, ...]  # Oldest first.
+    listed_after: datetime  # The ledger lists no decline up to this time.
+    is_final: bool  # The end of the period has passed.
 
 
 @dataclass(frozen=True, slots=True)

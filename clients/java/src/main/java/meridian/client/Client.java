@@ -7,6 +7,7 @@ import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -169,12 +170,37 @@ public final class Client implements AutoCloseable {
    * LedgerChanged}.
    */
   public CompletableFuture<Outcome> transfer(Transfer transfer) {
-    Client pinned = pinnedTo == null ? pinned() : this;
-    Wire.Transfer sent = Codec.encode(transfer).build();
-    return pinned
-        .call(Wire.Call.newBuilder().setTransfer(sent))
-        .thenCompose(reply -> pinned.outcome(sent, reply))
-        .handleAsync((outcome, error) -> error == null ? outcome : unknown(error), CALLBACKS);
+    return pay(Payment.of(transfer)).thenApply(Outcome.class::cast);
+  }
+
+  /** Pays or holds, and retries as {@link #transfer} does. */
+  public CompletableFuture<PaymentOutcome> pay(Payment payment) {
+    return (pinnedTo == null ? pinned() : this).send(Codec.encode(payment));
+  }
+
+  /** As the payee, settles a hold. It ends whether it is settled, declined or has expired. */
+  public CompletableFuture<PaymentOutcome> post(UUID id) {
+    return followUp(Wire.Call.newBuilder().setPost(Wire.Post.newBuilder().setId(Codec.encode(id))));
+  }
+
+  /** As the payee, settles a part of a hold, and releases the rest. */
+  public CompletableFuture<PaymentOutcome> post(UUID id, long amount) {
+    var post = Wire.Post.newBuilder().setId(Codec.encode(id)).setAmount(amount);
+    return followUp(Wire.Call.newBuilder().setPost(post));
+  }
+
+  /** As the payee, releases a hold. The code says why, in four letters or digits, or is empty. */
+  public CompletableFuture<PaymentOutcome> voidHold(UUID id, String code) {
+    var step = Wire.Void.newBuilder().setId(Codec.encode(id)).setCode(checked(code));
+    return followUp(Wire.Call.newBuilder().setVoidHold(step));
+  }
+
+  /** As the payee, sends all or a part of a settled transfer back. Store {@code returnId} first. */
+  public CompletableFuture<PaymentOutcome> returnTransfer(
+      UUID id, UUID returnId, long amount, String code) {
+    var step = Wire.Return.newBuilder().setId(Codec.encode(id)).setReturnId(Codec.encode(returnId));
+    return followUp(
+        Wire.Call.newBuilder().setReturnTransfer(step.setAmount(amount).setCode(checked(code))));
   }
 
   /**
@@ -188,8 +214,14 @@ public final class Client implements AutoCloseable {
    *     is not open; otherwise they are independent
    */
   public List<Outcome> transferBatch(List<Transfer> transfers, boolean ordered) {
-    List<Transfer> all = List.copyOf(transfers);
-    var outcomes = new Outcome[all.size()];
+    var outcomes = payBatch(transfers.stream().map(Payment::of).toList(), ordered);
+    return outcomes.stream().map(Outcome.class::cast).toList();
+  }
+
+  /** Like {@link #transferBatch}, for payments. */
+  public List<PaymentOutcome> payBatch(List<Payment> payments, boolean ordered) {
+    List<Wire.Payment> all = payments.stream().map(Codec::encode).toList();
+    var outcomes = new PaymentOutcome[all.size()];
     Client pinned = pinned();
     try {
       for (int first = 0; first < outcomes.length; first++) {
@@ -264,7 +296,7 @@ public final class Client implements AutoCloseable {
   /**
    * Reads a member's feed from the cursor {@code after} up to the present. Pass an empty cursor to
    * start from the beginning. Each posting appears exactly once. The stream blocks while it fetches
-   * a page. A page without postings is returned only if it completes another cut-off.
+   * a page. An empty page is returned only if it completes another cut-off.
    */
   public Stream<FeedPage> feed(int member, String after) {
     return feed(member, after, false);
@@ -284,18 +316,73 @@ public final class Client implements AutoCloseable {
    */
   public Stream<StatementPage> statement(long account, long afterCutoff, long throughCutoff) {
     var query = Wire.StatementQuery.newBuilder().setAccount(account);
-    query.setAfterCutoff(afterCutoff).setThroughCutoff(throughCutoff);
+    return statement(query.setAfterCutoff(afterCutoff).setThroughCutoff(throughCutoff));
+  }
+
+  /** Reads one account's postings from {@code start} on and before {@code end}, newest first. */
+  public Stream<StatementPage> statement(long account, Instant start, Instant end) {
+    var query = Wire.StatementQuery.newBuilder().setAccount(account);
+    return statement(query.setFromUnixMs(Codec.encode(start)).setToUnixMs(Codec.encode(end)));
+  }
+
+  /** Reads the sums over a member's accounts, with every step that was acknowledged before. */
+  public CompletableFuture<LivePosition> position(int member) {
+    var call = Wire.Call.newBuilder().setPosition(Wire.PositionQuery.newBuilder().setMember(member));
+    return read(call, KindCase.POSITION).thenApply(it -> Codec.livePosition(it.getPosition()));
+  }
+
+  /** Reads a member's accounts, in no useful order. This blocks while it fetches a page. */
+  public Stream<AccountsPage> accounts(int member) {
+    var query = Wire.AccountsQuery.newBuilder().setMember(member);
+    return pages(
+            after -> Wire.Call.newBuilder().setAccounts(query.setAfter(after)),
+            KindCase.ACCOUNTS,
+            reply -> reply.getAccounts().getNext())
+        .map(reply -> Codec.accountsPage(reply.getAccounts()));
+  }
+
+  /** Reads a member's declined debits from {@code start} on and before {@code end}. */
+  public Stream<DeclinesPage> declines(int member, Instant start, Instant end) {
+    var query = Wire.DeclinesQuery.newBuilder().setMember(member);
+    query.setFromUnixMs(Codec.encode(start)).setToUnixMs(Codec.encode(end));
+    return pages(
+            after -> Wire.Call.newBuilder().setDeclines(query.setAfter(after)),
+            KindCase.DECLINES,
+            reply -> reply.getDeclines().getNext())
+        .map(reply -> Codec.declinesPage(reply.getDeclines()));
+  }
+
+  /** Reads the cut-offs after this one, oldest first. This blocks while it fetches a page. */
+  public Stream<Cutoff> cutoffs(long after) {
     Client pinned = pinned();
-    Function<String, Wire.StatementPage> fetch =
-        cursor -> {
-          var call = Wire.Call.newBuilder().setStatement(query.setCursor(cursor));
-          return await(pinned.read(call, KindCase.STATEMENT)).getStatement();
+    Function<Long, List<Wire.Cutoff>> fetch =
+        seen -> {
+          var call = Wire.Call.newBuilder().setCutoffs(Wire.CutoffsQuery.newBuilder().setAfter(seen));
+          return await(pinned.read(call, KindCase.CUTOFFS)).getCutoffs().getCutoffsList();
         };
     return Stream.iterate(
-            fetch.apply(""),
-            Objects::nonNull,
-            page -> page.getNext().isEmpty() ? null : fetch.apply(page.getNext()))
-        .map(Codec::statementPage);
+            fetch.apply(after),
+            page -> !page.isEmpty(),
+            page -> fetch.apply(page.get(page.size() - 1).getCutoff()))
+        .flatMap(List::stream)
+        .map(Codec::cutoff);
+  }
+
+  /** Opens an account with no money and no overdraft, within the member's quota. */
+  public CompletableFuture<Void> openAccount(int member, long number) {
+    return change(Wire.OwnChange.newBuilder().setMember(member).setOpen(number)).thenRun(() -> {});
+  }
+
+  /**
+   * Blocks one of the member's accounts, or lifts the member's own block. The result is the new
+   * {@link Account#blockRevision}.
+   *
+   * @param revision the one that you last saw, so that a late copy cannot undo a newer call
+   */
+  public CompletableFuture<Integer> setBlocked(
+      int member, long number, boolean isBlocked, int revision) {
+    var change = Wire.OwnChange.newBuilder().setMember(member).setBlockRevision(revision);
+    return change(isBlocked ? change.setBlock(number) : change.setUnblock(number));
   }
 
   /**
@@ -318,20 +405,72 @@ public final class Client implements AutoCloseable {
     router.close();
   }
 
+  private CompletableFuture<Integer> change(Wire.OwnChange.Builder change) {
+    return read(Wire.Call.newBuilder().setOwnChange(change), KindCase.OWN_CHANGED)
+        .thenApply(reply -> reply.getOwnChanged().getBlockRevision());
+  }
+
+  private Stream<StatementPage> statement(Wire.StatementQuery.Builder query) {
+    Function<Wire.Reply, StatementPage> decode =
+        reply -> {
+          if (query.hasToUnixMs() && !reply.getStatement().hasIsFinal()) {
+            throw new MeridianException.Refused(
+                "not_enabled", "this node's release has no statements by time");
+          }
+          return Codec.statementPage(reply.getStatement());
+        };
+    return pages(
+            cursor -> Wire.Call.newBuilder().setStatement(query.setCursor(cursor)),
+            KindCase.STATEMENT,
+            reply -> reply.getStatement().getNext())
+        .map(decode);
+  }
+
+  /** Follows the cursors from the first page to the one whose {@code next} is empty. */
+  private Stream<Wire.Reply> pages(
+      Function<String, Wire.Call.Builder> call, KindCase kind, Function<Wire.Reply, String> next) {
+    Client pinned = pinned();
+    Function<String, Wire.Reply> fetch = cursor -> await(pinned.read(call.apply(cursor), kind));
+    return Stream.iterate(
+        fetch.apply(""),
+        Objects::nonNull,
+        page -> next.apply(page).isEmpty() ? null : fetch.apply(next.apply(page)));
+  }
+
+  /** A code that exceeded a node's limit on messages would break the stream of every attempt. */
+  private static String checked(String code) {
+    if (code.length() > 4) {
+      throw new IllegalArgumentException("a code has four letters or digits");
+    }
+    return code;
+  }
+
+  /** This client must be pinned. */
+  private CompletableFuture<PaymentOutcome> send(Wire.Payment sent) {
+    return finish(call(Codec.alone(sent)).thenCompose(reply -> outcome(sent, reply)));
+  }
+
+  private CompletableFuture<PaymentOutcome> followUp(Wire.Call.Builder call) {
+    return finish(call(call).thenApply(Codec::paymentOutcome));
+  }
+
+  private static CompletableFuture<PaymentOutcome> finish(CompletableFuture<PaymentOutcome> step) {
+    return step.handleAsync((outcome, error) -> error == null ? outcome : unknown(error), CALLBACKS);
+  }
+
   /** Sends the transfers at these places as one batch, and stores the outcomes that are final. */
   private List<Wire.Reply> sendPart(
-      List<Transfer> all, int[] places, boolean ordered, Outcome[] outcomes) {
-    var batch = Wire.Batch.newBuilder().setOrdered(ordered);
-    Arrays.stream(places).forEach(at -> batch.addTransfers(Codec.encode(all.get(at))));
-    var replies = Codec.batch(await(call(Wire.Call.newBuilder().setBatch(batch))), places.length);
+      List<Wire.Payment> all, int[] places, boolean ordered, PaymentOutcome[] outcomes) {
+    var part = Arrays.stream(places).mapToObj(all::get).toList();
+    var replies = Codec.batch(await(call(Codec.together(part, ordered))), places.length);
     long pauseMillis = 0;
-    var finals = new HashMap<Integer, CompletableFuture<Outcome>>();
+    var finals = new HashMap<Integer, CompletableFuture<PaymentOutcome>>();
     for (int i = 0; i < places.length; i++) {
       Wire.Reply reply = replies.get(i);
       if (reply.hasRetry()) {
         pauseMillis = Math.max(pauseMillis, reply.getRetry().getRetryAfterMs());
       } else {
-        finals.put(places[i], outcome(batch.getTransfers(i), reply).exceptionally(Client::unknown));
+        finals.put(places[i], outcome(part.get(i), reply).exceptionally(Client::unknown));
       }
     }
     finals.forEach((at, outcome) -> outcomes[at] = await(outcome));
@@ -346,7 +485,7 @@ public final class Client implements AutoCloseable {
    * @throws MeridianException.NoAnswer if that, or an outcome in the part, is unknown
    */
   private boolean stopsAfter(
-      List<Transfer> all, int[] places, List<Wire.Reply> replies, Outcome[] outcomes) {
+      List<Wire.Payment> all, int[] places, List<Wire.Reply> replies, PaymentOutcome[] outcomes) {
     if (Arrays.stream(places).anyMatch(at -> outcomes[at] instanceof Outcome.Unknown)) {
       throw new MeridianException.NoAnswer(HELD_BACK);
     }
@@ -354,23 +493,20 @@ public final class Client implements AutoCloseable {
     return replies.stream().anyMatch(reply -> reply.getForbidden().getReason().equals(stopped))
         || IntStream.range(0, places.length)
             .filter(i -> replies.get(i).hasForbidden())
-            .mapToLong(i -> all.get(places[i]).debit())
+            .mapToLong(i -> all.get(places[i]).getDebit())
             .distinct()
             .anyMatch(debit -> !await(isForeign(debit)));
   }
 
   /** Answers the rest of a stopped batch. One whose ID is used gets the outcome that is stored. */
-  private void stopRest(List<Transfer> all, Outcome[] outcomes) {
+  private void stopRest(List<Wire.Payment> all, PaymentOutcome[] outcomes) {
     var inFlight = new ArrayDeque<Runnable>();
     for (int at : IntStream.range(0, all.size()).filter(it -> outcomes[it] == null).toArray()) {
-      Wire.Transfer sent = Codec.encode(all.get(at)).build();
+      Wire.Payment sent = all.get(at);
       var outcome =
           call(Wire.Call.newBuilder().setLookup(Wire.TransferQuery.newBuilder().setId(sent.getId())))
               .thenCompose(
-                  found ->
-                      found.hasUnknownTransfer()
-                          ? outcome(sent, BATCH_STOPPED)
-                          : transfer(all.get(at)));
+                  found -> found.hasUnknownTransfer() ? outcome(sent, BATCH_STOPPED) : send(sent));
       inFlight.add(() -> outcomes[at] = await(outcome));
       if (inFlight.size() == WINDOW) {
         inFlight.remove().run();
@@ -391,8 +527,8 @@ public final class Client implements AutoCloseable {
    * attempt that waits in a frozen node would settle once it does. Only another member's account is
    * forbidden for good. {@code invalid} says nothing of an earlier attempt with another content.
    */
-  private CompletableFuture<Outcome> outcome(Wire.Transfer sent, Wire.Reply reply) {
-    var outcome = CompletableFuture.completedFuture(Codec.outcome(reply));
+  private CompletableFuture<PaymentOutcome> outcome(Wire.Payment sent, Wire.Reply reply) {
+    var outcome = CompletableFuture.completedFuture(Codec.paymentOutcome(reply));
     if (reply.hasForbidden() || reply.hasInvalid()) {
       Outcome inDoubt = reply.hasForbidden() ? IN_DOUBT : MALFORMED_IN_DOUBT;
       for (long debit : pinnedTo.doubts.debits(sent.getId())) {

@@ -3,9 +3,11 @@ package meridian.client;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -21,15 +23,80 @@ final class Codec {
     return ByteString.copyFrom(bytes.array());
   }
 
-  static Wire.Transfer.Builder encode(Transfer transfer) {
-    return Wire.Transfer.newBuilder()
-        .setId(encode(transfer.id()))
-        .setDebit(transfer.debit())
-        .setCredit(transfer.credit())
-        .setAmount(transfer.amount());
+  static Wire.Payment encode(Payment payment) {
+    Transfer first = payment.transfer();
+    var it = Wire.Payment.newBuilder().setId(encode(first.id())).setReference(payment.reference());
+    it.setDebit(first.debit()).setCredit(first.credit()).setAmount(first.amount());
+    payment.deadline().ifPresent(deadline -> it.setDeadlineUnixMs(encode(deadline)));
+    payment.hold().ifPresent(hold -> it.setHoldSeconds((int) hold.getSeconds()));
+    for (Payment.Leg leg : payment.linked()) {
+      it.addLinkedBuilder().setDebit(first.debit()).setCredit(leg.credit()).setAmount(leg.amount());
+    }
+    return it.build();
   }
 
-  static Outcome outcome(Wire.Reply reply) {
+  /** Rounds up, so that a bound divides the ledger's whole milliseconds where the time does. */
+  static long encode(Instant time) {
+    return Math.max(0, time.plusNanos(999_999).toEpochMilli());
+  }
+
+  /** A payment without terms is a plain transfer, which any ledger takes. */
+  static boolean isPlain(Wire.Payment payment) {
+    return payment.getReference().isEmpty()
+        && !payment.hasDeadlineUnixMs()
+        && !payment.hasHoldSeconds()
+        && payment.getLinkedCount() == 0;
+  }
+
+  static Wire.Call.Builder alone(Wire.Payment payment) {
+    var call = Wire.Call.newBuilder();
+    return isPlain(payment) ? call.setTransfer(firstLeg(payment)) : call.setPayment(payment);
+  }
+
+  static Wire.Call.Builder together(List<Wire.Payment> payments, boolean ordered) {
+    var call = Wire.Call.newBuilder();
+    if (payments.stream().allMatch(Codec::isPlain)) {
+      var transfers = payments.stream().map(Codec::firstLeg).toList();
+      return call.setBatch(Wire.Batch.newBuilder().setOrdered(ordered).addAllTransfers(transfers));
+    }
+    return call.setPaymentBatch(
+        Wire.PaymentBatch.newBuilder().setOrdered(ordered).addAllPayments(payments));
+  }
+
+  /** The transfers and payments that a call begins. */
+  static List<Wire.Payment> payments(Wire.Call call) {
+    return switch (call.getKindCase()) {
+      case TRANSFER -> List.of(plain(call.getTransfer()));
+      case BATCH -> call.getBatch().getTransfersList().stream().map(Codec::plain).toList();
+      case PAYMENT -> List.of(call.getPayment());
+      default -> call.getPaymentBatch().getPaymentsList();
+    };
+  }
+
+  private static Wire.Payment plain(Wire.Transfer it) {
+    var payment = Wire.Payment.newBuilder().setId(it.getId()).setAmount(it.getAmount());
+    return payment.setDebit(it.getDebit()).setCredit(it.getCredit()).build();
+  }
+
+  private static Wire.Transfer firstLeg(Wire.Payment it) {
+    var transfer = Wire.Transfer.newBuilder().setId(it.getId()).setAmount(it.getAmount());
+    return transfer.setDebit(it.getDebit()).setCredit(it.getCredit()).build();
+  }
+
+  static PaymentOutcome paymentOutcome(Wire.Reply reply) {
+    Wire.Held held = reply.getHeld();
+    Wire.Released voided = reply.getVoided();
+    return switch (reply.getKindCase()) {
+      case HELD ->
+          new PaymentOutcome.Held(
+              held.getReplayed(), time(held.getTimeUnixMs()), time(held.getExpiresUnixMs()));
+      case VOIDED -> new PaymentOutcome.Voided(voided.getReplayed(), time(voided.getTimeUnixMs()));
+      case EXPIRED -> new PaymentOutcome.Expired(time(reply.getExpired().getTimeUnixMs()));
+      default -> outcome(reply);
+    };
+  }
+
+  private static Outcome outcome(Wire.Reply reply) {
     return switch (reply.getKindCase()) {
       case SETTLED -> settled(reply.getSettled());
       case DECLINED -> declined(reply.getDeclined());
@@ -59,58 +126,178 @@ final class Codec {
     return new MeridianException.NoAnswer("the node sent a reply that this version cannot read");
   }
 
-  static Decision decision(Wire.Decision decision) {
-    Wire.Transfer sent = decision.getTransfer();
-    return new Decision(
-        new Transfer(id(sent.getId()), sent.getDebit(), sent.getCredit(), sent.getAmount()),
-        decision.hasSettled() ? settled(decision.getSettled()) : declined(decision.getDeclined()));
+  static Decision decision(Wire.Decision it) {
+    Outcome outcome =
+        switch (it.getOutcomeCase()) {
+          case SETTLED -> settled(it.getSettled());
+          case DECLINED -> declined(it.getDeclined());
+          default -> new Outcome.Unknown("this is a hold: see its steps");
+        };
+    var payment = Optional.of(it.getPayment()).filter(any -> it.hasPayment()).map(Codec::payment);
+    var steps = it.getStepsList().stream().map(Codec::step).toList();
+    return new Decision(transfer(it.getTransfer()), outcome, payment, steps, it.getReturned());
   }
 
   static Account account(Wire.Account account) {
-    var status = sameName(account.getStatus(), "STATUS_", Account.Status.OTHER);
     return new Account(
         account.getAccount(),
         account.getMember(),
         account.getBalance(),
         account.getOverdraftLimit(),
-        status);
+        sameName(account.getStatus(), "STATUS_", Account.Status.OTHER),
+        account.getHeld(),
+        account.getAvailable(),
+        account.getBlockRevision());
+  }
+
+  static AccountsPage accountsPage(Wire.AccountList page) {
+    return new AccountsPage(
+        page.getAccountsList().stream().map(Codec::account).toList(),
+        Integer.toUnsignedLong(page.getQuota()),
+        Integer.toUnsignedLong(page.getQuotaUsed()));
+  }
+
+  static FeedPage feedPage(Wire.FeedPage page, long completeThrough) {
+    var notices = page.getNoticesList().stream().map(Codec::notice).toList();
+    return new FeedPage(postings(page.getPostingsList()), page.getNext(), completeThrough, notices);
   }
 
   static StatementPage statementPage(Wire.StatementPage page) {
     var opening =
         page.hasOpeningBalance() ? OptionalLong.of(page.getOpeningBalance()) : OptionalLong.empty();
-    return new StatementPage(postings(page.getPostingsList()), opening);
+    return new StatementPage(postings(page.getPostingsList()), opening, page.getIsFinal());
+  }
+
+  static DeclinesPage declinesPage(Wire.DeclineList page) {
+    var declines = page.getDeclinesList().stream().map(Codec::decline).toList();
+    return new DeclinesPage(declines, time(page.getListedAfterUnixMs()), page.getIsFinal());
+  }
+
+  static LivePosition livePosition(Wire.LivePosition it) {
+    return new LivePosition(
+        new BigInteger(it.getBalance()),
+        new BigInteger(it.getOpeningBalance()),
+        new BigInteger(it.getHeld()),
+        new BigInteger(it.getOverdraftLimit()),
+        new BigInteger(it.getAvailable()),
+        time(it.getTimeUnixMs()));
   }
 
   static Cutoff cutoff(Wire.Cutoff cutoff) {
-    var byMember = Collectors.toUnmodifiableMap(Wire.Position::getMember, Codec::position);
-    var askedAt = Instant.ofEpochMilli(cutoff.getAskedAtUnixMs());
-    return new Cutoff(
-        cutoff.getCutoff(), askedAt, cutoff.getPositionsList().stream().collect(byMember));
+    var byMember =
+        Collectors.toUnmodifiableMap(
+            Wire.Position::getMember, (Wire.Position it) -> position(it, cutoff.getTotalsPartial()));
+    var positions = cutoff.getPositionsList().stream().collect(byMember);
+    return new Cutoff(cutoff.getCutoff(), time(cutoff.getAskedAtUnixMs()), positions);
   }
 
-  static List<Posting> postings(List<Wire.Posting> postings) {
+  private static List<Posting> postings(List<Wire.Posting> postings) {
     return postings.stream().map(Codec::posting).toList();
   }
 
   private static Posting posting(Wire.Posting leg) {
-    var counterparty =
-        leg.getFunding() ? OptionalLong.empty() : OptionalLong.of(leg.getCounterparty());
+    Wire.PostingDetail detail = leg.getDetail();
     return new Posting(
         id(leg.getTransfer()),
         leg.getAccount(),
-        counterparty,
+        leg.getFunding() ? OptionalLong.empty() : OptionalLong.of(leg.getCounterparty()),
         leg.getAmount(),
         leg.getBalance(),
         leg.getCutoff(),
-        Instant.ofEpochMilli(leg.getTimeUnixMs()));
+        time(leg.getTimeUnixMs()),
+        detail.getStep(),
+        detail.getLeg(),
+        detail.getReference(),
+        optionalId(detail.getReturnId()),
+        detail.getCode());
   }
 
-  private static Cutoff.Position position(Wire.Position position) {
+  private static Notice notice(Wire.Notice it) {
+    var event = sameName(it.getEvent(), "EVENT_", Notice.Event.OTHER);
+    return new Notice(
+        event,
+        transfer(it.getTransfer()),
+        it.getAccount(),
+        it.getTotal(),
+        it.getReference(),
+        time(it.getTimeUnixMs()),
+        it.getCutoff(),
+        Optional.of(time(it.getExpiresUnixMs())).filter(any -> event == Notice.Event.HELD),
+        it.getCode(),
+        Optional.of(reason(it.getReason())).filter(any -> event == Notice.Event.DECLINED));
+  }
+
+  private static DeclinesPage.Decline decline(Wire.Decline it) {
+    return new DeclinesPage.Decline(
+        transfer(it.getTransfer()),
+        it.getStep(),
+        it.getTotal(),
+        it.getReference(),
+        reason(it.getReason()),
+        time(it.getTimeUnixMs()));
+  }
+
+  private static Cutoff.Position position(Wire.Position position, boolean isPartial) {
     return new Cutoff.Position(
         new BigInteger(position.getBalance()),
         new BigInteger(position.getOpeningBalance()),
-        new BigInteger(position.getPreviousBalance()));
+        new BigInteger(position.getPreviousBalance()),
+        position.hasTotals() ? Optional.of(totals(position.getTotals(), isPartial)) : Optional.empty());
+  }
+
+  private static Cutoff.Totals totals(Wire.Totals it, boolean isPartial) {
+    return new Cutoff.Totals(
+        new BigInteger(it.getNet()),
+        new BigInteger(it.getDebits()),
+        new BigInteger(it.getCredits()),
+        it.getDebitCount(),
+        it.getCreditCount(),
+        new BigInteger(it.getIssued()),
+        new BigInteger(it.getHeld()),
+        isPartial);
+  }
+
+  private static Transfer transfer(Wire.Transfer it) {
+    return new Transfer(id(it.getId()), it.getDebit(), it.getCredit(), it.getAmount());
+  }
+
+  private static Payment payment(Wire.Payment it) {
+    return new Payment(
+        transfer(firstLeg(it)),
+        it.getReference(),
+        Optional.of(time(it.getDeadlineUnixMs())).filter(any -> it.hasDeadlineUnixMs()),
+        Optional.of(Duration.ofSeconds(it.getHoldSeconds())).filter(any -> it.hasHoldSeconds()),
+        it.getLinkedList().stream()
+            .map(leg -> new Payment.Leg(leg.getCredit(), leg.getAmount()))
+            .toList());
+  }
+
+  private static Decision.Step step(Wire.Step it) {
+    Wire.Reply result = it.getResult();
+    long amount =
+        switch (result.getKindCase()) {
+          case SETTLED -> result.getSettled().getAmount();
+          case DECLINED -> result.getDeclined().getAmount();
+          case HELD -> result.getHeld().getAmount();
+          case VOIDED -> result.getVoided().getAmount();
+          default -> result.getExpired().getAmount();
+        };
+    var kind = sameName(it.getKind(), "KIND_", Decision.Kind.OTHER);
+    return new Decision.Step(
+        kind, paymentOutcome(result), amount, optionalId(it.getReturnId()), it.getCode());
+  }
+
+  /** Another member may choose a deadline that needs all 64 bits. */
+  private static Instant time(long unixMs) {
+    return Instant.ofEpochMilli(unixMs < 0 ? Long.MAX_VALUE : unixMs);
+  }
+
+  private static Outcome.DeclineReason reason(Wire.Declined.Reason reason) {
+    return sameName(reason, "REASON_", Outcome.DeclineReason.OTHER);
+  }
+
+  private static Optional<UUID> optionalId(ByteString id) {
+    return id.isEmpty() ? Optional.empty() : Optional.of(id(id));
   }
 
   private static UUID id(ByteString id) {
@@ -124,7 +311,7 @@ final class Codec {
   }
 
   private static Outcome declined(Wire.Declined declined) {
-    var reason = sameName(declined.getReason(), "REASON_", Outcome.DeclineReason.OTHER);
+    var reason = reason(declined.getReason());
     var time = Instant.ofEpochMilli(declined.getTimeUnixMs());
     return new Outcome.Declined(reason, declined.getReplayed(), time);
   }

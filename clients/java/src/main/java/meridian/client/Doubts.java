@@ -15,10 +15,10 @@ import meridian.v1.Wire;
  */
 final class Doubts {
   /** For each ID, how many attempts have each content. */
-  private final Map<ByteString, Map<Wire.Transfer, Long>> attempts = new HashMap<>();
+  private final Map<ByteString, Map<Wire.Payment, Long>> attempts = new HashMap<>();
 
   synchronized void open(Wire.Call call) {
-    for (Wire.Transfer transfer : transfers(call)) {
+    for (Wire.Payment transfer : Codec.payments(call)) {
       var counts = attempts.computeIfAbsent(transfer.getId(), id -> new HashMap<>(2));
       counts.merge(transfer, 1L, Long::sum);
     }
@@ -26,7 +26,7 @@ final class Doubts {
 
   /** Takes a node's reply to one attempt. */
   synchronized void close(Wire.Call call, Wire.Reply reply) {
-    List<Wire.Transfer> transfers = transfers(call);
+    List<Wire.Payment> transfers = Codec.payments(call);
     List<Wire.Reply> replies =
         reply.hasBatch()
             ? reply.getBatch().getRepliesList()
@@ -39,25 +39,22 @@ final class Doubts {
   /** Returns the accounts that an unanswered attempt with this ID could still debit. */
   synchronized List<Long> debits(ByteString id) {
     return attempts.getOrDefault(id, Map.of()).keySet().stream()
-        .map(Wire.Transfer::getDebit)
+        .map(Wire.Payment::getDebit)
         .distinct()
         .toList();
   }
 
-  private void close(Wire.Transfer transfer, Wire.Reply reply) {
-    Map<Wire.Transfer, Long> counts = attempts.get(transfer.getId());
+  private void close(Wire.Payment transfer, Wire.Reply reply) {
+    Map<Wire.Payment, Long> counts = attempts.get(transfer.getId());
     if (counts == null || reply.getRetry().getReason() == Wire.Retry.Reason.REASON_OUTCOME_UNKNOWN) {
       return;
     }
     // If one attempt is malformed, so is every other with the same content.
-    counts.computeIfPresent(
-        transfer, (same, count) -> count > 1 && !reply.hasInvalid() ? count - 1 : null);
-    if (counts.isEmpty() || reply.hasSettled() || reply.hasDeclined() || reply.hasConflict()) {
+    boolean isMalformed = reply.hasInvalid() && !reply.getInvalid().getReason().equals("not_enabled");
+    counts.computeIfPresent(transfer, (same, count) -> count > 1 && !isMalformed ? count - 1 : null);
+    boolean isDecided = reply.hasSettled() || reply.hasDeclined() || reply.hasHeld();
+    if (counts.isEmpty() || isDecided || reply.hasConflict()) {
       attempts.remove(transfer.getId());
     }
-  }
-
-  private static List<Wire.Transfer> transfers(Wire.Call call) {
-    return call.hasTransfer() ? List.of(call.getTransfer()) : call.getBatch().getTransfersList();
   }
 }

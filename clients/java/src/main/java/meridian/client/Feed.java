@@ -34,11 +34,11 @@ final class Feed extends Spliterators.AbstractSpliterator<FeedPage> {
         LockSupport.parkNanos(FOLLOW_PAUSE_NANOS);
       }
       last = fetch.apply(last.getNext());
-      if (last.getPostingsCount() > 0 || last.getCompleteThrough() > completeThrough) {
+      if (last.getPostingsCount() + last.getNoticesCount() > 0
+          || last.getCompleteThrough() > completeThrough) {
         // Another node may briefly report a lower value.
         completeThrough = Math.max(completeThrough, last.getCompleteThrough());
-        consumer.accept(
-            new FeedPage(Codec.postings(last.getPostingsList()), last.getNext(), completeThrough));
+        consumer.accept(Codec.feedPage(last, completeThrough));
         return true;
       }
     }

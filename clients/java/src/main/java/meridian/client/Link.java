@@ -194,7 +194,8 @@ final class Link {
         batch.addCalls(entry.getValue().call().toBuilder().setTag(entry.getKey()));
         // A large call ends a message, so that the message stays within the size limit.
         Wire.Call call = entry.getValue().call();
-        boolean isFull = call.hasBatch() || call.getFeed().getAfter().length() > SHORT_CURSOR_LEN_MAX;
+        boolean isFull = call.hasBatch() || call.hasPaymentBatch();
+        isFull |= call.getFeed().getAfter().length() > SHORT_CURSOR_LEN_MAX;
         due.remove();
         if (isFull) {
           break;

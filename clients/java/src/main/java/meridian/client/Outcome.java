@@ -3,7 +3,7 @@ package meridian.client;
 import java.time.Instant;
 
 /** The outcome of a transfer. Every outcome except {@link Unknown} is final. */
-public sealed interface Outcome {
+public sealed interface Outcome extends PaymentOutcome {
   /**
    * The money has moved. {@code replayed} is true if the ID had already been decided and this is
    * the stored outcome, which can also happen when the client retries after a lost reply.
@@ -40,6 +40,8 @@ public sealed interface Outcome {
     ACCOUNT_BLOCKED,
     ACCOUNT_CLOSED,
     OVERFLOW,
+    DEADLINE_PASSED,
+    TOO_MANY_HOLDS,
     /** A reason that was added after this version of the library. */
     OTHER
   }

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +19,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import meridian.client.MeridianException.NoAnswer;
 import meridian.v1.Wire;
+import meridian.v1.Wire.Call.KindCase;
 
 /**
  * Retries a call until it has a final reply, and chooses the node for each attempt.
@@ -64,6 +66,20 @@ final class Router {
   private static final Duration SECOND_COPY_GAP = Duration.ofSeconds(1);
 
   private static final int BULKY_TRANSFERS_MIN = 100;
+
+  private static final Set<KindCase> PAGES =
+      Set.of(
+          KindCase.FEED, KindCase.STATEMENT, KindCase.ACCOUNTS, KindCase.DECLINES, KindCase.CUTOFFS);
+
+  private static final Set<KindCase> PAYING_CALLS =
+      Set.of(
+          KindCase.TRANSFER,
+          KindCase.BATCH,
+          KindCase.PAYMENT,
+          KindCase.PAYMENT_BATCH,
+          KindCase.POST,
+          KindCase.VOID_HOLD,
+          KindCase.RETURN_TRANSFER);
 
   private final ScheduledThreadPoolExecutor loop =
       new ScheduledThreadPoolExecutor(1, Router::daemon, new ThreadPoolExecutor.DiscardPolicy());
@@ -270,7 +286,7 @@ final class Router {
           () -> abandon("no answer in %d ms (%s)".formatted(timeout.toMillis(), lastError));
       Future<?> deadline = loop.schedule(expire, NANOSECONDS.convert(timeout), NANOSECONDS);
       probe();
-      boolean pays = call.hasTransfer() || call.hasBatch();
+      boolean pays = PAYING_CALLS.contains(call.getKindCase());
       var awaited = pays && hold.isDone() ? probeOtherSite() : hold;
       if (awaited.isDone()) {
         attempt();
@@ -302,8 +318,8 @@ final class Router {
 
     private boolean isBulky() {
       return call.getBatch().getTransfersCount() >= BULKY_TRANSFERS_MIN
-          || call.hasFeed()
-          || call.hasStatement();
+          || call.getPaymentBatch().getPaymentsCount() >= BULKY_TRANSFERS_MIN
+          || PAGES.contains(call.getKindCase());
     }
 
     private void endHold() {

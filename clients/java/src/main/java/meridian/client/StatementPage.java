@@ -8,5 +8,6 @@ import java.util.OptionalLong;
  *
  * @param postings the postings, newest first
  * @param openingBalance the balance before the statement's oldest posting, on the last page only
+ * @param isFinal whether the statement's end has passed, so that it will never have more postings
  */
-public record StatementPage(List<Posting> postings, OptionalLong openingBalance) {}
+public record StatementPage(List<Posting> postings, OptionalLong openingBalance, boolean isFinal) {}

@@ -120,7 +120,7 @@ class ClientTest {
     Link.Dial dial = name -> InProcessChannelBuilder.forName(name).directExecutor().build();
     var router = new Router(List.of(List.of("home")), dial, null);
     try {
-      var call = Wire.Call.newBuilder().setTransfer(Codec.encode(PAYMENT)).build();
+      var call = Codec.alone(Codec.encode(Payment.of(PAYMENT))).build();
       var reply = router.call(call, Duration.ofMinutes(1), router.ledger());
       arrived.join();
       assertEquals(0, reply.getNumberOfDependents());
