@@ -46,6 +46,8 @@ def describe(outcome: PaymentOutcome) -> str:
             return f"rejected {reason}"
         case Unknown(message):
             return f"unknown, so run this again: {message}"
+        case _:
+            return "a hold"
 
 
 def read_transfers(path: str) -> list[Transfer]:
