@@ -28,7 +28,7 @@ class Disk:
         """After `skip` matching calls, the next `count` get `action`.
 
         `op` (open, stat, read, write, fsync, large-fsync, truncate, rename, unlink, mkdir, thread) and
-        `path`, such as /log/*.raftlog, are shell patterns.
+        `path`, such as /log/*.wal, are shell patterns.
         """
         RULE.pack_into(self.rules, slot * RULE.size, op.encode(), path.encode(), skip, 0, action, 0)
         # The count goes last, because the node may be running, and the count puts the rule in force.

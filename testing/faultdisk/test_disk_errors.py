@@ -9,6 +9,7 @@ from subprocess import PIPE, STDOUT
 
 from disk import EVICT, Disk
 from faultlab import Books, wait_until
+from log_files import entries_in, written_segments
 
 
 def fail_an_fsync(lab, books, path):
@@ -24,9 +25,9 @@ def fail_an_fsync(lab, books, path):
 def test_a_restart_after_a_failed_fsync_leaves_no_hole_in_the_log(lab):
     lab.up(partitions=1)
     books = Books(lab)
-    fail_an_fsync(lab, books, "/log/*.raftlog")
+    fail_an_fsync(lab, books, "/log/*.wal")
     # The start can read the lost pages only through the first descriptor that it opens.
-    lab.disks["a3"].inject("open", "/log/*.raftlog", EVICT, skip=1)
+    lab.disks["a3"].inject("open", "/log/*.wal", EVICT, skip=1)
     lab.lab("start", "a3")
     books.settle(books.new(1000))
     lab.wait_until_whole()
@@ -69,19 +70,18 @@ def test_a_recovery_that_is_run_again_after_a_failed_fsync_gives_no_new_id_to_an
     # The first renaming seals the directory. The second would give it the new ID.
     disk.inject("rename", "/identity*", errno.EIO, skip=1, slot=1)
     has_lost_pages = False
-    # Each is tried twice, because a run that has cut off the log's unused end saves the next one an fsync.
+    # Each is tried twice, because a run that has written the last write again saves the next one an fsync.
     for skip in sorted([*range(50)] * 2):
-        disk.inject("fsync", "/log/*.raftlog", errno.EIO, skip=skip, count=100)
+        disk.inject("fsync", "/log/*.wal", errno.EIO, skip=skip, count=100)
         assert subprocess.run(recover, env=env, capture_output=True).returncode != 0
         if disk.fired(slot=1):
             break
         has_lost_pages = disk.lost_pages() > 0
     assert disk.fired(slot=1) and has_lost_pages
 
-    [log_file] = disk.data.glob("log/*.raftlog")
-    converted = log_file.read_bytes().rstrip(b"\0")
+    converted = written_segments(disk.data / "log")
     disk.lose_power(random.Random(1), keep=0)
-    is_kept = log_file.read_bytes().rstrip(b"\0") == converted
+    is_kept = written_segments(disk.data / "log") == converted
     assert is_kept, "the node would start on the old ledger's log"
 
 
@@ -92,8 +92,7 @@ def test_no_passing_error_during_a_start_is_taken_for_damage(lab):
     books.settle(books.new(20_000))  # Enough that the log takes several reads.
     lab.wait_until_whole()
     lab.lab("kill", "all")
-    [log_file] = disk.data.glob("log/*.raftlog")
-    logged = log_file.read_bytes().rstrip(b"\0")[:-4096]
+    logged = entries_in(disk.data / "log")
 
     def try_to_start():
         """Runs the node itself, because `meridian lab start` takes a second to notice a failure."""
@@ -115,7 +114,7 @@ def test_no_passing_error_during_a_start_is_taken_for_damage(lab):
             disk.inject(op, path, error, skip=skip, count=count)
             try_to_start()
             assert not disk.set_aside(), f"{op} number {skip + 1}"
-            assert log_file.read_bytes().startswith(logged), f"{op} number {skip + 1}"
+            assert logged <= entries_in(disk.data / "log"), f"{op} number {skip + 1}"
             if not disk.fired():
                 assert skip, f"no {op} was seen"
                 break

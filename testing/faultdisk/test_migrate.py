@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from disk import FREEZE, Disk
 from faultlab import Lab, wait_until
+from log_files import records_in
 
 FROZEN = sorted(Path(__file__).parents[1].glob("frozen/*/seasoned.tar.xz"))
 # It has checkpoints, a fallback and a recovery's plan.
@@ -17,7 +18,12 @@ NODE = "b1"
 
 
 def contents(folder: Path) -> dict[Path, bytes]:
-    return {it.relative_to(folder): it.read_bytes() for it in folder.rglob("*") if it.is_file()}
+    """The log's records are compared without their random masks."""
+
+    def read(file: Path) -> bytes:
+        return b"".join(records_in(file)) if file.parent == folder / "log" else file.read_bytes()
+
+    return {it.relative_to(folder): read(it) for it in folder.rglob("*") if it.is_file()}
 
 
 def migrate(lab: Lab, disk: Disk, freezes: bool = False) -> int:

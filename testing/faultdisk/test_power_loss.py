@@ -10,8 +10,8 @@ from faultlab import ALL, DATA_NODES, SITE_A, SITE_B, Books, BrokenPromise, wait
 
 # The calls just before which the power is cut.
 POINTS = [
-    ("fsync", "/log/*.raftlog"),
-    ("write", "/log/*.raftlog"),
+    ("fsync", "/log/*.wal"),
+    ("write", "/log/*.wal"),
     ("fsync", "/archive/*"),
     ("write", "/archive/*"),
 ]
@@ -44,12 +44,30 @@ def test_a_power_loss_costs_no_acknowledged_transfer(lab):
     cut_the_power_under_load(lab, CUTS)
 
 
+def test_a_power_loss_while_a_segment_is_made_ready_costs_no_acknowledged_transfer(lab):
+    """Every start makes one ready, on a thread of its own, while the node is already writing."""
+    lab.up(partitions=2)
+    rng, books, disk = random.Random(SEED), Books(lab), lab.disks["a1"]
+    points = [("rename", "/log/*.wal"), ("fsync", "/log/*.draft"), ("fsync", "/log/node-state")]
+    with books.load():
+        for cut in range(max(1, CUTS // 10)):
+            lab.cut_power(["a1"], rng)
+            disk.inject(*points[cut % len(points)], FREEZE)
+            with subprocess.Popen([lab.program, "lab", "start", "a1", "--dir", lab.dir], env=lab.env):
+                wait_until("the node reaches the call", disk.fired, gap=0.001)
+            lab.cut_power(ALL, rng)
+            lab.each("start", ALL)
+            lab.wait_until_whole()
+    books.audit()
+
+
 def test_the_same_run_catches_a_log_that_is_not_fsynced(lab):
     lab.up(partitions=2)
     # The nodes stop together, so that their disks go back to one moment and they see no old disk.
     lab.each("kill", ALL)
     for disk in lab.disks.values():
-        disk.inject("fsync", "/log/*", IGNORE, count=2**30, slot=1)
+        for slot, path in enumerate(["/log/*.wal", "/log/node-state"], start=1):
+            disk.inject("fsync", path, IGNORE, count=2**30, slot=slot)
     lab.each("start", ALL)
     with pytest.raises(BrokenPromise):
         cut_the_power_under_load(lab, 1)

@@ -4,40 +4,35 @@ import errno
 import itertools
 import os
 import random
+import re
 import shutil
-import struct
 import subprocess
-import zlib
 from pathlib import Path
 from subprocess import PIPE, STDOUT
 from threading import Thread
 
 from disk import FREEZE
 from faultlab import Books, wait_until
+from log_files import MAGIC, entries_in, written_segments
 
-# These repeat log/record.rs in the store.
-MAGIC, ENTRY = b"\xf3MRDlog\x01", 0
 # The short run cuts the power before each rename. The long one takes about two minutes.
 FAULTS = [("rename", FREEZE)]
 if "FAULTDISK_CUTS" in os.environ:
     FAULTS += [(op, FREEZE) for op in ("fsync", "write", "mkdir")] + [("write", errno.ENOSPC)]
     FAULTS += [
-        (op, errno.EIO) for op in ("fsync", "write", "rename", "mkdir", "open", "read", "stat", "truncate")
+        (op, errno.EIO) for op in ("fsync", "write", "rename", "mkdir", "open", "read", "stat")
     ]
 
 
-def entries_in(folder):
-    """Each intact entry of a log, without the number of the write that stored it."""
-    found = set()
-    for file in folder.glob("*.raftlog"):
-        for rest in file.read_bytes().split(MAGIC)[1:]:
-            length, checksum = struct.unpack("<2I", rest[:8].ljust(8))
-            if zlib.crc32(body := rest[8 : 8 + length]) == checksum:
-                mask = (body[:8] * length)[: length - 8]
-                plain = (int.from_bytes(body[8:]) ^ int.from_bytes(mask)).to_bytes(length - 8)
-                labelled = plain[next(at for at, byte in enumerate(plain) if byte < 128) + 1 :]
-                found |= {labelled} if labelled[0] == ENTRY else set()
-    return found
+def damage_the_first_entry(log: Path) -> None:
+    for segment, written in written_segments(log).items():
+        for found in re.finditer(re.escape(MAGIC), written):
+            before = entries_in(log)
+            with open(segment, "r+b", buffering=0) as file:
+                os.pwrite(file.fileno(), b"\xff", found.start())
+                if entries_in(log) != before:
+                    return
+                os.pwrite(file.fileno(), MAGIC, found.start())
 
 
 def is_frozen(pid):
@@ -51,9 +46,7 @@ def test_a_salvage_that_is_cut_short_at_any_call_loses_nothing(lab):
     books.settle(books.new(200))
     lab.wait_until_whole()
     lab.cut_power(list(lab.disks), rng, keep=0)
-    [log_file] = disk.data.glob("log/*.raftlog")
-    with open(log_file, "r+b") as file:
-        os.pwrite(file.fileno(), b"\xff", 73)  # The length of the first batch.
+    damage_the_first_entry(disk.data / "log")
     damaged = shutil.copytree(disk.data, lab.dir / "damaged-copy")
 
     def start():

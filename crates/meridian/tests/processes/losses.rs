@@ -118,7 +118,7 @@ fn log_a_branch(data: &Path, shared: &[Entry], branch: u8) {
         Entry { term, index: index + 1, context: vec![branch; 8].into(), ..Entry::default() };
     group.entries = [shared, &[forked]].concat();
     claim
-        .write_log(LogWrite { node_state: None, groups: vec![group.into_write()] }, false)
+        .write_log(LogWrite { node_state: None, groups: vec![group.into_write()] })
         .unwrap();
 }
 
@@ -227,7 +227,7 @@ fn a_recovery_without_the_witness_lists_the_declined_transfer_that_it_pays() {
     let write = LogWrite { node_state: None, groups: vec![log.into_write()] };
     offline::Claim::new(&cluster.node(leader).unwrap().data)
         .unwrap()
-        .write_log(write, false)
+        .write_log(write)
         .unwrap();
 
     let report = dir.succeed(

@@ -114,7 +114,7 @@ impl Survivor<'_> {
                         )?;
                     }
                     let disk = self.describe(claim.read()?)?.disk;
-                    claim.write_log(disk.conversion(me, &plan.start), self.is_witness()?)?;
+                    claim.write_log(disk.conversion(me, &plan.start))?;
                 }
                 // The older ones stay, for a later recovery that has fewer survivors.
                 for (group, number) in plan.reversions(self.name) {

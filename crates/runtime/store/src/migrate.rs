@@ -13,7 +13,9 @@ use std::path::Path;
 use crate::checkpoint::Stack;
 use crate::data_dir::{DataDir, FORMAT, Format, OLDEST_FORMAT};
 use crate::error::is_damage;
-use crate::offline::{self, Claim};
+use crate::files::{existing, sync_dir};
+use crate::log::{EarlierLog, Log, SEGMENT_LEN_MAX, Salvage};
+use crate::offline::Claim;
 use crate::{Error, Identity};
 
 type Step = fn(&DataDir) -> io::Result<()>;
@@ -23,6 +25,8 @@ const STEPS: [&[Step]; (FORMAT - OLDEST_FORMAT) as usize] = [
     // From 16 to 17. Every file is still read as it is. The number keeps the earlier release out,
     // because it would take this one's checkpoints for damage.
     &[],
+    // From 17 to 18.
+    &[convert_log],
 ];
 
 /// Whether the directory has data that [`migrate`] would convert.
@@ -42,7 +46,7 @@ fn migrate_by(steps: &[&[Step]], dir: &Path, identity: &Identity) -> Result<Opti
     let claim = Claim::new(dir)?;
     let found = claim.change(|data_dir| Ok(data_dir.format_for(identity)))??;
     let record = |format| claim.change(|data_dir| data_dir.set_format(identity, format));
-    if let Format::Whole(_) = found {
+    if let Format::Whole(..FORMAT) = found {
         claim.change(check_is_readable)?;
     }
     for from in found.number()..FORMAT {
@@ -61,8 +65,49 @@ fn check_is_readable(data_dir: &DataDir) -> io::Result<()> {
         stack.iter().try_for_each(|stack| stack.image().map(drop))
     };
     let checkpoints = data_dir.partitions()?.into_iter().map(read_checkpoint);
-    let log = offline::read_only_log(data_dir, tempfile::tempdir()?.path()).map(drop);
+    let log = EarlierLog::search(&data_dir.log()).map(drop);
     checkpoints.chain([log]).filter_map(Result::err).find(|it| !is_damage(it)).map_or(Ok(()), Err)
+}
+
+/// Copies the log into segments, and swaps the two as a salvage does. Damage has the same outcome as a
+/// start of the earlier release would have given it.
+fn convert_log(data_dir: &DataDir) -> io::Result<()> {
+    // An earlier run may have renamed something, and seen the fsync fail.
+    sync_dir(&data_dir.dir)?;
+    data_dir.finish_salvage()?;
+    if !Log::is_in(&data_dir.log())? {
+        match EarlierLog::search(&data_dir.log()) {
+            Ok(Some(earlier)) => replace_log(data_dir, &earlier)?,
+            Ok(None) if data_dir.log().try_exists()? => retire_log(data_dir)?,
+            Ok(None) => {}
+            Err(error) if is_damage(&error) => data_dir.set_all_aside(&error)?,
+            Err(error) => return Err(error),
+        }
+    }
+    existing([data_dir.earlier_log()])?.into_iter().try_for_each(fs_err::remove_dir_all)?;
+    sync_dir(&data_dir.dir)
+}
+
+fn replace_log(data_dir: &DataDir, earlier: &EarlierLog) -> io::Result<()> {
+    let log = Log::open(&data_dir.salvaged_log(), SEGMENT_LEN_MAX)?;
+    if earlier.write_to(&log)? && !earlier.was_truncated {
+        log.set_bootstrap(earlier.manifest.bootstrap)?;
+        retire_log(data_dir)?;
+    } else {
+        data_dir.remove_up_to_date()?;
+        let place = data_dir.set_aside(&[data_dir.log()])?;
+        tracing::error!(
+            "the log was damaged, and what was intact in it has been kept. Its old files are in {}; \
+             delete them once this node has caught up",
+            place.display()
+        );
+    }
+    data_dir.finish_salvage()
+}
+
+fn retire_log(data_dir: &DataDir) -> io::Result<()> {
+    fs_err::rename(data_dir.log(), data_dir.earlier_log())?;
+    sync_dir(&data_dir.dir)
 }
 
 #[cfg(test)]

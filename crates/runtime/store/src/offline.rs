@@ -12,20 +12,18 @@ use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
 use ledger::{Epoch, PartitionId};
 use node::fallbacks::StoredFallback;
-use raft_engine::LogBatch;
 use replication::disk::{LogWrite, StoredLog};
 use replication::offline::{UpToDate, clearing};
 use replication::{Applied, GroupId};
 
 use crate::archive::Archive;
 use crate::checkpoint::{self, Stack};
-use crate::control::Control;
 use crate::data_dir::DataDir;
 use crate::error::{damage, is_damage};
 use crate::fallback;
-use crate::files::{Reaper, checked, replace, sync_dir, with_checksum};
+use crate::files::{checked, replace, sync_dir, with_checksum};
 use crate::frame::{FrameReader, FrameWriter, read_value, write_value};
-use crate::log::{LOG_FILE_LEN, Log, WITNESS_LOG_FILE_LEN};
+use crate::log::{Log, Reader, SEGMENT_LEN_MAX};
 use crate::owner::Owner;
 use crate::{Error, Identity};
 
@@ -120,10 +118,9 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
         if data_dir.salvaged_log().try_exists()? {
             return Err(damage("a start has not finished the salvage of its log"));
         }
-        let scratch = tempfile::tempdir()?;
-        let log = read_only_log(data_dir, scratch.path())?;
+        let log = Reader::open(&data_dir.log())?;
         let up_to_date = up_to_date.filter(|_| !log.was_truncated && !log.is_unwritten());
-        let (log, gaps) = log.load(&indexes)?;
+        let (log, gaps) = log.contents.load(&indexes)?;
         let (plan, has_damaged_plan) = match read_checked(&data_dir.recovery()) {
             Err(error) if is_damage(&error) && !sealed => (None, true),
             read => (read?, false),
@@ -144,12 +141,7 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
             checkpoints,
         })
     };
-    on_its_own_thread(read).map_err(|cause| reading_error(data_dir, cause))
-}
-
-pub(crate) fn read_only_log(data_dir: &DataDir, scratch: &Path) -> io::Result<Log> {
-    let control = Control::new(data_dir.dir.clone(), drop, drop);
-    Log::read_only(&std::path::absolute(data_dir.log())?, scratch, control, Reaper::start()?)
+    read().map_err(|cause| reading_error(data_dir, cause))
 }
 
 fn reading_error(data_dir: &DataDir, cause: io::Error) -> Error {
@@ -201,19 +193,14 @@ impl Claim {
         self.change(|data_dir| replace(&data_dir.recovery(), &with_checksum(plan)))
     }
 
-    pub fn write_log(&self, write: LogWrite, is_witness: bool) -> Result<(), Error> {
-        let (failed, failure) = std::sync::mpsc::channel();
-        let dir = self.data_dir.dir.clone();
-        let control = Control::new(dir, drop, move |error| drop(failed.send(error)));
-        let file_len = if is_witness { WITNESS_LOG_FILE_LEN } else { LOG_FILE_LEN };
+    pub fn write_log(&self, write: LogWrite) -> Result<(), Error> {
         self.change(|data_dir| {
-            let log = Log::open(&data_dir.log(), file_len, control, Reaper::start()?)?;
-            if log.was_truncated || log.is_unwritten() {
+            let log = Log::open(&data_dir.log(), SEGMENT_LEN_MAX)?;
+            if log.was_truncated || log.was_unwritten {
                 data_dir.remove_up_to_date()?;
             }
-            log.write(write, &mut LogBatch::default())
-        })?;
-        failure.try_recv().map_or(Ok(()), Err)
+            log.write(write).map(drop)
+        })
     }
 
     /// Deletes a partition's checkpoint, if it has one. Its log must have been cleared first, since a
@@ -236,7 +223,7 @@ impl Claim {
         lacks_topology: bool,
     ) -> Result<(), Error> {
         let write =
-            |node_state, group| self.write_log(LogWrite { node_state, groups: vec![group] }, false);
+            |node_state, group| self.write_log(LogWrite { node_state, groups: vec![group] });
         let fallback = self.change(|data_dir| fallback::read(data_dir, partition, number))?;
         self.remove_fallbacks(partition, number + 1)?;
         write(None, clearing(GroupId(partition.0)))?;
@@ -262,10 +249,11 @@ impl Claim {
         &self,
         work: impl FnOnce() -> io::Result<T> + Send,
     ) -> Result<T, Error> {
-        let done = on_its_own_thread(|| {
+        let work = || {
             self.owner.map(Owner::become_on_this_thread).transpose()?;
             work()
-        });
+        };
+        let done = std::thread::scope(|scope| crate::partitions::join(scope.spawn(work)));
         done.map_err(|cause| match self.owner {
             Some(Owner { user, .. }) if cause.kind() == io::ErrorKind::PermissionDenied => {
                 Error::NotTheOwners { dir: self.data_dir.dir.clone(), user, cause }
@@ -326,10 +314,4 @@ fn read_checked(path: &Path) -> io::Result<Option<Vec<u8>>> {
 
 pub(crate) fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {
     path.try_exists()?.then(|| fs_err::read(path)).transpose()
-}
-
-/// A thread may read from only one log in its life, and the log's engine answers some damage with a
-/// panic.
-fn on_its_own_thread<T: Send>(work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
-    std::thread::scope(|scope| crate::partitions::join(scope.spawn(work)))
 }

@@ -21,9 +21,7 @@ use tracing_subscriber::{EnvFilter, Layer, fmt};
 
 use crate::log_queue;
 
-/// The default log filter. It hides raft-engine's warnings, because raft-engine reports
-/// "corruption" at every restart when it finds the unused end of its last file.
-const DEFAULT_FILTER: &str = "info,raft_engine=error";
+const DEFAULT_FILTER: &str = "info";
 pub const LOG_FILTER_VARIABLE: &str = "MERIDIAN_LOG";
 /// The target of the lines that record what an operator has done. No log level hides them.
 pub const OPERATOR_TARGET: &str = "operator";

@@ -1,9 +1,7 @@
-//! What the log holds after a write: every group's state, and the index and term of every entry.
+//! What the log holds after a write: every group's state, and the index and origin of every entry.
 //!
 //! Each write ends with a whole manifest. So whatever becomes of earlier writes, the last one has the
-//! node's terms and votes, and says exactly which entries must be there. In Raft an index and a term
-//! identify an entry, so one that has been overwritten cannot pass for its replacement. Only a log that
-//! has been cleared can get another history's entries, so the manifest also says when that was.
+//! node's terms and votes, and says exactly which entries must be there. No write is ever replayed.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::record::{self, Label, Record};
 
-#[derive(Default, Deserialize, Serialize)]
+#[derive(Clone, Default, Deserialize, Serialize)]
 pub struct Manifest {
     /// The number of the write.
     #[serde(skip)]
@@ -33,55 +31,80 @@ pub struct GroupManifest {
     pub state: Vec<u8>,
     /// If all have been compacted, this is an empty range at the index of the next.
     pub indexes: Range<u64>,
-    /// The number of the last write that dropped every entry.
-    pub cleared_in: u64,
-    /// Where each term begins.
-    terms: Vec<LogId>,
+    /// The indexes at which the origin changes.
+    pub origins: Vec<(u64, Origin)>,
     /// See `StoredLog::lost_ends`. It is dropped once the log reaches that far again.
     pub lost_end: Option<LogId>,
 }
 
-impl Manifest {
-    pub fn encode(&self) -> Vec<u8> {
-        let payload = postcard::to_stdvec(self).expect("a vector takes any manifest");
-        record::encode(self.serial, Label::Manifest, &[&payload])
-    }
+/// What tells an entry from those that it has replaced, which may still be in the files. Its index and
+/// term would not do, because a log can be given another history with the same ones.
+#[derive(Clone, Copy, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Origin {
+    pub term: u64,
+    /// No earlier write has stored this entry.
+    pub since: u64,
+}
 
-    /// Records that writes after this manifest's were completed, and are gone.
-    pub fn note_truncation(&mut self) {
-        self.bootstrap = false;
-        self.groups.values_mut().for_each(|group| group.lost_end = Some(UNKNOWN_END));
+impl Manifest {
+    pub fn push_to(&self, stream: &mut Vec<u8>) {
+        let payload = postcard::to_stdvec(self).expect("a vector takes any manifest");
+        record::push(stream, self.serial, Label::Manifest, &[&payload]);
     }
 
     pub fn decode(record: &Record) -> io::Result<Self> {
         Ok(Self { serial: record.serial, ..ledger::decode_exact(&record.payload)? })
     }
+
+    /// Records that writes after this manifest's may have been completed, and are gone.
+    pub fn note_truncation(&mut self) {
+        self.bootstrap = false;
+        self.groups.values_mut().for_each(|group| group.lost_end = Some(UNKNOWN_END));
+    }
+
+    /// The origin of the entry that the write `serial` has stored, if this manifest lists that entry.
+    pub fn lists(&self, group: GroupId, id: LogId, serial: u64) -> Option<Origin> {
+        let origin = self.groups.get(&group)?.origin_at(id.index)?;
+        (origin.term == id.term && (origin.since..=self.serial).contains(&serial)).then_some(origin)
+    }
 }
 
 impl GroupManifest {
+    /// The listed indexes, cut where the origin changes.
+    pub fn spans(&self) -> impl DoubleEndedIterator<Item = (Range<u64>, Origin)> {
+        self.origins.iter().enumerate().map(|(place, &(first, origin))| {
+            let end = self.origins.get(place + 1).map_or(self.indexes.end, |next| next.0);
+            (first.max(self.indexes.start)..end, origin)
+        })
+    }
+
+    pub fn origin_at(&self, index: u64) -> Option<Origin> {
+        let begun = self.origins.partition_point(|&(first, _)| first <= index);
+        self.origins[..begun].last().filter(|_| self.indexes.contains(&index)).map(|it| it.1)
+    }
+
     pub fn id_at(&self, index: u64) -> Option<LogId> {
-        let first = self.terms.iter().rfind(|first| first.index <= index)?;
-        self.indexes.contains(&index).then_some(LogId { index, ..*first })
+        self.origin_at(index).map(|origin| LogId { term: origin.term, index })
     }
 
     pub fn last(&self) -> Option<LogId> {
         self.id_at(self.indexes.end.checked_sub(1)?)
     }
 
-    pub fn apply(&mut self, serial: u64, write: GroupWrite) {
+    pub fn apply(&mut self, serial: u64, write: &GroupWrite) {
         let last_before = self.last();
         if write.clear {
-            (self.indexes, self.terms) = Default::default();
-            self.cleared_in = serial;
+            (self.indexes, self.origins) = Default::default();
         }
         for entry in &write.entries {
+            let replaces = entry.index < self.indexes.end;
             if self.indexes.is_empty() || entry.index < self.indexes.start {
                 self.indexes.start = entry.index;
             }
             self.indexes.end = entry.index + 1;
-            while self.terms.pop_if(|first| first.index >= entry.index).is_some() {}
-            if self.terms.last().is_none_or(|first| first.term != entry.term) {
-                self.terms.push(LogId { term: entry.term, index: entry.index });
+            while self.origins.pop_if(|(first, _)| *first >= entry.index).is_some() {}
+            if replaces || self.origins.last().is_none_or(|(_, it)| it.term != entry.term) {
+                self.origins.push((entry.index, Origin { term: entry.term, since: serial }));
             }
         }
         self.lost_end = self.lost_end.filter(|&end| match end {
@@ -91,9 +114,9 @@ impl GroupManifest {
         });
         if let Some(index) = write.compact_below {
             self.indexes = self.indexes.start.max(index)..self.indexes.end.max(index);
-            let begun = self.terms.partition_point(|first| first.index <= index);
-            self.terms.drain(..begun.saturating_sub(1));
+            let begun = self.origins.partition_point(|&(first, _)| first <= index);
+            self.origins.drain(..begun.saturating_sub(1));
         }
-        self.state = write.state;
+        self.state.clone_from(&write.state);
     }
 }

@@ -18,12 +18,13 @@ use crate::machine::{Machine, PARTITION, entries, open_books};
 fn a_log_that_cannot_be_written_or_synced_acknowledges_nothing_more() {
     for device in ["/dev/full", "/dev/null"] {
         let mut machine = Machine::founder(&[]);
-        let next_file = machine.path("log/0000000000000002.raftlog");
-        symlink(device, &next_file).unwrap();
+        let next_file = machine.path("log/urgent.draft");
         machine.log([entries(0, 1..301, 1)]);
+        // No segment that is made in advance is long enough for this write.
+        symlink(device, &next_file).unwrap();
         machine.submit(Job::WriteLog(LogWrite {
             node_state: None,
-            groups: vec![entries(0, 301..302, 1)],
+            groups: vec![entries(0, 301..601, 1)],
         }));
         let error = machine.next().unwrap_err();
         assert_eq!(matches!(error, Error::Full { .. }), device == "/dev/full", "{error}");

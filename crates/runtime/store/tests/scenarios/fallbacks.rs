@@ -7,6 +7,7 @@ use node::fallbacks::Retention;
 use replication::disk::{Fallbacks, GroupWrite, LogWrite};
 
 use crate::books::Books;
+use crate::log_files::file_with_entries;
 use crate::machine::{Machine, PARTITION, entries, files_in, flip, len_of, wait_until};
 
 fn keep(machine: &Machine, outage: u64, are_needed: bool) {
@@ -136,7 +137,6 @@ fn a_directory_that_has_lost_its_log_gets_its_state_back_with_a_fallback() {
     machine.crash();
     let log_files = files_in(&machine.path("log"));
     log_files.iter().for_each(|file| std::fs::remove_file(file).unwrap());
-    drop(std::fs::remove_file(machine.path("log/node-state")));
     assert_eq!(machine.start().log.node_state, None);
     machine.crash();
 
@@ -202,7 +202,7 @@ fn a_checkpoint_that_a_damaged_entry_follows_is_kept_when_a_far_newer_one_is_fet
     let (mut machine, ..) = Machine::with_history(10);
     (0..8).for_each(|write| machine.log([entries(0, 2 + write * 100..102 + write * 100, 1)]));
     machine.crash();
-    flip(&files_in(&machine.path("log"))[0], 50_000);
+    flip(&file_with_entries(&machine), 51_500);
     let stored = machine.start();
     assert_eq!(
         (stored.checkpoints[0].applied.index, stored.log.groups[0].entries[0].index),

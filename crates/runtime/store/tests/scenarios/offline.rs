@@ -35,7 +35,7 @@ fn damage_to_the_body_of_any_file_of_a_checkpoint_is_found() {
 /// A link to itself stands for a file whose metadata cannot be read at the moment.
 #[test]
 fn a_log_that_cannot_be_examined_is_not_read_as_an_empty_one() {
-    for name in ["log", "log/0000000000000001.raftlog"] {
+    for name in ["log", "log/0000000001.wal"] {
         let mut machine = Machine::founder(&[]);
         machine.crash();
         std::fs::rename(machine.path(name), machine.path("elsewhere")).unwrap();
@@ -84,7 +84,7 @@ fn a_copy_that_a_recovery_gives_up_starts_empty_and_recalls_no_decision() {
     let claim = Claim::new(&machine.path("")).unwrap();
     assert_eq!(claim.read().unwrap().checkpoints[0].2, books.ledger.epoch());
     let groups = vec![GroupWrite { clear: true, ..entries(0, 0..0, 0) }];
-    claim.write_log(LogWrite { node_state: None, groups }, false).unwrap();
+    claim.write_log(LogWrite { node_state: None, groups }).unwrap();
     claim.remove_checkpoint(PARTITION).unwrap();
     drop(claim);
 
@@ -142,7 +142,7 @@ fn a_recovery_changes_a_directory_with_no_more_rights_than_its_owner_has() {
     let write = || LogWrite { node_state: None, groups: vec![entries(0, 2..30, 1)] };
     claim.seal(&identity("ours", "a1")).unwrap();
     claim.store_plan(b"the plan").unwrap();
-    claim.write_log(write(), false).unwrap();
+    claim.write_log(write()).unwrap();
     claim.unseal_as(&identity("next", "a1")).unwrap();
     assert!(files_in(&dir).iter().all(|file| file.metadata().unwrap().uid() == NOBODY));
 
@@ -155,7 +155,7 @@ fn a_recovery_changes_a_directory_with_no_more_rights_than_its_owner_has() {
         let _ = std::fs::remove_dir_all(dir.join(name));
         std::os::unix::fs::symlink(roots.path(name), dir.join(name)).unwrap();
     }
-    let refusal = claim.write_log(write(), false);
+    let refusal = claim.write_log(write());
     let _ = (claim.remove_checkpoint(PARTITION), claim.unseal_as(&identity("next", "a1")));
     assert!(state() == before, "root's files have been changed through a link");
     assert!(refusal.unwrap_err().to_string().contains("chown"));

@@ -11,10 +11,10 @@ use meridian_store::{Error, offline};
 use node::disk::Job;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use replication::disk::{Entry, GroupWrite, LogRead, LogWrite, StoredLog, UNKNOWN_END};
+use replication::disk::{Entry, GroupWrite, LogWrite, StoredLog, UNKNOWN_END};
 use replication::{GroupId, LogId};
 
-use crate::log::newest_file;
+use crate::log_files::{MARKS, end_of, newest_file};
 use crate::machine::{Machine, cut, files_in, flip, identity, len_of, overwrite};
 
 #[derive(Clone, Default, PartialEq)]
@@ -50,7 +50,7 @@ impl Model {
         self.groups.iter().map(|(id, group)| (id, &group.state)).collect()
     }
 
-    /// Group 0 is busy, and the others are quiet enough to be copied forward. No two payloads are the
+    /// Group 0 is busy, and the others are quiet. No two payloads are the
     /// same, even where a cleared log gets a term and an index for a second time.
     fn write(&mut self, dice: &mut StdRng, number: u64) -> LogWrite {
         let id = GroupId(if dice.random_ratio(1, 10) { dice.random_range(1..3) } else { 0 });
@@ -90,27 +90,18 @@ impl Model {
     }
 }
 
-/// Reads share a thread with purges.
-fn finish_purges(machine: &Machine) {
-    machine.run(Job::ReadLog(LogRead { group: GroupId(9), from: 1, to: 2, bytes_max: 0 }));
-}
-
-/// Leaves the newest file as a killed process does. A store that is dropped cuts off the unused rest.
-fn kill(machine: &mut Machine) {
-    let newest = newest_file(machine, "raftlog");
-    let bytes = fs::read(&newest).unwrap();
-    machine.crash();
-    fs::write(newest, bytes).unwrap();
-}
-
 /// Returns the file, and what was done to it.
-fn damage(machine: &Machine, dice: &mut StdRng) -> Option<(PathBuf, String)> {
+fn damage(machine: &Machine, newest: &PathBuf, dice: &mut StdRng) -> Option<(PathBuf, String)> {
     let files = files_in(&machine.path("log"));
-    let newest = files.iter().rfind(|it| it.extension() == Some("raftlog".as_ref()))?;
+    if !newest.exists() {
+        return None;
+    }
     let any = &files[dice.random_range(0..files.len())];
     let file = if dice.random_ratio(1, 4) { newest } else { any }.clone();
     let len = len_of(&file).max(1);
     let end = if dice.random_ratio(1, 4) { len.min(100) } else { len };
+    // Most of the newest file has not been written yet.
+    let end = if file == *newest { end.min(end_of(&file) + 1_024) } else { end };
     let at = dice.random_range(0..end);
     let sector = [512, 4096, 65_536][dice.random_range(0..3)];
     let sector = at / sector * sector..len.min((at / sector + 1) * sector);
@@ -140,15 +131,17 @@ fn run(seed: u64) {
             number += 1;
             machine.run(Job::WriteLog(model.write(&mut dice, number)));
             history.push(model.clone());
-            finish_purges(&machine);
         }
-        kill(&mut machine);
+        machine.crash();
         fs::write(machine.path("up-to-date"), "a note").unwrap();
-        let newest = &newest_file(&machine, "raftlog");
-        let done: Vec<_> =
-            (0..dice.random_range(1..4)).filter_map(|_| damage(&machine, &mut dice)).collect();
-        let is_hit = |file: &PathBuf| done.iter().any(|(it, _)| it == file);
-        let (is_end_hit, is_copy_hit) = (is_hit(newest), is_hit(&machine.path("log/node-state")));
+        let newest = &newest_file(&machine);
+        let done: Vec<_> = (0..dice.random_range(1..4))
+            .filter_map(|_| damage(&machine, newest, &mut dice))
+            .collect();
+        let is_copy_hit = done.iter().any(|(it, _)| *it == machine.path(MARKS[0]));
+        // Damage to a segment that is ready for later writes looks like damage to such a write.
+        let is_end_hit =
+            done.iter().any(|(it, _)| it >= newest && it.extension() == newest.extension());
         let case = Vec::from_iter(done.iter().map(|(_, what)| what));
         let case = format!("seed {seed}, round {round}, newest {:?}: {case:?}", newest.file_name());
 

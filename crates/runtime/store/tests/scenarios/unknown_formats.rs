@@ -22,10 +22,7 @@ fn check_is_refused_and_kept(file: &str, change: impl Fn(&mut Vec<u8>)) {
     let error = machine.try_start(&identity("ours", "a1")).err();
     assert!(matches!(error, Some(Error::UnknownFormat { .. })), "{error:?}");
     assert!(!machine.path("damaged").exists());
-    // A start may free the unused end of a log file.
-    let mut kept = fs::read(machine.path(file)).unwrap();
-    kept.resize(bytes.len(), 0);
-    assert!(kept == bytes, "{file} has changed");
+    assert!(fs::read(machine.path(file)).unwrap() == bytes, "{file} has changed");
 }
 
 /// Changes the header and the image of a small checkpoint, and gives both new checksums.
@@ -80,14 +77,12 @@ fn an_unknown_record_within_an_archive_stops_a_running_node() {
     assert!(matches!(machine.next(), Err(Error::UnknownFormat { .. })));
 }
 
-/// Damage to the first write makes the start search the log for what is intact.
 #[test]
 fn a_log_with_an_unknown_record_is_not_salvaged() {
     const LABEL: usize = 9;
     // The last record is a manifest, and the first byte after its label is a `bool`.
     for place in [LABEL, LABEL + 1] {
-        check_is_refused_and_kept("log/0000000000000001.raftlog", |file| {
-            file[100] ^= 1;
+        check_is_refused_and_kept("log/0000000002.wal", |file| {
             let record = file.windows(8).rposition(|it| it == b"\xf3MRDlog\x01").unwrap();
             let len = length_at(file, record + 8);
             let (header, body) = file[record..][..16 + len].split_at_mut(16);

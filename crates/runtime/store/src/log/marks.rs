@@ -1,0 +1,88 @@
+//! Two small files that show how far the log once reached. The segments themselves show damage, but not
+//! that the newest has been deleted, or has gone back to an earlier state.
+//!
+//! | File | Holds | Is written |
+//! |---|---|---|
+//! | `node-state` | A write's number, and a second copy of the grant and the topology | With an fsync, after a write that changes them or begins a segment |
+//! | `last-write` | A write's number | Without one, after every write |
+//!
+//! Invariant: a mark is written after its write's fsync, and before that write is reported as done. So
+//! `node-state` has every grant that the node has announced, and a mark that is newer than the log
+//! proves a loss.
+
+use std::io;
+use std::path::Path;
+
+use fs_err::File;
+use fs_err::os::unix::fs::FileExt;
+
+use super::record::{self, Label, Record};
+use crate::error::damage;
+use crate::files::sync_dir;
+
+const NODE_STATE: &str = "node-state";
+const LAST_WRITE: &str = "last-write";
+
+/// What the two files say. One that is missing, torn or damaged says nothing.
+pub struct Marks {
+    /// The number of the last write that is known to have been completed.
+    pub completed: u64,
+    node_state: Option<Record>,
+}
+
+impl Marks {
+    pub fn read(dir: &Path) -> io::Result<Self> {
+        let read = |name| match fs_err::read(dir.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            read => read.map(|bytes| Record::decode(&bytes)),
+        };
+        let (copy, last) = (read(NODE_STATE)?, read(LAST_WRITE)?);
+        let completed = copy.iter().chain(&last).map(|it| it.serial).max().unwrap_or(0);
+        // Until the node first stores its state, the copy has only the number of the write.
+        Ok(Self { completed, node_state: copy.filter(|it| !it.payload.is_empty()) })
+    }
+
+    /// The newer of the log's own record of the node's state and the copy. It fails as damaged if both
+    /// are from before the write `needed`.
+    pub fn node_state(
+        self,
+        logged: Option<Record>,
+        needed: Option<u64>,
+    ) -> io::Result<Option<Vec<u8>>> {
+        let newest = logged.into_iter().chain(self.node_state).max_by_key(|it| it.serial);
+        if newest.as_ref().map(|it| it.serial) < needed {
+            return Err(damage("both copies of the grant and the topology are lost"));
+        }
+        Ok(newest.map(|it| it.payload))
+    }
+}
+
+pub struct Marker {
+    node_state: File,
+    last_write: File,
+}
+
+impl Marker {
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        let open =
+            |name| File::options().write(true).create(true).truncate(false).open(dir.join(name));
+        let marker = Self { node_state: open(NODE_STATE)?, last_write: open(LAST_WRITE)? };
+        sync_dir(dir).map(|()| marker)
+    }
+
+    /// Overwrites the copy in place. If that is torn, the log has the state.
+    pub fn copy_node_state(&self, serial: u64, state: Option<&[u8]>) -> io::Result<()> {
+        write(&self.node_state, serial, state.unwrap_or_default())?;
+        self.node_state.sync_data()
+    }
+
+    pub fn note_write(&self, serial: u64) -> io::Result<()> {
+        write(&self.last_write, serial, &[])
+    }
+}
+
+fn write(file: &File, serial: u64, state: &[u8]) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    record::push(&mut bytes, serial, Label::NodeState, &[state]);
+    file.write_all_at(&bytes, 0)
+}
