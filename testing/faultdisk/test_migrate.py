@@ -18,12 +18,13 @@ NODE = "b1"
 
 
 def contents(folder: Path) -> dict[Path, bytes]:
-    """The log's records are compared without their random masks."""
+    """The log's records are compared without their random masks. `log/last-write` is never fsynced."""
 
     def read(file: Path) -> bytes:
         return b"".join(records_in(file)) if file.parent == folder / "log" else file.read_bytes()
 
-    return {it.relative_to(folder): read(it) for it in folder.rglob("*") if it.is_file()}
+    files = (it for it in folder.rglob("*") if it.is_file() and it.name != "last-write")
+    return {it.relative_to(folder): read(it) for it in files}
 
 
 def migrate(lab: Lab, disk: Disk, freezes: bool = False) -> int:

@@ -117,9 +117,7 @@ fn log_a_branch(data: &Path, shared: &[Entry], branch: u8) {
     let forked =
         Entry { term, index: index + 1, context: vec![branch; 8].into(), ..Entry::default() };
     group.entries = [shared, &[forked]].concat();
-    claim
-        .write_log(LogWrite { node_state: None, groups: vec![group.into_write()] })
-        .unwrap();
+    claim.write_log(LogWrite { node_state: None, groups: vec![group.into_write()] }).unwrap();
 }
 
 /// A lab cannot revert a process with its memory, so the test writes the logs that such a leader leaves.
@@ -225,10 +223,7 @@ fn a_recovery_without_the_witness_lists_the_declined_transfer_that_it_pays() {
         ..Entry::default()
     });
     let write = LogWrite { node_state: None, groups: vec![log.into_write()] };
-    offline::Claim::new(&cluster.node(leader).unwrap().data)
-        .unwrap()
-        .write_log(write)
-        .unwrap();
+    offline::Claim::new(&cluster.node(leader).unwrap().data).unwrap().write_log(write).unwrap();
 
     let report = dir.succeed(
         "recover --lost b --stopped b --yes --accept-loss --timeout 60 --cluster lab.json",

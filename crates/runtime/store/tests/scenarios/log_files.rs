@@ -1,4 +1,4 @@
-//! What the scenarios know of the log's files. It repeats `log/sector.rs`.
+//! What the scenarios know of the log's files. It repeats `log/sector.rs` and `log/record.rs`.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -38,6 +38,22 @@ pub fn end_of(segment: &Path) -> u64 {
     let mut sectors = bytes.chunks_exact(SECTOR as usize);
     let last = sectors.rposition(|it| it[BODY_LEN..].starts_with(&number.to_le_bytes()));
     last.map_or(0, |last| (last as u64 + 1) * SECTOR)
+}
+
+/// The newest file with this entry of term 1, and the place of a byte in its record. All its numbers
+/// must be below 128.
+pub fn place_of_entry(machine: &Machine, group: u8, index: u8) -> (PathBuf, u64) {
+    let find = |file: PathBuf| {
+        let bytes = fs::read(&file).unwrap();
+        let bodies = bytes[..end_of(&file) as usize].chunks(SECTOR as usize);
+        let stream: Vec<_> = bodies.flat_map(|it| &it[..BODY_LEN]).copied().collect();
+        let at = stream.windows(29).position(|it| {
+            let label = (1..5).map(|place| it[24 + place] ^ it[16 + place]);
+            it.starts_with(b"\xf3MRDlog") && label.eq([0, group, 1, index])
+        })?;
+        Some((file, (at / BODY_LEN) as u64 * SECTOR + (at % BODY_LEN) as u64))
+    };
+    written(machine).into_iter().rev().find_map(find).unwrap()
 }
 
 /// The room that the log takes on the disk.

@@ -13,6 +13,7 @@ mod given_up;
 mod log;
 mod log_files;
 mod machine;
+mod migration;
 mod moving;
 mod offline;
 mod salvage;
