@@ -1,6 +1,6 @@
 # storage-18: Damage to the very last write of a log passes for a torn write
 
-**Status:** Fixed.
+**Status:** Fixed. [Stamped sectors](../decisions/172-one-fsync-with-stamped-sectors.md) have since replaced the second fsync.
 
 **Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 

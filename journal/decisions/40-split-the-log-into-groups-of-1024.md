@@ -1,6 +1,6 @@
 # 40 Store the Raft log in groups of 1,024 entries, to end latency spikes at compaction
 
-**Status:** Current.
+**Status:** Replaced by [171](171-our-own-log.md).
 
 - Tail latency grew during a ten-minute run, and we first blamed the volume of writes, the index and the reuse of log files.
 - The cause was raft-engine, which copies a group's whole list of entries at each compaction, on all replicas at the same moment.

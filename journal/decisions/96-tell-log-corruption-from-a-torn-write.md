@@ -1,6 +1,6 @@
 # 96 Tell log corruption from a torn write, and verify checkpoints before a recovery
 
-**Status:** Current. It corrects [22](22-state-transfer-copies-the-archive-first.md) and [87](87-offline-recovery-with-a-new-ledger-id.md).
+**Status:** Current for the checkpoints. [171](171-our-own-log.md) replaces the log's part. It corrects [22](22-state-transfer-copies-the-archive-first.md) and [87](87-offline-recovery-with-a-new-ledger-id.md).
 
 - A zeroed page in the newest file of the write-ahead log passed as a torn write. The log now counts as damaged if an intact batch follows the unreadable one.
 - A checkpoint with a damaged body passed a recovery's planning. A recovery now verifies the checksums of what it decides from.

@@ -2,6 +2,7 @@
 
 import errno
 import itertools
+import os
 import random
 import shutil
 import subprocess
@@ -12,7 +13,9 @@ from disk import FREEZE, Disk
 from faultlab import Lab, wait_until
 from log_files import records_in
 
-FROZEN = sorted(Path(__file__).parents[1].glob("frozen/*/seasoned.tar.xz"))
+# The short run takes only the oldest, whose migration has every step.
+RELEASE = "*" if "FAULTDISK_CUTS" in os.environ else "d1827beb"
+FROZEN = sorted(Path(__file__).parents[1].glob(f"frozen/{RELEASE}/seasoned.tar.xz"))
 # It has checkpoints, a fallback and a recovery's plan.
 NODE = "b1"
 

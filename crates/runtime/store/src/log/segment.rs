@@ -79,6 +79,10 @@ impl Segment {
         Self { number, file: file.into(), len, used: 0, runs: Vec::new() }
     }
 
+    pub fn used_len(&self) -> u64 {
+        (self.used * SECTOR_LEN) as u64
+    }
+
     pub fn add(&mut self, group: GroupId, origin: Origin, index: u64, place: Range<usize>) {
         let last = self.runs.iter().rposition(|run| run.group == group).filter(|&last| {
             self.runs[last].origin == origin && self.runs[last].indexes().end == index

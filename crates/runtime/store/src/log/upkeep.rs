@@ -2,6 +2,7 @@
 //!
 //! A segment is free once the manifest lists none of its entries, whether or not older ones are. A quiet
 //! group could hold on to many, so in a long log the few entries of a sparse segment are copied forward.
+//! So are those of one that a restart has left nearly empty.
 
 use std::io;
 use std::sync::Arc;
@@ -10,13 +11,14 @@ use replication::disk::LogWrite;
 
 use super::append::Batch;
 use super::segment::Segment;
+use super::supply::OnStep;
 use super::{Log, ignore_damage};
 use crate::control::{Control, Pacer};
 use crate::files::{Reaper, STEP_LEN};
 
 /// Segments grow with the log from this length, so that a small log stays small.
 const SEGMENT_LEN_MIN: u64 = 2 << 20;
-/// A log with no more segments than this is left as it is.
+/// A log with more segments than this is long.
 const SEGMENTS_TOLERATED: usize = 32;
 /// A segment is sparse if its entries fill less than this share of it.
 const SPARSE_SHARE: u64 = 8;
@@ -47,8 +49,7 @@ impl Log {
     }
 
     fn next_segment_len(&self) -> u64 {
-        let used: usize = self.contents.lock().segments.iter().map(|it| it.used).sum();
-        let len = (used * super::sector::SECTOR_LEN) as u64;
+        let len: u64 = self.contents.lock().segments.iter().map(Segment::used_len).sum();
         len.next_power_of_two().max(SEGMENT_LEN_MIN).min(self.segment_len_max)
     }
 
@@ -64,17 +65,19 @@ impl Log {
 
     fn sparse_segment(&self, kept_from: u32) -> Option<u32> {
         let contents = self.contents.lock();
+        let is_long = contents.segments.len() > SEGMENTS_TOLERATED;
         let is_sparse = |it: &&Segment| {
+            let is_abandoned = it.len.saturating_sub(it.used_len()) > SEGMENT_LEN_MIN;
             it.number < kept_from
+                && (is_long || is_abandoned)
                 && (1..it.len / SPARSE_SHARE).contains(&it.live_len(&contents.manifest))
         };
-        let segments = (contents.segments.len() > SEGMENTS_TOLERATED).then_some(&contents.segments);
-        segments?.iter().find(is_sparse).map(|it| it.number)
+        contents.segments.iter().find(is_sparse).map(|it| it.number)
     }
 
     /// The records are copied as they are. So one that is replaced meanwhile still shows its origin, and
     /// a damaged one still fails its checksum.
-    fn copy_forward(&self, number: u32, on_step: super::supply::OnStep) -> io::Result<()> {
+    fn copy_forward(&self, number: u32, on_step: OnStep) -> io::Result<()> {
         let live = {
             let contents = self.contents.lock();
             let segment = contents.segments.iter().filter(|it| it.number == number);
