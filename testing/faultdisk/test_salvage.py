@@ -19,9 +19,7 @@ from log_files import MAGIC, entries_in, written_segments
 FAULTS = [("rename", FREEZE)]
 if "FAULTDISK_CUTS" in os.environ:
     FAULTS += [(op, FREEZE) for op in ("fsync", "write", "mkdir")] + [("write", errno.ENOSPC)]
-    FAULTS += [
-        (op, errno.EIO) for op in ("fsync", "write", "rename", "mkdir", "open", "read", "stat")
-    ]
+    FAULTS += [(op, errno.EIO) for op in ("fsync", "write", "rename", "mkdir", "open", "read", "stat")]
 
 
 def damage_the_first_entry(log: Path) -> None:
