@@ -21,18 +21,29 @@ These are from the replication crate's scenarios, where the logs grow by 1.5 MB/
 
 | Who returns | Spare on the link | Least possible | Took | Longest queue |
 |---|---|---|---|---|
-| A learner | 3 MB/s | 5 s | 5.8 s | 7 ms |
-| A learner | 15 MB/s | 1 s | 1.6 s | 9 ms |
-| A site | 3 MB/s | 5 s | 6.6 s | 10 ms |
-| A site | 15 MB/s | 1 s | 1.6 s | 10 ms |
-
-The table dates from before the last of the corrections below. The scenario demands a queue under 20 ms, and at most twice the least time and a second.
+| A learner | 3 MB/s | 5 s | 5.5 s | 7 ms |
+| A learner | 15 MB/s | 1 s | 1.5 s | 8 ms |
+| A site | 3 MB/s | 5 s | 5.6 s | 9 ms |
+| A site | 15 MB/s | 1 s | 1.5 s | 9 ms |
 
 **What failed first:**
 - The budget was divided by the last tick's claims, so in the first tick each of six groups took all of it. The queue reached 86 ms, and 365 ms on a link with no room. A stream now earns nothing until it has been counted.
   A voter that lacks at most 64 entries is exempt, or that tick would lengthen every failover.
 - A follower may also be sent as much as its log grows, or it would never catch up. We withheld that only once the budget had fallen to its least, and the queue still reached 81 ms on a link with no room. It is now withheld whenever there is a queue.
-- The estimate of the empty link must be able to rise, after a change of route. It does so only after a second with hardly any catching up, or it would take our own queue for the link.
+- A link that had become longer or uneven starved the budget for good, which [a pause to measure](../bugs/liveness-55-catching-up-starved-on-a-longer-link.md) has mended.
+  Real processes showed it too: on a machine with four times as many busy threads as cores, a site that was 400,000 transfers behind had not caught up after 135 s.
+- The empty link was the shortest round trip ever seen, and [a stall made that zero](../bugs/replication-68-a-stall-made-the-link-look-congested.md). It is now the least median of eight ticks.
+
+We then tried taking the largest fall between two ticks for jitter, and tolerating it. Each row has the seconds that a site took to make up 10 s, by the link's jitter.
+
+| The queue is the fastest of | 3 ms | 6 ms | 12 ms | 25 ms | Longest queue on a thin link |
+|---|---|---|---|---|---|
+| **2 ticks** | 1.5 | 6.7 | 3.6 | 3.6 | 9 ms |
+| 2 ticks, less the jitter | | | 9.9 | | 13 ms |
+| 4 ticks, less the jitter | 1.1 | 1.2 | 2.6 | 5.2 | 16 ms, and over 60 on a link with no room |
+| 6 ticks, less the jitter | 1.1 | 1.1 | 1.9 | 10.2 | 20 ms, and the same |
+
+Half a cure kept the budget just above the level at which it pauses to measure, which was worse than none. The longer windows yield too late. So jitter of about 6 ms still makes catching up four times slower.
 
 ## Crossing once
 

@@ -31,6 +31,8 @@ const LEAST: f64 = 1.0 / 256.0;
 const FOR_COPIES: f64 = 7.0 / 8.0;
 /// The queue is judged by the fastest round trip of this many ticks, so that a busy peer does not pass for one.
 const TICKS_COMPARED: usize = 2;
+/// The empty link is judged by the median round trip of this many ticks.
+const TICKS_KEPT: usize = 8;
 /// A delay that has outlasted this many ticks without any catching up may be the link's own, as after a change
 /// of route. The empty link is then taken to become this much longer in each tick.
 const DRIFTS_AFTER_TICKS: u32 = 100;
@@ -100,18 +102,23 @@ impl CatchUpBudget {
 
     fn follow_delay(&mut self, is_used: bool) {
         if let Some(fastest) = self.this_tick.take() {
-            self.recent.truncate(TICKS_COMPARED - 1);
+            self.recent.truncate(TICKS_KEPT - 1);
             self.recent.push_front(fastest);
         }
-        let Some(&now) = self.recent.iter().min() else { return self.room = AT_REST };
+        let Ok(mut recent) = <[_; TICKS_KEPT]>::try_from(&*self.recent.make_contiguous()) else {
+            return self.room = AT_REST;
+        };
+        let now = recent[..TICKS_COMPARED].iter().copied().fold(Duration::MAX, Duration::min);
+        // A stall at either end can make one round trip look too short, even as short as zero.
+        let median = *recent.select_nth_unstable(TICKS_KEPT / 2).1;
         self.quiet_ticks = if is_used { 0 } else { self.quiet_ticks.saturating_add(1) };
         let drift = if self.quiet_ticks > DRIFTS_AFTER_TICKS { DRIFT } else { Duration::ZERO };
-        let empty = self.empty_link.map_or(now, |before| now.min(before + drift));
+        let empty = self.empty_link.map_or(median, |before| median.min(before + drift));
         self.empty_link = Some(empty);
-        if self.pause_if_starved(is_used, now - empty) {
+        if self.pause_if_starved(is_used, now.saturating_sub(empty)) {
             return (self.room, self.is_congested) = (LEAST, true);
         }
-        let queue = (now - empty).saturating_sub(self.tolerated);
+        let queue = now.saturating_sub(empty + self.tolerated);
         let slack = 1.0 - queue.div_duration_f64(QUEUE_TARGET);
         self.is_congested = slack < 0.0;
         let change = if self.is_congested {

@@ -288,3 +288,30 @@ fn catching_up_does_not_take_the_place_of_a_delay_that_has_gone() {
     catch_up(&mut world, &[6]);
     assert!(world.link.longest_queue < 20 * MS, "{:?}", world.link.longest_queue);
 }
+
+#[test]
+fn one_round_trip_that_looks_too_short_does_not_make_the_empty_link_look_congested() {
+    let mut world = loaded_world();
+    world.link.detour = 4 * MS;
+    world.kill(&[6]);
+    world.run(10 * SECOND);
+    // The leader's clock counts only 30 ms of this, and its peers' clocks count it all.
+    world.machine(1).paused = true;
+    world.run(50 * MS);
+    world.machine(1).paused = false;
+    world.run(20 * MS);
+    world.start(&[6]);
+    let took = catch_up(&mut world, &[6]);
+    assert!(took < 3 * SECOND / 2, "{took:?}");
+}
+
+#[test]
+fn a_site_catches_up_promptly_although_most_heartbeats_are_late() {
+    let mut world = loaded_world();
+    world.kill(SITE_B);
+    world.run(10 * SECOND);
+    world.link.jitter = 12 * MS;
+    world.start(SITE_B);
+    let took = catch_up(&mut world, SITE_B);
+    assert!(took < 4 * SECOND, "{took:?}");
+}
