@@ -147,7 +147,7 @@ fn main() {
     checkpoint.write_to(&mut stored).unwrap();
 
     let (mut leading, mut following) = (Duration::ZERO, Duration::ZERO);
-    let (mut log, mut bytes, mut decided, mut calls) = (Vec::new(), 0, 0, [0_u64; 6]);
+    let (mut log, mut bytes, mut bodies, mut decided, mut calls) = (Vec::new(), 0, 0, 0, [0_u64; 6]);
     for epoch in epoch + 1..=epoch + epochs {
         let mut commands = vec![Vec::new(); 6];
         for _ in 0..per_epoch {
@@ -174,6 +174,8 @@ fn main() {
         (leading, following) = (leading + (led - began), following + led.elapsed());
         decided += events.drain(..).filter(|it| matches!(it, Event::Decided(..))).count() as u64;
         bytes += payloads.iter().map(Bytes::len).sum::<usize>();
+        let receipts = payloads.iter().flat_map(|it| entry::decode(it, 0, &[]).receipts);
+        bodies += receipts.map(|it| it.len_in_bytes() - size_of::<Receipt>()).sum::<usize>();
         log.push(payloads[1].clone());
     }
     assert_eq!(decided, epochs * per_epoch);
@@ -187,12 +189,13 @@ fn main() {
     let units = (epochs * per_epoch.max(1)) as f64;
     let each = |time: Duration| time.as_nanos() as f64 / units;
     println!(
-        "each: execute {:.0} ns, lead {:.0} ns, replay of one partition {:.0} ns, log {:.1} bytes; \
+        "each: execute {:.0} ns, lead {:.0} ns, replay of one partition {:.0} ns, log {:.1} bytes, bodies {:.1}; \
          load of one partition {:.2?}; digest {digest:08x}",
         each(following),
         each(leading),
         each(loaded.elapsed()),
         bytes as f64 / units,
+        bodies as f64 / units,
         loaded - began,
     );
 }
