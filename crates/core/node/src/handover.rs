@@ -42,6 +42,8 @@ pub(crate) enum News {
     Message(NodeId, Message),
     /// An input that was given to replication, and that concerns execution too.
     Input(Input),
+    /// The view shows the effect of an [`Order::Input`].
+    InputTaken,
     /// A peer's checkpoint is on the disk. If a position is given, the log goes on from there.
     Fetched(Box<ledger::Partition>, Option<LogId>),
     /// These three go to the disk by way of execution, behind what that has to say to it.
@@ -82,7 +84,7 @@ pub(crate) enum Order {
     Propose(Proposal),
     Health(GroupId, ExecutionHealth),
     Ask(CallId, Question),
-    /// An input that was given to execution, and that replication must see first.
+    /// An input that was given to execution, which takes no other until it has been answered.
     Input(Input),
 }
 

@@ -42,12 +42,19 @@ pub enum Input {
 }
 
 impl Input {
+    /// Whether it is for replication, and decides whether the calls that follow it are taken. It goes
+    /// by way of execution, to keep its place among them.
+    pub(crate) fn affects_later_calls(&self) -> bool {
+        matches!(self, Self::Stop | Self::Maintenance(_))
+    }
+
     /// Whether to give it to the [`ExecutionStage`]. Either stage takes any input, but may only pass
     /// it on.
     pub fn is_for_execution(&self) -> bool {
         use Done::{ArchiveRead, Archived, LookedUp};
         use Input::{Abandon, Call, Cut, Disk, DiskSpace, Upgrade, Verify};
         matches!(self, Call(..) | Abandon(_) | Cut(_) | Verify(_) | Upgrade(_) | DiskSpace(_))
+            || self.affects_later_calls()
             || matches!(self, Disk(Archived(..) | LookedUp(_) | ArchiveRead(_)))
     }
 }

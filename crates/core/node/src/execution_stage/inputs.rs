@@ -16,9 +16,13 @@ impl ExecutionStage {
     /// Takes one input. Call [`Self::poll`] after any number of steps, to get their effects.
     pub fn step(&mut self, now: Time, input: Input) {
         self.outbox.now = now;
-        match input.is_for_execution() {
-            true => self.input(input),
-            false => self.replicator.order(Order::Input(input)),
+        if let Some(deferred) = &mut self.deferred {
+            deferred.push((now, input));
+        } else if input.is_for_execution() && !input.affects_later_calls() {
+            self.input(input);
+        } else {
+            self.replicator.order(Order::Input(input));
+            self.deferred = Some(Vec::new());
         }
     }
 
@@ -33,6 +37,11 @@ impl ExecutionStage {
                 News::Committed(group, entry) => self.replicator.push_committed(group, entry),
                 News::Message(from, message) => self.receive(from, message),
                 News::Input(input) => self.input(input),
+                News::InputTaken => {
+                    let deferred = self.deferred.take().into_iter().flatten();
+                    deferred.for_each(|(arrived, input)| self.step(arrived, input));
+                    self.outbox.now = now;
+                }
                 News::Fetched(ledger, position) => self.fetched(*ledger, position),
                 News::Fetch(partition, from) => {
                     self.state_transfers.begin(partition, now);

@@ -22,11 +22,13 @@ use crate::proxy::ReplicatorProxy;
 use crate::replica::{Replica, Replicas};
 use crate::reserve::Reserve;
 use crate::status::{self, StateTransfers};
-use crate::{Config, Time, ToExecution, Tuning, fallbacks};
+use crate::{Config, Input, Time, ToExecution, Tuning, fallbacks};
 
 pub struct ExecutionStage {
     config: Config,
     replicator: ReplicatorProxy,
+    /// While replication has yet to take an input, those that came after it, with their times.
+    deferred: Option<Vec<(Time, Input)>>,
     replicas: Replicas,
     exchange: Exchange,
     clocks: Clocks,
@@ -67,6 +69,7 @@ impl ExecutionStage {
         }
         Self {
             replicator,
+            deferred: None,
             replicas,
             exchange: Exchange::default(),
             clocks: Clocks::new(incarnation),

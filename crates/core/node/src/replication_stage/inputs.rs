@@ -36,7 +36,10 @@ impl ReplicationStage {
                 Order::Health(group, health) => self.replicator.set_execution(group, health),
                 Order::Ask(call, Question::Status) => self.askers.push((call, Reply::Status)),
                 Order::Ask(call, Question::ChangeMachines(it)) => self.change_machines(call, *it),
-                Order::Input(input) => self.step(now, input),
+                Order::Input(input) => {
+                    self.step(now, input);
+                    self.news.push(News::InputTaken);
+                }
             }
         }
     }
