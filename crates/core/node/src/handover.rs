@@ -183,6 +183,7 @@ impl View {
 /// so it is renewed every [`HAND_OVER_EVERY`] and when a node, a leader or the topology changes.
 #[derive(Debug)]
 pub(crate) struct PeerView {
+    pub commit_time: Time,
     pub may_report_to: NodeSet,
     /// Only the nodes that are not serving.
     pub drain_states: Vec<(NodeId, DrainState)>,
@@ -201,6 +202,7 @@ impl PeerView {
         };
         let states = topology.nodes().map(|node| (node, replicator.drain_state(node)));
         Self {
+            commit_time: replicator.commit_time(),
             may_report_to: topology.nodes().filter(|&it| replicator.may_report_to(it)).collect(),
             drain_states: states.filter(|&(_, state)| state != DrainState::Serving).collect(),
             listening: for_each_group(Replicator::is_listening),

@@ -253,6 +253,10 @@ impl ReplicatorProxy {
         self.group(group).is_other_site_behind
     }
 
+    pub fn commit_time(&self) -> Time {
+        self.peers.commit_time
+    }
+
     pub fn may_report_to(&self, peer: NodeId) -> bool {
         self.peers.may_report_to.has(peer)
     }

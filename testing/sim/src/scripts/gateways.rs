@@ -2,7 +2,7 @@
 //! that a call involves.
 
 use ledger::PartitionId;
-use service::{Call, Caller};
+use service::{Call, Caller, Reply};
 
 use super::helpers::{P0, P1, append};
 use super::scripts;
@@ -16,6 +16,7 @@ scripts![
     new_calls_do_not_hold_up_a_transfer_that_is_logged,
     slow_commit_logs_a_transfer_once,
     transfers_that_a_leader_drops_are_sent_again,
+    slow_commits_do_not_cap_the_rate,
 ];
 
 fn slow_commit_logs_a_transfer_once(world: &mut World) {
@@ -31,6 +32,29 @@ fn slow_commit_logs_a_transfer_once(world: &mut World) {
     check!(logged(world) == before + 1, "it was logged {} times", logged(world) - before);
 }
 
+/// Four calls at a time, of 80 ms or more each, would be a tenth of what arrives. They are reads that
+/// are forbidden after their barrier, because the simulator's small dedup window would cap transfers.
+fn slow_commits_do_not_cap_the_rate(world: &mut World) {
+    world.quiesce();
+    world.setup.tuning.concurrency_min = 4;
+    world.restart(ALL);
+    world.reach("a1 leads again", |world| world.is_normal() && world.p0_replica(A1).leads);
+    world.quiesce();
+    (DATA & world.setup.nodes).iter().for_each(|node| world.slow_disk(node, ms(80)));
+    let read = Call::Balance(world.clients.workload.probe_account(P0));
+    let strangers =
+        (1000..1750_u64).map(|it| Caller::Member(it.try_into().expect("a valid member")));
+    let call = |stranger| {
+        world.run(ms(2));
+        world.call(B3.id(), stranger, read.clone())
+    };
+    let calls = strangers.map(call).collect::<Vec<_>>().split_off(500);
+    world.wait(600..=610);
+    let is_answered = |&&call: &&_| world.clients.reply(call) == Some(&Reply::Forbidden);
+    let answered = calls.iter().filter(is_answered).count();
+    check!(answered == calls.len(), "only {answered} of {} calls were answered", calls.len());
+}
+
 /// Nothing but the leader's word tells the gateways that they must.
 fn transfers_that_a_leader_drops_are_sent_again(world: &mut World) {
     world.quiesce();
@@ -38,7 +62,11 @@ fn transfers_that_a_leader_drops_are_sent_again(world: &mut World) {
     world.restart(ALL);
     world.reach("a1 leads again", |world| world.is_normal() && world.p0_replica(A1).leads);
     world.quiesce();
-    let calls = [B1, B2, B3].map(|gateway| world.pay(gateway));
+    let pay = |gateway| {
+        world.run(us(150));
+        world.pay(gateway)
+    };
+    let calls: Vec<_> = [B1, B2, B3].into_iter().cycle().take(12).map(pay).collect();
     world.wait(100..=110);
     world.require("one was dropped", !calls.iter().all(|&call| world.is_answered(call)));
     world.expect("all are answered", |world| calls.iter().all(|&call| world.is_answered(call)));

@@ -1,32 +1,49 @@
 //! Backpressure: an adaptive limit on how many calls a gateway runs at a time.
 //!
 //! A fixed limit would not work. A fast cluster needs thousands of calls to keep it busy, and on a
-//! slow cluster that many would each take so long that they looked lost. The limit is therefore
+//! cluster that is short of CPU that many would all wait behind each other. The limit is therefore
 //! about the number of calls that finished in the last few ticks. By Little's law a call then runs
 //! for about that long, however many are offered, unless the limit is at its lower bound.
+//!
+//! That alone would cap the rate once a slow disk or link makes every call take longer, although the
+//! cluster could do as many. So the calls that arrive while one commits are allowed on top. The commit's
+//! time comes from replication. The calls' own would include their queue, and let that grow for ever.
 
-/// The number of ticks over which finished calls are averaged.
+use crate::Time;
+
+/// The number of ticks over which calls are averaged.
 const TICKS: usize = 5;
+/// A call may need two commits, such as a barrier's and its own, or wait for the one before it.
+const COMMITS_PER_CALL: f64 = 2.0;
 
 #[derive(Default)]
 pub(super) struct ConcurrencyLimit {
-    /// A decaying count of the calls that finished without being overdue. Each tick forgets a fixed
-    /// share of it.
+    /// Decaying counts of the calls that finished without being overdue, and of those that were
+    /// queued. Each tick forgets a fixed share of them.
     finished: usize,
+    arrived: usize,
+    committing: usize,
 }
 
 impl ConcurrencyLimit {
     /// Returns the limit, which is never below `least`.
     pub fn len(&self, least: usize) -> usize {
-        self.finished.max(least)
+        (self.finished + self.committing).max(least)
+    }
+
+    pub fn note_arrived(&mut self, weight: usize) {
+        self.arrived += weight;
     }
 
     pub fn note_finished(&mut self, weight: usize) {
         self.finished += weight;
     }
 
-    pub fn tick(&mut self) {
+    pub fn tick(&mut self, tick: Time, commit_time: Time) {
+        let windows = COMMITS_PER_CALL * commit_time.div_duration_f64(tick) / TICKS as f64;
+        self.committing = (self.arrived as f64 * windows) as usize;
         self.finished -= self.finished.div_ceil(TICKS);
+        self.arrived -= self.arrived.div_ceil(TICKS);
     }
 }
 
@@ -34,9 +51,12 @@ impl ConcurrencyLimit {
 mod tests {
     use super::*;
 
+    const TICK: Time = Time::from_millis(10);
+
     fn limit_after_ticks_of(limit: &mut ConcurrencyLimit, finished: usize) -> usize {
         for _ in 0..10 * TICKS {
-            limit.tick();
+            limit.tick(TICK, Time::ZERO);
+            limit.note_arrived(10 * finished);
             limit.note_finished(finished);
         }
         limit.len(100)
@@ -47,5 +67,15 @@ mod tests {
         let mut limit = ConcurrencyLimit::default();
         assert!((4_900..=5_000).contains(&limit_after_ticks_of(&mut limit, 1_000)));
         assert_eq!(limit_after_ticks_of(&mut limit, 10), 100);
+    }
+
+    #[test]
+    fn slow_commits_leave_room_for_all_that_arrive_meanwhile_even_before_one_has_finished() {
+        let mut limit = ConcurrencyLimit::default();
+        for _ in 0..10 * TICKS {
+            limit.note_arrived(100);
+            limit.tick(TICK, 30 * TICK);
+        }
+        assert!((30 * 100..=2 * 30 * 100).contains(&limit.len(100)));
     }
 }
