@@ -73,16 +73,11 @@ impl ExecutionLoop {
         self.stage.wake_at().saturating_sub(self.started.elapsed())
     }
 
-    /// Whether it has work left that needs no further input.
-    pub fn is_due(&self) -> bool {
-        self.rest().is_zero()
-    }
-
     /// Does nothing unless something has arrived or is due.
     pub fn turn(&mut self) -> Result<()> {
         let mut work = std::mem::take(&mut self.work);
         self.inboxes.execution.take(&mut work);
-        if work.is_empty() && !self.is_due() {
+        if work.is_empty() && !self.rest().is_zero() {
             self.work = work;
             return Ok(());
         }

@@ -12,13 +12,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use crate::batch_interval::BatchInterval;
-use crate::event_loop::BATCH_INTERVAL;
 use crate::execution_loop::ExecutionLoop;
 use crate::inbox::{Arrival, Inboxes};
 
 /// Execution is busy once its turns have taken this long within one `WINDOW`.
-const BUSY_FROM: Duration = Duration::from_millis(4);
+const BUSY_FROM: Duration = Duration::from_millis(6);
 const WINDOW: Duration = Duration::from_millis(10);
 /// It returns to the event loop once it has not been busy for this long.
 const QUIET_FOR: Duration = Duration::from_millis(100);
@@ -66,14 +64,10 @@ impl Placement {
 
 fn run_while_busy(execution: &mut ExecutionLoop) -> Result<()> {
     rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1))?;
-    let (mut interval, mut busy_at) = (BatchInterval::new(BATCH_INTERVAL), Instant::now());
+    let mut busy_at = Instant::now();
     let mut load = Load::new(busy_at);
     while busy_at.elapsed() < QUIET_FOR {
-        if !execution.is_due() {
-            interval.sleep_until_next();
-            wait(execution)?;
-        }
-        interval.begin();
+        wait(execution)?;
         let began = Instant::now();
         execution.turn()?;
         if load.note_turn(began, Instant::now()) {
@@ -130,7 +124,7 @@ mod tests {
             let mut turns = (0..100).map(|turn| start + gap * turn);
             turns.any(|began| load.note_turn(began, began + BUSY_FROM / 4))
         };
-        assert!(is_ever_busy(WINDOW / 4));
+        assert!(is_ever_busy(WINDOW / 5));
         assert!(!is_ever_busy(WINDOW / 2));
     }
 }
