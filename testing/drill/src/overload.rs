@@ -1,6 +1,6 @@
 //! The drill `overload`, which offers a surge of twice the rate that the cluster can carry.
 //!
-//! The cluster must keep answering at close to its highest rate, refuse the rest with `retry`, and
+//! The cluster must keep answering at close to its highest rate, refuse the rest at once, and
 //! return to low latency soon after the surge. A transfer that is refused as `overloaded` during
 //! the surge is put off until the run is over. If it were retried at once, the surge would last
 //! longer than intended.
@@ -13,10 +13,11 @@ use load::Timeline;
 use serde::Serialize;
 
 use crate::LATENCY_LIMIT;
+use crate::figures::ms;
 use crate::run::Run;
 
 const SURGE: Duration = Duration::from_secs(5);
-const CARRIED_PERCENT_MIN: u64 = 80;
+const CARRIED_PERCENT_MIN: u64 = 90;
 const CALM_AFTER_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
@@ -33,6 +34,9 @@ pub struct SurgeFigures {
     /// Transfers that got `retry`, and were sent again after the run. They are not counted in any
     /// latency.
     pub surge_put_off: u64,
+    /// How long a refusal took.
+    pub surge_refusal_p50_ms: Option<f64>,
+    pub surge_refusal_p99_ms: Option<f64>,
     /// Attempts that got no answer at all.
     pub surge_silences: u64,
     /// From the end of the surge to the first of five seconds in a row with p99 under 20 ms.
@@ -51,7 +55,7 @@ impl Surge {
     /// Adds to `missed` the targets that were not met.
     pub fn judge(
         &self,
-        timeline: &Timeline,
+        timeline: &mut Timeline,
         end: Duration,
         missed: &mut Vec<String>,
     ) -> SurgeFigures {
@@ -60,7 +64,7 @@ impl Surge {
         figures
     }
 
-    fn measure(&self, timeline: &Timeline, end: Duration) -> SurgeFigures {
+    fn measure(&self, timeline: &mut Timeline, end: Duration) -> SurgeFigures {
         let put_off = timeline.put_off.iter().filter(|job| job.is_new_transfer()).count() as u64;
         let calm_after = timeline.recovery(self.span.end..end, LATENCY_LIMIT);
         SurgeFigures {
@@ -68,6 +72,8 @@ impl Surge {
                 / SURGE.as_secs(),
             surge_final_per_s: timeline.final_rate(self.span.clone()).round() as u64,
             surge_put_off: put_off,
+            surge_refusal_p50_ms: timeline.refusals.quantile(0.5).map(ms),
+            surge_refusal_p99_ms: timeline.refusals.quantile(0.99).map(ms),
             surge_silences: timeline.silences,
             calm_after_ms: calm_after.map(|time| time.as_millis() as u64),
         }
@@ -81,6 +87,8 @@ impl Surge {
             is_slow.then(|| {
                 format!("final answers fell below {CARRIED_PERCENT_MIN}% of {}/s", self.highest)
             }),
+            (figures.surge_refusal_p99_ms >= Some(ms(LATENCY_LIMIT)))
+                .then(|| "at least 1% of the refusals took 20 ms or more".to_owned()),
             (figures.surge_silences > 0)
                 .then(|| "some attempts got no answer instead of `retry`".to_owned()),
             is_late.then(|| {

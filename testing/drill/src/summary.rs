@@ -151,6 +151,8 @@ impl Figures {
                 "Surge",
                 format!("{offered}/s offered, {answered}/s answered, {put_off} told to retry"),
             ));
+            let [p50, p99] = [surge.surge_refusal_p50_ms, surge.surge_refusal_p99_ms].map(millis);
+            rows.push(("Refusals", format!("p50 {p50}, p99 {p99}")));
             rows.push(("Calm", format!("{calm} (five seconds in a row with p99 under 20 ms)")));
         } else if let Some(fault) = &self.fault {
             let recovered =

@@ -41,6 +41,7 @@ impl Drill {
             Self::MildLoss | Self::MildSyncs | Self::Healthy => {
                 Limits { elections: Some(0), removals: Some(0), ..Limits::default() }
             }
+            Self::Overload => Limits { elections: Some(0), ..Limits::default() },
             Self::Flapping => Limits { removals: Some(REMOVALS_MAX), ..Limits::default() },
             _ => Limits::default(),
         }

@@ -43,6 +43,8 @@ pub struct Timeline {
     /// Jobs that were refused during a surge. They have not ended, and have no latency.
     #[serde(skip)]
     pub put_off: Vec<Job>,
+    /// How long each attempt took that was refused for an overload.
+    pub refusals: Latencies,
     /// Attempts that a site turned away because the other holds the grant.
     pub sent_to_other_site: u64,
 }
@@ -82,6 +84,7 @@ impl Timeline {
                 .for_each(|(time, committed)| *grown_to(ours, time) |= committed);
         }
         self.lateness.append(other.lateness);
+        self.refusals.append(other.refusals);
         self.widening.append(other.widening);
         self.ended += other.ended;
         self.unanswered += other.unanswered;
@@ -95,6 +98,11 @@ impl Timeline {
         let answer = attempt.answer.map(|(_, answer)| answer);
         if matches!(attempt.request, checker::Request::Transfer(_)) {
             self.retries += u64::from(matches!(answer, None | Some(Answer::Retry(_))));
+        }
+        if let Some((at, Answer::Retry(RetryReason::Overloaded | RetryReason::RateLimited))) =
+            attempt.answer
+        {
+            self.refusals.push(Duration::from_nanos(at.0.saturating_sub(attempt.sent.0)));
         }
         self.silences += u64::from(answer.is_none());
         self.sent_to_other_site +=
