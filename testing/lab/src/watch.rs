@@ -16,6 +16,9 @@ const INTERVAL: Duration = Duration::from_millis(100);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long to wait for a cluster that makes no progress. Catching up counts as progress.
 const NO_PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
+/// The status remembers an import's or a return's hard work for up to this long. Slowness that lasts
+/// longer is the machine's, and waiting would not end it.
+const SLOWNESS_PASSES_WITHIN: Duration = Duration::from_secs(3);
 
 type View = Arc<Mutex<Option<Status>>>;
 
@@ -81,6 +84,12 @@ impl Watch {
                 progress_seen.push(progress);
                 last_progress = Instant::now();
             }
+            thread::sleep(INTERVAL / 2);
+        }
+        let is_slow =
+            |view: &Status| view.mode != Mode::Normal || view.nodes.iter().any(|it| it.sidelined);
+        let end = Instant::now() + SLOWNESS_PASSES_WITHIN;
+        while self.views().iter().any(is_slow) && Instant::now() < end {
             thread::sleep(INTERVAL / 2);
         }
         Ok(())
