@@ -12,7 +12,7 @@ With site B dead, ten seconds of random stalls of up to 1.8 s on every machine l
 Each process [has lost time](../decisions/147-a-process-that-has-lost-time-begins-again.md) against a peer, and begins again. Nobody has then rejoined, so [silence is no answer](../decisions/146-silence-is-no-answer.md).
 
 ## A possible fix
-A witness that begins again on a peer's clock could remember that it had rejoined. That weakens a safety rule for a reverted witness, and needs an argument of its own.
+A witness that begins again on a peer's clock could remember that it had rejoined. But it would remember the same after a revert, so that [could lose transfers](../decisions/194-a-long-freeze-still-counts-as-a-crash.md).
 
 ## Tests
 `only_site_and_the_witness_freeze_in_turn` is expected to fail.
