@@ -255,9 +255,9 @@ tests:
     interval: 30s
     input_series:
       - series: 'meridian_peer_slow{node="b1", peer="a1", peer_site="a", part="disk"}'
-        values: 1 stale 1 stale 1 stale 1 stale 1 stale 1 1 1 1 1 1
+        values: 1 0 1 0 1 0 1 0 1 0 1 1 1 1 1 1
       - series: 'meridian_peer_slow{node="b1", peer="a2", peer_site="a", part="stalls"}'
-        values: 1 1 stale
+        values: 1 1 0x14
     alert_rule_test:
       - eval_time: 7m
         alertname: MeridianSlowPart

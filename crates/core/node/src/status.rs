@@ -121,7 +121,7 @@ pub(crate) fn status(
             replication::DrainState::Stopped => DrainState::Stopped,
         },
         sidelined: node.is_sidelined,
-        slow: node.slow.iter().map(|part| part.name().to_owned()).collect(),
+        slow: node.slow.iter().map(|&part| NodeStatus::PARTS[part as usize].to_owned()).collect(),
         release: None,
         protocol: None,
         newest_rules: None,

@@ -105,8 +105,7 @@ pub struct NodeStatus {
     /// Whether it has given up its roles and its clients, because it was far slower than the others.
     #[serde(default)]
     pub sidelined: bool,
-    /// Its parts of the commit's path that are slow: "stalls", "disk", "execution", "network", "link"
-    /// or "commits".
+    /// Its parts of the commit's path that are slow, by their names in [`Self::PARTS`].
     #[serde(default)]
     pub slow: Vec<String>,
     /// The release that the node ran when it last connected to the reporting node, if it ever has.
@@ -156,6 +155,8 @@ impl DiskSpace {
 }
 
 impl NodeStatus {
+    pub const PARTS: [&str; 6] = ["stalls", "disk", "execution", "network", "link", "commits"];
+
     /// A sentence for an operator, if the node's disk is down to its reserve, or soon will be.
     pub fn space_warning(&self) -> Option<String> {
         let (name, space) = (&self.name, self.disk_space?);

@@ -92,6 +92,7 @@ impl ExecutionLoop {
         }
         self.iterate(Scope::Full)?;
         self.peers.0.releases.require(self.stage.rules());
+        self.stage.note_turn(self.started.elapsed() - now);
         Ok(())
     }
 

@@ -95,8 +95,9 @@ impl Gauges {
             &["peer", "peer_site", "part"],
         );
         for node in &status.nodes {
-            for part in &node.slow {
-                slow.with_label_values(&[&node.name, &node.site, part]).set(1.0);
+            for part in NodeStatus::PARTS {
+                let is_slow = node.slow.iter().any(|it| it == part);
+                slow.with_label_values(&[&*node.name, &node.site, part]).set(is_slow.into());
             }
         }
         each(

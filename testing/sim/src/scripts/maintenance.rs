@@ -231,8 +231,9 @@ fn evicted_site_stays_out_until_that_is_undone(world: &mut World) {
 }
 
 /// Site A's disks are too slow for the latency aim, but too fast for the site to be suspected of
-/// failure.
+/// failure. The operator has kept evictions out of the witness's hands.
 fn evicted_site_is_slow(world: &mut World) {
+    world.set_eviction_threshold(None);
     (A & world.setup.nodes).iter().for_each(|node| world.slow_disk(node, ms(60)));
     world.wait_about_a_second();
     world.require("no grant has been given", world.grant(W).number == 0);

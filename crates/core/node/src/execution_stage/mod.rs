@@ -5,6 +5,7 @@
 mod hosted_partitions;
 mod inputs;
 mod poll;
+mod utilisation;
 
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use replication::{Overview, Topology};
 use service::Status;
 
 pub use self::poll::Scope;
+use self::utilisation::Utilisation;
 use crate::clocks::Clocks;
 use crate::disk::Checkpoint;
 use crate::exchange::Exchange;
@@ -41,6 +43,7 @@ pub struct ExecutionStage {
     reserve: Reserve,
     fallbacks: fallbacks::Tracker,
     outbox: Outbox,
+    utilisation: Utilisation,
     next_tick: Time,
     /// Whether the last poll left work that can be done without further input.
     unfinished: bool,
@@ -80,6 +83,7 @@ impl ExecutionStage {
             reserve: Reserve::default(),
             fallbacks: fallbacks::Tracker::new(config.placement.all().count()),
             outbox: Outbox::new(config.me, incarnation, config.placement.all().count(), now),
+            utilisation: Utilisation::default(),
             next_tick: now,
             unfinished: true,
             checkpoint_at: 70 + incarnation % 31,
@@ -116,6 +120,11 @@ impl ExecutionStage {
     /// That replica's part of the latest backup cut, if it has taken part in one since it started.
     pub fn backup_cut(&self, partition: PartitionId) -> Option<&Arc<BackupCut>> {
         self.replicas.get(&partition)?.backup_cut()
+    }
+
+    /// Reports how long the caller has just spent in this stage, which has no clock to tell.
+    pub fn note_turn(&mut self, took: Time) {
+        self.utilisation.note_turn(took);
     }
 
     pub fn tuning(&self) -> &Tuning {

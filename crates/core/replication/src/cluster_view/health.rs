@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::ClusterView;
 use crate::health::gauge::LATE_FROM;
 use crate::health::probation::Probation;
-use crate::health::report::{Meter, Part, Report, Samples};
+use crate::health::report::{Meter, Report, Samples};
 use crate::health::verdict::{self, Member};
 use crate::liveness::clock::Time;
 use crate::topology::drain::DrainState;
@@ -30,6 +30,9 @@ pub struct Waits {
     pub execution: Duration,
     /// `None` unless the replica leads.
     pub commit: Option<Duration>,
+    /// How long a leader's entries have kept coming without any commit.
+    pub stopped: Duration,
+    pub is_busy: bool,
 }
 
 impl Waits {
@@ -42,6 +45,8 @@ impl Waits {
             disk: replicas.iter().map(|it| it.disk).max().unwrap_or_default(),
             execution: leading().map(|it| it.execution).max().or(foremost).unwrap_or_default(),
             commit: leading().filter_map(|it| it.commit).max(),
+            stopped: leading().map(|it| it.stopped).max().unwrap_or_default(),
+            is_busy: replicas.iter().any(|it| it.is_busy),
         }
     }
 }
@@ -55,6 +60,8 @@ pub(super) struct Health {
     distances: [Option<Duration>; 2],
     /// When a node of the other site last completed a round trip.
     heard_across_at: Option<Time>,
+    /// When none of them was last fresh.
+    unheard_at: Time,
     /// The sum of the logs' lengths, and when that last changed.
     logged: (u64, Option<Time>),
     suspected_since: Option<Time>,
@@ -74,9 +81,13 @@ pub(super) struct Health {
 }
 
 impl ClusterView {
-    /// Runs on each tick. Returns whether a verdict has changed, which is worth an immediate heartbeat.
+    /// Runs on each tick, and at the witness whenever there is news. Returns whether the result is worth
+    /// an immediate heartbeat.
     pub fn judge_health(&mut self, replicas: &[Waits]) -> bool {
-        let before = (self.health.is_sidelined, self.health.report.slow_site);
+        let news = |Health { is_sidelined, report, .. }: &Health| {
+            (*is_sidelined, report.slow_site, report.have_commits_stopped)
+        };
+        let before = news(&self.health);
         self.note_traffic();
         self.note_steps();
         if let Some(site) = self.site_of(self.me) {
@@ -86,7 +97,7 @@ impl ClusterView {
         } else {
             self.judge_sites();
         }
-        before != (self.health.is_sidelined, self.health.report.slow_site)
+        before != news(&self.health)
     }
 
     /// The last report of a node, which for a peer may be old.
@@ -199,6 +210,11 @@ impl ClusterView {
         Some((present, *distance))
     }
 
+    /// Whether a message to the node would be late, one way.
+    pub fn is_far(&self, node: NodeId) -> bool {
+        self.present_round_trip(node) >= 2 * LATE_FROM
+    }
+
     /// The last round trip, and the time by which the next is overdue.
     fn present_round_trip(&self, node: NodeId) -> Duration {
         let peer = self.peers.get(node);
@@ -227,12 +243,20 @@ impl ClusterView {
         self.note_silence_of(site.other());
         let is_catching_up = !self.has_caught_up && waits.commit.is_none();
         let (now, threshold) = (self.now(), self.maintenance.eviction_threshold);
+        let is_heard =
+            !(self.topology.at(Location::Site(site.other())) & self.peers.fresh()).is_empty();
         let health = &mut self.health;
         if health.report.is_catching_up && !is_catching_up {
             health.meter = Meter::default();
         }
         health.meter.note(samples, now - replace(&mut health.sampled_at, now), threshold);
-        health.report = health.meter.report(is_catching_up, now);
+        health.report = health.meter.report(now);
+        (health.report.is_catching_up, health.report.is_busy) = (is_catching_up, waits.is_busy);
+        // A stop that began with a silence is no sign of slowness, and ends with that silence.
+        health.unheard_at = if is_heard { health.unheard_at } else { now };
+        let stopped = waits.stopped.min(now - health.unheard_at);
+        // With the usual threshold, that is as soon as a dead site would be noticed.
+        health.report.have_commits_stopped = threshold.is_some_and(|it| stopped >= it * 6 / 5);
     }
 
     /// Calls wait for a silence, and then for what was lost to be sent again. So one counts from three
@@ -271,10 +295,10 @@ impl ClusterView {
         }
         health.is_sidelined = health.own.lasts(now);
         if health.is_sidelined && !was_sidelined {
-            let parts: Vec<_> = health.report.slow_parts().map(Part::name).collect();
+            let parts: Vec<_> = health.report.slow_parts().collect();
             tracing::warn!(
                 event = "sidelined",
-                slow = parts.join(", "),
+                slow = ?parts,
                 "this node is far slower than the others, and gives up its roles and its clients \
                  until it has kept up for {:?}",
                 health.own.wait()

@@ -19,6 +19,8 @@ const DEBT_FADES_IN: Duration = Duration::from_secs(2);
 const MEMORY: Duration = Duration::from_secs(1);
 /// A longer delay counts as this long, so that the memory of a freeze fades as soon as any other.
 const SAMPLE_MAX: Duration = Duration::from_secs(5);
+/// This many marks are a steady stream.
+const STREAM_MIN: usize = 4;
 
 /// What a heartbeat says about one part.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -100,6 +102,8 @@ pub struct Lag {
     marks: VecDeque<(Duration, u64)>,
     /// The longest wait that has ended since the last sample.
     longest: Duration,
+    /// When a mark was last reached.
+    moved_at: Duration,
 }
 
 impl Lag {
@@ -107,8 +111,15 @@ impl Lag {
     pub fn follow(&mut self, reached: u64, ahead: u64, now: Duration) {
         let is_over = |(_, index): &mut (Duration, u64)| reached >= ahead.min(*index);
         while let Some((marked_at, _)) = self.marks.pop_front_if(is_over) {
-            self.longest = self.longest.max(now - marked_at);
+            (self.longest, self.moved_at) = (self.longest.max(now - marked_at), now);
         }
+    }
+
+    /// How long the index has stood still, if the one ahead has gone on meanwhile. One entry that waits
+    /// shows too little.
+    pub fn stopped_for(&self, now: Duration) -> Duration {
+        let since = self.marks.front().filter(|_| self.marks.len() >= STREAM_MIN);
+        since.map_or(Duration::ZERO, |&(marked_at, _)| now - marked_at.max(self.moved_at))
     }
 
     /// The longest wait that has ended since the last sample, or is still going on.

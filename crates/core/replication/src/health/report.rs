@@ -13,6 +13,7 @@ const FLAPS_WITHIN: Duration = Duration::from_secs(10);
 /// How long a flap is reported, so that the reports of both sites overlap.
 const FLAP_REPORTED_FOR: Duration = Duration::from_millis(200);
 
+/// The status names these in the same order.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub enum Part {
     /// The times for which the process did not run.
@@ -33,10 +34,6 @@ pub enum Part {
 impl Part {
     pub const ALL: [Self; 6] =
         [Self::Stalls, Self::Disk, Self::Execution, Self::Network, Self::Link, Self::Commits];
-
-    pub fn name(self) -> &'static str {
-        ["stalls", "disk", "execution", "network", "link", "commits"][self as usize]
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -45,8 +42,13 @@ pub struct Report {
     /// Whether the node leads nothing, and is catching up after a start or a long absence. That is
     /// hard work, so its readings then prove nothing.
     pub is_catching_up: bool,
+    /// Whether it has too little CPU to spare to be any faster in a slow node's place.
+    pub is_busy: bool,
     /// Whether its `Part::Commits` stays over the threshold for evicting a site.
     pub is_over_threshold: bool,
+    /// Whether it leads, and a steady stream of entries has had no commit at all for that long, although
+    /// the other site answers.
+    pub have_commits_stopped: bool,
     /// Whether the whole other site keeps falling silent, each time for less than the failure timeout.
     pub link_flaps: bool,
     /// From the witness, the site that it has evicted for being slow, or is about to.
@@ -127,13 +129,12 @@ impl Meter {
         self.gauges.iter_mut().chain([&mut self.over_threshold]).for_each(Gauge::forgive);
     }
 
-    pub fn report(&self, is_catching_up: bool, now: Duration) -> Report {
+    pub fn report(&self, now: Duration) -> Report {
         Report {
             readings: self.gauges.each_ref().map(Gauge::reading),
-            is_catching_up,
             is_over_threshold: self.over_threshold.is_slow_now(),
             link_flaps: self.flapped_at.is_some_and(|at| now < at + FLAP_REPORTED_FOR),
-            slow_site: None,
+            ..Report::default()
         }
     }
 }

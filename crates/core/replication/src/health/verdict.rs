@@ -7,6 +7,10 @@ use crate::topology::{NodeId, Site};
 
 /// A removal must promise to shorten the delay by this factor.
 const GAIN_MIN: u64 = 3;
+/// A busy node counts as having these mean delays, as it would if it had any more work. Three times the
+/// first is as much as a leader lets its queue of epochs grow.
+const OVERLOADED_EXECUTION_US: u32 = 70_000;
+const OVERLOADED_STALLS_US: u32 = 10_000;
 /// The parts whose delays no other node can cause, other than a whole site.
 const CAUSES: &[Part] = &[Part::Stalls, Part::Disk, Part::Network, Part::Link];
 /// Execution also falls behind if a peer is slow to pass something on, so it is looked at last.
@@ -36,7 +40,13 @@ impl Member {
 
     /// The greatest mean delay among `parts`.
     fn delay(&self, parts: &[Part]) -> u64 {
-        parts.iter().map(|&part| u64::from(self.report[part].mean_us)).max().unwrap_or(0)
+        let floor = |part| match part {
+            Part::Execution if self.report.is_busy => OVERLOADED_EXECUTION_US,
+            Part::Stalls if self.report.is_busy => OVERLOADED_STALLS_US,
+            _ => 0,
+        };
+        let delays = parts.iter().map(|&part| self.report[part].mean_us.max(floor(part)));
+        delays.max().unwrap_or(0).into()
     }
 
     /// The same among those of them that are slow, if any is.
@@ -82,9 +92,12 @@ pub fn is_too_slow(members: &[Member], site: Site, to_witness: Duration) -> bool
     let at = |site| members.iter().filter(move |it| it.site == site);
     let flaps = Site::BOTH.into_iter().all(|site| at(site).any(|it| it.report.link_flaps));
     let could_vote = at(site).filter(|it| !it.report.is_over_threshold).count() >= 2;
+    // A site that has fallen silent is the failure detector's business.
+    let are_all_current = members.iter().all(|it| it.is_current);
     let is_evidence = |it: &&Member| {
         let counts = if it.is_excluded { !could_vote } else { it.leads && !it.is_sidelined };
-        it.report.is_over_threshold && counts || flaps && it.report.link_flaps
+        let has_stopped = it.report.have_commits_stopped && are_all_current;
+        (it.report.is_over_threshold || has_stopped) && counts || flaps && it.report.link_flaps
     };
     let readings = members.iter().filter(is_evidence).flat_map(|it| {
         [Part::Commits, Part::Link].map(|part| (it.report[part].mean_us, it.report[part].peak_ms))
@@ -183,6 +196,17 @@ mod tests {
         let mut members = cluster(&[(1, Part::Stalls, 300)]);
         members[3].is_current = false;
         assert_eq!(suspects(&members, NodeId(1)), []);
+    }
+
+    #[test]
+    fn a_leader_that_falls_behind_is_suspected_only_if_the_rest_have_time_to_spare() {
+        for (behind_ms, are_busy, is_suspected) in
+            [(100, false, true), (100, true, false), (900, true, true)]
+        {
+            let mut members = cluster(&[(1, Part::Execution, behind_ms)]);
+            members.iter_mut().for_each(|it| it.report.is_busy = are_busy);
+            assert_eq!(suspects(&members, NodeId(1)) == [NodeId(1)], is_suspected);
+        }
     }
 
     #[test]

@@ -134,9 +134,14 @@ impl Replica {
             let followed = self.raft.leader_id == u64::from(node.0);
             if status.term < own.term { followed } else { status.leads }
         };
-        if able().filter(|&(node, _)| !cluster.is_out_of_play(node)).any(leads) {
+        // A slow leader hands over by itself, and a campaign would only get in its way. But that takes
+        // too long through a slow link.
+        let is_too_far = |node| cluster.is_out_of_play(node) && cluster.is_far(node);
+        if able().filter(|&(node, _)| !is_too_far(node)).any(leads) {
             return None;
         }
+        // Its entries are then still arriving, so each candidate would find its own log the longest.
+        let is_still_led = able().any(leads);
         // A peer that still heard the lost leader when it last reported may have more entries by
         // now, so it goes first until it reports again. Otherwise, just after a crash, each
         // candidate would find its own log the longest, and they would split the vote.
@@ -153,7 +158,8 @@ impl Replica {
                     && !cluster.is_out_of_play(node);
                 let rank = self.group_config.succession().position(|other| other == node);
                 let drawbacks = (cluster.drain_state(node), rank);
-                (node, (proper, may_be_longer(status), status.last, Reverse(drawbacks)))
+                let last = Some(status.last).filter(|_| !is_still_led);
+                (node, (proper, may_be_longer(status), last, Reverse(drawbacks)))
             })
         };
         let (_, mine) = claims().find(|&(node, _)| node == self.me)?;

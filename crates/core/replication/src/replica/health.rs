@@ -113,7 +113,14 @@ impl Replica {
         let disk = self.health.unsynced.sample(self.storage.durable.index, last, now);
         let commit = self.health.uncommitted.sample(self.commit_awaited(), last, now);
         let commit = self.leader.is_some().then_some(commit);
-        Waits { disk, execution: self.health.execution.behind, commit }
+        let ExecutionHealth { behind: execution, is_busy, .. } = self.health.execution;
+        Waits {
+            disk,
+            execution,
+            is_busy,
+            commit,
+            stopped: self.health.uncommitted.stopped_for(now),
+        }
     }
 
     /// The commit index of a leader. Any other replica waits for no commit.
