@@ -58,6 +58,7 @@ So the log now reaches further back: 512 MiB a partition for a peer that is down
 ## Measured on real processes, and not
 
 `drill link-cut --seconds 10` at 40,000/s averaged 73 to 83 Mbit/s, against 167 to 178 before. The host was too busy to say whether calm returns sooner: p99 came under 20 ms in one run of three, both before and after.
+With both bugs fixed, the site that had not caught up after 135 s took 7.1 s, on a machine that was nearly as overloaded. That drill still missed its limit on p99, with 296 ms.
 **The drills `rejoin`, `rolling-restart` and `replace-machine` have not been run at full size with this budget.**
 
 ## Known limits
