@@ -146,6 +146,29 @@ fn an_evicted_site_stays_out_through_a_restart_until_that_is_undone() {
     until(|| is_ready(&dir, "a1"));
 }
 
+#[test]
+fn the_witness_evicts_a_site_with_slow_disks_only_while_the_operators_allow_it() {
+    let dir = TestDir::with_lab();
+    assert_eq!(dir.spawn("evict --over-ms 20 --cluster lab.json").finish().0, Some(2));
+    dir.succeed("evict --over-ms 0 --cluster lab.json");
+    until(|| log(&dir, "witness").contains("no site is evicted for being slow"));
+    let load =
+        dir.spawn(&format!("bench --seconds 120 --cluster lab.json {LIGHT_LOAD}")).under_way();
+    dir.succeed("lab slow-disk b --sync-ms 300 --dir .");
+    let is_named = |status: &Value| entry(status, "b1")["slow"].to_string().contains("disk");
+    until(|| {
+        let status = status_at(&dir, "a1");
+        status["mode"] == "degraded" && is_named(&status)
+    });
+    assert!(!log(&dir, "witness").contains("slow_site"));
+
+    dir.succeed("evict --over-ms 100 --cluster lab.json");
+    until(|| status_at(&dir, "a1")["slow_site"] == "b");
+    drop(load);
+    dir.succeed("lab repair b --dir .");
+    until(|| status_at(&dir, "a1")["mode"] == "normal");
+}
+
 /// Sends b3 the handshake that a1 would send if it ran another release. Returns whether b3 accepts
 /// it.
 pub fn greet_as_release(
