@@ -3,7 +3,7 @@
 
 use node::Input;
 use replication::Site;
-use service::{Call, Caller, DiskSpace, Reply, RetryReason};
+use service::{Call, Caller, DiskSpace, MemberCall, Reply, RetryReason};
 
 use super::helpers::P0;
 use super::scripts;
@@ -14,6 +14,7 @@ use crate::world::World;
 
 scripts![
     full_disks_refuse_only_new_transfers_until_they_are_freed,
+    full_disks_refuse_a_members_new_account,
     one_full_disk_stops_nothing,
     full_site_stops_new_transfers_until_it_is_evicted,
 ];
@@ -65,6 +66,17 @@ fn full_disks_refuse_only_new_transfers_until_they_are_freed(world: &mut World) 
     check!(archive_end(world) == before, "the archive grew within the reserve");
     report_space(world, W);
     world.expect_service();
+}
+
+fn full_disks_refuse_a_members_new_account(world: &mut World) {
+    let member = 1.try_into().expect("it is a member's number");
+    let open = MemberCall::Open(987_654.try_into().expect("it is an account's number"));
+    report_space(world, ALL);
+    let call = world.call(A1.id(), Caller::Member(member), Call::Member(member, open.into()));
+    world.expect("the gateway replies", |world| world.clients.reply(call).is_some());
+    let reply = world.clients.reply(call);
+    check!(reply == Some(&Reply::Retry(RetryReason::DiskFull)), "the opening got {reply:?}");
+    report_space(world, W);
 }
 
 fn one_full_disk_stops_nothing(world: &mut World) {

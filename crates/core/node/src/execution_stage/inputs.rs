@@ -2,7 +2,7 @@
 
 use ledger::{AuditLog, Command, Executor, Partition, PartitionId, Step};
 use replication::{Location, LogId, NodeId};
-use service::{Call, Caller, MemberCall, Reply, RetryReason};
+use service::{Call, Caller, Reply, RetryReason};
 
 use super::{ExecutionStage, hosted};
 use crate::disk::{Done, Job};
@@ -77,8 +77,11 @@ impl ExecutionStage {
 
     fn call(&mut self, id: CallId, caller: Caller, call: Call, check: CheckValue) {
         let reply = match call {
+            // The gateway checks the other calls.
+            Call::Status | Call::ChangeMachines(_) if !caller.may(call.operation()) => {
+                Reply::Forbidden
+            }
             Call::Status => return self.replicator.order(Order::Ask(id, Question::Status)),
-            Call::ChangeMachines(_) if caller != Caller::Operator => Reply::Forbidden,
             Call::ChangeMachines(change) => {
                 return self.replicator.order(Order::Ask(id, Question::ChangeMachines(change)));
             }
@@ -87,14 +90,6 @@ impl ExecutionStage {
                 Reply::Retry(RetryReason::Witness)
             }
             _ if self.replicator.is_draining() => Reply::Retry(RetryReason::Draining),
-            Call::OpenAccounts(..) if self.outbox.is_out_of_space && caller == Caller::Operator => {
-                Reply::Retry(RetryReason::DiskFull)
-            }
-            Call::Member(_, ref asked)
-                if self.outbox.is_out_of_space && matches!(**asked, MemberCall::Open(_)) =>
-            {
-                Reply::Retry(RetryReason::DiskFull)
-            }
             _ if CheckValue::of_call(&call) != check => {
                 tracing::warn!("refused a corrupt transfer; check this machine's memory");
                 Reply::Retry(RetryReason::OutcomeUnknown)

@@ -152,6 +152,10 @@ impl Task {
         }
     }
 
+    pub fn opens_accounts(&self) -> bool {
+        matches!(self, Self::Open { .. }) || matches!(self, Self::OwnAccount(it) if it.is_opening())
+    }
+
     /// Whether a lookup shows what has become of its commands. Otherwise it must log them again to
     /// recover from a lost response.
     pub fn can_look_up_its_outcome(&self) -> bool {
