@@ -1,7 +1,8 @@
 //! Scripts in which one of a node's two stages hangs, or hears late from the other.
 
-use node::Tuning;
-use service::{Call, Caller};
+use node::{Input, Tuning};
+use replication::Maintenance;
+use service::{Call, Caller, Reply};
 
 use super::helpers::P0;
 use super::scripts;
@@ -14,6 +15,7 @@ use crate::world::World;
 scripts![
     execution_of_a_leader_hangs,
     replication_of_a_gateway_hangs,
+    revocation_comes_with_a_drain,
     leaders_change_while_batches_are_on_their_way,
 ];
 
@@ -38,6 +40,25 @@ fn replication_of_a_gateway_hangs(world: &mut World) {
     world.wait(800..=810);
     check!(world.clients.reply(second).is_none(), "a3 has served a call by an old view");
     world.expect("the call has a reply", |world| world.clients.reply(second).is_some());
+}
+
+/// One policy brings both. The gateway's other inputs wait until replication has taken the drain.
+fn revocation_comes_with_a_drain(world: &mut World) {
+    let replay = Call::Transfer(world.clients.workload.probe_transfer(P0));
+    let first = world.call(A3.id(), Caller::Operator, replay.clone());
+    world.reach("the transfer has a reply", |world| world.clients.reply(first).is_some());
+    world.hang(A3, Stage::Execution, ms(5));
+    let mut revoked = Vec::new();
+    for _ in 0..2 {
+        revoked.push(world.call(A3.id(), Caller::Operator, replay.clone()));
+        world.give(A3.id(), Input::Maintenance(Maintenance::default()));
+    }
+    world.give(A3.id(), Input::Abandon(revoked.clone()));
+    for call in revoked {
+        world.expect("the call has a reply", |world| world.clients.reply(call).is_some());
+        let reply = world.clients.reply(call);
+        check!(matches!(reply, Some(Reply::Retry(_))), "a revoked caller got {reply:?}");
+    }
 }
 
 /// Execution goes on making entries for a term that has ended. None may join a later term's log.

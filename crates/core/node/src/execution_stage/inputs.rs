@@ -16,7 +16,9 @@ impl ExecutionStage {
     /// Takes one input. Call [`Self::poll`] after any number of steps, to get their effects.
     pub fn step(&mut self, now: Time, input: Input) {
         self.outbox.now = now;
-        if let Some(deferred) = &mut self.deferred {
+        if let Input::Abandon(calls) = input {
+            self.abandon(calls);
+        } else if let Some(deferred) = &mut self.deferred {
             deferred.push((now, input));
         } else if input.is_for_execution() && !input.affects_later_calls() {
             self.input(input);
@@ -61,7 +63,7 @@ impl ExecutionStage {
     fn input(&mut self, input: Input) {
         match input {
             Input::Call(id, caller, call, check) => self.call(id, caller, call, check),
-            Input::Abandon(calls) => self.gateway.abandon(calls, &mut self.outbox),
+            Input::Abandon(calls) => self.abandon(calls),
             Input::Reconnected(peer) => self.gateway.reconnected(peer, &self.outbox),
             Input::Cut(tag) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Cut(tag)),
             Input::Verify(id) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Verify(id)),
@@ -73,6 +75,22 @@ impl ExecutionStage {
             }
             other => unreachable!("replication keeps {other:?} for itself"),
         }
+    }
+
+    /// This is never deferred, because the next poll could start the calls.
+    fn abandon(&mut self, mut calls: Vec<CallId>) {
+        calls.sort_unstable_by_key(|call| call.0);
+        if let Some(deferred) = &mut self.deferred {
+            deferred.retain(|(_, input)| match *input {
+                Input::Call(id, ..) if calls.binary_search_by_key(&id.0, |it| it.0).is_ok() => {
+                    let reply = Reply::Retry(RetryReason::OutcomeUnknown);
+                    self.outbox.effects.push(Effect::Reply(id, reply));
+                    false
+                }
+                _ => true,
+            });
+        }
+        self.gateway.abandon(&calls, &mut self.outbox);
     }
 
     fn call(&mut self, id: CallId, caller: Caller, call: Call, check: CheckValue) {
