@@ -40,6 +40,7 @@ from a damaged one. We rejected converting in place, since a second directory an
 
 - A log whose segments were all missing was salvaged into an empty one, and its checkpoints then passed for an old disk. Two existing tests caught that.
 - Every restart abandoned the rest of a segment. Fifty power losses in ten minutes left each node with 1 GiB of nearly empty files. Such segments are now copied forward at once.
+- A torn write's records stay in its file, and we had judged them harmless. They were not: see [storage-61](../bugs/storage-61-a-dropped-writes-entries-come-back.md).
 - A new test never ended, because entries that their own write compacts are not stored at all.
 
 ## Not done

@@ -26,6 +26,8 @@ const BUFFER_LEN_MAX: usize = 8 << 20;
 pub struct Appender {
     /// The next write's, as far as it is known.
     pub manifest: Manifest,
+    /// The number of the last write of any earlier process.
+    opened_at: u64,
     marker: Marker,
     /// `None` until this process has begun a segment.
     open: Option<OpenSegment>,
@@ -63,7 +65,16 @@ pub struct Written {
 impl Appender {
     pub fn new(manifest: Manifest, marker: Marker, last_segment: Option<u32>) -> Self {
         let (open, kept_from, has_failed, batch) = Default::default();
-        Self { manifest, marker, open, last_segment, kept_from, has_failed, batch }
+        Self {
+            opened_at: manifest.serial,
+            manifest,
+            marker,
+            open,
+            last_segment,
+            kept_from,
+            has_failed,
+            batch,
+        }
     }
 
     /// Writes and fsyncs. The batch may hold entries that are being copied forward.
@@ -127,7 +138,9 @@ impl Appender {
     /// An entry that this same write replaces is left out, since nothing could tell it from its successor.
     fn add_groups(&mut self, groups: &[GroupWrite], batch: &mut Batch) {
         let (serial, listed) = (self.manifest.serial, &mut self.manifest.groups);
-        groups.iter().for_each(|write| listed.entry(write.group).or_default().apply(serial, write));
+        groups.iter().for_each(|write| {
+            listed.entry(write.group).or_default().apply((self.opened_at, serial), write)
+        });
         let (mut replaced_from, mut kept) = (BTreeMap::new(), Vec::new());
         for write in groups.iter().rev() {
             let end = replaced_from.entry(write.group).or_insert(u64::MAX);

@@ -15,7 +15,7 @@ use replication::disk::Entry;
 use replication::{GroupId, LogId};
 use serde::Deserialize;
 
-use super::manifest::{GroupManifest, Manifest, Origin};
+use super::manifest::{GroupManifest, Manifest, Origin, Span};
 use super::marks::Marks;
 use super::record::{self, Found, Label, Record};
 use super::{Salvage, segment};
@@ -139,8 +139,10 @@ fn convert(record: &Record) -> io::Result<Manifest> {
     let EarlierManifest { bootstrap, node_state, groups } = ledger::decode_exact(&record.payload)?;
     let groups = groups.into_iter().map(|(group, earlier)| {
         let EarlierGroup { state, indexes, cleared_in: since, terms, lost_end } = earlier;
-        let origins = terms.iter().map(|&LogId { term, index }| (index, Origin { term, since }));
-        (group, GroupManifest { state, indexes, origins: origins.collect(), lost_end })
+        let until = record.serial;
+        let span =
+            |it: &LogId| Span { first: it.index, origin: Origin { term: it.term, since }, until };
+        (group, GroupManifest { state, indexes, spans: terms.iter().map(span).collect(), lost_end })
     });
     Ok(Manifest { serial: record.serial, bootstrap, node_state, groups: groups.collect() })
 }

@@ -31,10 +31,18 @@ pub struct GroupManifest {
     pub state: Vec<u8>,
     /// If all have been compacted, this is an empty range at the index of the next.
     pub indexes: Range<u64>,
-    /// The indexes at which the origin changes.
-    pub origins: Vec<(u64, Origin)>,
+    pub spans: Vec<Span>,
     /// See `StoredLog::lost_ends`. It is dropped once the log reaches that far again.
     pub lost_end: Option<LogId>,
+}
+
+/// Consecutive entries of one origin. They end where the next span begins.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub struct Span {
+    pub first: u64,
+    pub origin: Origin,
+    /// No later write has stored any of them.
+    pub until: u64,
 }
 
 /// What tells an entry from those that it has replaced, which may still be in the files. Its index and
@@ -64,23 +72,27 @@ impl Manifest {
 
     /// The origin of the entry that the write `serial` has stored, if this manifest lists that entry.
     pub fn lists(&self, group: GroupId, id: LogId, serial: u64) -> Option<Origin> {
-        let origin = self.groups.get(&group)?.origin_at(id.index)?;
-        (origin.term == id.term && (origin.since..=self.serial).contains(&serial)).then_some(origin)
+        let Span { origin, until, .. } = self.groups.get(&group)?.span_at(id.index)?;
+        (origin.term == id.term && (origin.since..=until).contains(&serial)).then_some(origin)
     }
 }
 
 impl GroupManifest {
     /// The listed indexes, cut where the origin changes.
     pub fn spans(&self) -> impl DoubleEndedIterator<Item = (Range<u64>, Origin)> {
-        self.origins.iter().enumerate().map(|(place, &(first, origin))| {
-            let end = self.origins.get(place + 1).map_or(self.indexes.end, |next| next.0);
+        self.spans.iter().enumerate().map(|(place, &Span { first, origin, .. })| {
+            let end = self.spans.get(place + 1).map_or(self.indexes.end, |next| next.first);
             (first.max(self.indexes.start)..end, origin)
         })
     }
 
+    fn span_at(&self, index: u64) -> Option<Span> {
+        let begun = self.spans.partition_point(|span| span.first <= index);
+        self.spans[..begun].last().filter(|_| self.indexes.contains(&index)).copied()
+    }
+
     pub fn origin_at(&self, index: u64) -> Option<Origin> {
-        let begun = self.origins.partition_point(|&(first, _)| first <= index);
-        self.origins[..begun].last().filter(|_| self.indexes.contains(&index)).map(|it| it.1)
+        self.span_at(index).map(|span| span.origin)
     }
 
     pub fn id_at(&self, index: u64) -> Option<LogId> {
@@ -91,10 +103,12 @@ impl GroupManifest {
         self.id_at(self.indexes.end.checked_sub(1)?)
     }
 
-    pub fn apply(&mut self, serial: u64, write: &GroupWrite) {
+    /// The writes up to `opened_at` were earlier processes'. The last of those may have been dropped, and
+    /// their records are still in the files, so no span reaches across them.
+    pub fn apply(&mut self, (opened_at, serial): (u64, u64), write: &GroupWrite) {
         let last_before = self.last();
         if write.clear {
-            (self.indexes, self.origins) = Default::default();
+            (self.indexes, self.spans) = Default::default();
         }
         for entry in &write.entries {
             let replaces = entry.index < self.indexes.end;
@@ -102,9 +116,17 @@ impl GroupManifest {
                 self.indexes.start = entry.index;
             }
             self.indexes.end = entry.index + 1;
-            while self.origins.pop_if(|(first, _)| *first >= entry.index).is_some() {}
-            if replaces || self.origins.last().is_none_or(|(_, it)| it.term != entry.term) {
-                self.origins.push((entry.index, Origin { term: entry.term, since: serial }));
+            while self.spans.pop_if(|span| span.first >= entry.index).is_some() {}
+            match self.spans.last_mut() {
+                Some(span)
+                    if !replaces && span.origin.term == entry.term && span.until > opened_at =>
+                {
+                    span.until = serial
+                }
+                _ => {
+                    let origin = Origin { term: entry.term, since: serial };
+                    self.spans.push(Span { first: entry.index, origin, until: serial });
+                }
             }
         }
         self.lost_end = self.lost_end.filter(|&end| match end {
@@ -114,8 +136,8 @@ impl GroupManifest {
         });
         if let Some(index) = write.compact_below {
             self.indexes = self.indexes.start.max(index)..self.indexes.end.max(index);
-            let begun = self.origins.partition_point(|&(first, _)| first <= index);
-            self.origins.drain(..begun.saturating_sub(1));
+            let begun = self.spans.partition_point(|span| span.first <= index);
+            self.spans.drain(..begun.saturating_sub(1));
         }
         self.state.clone_from(&write.state);
     }

@@ -34,7 +34,7 @@ pub trait Salvage {
             let empty = GroupManifest {
                 state: listed.state.clone(),
                 indexes: if listed.indexes.is_empty() { listed.indexes.clone() } else { 0..0 },
-                origins: Vec::new(),
+                spans: Vec::new(),
                 lost_end: listed.lost_end.max(listed.last()),
             };
             log.appender.lock().manifest.groups.insert(group, empty);

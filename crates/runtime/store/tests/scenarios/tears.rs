@@ -147,3 +147,26 @@ fn a_torn_write_shows_that_the_one_before_it_was_complete() {
     overwrite(&file, start as u64, &before[start..end]);
     assert_eq!(summary(&machine.start().log), (Some(2), 1, Some(u64::MAX)));
 }
+
+/// Its intact records stay in the file, and have the term and the indexes of entries that are listed.
+#[test]
+fn no_entry_of_a_torn_write_comes_back_after_later_writes() {
+    let mut machine = Machine::founder_in_memory();
+    machine.log([entries(0, 1..3, 1)]);
+    let (file, marks) = (newest_file(&machine), Snapshot::of_marks(&machine));
+    let before = fs::read(&file).unwrap();
+    let mut other = GroupWrite { clear: true, ..entries(0, 1..6, 1) };
+    other.entries.iter_mut().for_each(|entry| entry.data = vec![9; 1_000].into());
+    machine.log([other]);
+    machine.crash();
+    marks.put_back();
+    let last = end_of(&file) - SECTOR;
+    overwrite(&file, last, &before[last as usize..][..SECTOR as usize]);
+
+    machine.start();
+    machine.log([entries(0, 3..5, 1)]);
+    assert!(machine.restart().log.groups[0].entries == entries(0, 1..5, 1).entries);
+    machine.crash();
+    flip(&newest_file(&machine), 100);
+    assert!(machine.start().log.groups[0].entries == entries(0, 4..5, 1).entries);
+}
