@@ -4,7 +4,7 @@
 
 - Receipts were 60% of the log, because each transfer is repeated for its ID's partition and for its credit's.
 - Packing took the log from 130 to 87 bytes a transfer, and a leader's work on it from 5,050 to 2,680 instructions.
-- Dropping the bodies would leave about 40 bytes. We did not, because every way of restoring a replica relies on one log being enough.
+- Dropping the bodies would leave 37 bytes. We did not, because every way of restoring a replica relies on one log being enough.
 
 ## The options
 
@@ -15,7 +15,7 @@
 | Postcard, with [the faster encoder](181-one-sweep-over-a-nodes-partitions.md) | 161 | 130 | 5,050 |
 | Packed receipts | 130 | 101 | 3,930 |
 | **Packed entries too, and their code computed by blocks** | **119** | **87** | **2,680** |
-| No bodies (not built: the entries' share of the last row) | about 62 | about 41 | about 900 |
+| No bodies (not built: the last row, less its bodies) | 53 | 37 | not measured |
 
 A row keeps the bytes in which each field differs from the row before. A usual vote or verdict takes a bit, and a short list of them one byte. What is left is
 mostly the ID, which is 16 random bytes in each of up to three places. No lossless form does much better. Sharing a row between an ID and a credit in the same
@@ -34,7 +34,7 @@ since those follow from the other logs. But it still needs every other log back 
 | Fallbacks | Any epoch that each partition's own copy reaches | Only whole sets on one machine |
 | A recovery | The longest log of each partition, from whichever machine | Another machine's log may begin after this one's checkpoint, so the longest logs may not be executable |
 
-That would be five new safety arguments, for 46 bytes a replica. At 250,000 a second those are 70 MB/s over six replicas, beside the archive's 280.
+That would be five new safety arguments, for 50 bytes a replica. At 250,000 a second those are 75 MB/s over six replicas, beside the archive's 280.
 The lever stays open, and would begin with checkpoints of one epoch.
 
 ## Why packing is safe

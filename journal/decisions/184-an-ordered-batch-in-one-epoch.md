@@ -11,6 +11,11 @@
 A debit is decided by its account's partition in pass 2, and credits arrive in pass 3. So a transfer could not spend a credit of its own epoch, and two
 logs' transfers had no order within an epoch. No tuning helps: with every other lever, ten commits still took 74 ms.
 
+## What it gained
+
+On one busy machine, at 3,000 a second, the median of `sweeps` fell from 149 to 17 ms. On a quiet 32-core machine, at 40,000 a second with a million accounts, two runs of 5 s
+had a median of 6.1 and 6.2 ms and a p99 of 9.2 and 9.0, with a floor of 3.2. Both comparisons include the other work on speed, which cannot explain a factor of nine.
+
 ## The options
 
 Only the last was built. The others fell on paper.
