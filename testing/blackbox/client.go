@@ -45,6 +45,8 @@ type Client struct {
 	pending sync.WaitGroup
 	record  *Recorder
 	books   *MemberBooks // nil for members that name no ledger, and follow no recovery
+
+	hasDetails bool // whether the answers' Details are recorded
 }
 
 type clusterFile struct {
@@ -240,6 +242,9 @@ func (c *Client) attemptBatch(transfers []Call, ordered bool, node string) (answ
 			if json.Unmarshal(answer.Got.Results[i], &transfer.Got) == nil {
 				transfer.Unreadable = ""
 			}
+			if c.hasDetails {
+				transfer.decodeDetails(answer.Got.Results[i])
+			}
 			transfer.HTTP = append(statuses[transfer.Got.Outcome], 500)[0]
 		}
 		answers = append(answers, &transfer)
@@ -276,6 +281,9 @@ func (c *Client) exchange(call Call, node string) *Call {
 			if err := decode(response.Header, text, &call.Got); err != nil {
 				call.Unreadable = fmt.Sprintf("%v: %.200s", err, text)
 			}
+			if c.hasDetails {
+				call.decodeDetails(text)
+			}
 		}
 	}
 	call.Answered = now()
@@ -292,8 +300,15 @@ func openingsJSON(openings ...Ask) string {
 }
 
 func (c *Call) request() (path, body string) {
+	if c.Terms != nil {
+		return c.stepRequest()
+	}
 	ask, f := c.Ask, fmt.Sprintf
 	switch c.Kind {
+	case "position":
+		return f("/v1/members/%d/position", ask.Member), ""
+	case "declines":
+		return f("/v1/members/%d/declines?limit=%d&after=%s", ask.Member, ask.PageSize, ask.Cursor), ""
 	case "open":
 		return "/v1/accounts", openingsJSON(ask)
 	case "openings":

@@ -33,6 +33,10 @@ type Verdict struct {
 	// Whether the record is a scenario's, whose accounts were imported when its lab started. See judge_scenarios.go.
 	isScenario bool
 	unbooked   map[int]int64 // for each member, the opening balances of the accounts that have no Book
+	// Whether the record has payments, which have rules of their own. See judge_payments.go.
+	hasPayments bool
+	payments    map[string]*Payment
+	purses      Purses
 }
 
 // A key identifies a request. Transfers and admin operations have separate spaces of IDs, but see judgeSharedIDs.
@@ -83,10 +87,14 @@ func judgeQuickly(calls []*Call, cuts []Cut) *Verdict {
 			v.counts["answers of a node that was waking"]++
 		}
 		v.isScenario = v.isScenario || call.Label == imported
+		v.hasPayments = v.hasPayments || call.Details != nil
 		v.judgeShape(call)
 	}
 	for _, c := range v.byKind["finding"] {
 		v.require(false, c.Label, c.Got.Message)
+	}
+	if v.hasPayments {
+		return v.judgePayments(cuts)
 	}
 	v.openBooks()
 	v.judgeBulkOpenings()
@@ -158,8 +166,9 @@ func (v *Verdict) judgeShape(c *Call) {
 		return
 	}
 	sound := c.Unreadable == "" && (c.HTTP == 200 || c.Got.Reason != "" && c.Got.Message != "")
-	if c.Kind == "transfer" {
+	if c.isStep() {
 		sound = sound && c.Got.ID == c.Ask.ID && slices.Contains(statuses[c.Got.Outcome], c.HTTP)
+		sound = sound && (c.Terms != nil || !slices.Contains(outcomesOfHolds, c.Got.Outcome))
 	}
 	v.require(sound && (c.HTTP != 429 || c.RetryAfter != ""), "API: an answer has its status and its fields", c)
 }
@@ -206,6 +215,10 @@ func (v *Verdict) judgeIDs(cuts []Cut) {
 			v.allowRivals(id, calls)
 		}
 	}
+	v.judgeCuts(cuts)
+}
+
+func (v *Verdict) judgeCuts(cuts []Cut) {
 	for i, cut := range cuts {
 		if cut.Site == "" {
 			continue

@@ -18,7 +18,7 @@ func (v *Verdict) isFromOlder(c *Call) bool {
 	return slices.ContainsFunc(v.byKind["migrate"], func(stop *Call) bool { return c.Answered < stop.Answered })
 }
 
-// switchOfRules returns the times between which rules 2 came into force. Both are 0 if the ledger began with them.
+// switchOfRules returns the times between which the newest rules came into force. Both are 0 if the ledger began with them.
 func (v *Verdict) switchOfRules() (from, to int64) {
 	if len(v.byKind["migrate"]) == 0 {
 		return 0, 0

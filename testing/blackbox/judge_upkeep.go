@@ -20,7 +20,8 @@ func (v *Verdict) judgeRefusal(cut Cut) {
 	if cut.WaitsFor == forTheWitness {
 		rule = needsWitness
 	}
-	for _, c := range slices.Concat(v.byKind["transfer"], v.balanceReads()) {
+	payments := slices.Concat(v.byKind["post"], v.byKind["void"], v.byKind["return"], v.byKind["position"])
+	for _, c := range slices.Concat(v.byKind["transfer"], v.balanceReads(), payments) {
 		if c.Sent > cut.From && c.Answered < cut.To {
 			sent[c.Kind]++
 			v.require(c.HTTP != 200, rule, cut, c)

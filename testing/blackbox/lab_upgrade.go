@@ -12,11 +12,15 @@ import (
 // The label of a `meridian upgrade` that was run before any other, while a machine was down.
 const withoutAMachine = "without a machine"
 
-func runUpgrade(dir string) bool {
+func installTheOlder() {
 	if *older == "" {
 		check(errors.New("upgrade needs -older PROGRAM, which is a build of an earlier release"))
 	}
 	runsOlder.Store(true)
+}
+
+func runUpgrade(dir string) bool {
+	installTheOlder()
 	return runWithScript(dir, (*Lab).upgrade)
 }
 

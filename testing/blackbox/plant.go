@@ -44,7 +44,7 @@ func (p *EditedRecord) editAll(kind string, fits func(*Call) bool, change func(*
 func (p *EditedRecord) own(i int) *Call {
 	c := *p.calls[i]
 	c.Got.Postings, c.Got.Positions = slices.Clone(c.Got.Postings), slices.Clone(c.Got.Positions)
-	c.Got.Entries, p.calls[i] = slices.Clone(c.Got.Entries), &c
+	c.Got.Entries, c.Details, p.calls[i] = slices.Clone(c.Got.Entries), c.Details.clone(), &c
 	return &c
 }
 
@@ -160,8 +160,8 @@ func (it Planting) plantIn(record *EditedRecord) (err error) {
 	return nil
 }
 
-// plant plants each error in turn, and reports whether all were caught. It uses scenarioPlantings for a scenario's
-// record, upgradePlantings for an upgrade's, recoveryPlantings if a recovery in the record lost something, and plantings
+// plant plants each error in turn, and reports whether all were caught. It uses paymentPlantings for a record of payments,
+// scenarioPlantings for another scenario's, upgradePlantings for an upgrade's, recoveryPlantings if a recovery in the record lost something, and plantings
 // otherwise. If an error has no place in the record, the others are still tried, and the program then ends with status 2.
 func plant(calls []*Call, cuts []Cut) bool {
 	clean := judgeQuickly(calls, cuts)
@@ -169,13 +169,15 @@ func plant(calls []*Call, cuts []Cut) bool {
 		return clean.print()
 	}
 	for rule := range clean.judged {
-		if !slices.ContainsFunc(slices.Concat(plantings, recoveryPlantings, scenarioPlantings, upgradePlantings), func(it Planting) bool { return it.rule == rule }) {
+		if !slices.ContainsFunc(slices.Concat(plantings, recoveryPlantings, scenarioPlantings, upgradePlantings, paymentPlantings), func(it Planting) bool { return it.rule == rule }) {
 			fmt.Println("No error is planted for the rule", rule)
 			return false
 		}
 	}
 	plantings := plantings
-	if clean.isScenario {
+	if clean.hasPayments {
+		plantings = paymentPlantings
+	} else if clean.isScenario {
 		plantings = scenarioPlantings
 	} else if len(clean.byKind["migrate"]) > 0 {
 		plantings = upgradePlantings

@@ -57,6 +57,8 @@ type Call struct {
 	Unreadable     string    `json:",omitempty"`
 	Ask            Ask
 	Got            Got
+	Terms          *Terms   `json:",omitempty"`
+	Details        *Details `json:",omitempty"`
 }
 
 // Ask has the fields of every kind of request.
@@ -110,6 +112,11 @@ type Posting struct {
 	Funding      bool   `json:"funding,omitempty"`
 	Counterparty uint64 `json:"counterparty,string"`
 	Time         string `json:"time"`
+	Step         int    `json:"step,omitempty"`
+	Leg          int    `json:"leg,omitempty"`
+	Reference    string `json:"reference,omitempty"`
+	ReturnID     string `json:"return_id,omitempty"`
+	Code         string `json:"code,omitempty"`
 }
 
 type Position struct {
@@ -185,6 +192,7 @@ const (
 // The HTTP statuses that are allowed with each outcome of a transfer.
 var statuses = map[string][]int{
 	"settled": {200}, "declined": {200}, "conflict": {409}, "invalid": {400}, "forbidden": {403}, "retry": {503, 429},
+	"held": {200}, "voided": {200}, "expired": {200},
 }
 
 // kind returns the group in which the checker puts the call. Calls to restored clusters, calls that examine a

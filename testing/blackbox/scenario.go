@@ -34,6 +34,10 @@ var scenarios = []struct {
 	{"leader-change", "ordered batches of 1,000 and openings of 10,000, while leaders are killed, frozen, stopped and cut off", staged(heavyTraffic, leaderChange)},
 	{"storm", "after each outage, the latest 40,000 IDs are resent to both sites, while a second fault strikes", staged(denseTraffic, storm)},
 	{"table", "the rows of docs/failures.md that promise service, or a refusal, while the fault lasts", staged(denseTraffic, table)},
+	{"slow", "stutters, slow and full disks, and links that are slow, lossy, thin or flapping", staged(denseTraffic, slowParts)},
+	{"payments", "holds, returns and linked legs, amid kills, freezes, cuts, empty disks and power losses", staged(paymentTraffic, mixedFaults)},
+	{"payments-slow", "the same traffic, amid the faults of `slow`", staged(paymentTraffic, slowParts)},
+	{"payments-upgrade", "the same traffic, amid the faults and the steps of `upgrade`", paymentsAcrossAnUpgrade},
 	{"short", "one power loss, one cut without the witness, and one killed leader", staged(denseTraffic, short)},
 }
 
@@ -50,7 +54,8 @@ var sceneMembers = []int{1, 2, 3, 4}
 type Traffic struct {
 	accounts     []Ask
 	start        func(*Scene)
-	withoutHTTP2 int // the caller that uses HTTP/1.1
+	withoutHTTP2 int  // the caller that uses HTTP/1.1
+	hasDetails   bool // whether it has payments, and is judged by their rules
 	// How long a command may take, the last open transfers, and the final verification.
 	commandMax, answersMax, verifyMax time.Duration
 }
@@ -69,6 +74,8 @@ type Scene struct {
 	memory   sync.Mutex
 	sent     []Ask // every transfer outside the ordered batches, in the order of its first sending
 	answered []Ask // every transfer, in the order of its first answer
+
+	beforeFinalReads func() // the traffic's own last calls, if it has any
 }
 
 func newScene(traffic Traffic) *Scene {
@@ -91,6 +98,7 @@ func newScene(traffic Traffic) *Scene {
 		})}
 	}
 	d.client, d.patient = connect(2*time.Second, traffic.withoutHTTP2), connect(80*time.Second)
+	d.client.hasDetails, d.patient.hasDetails = traffic.hasDetails, traffic.hasDetails
 	return d
 }
 
@@ -149,6 +157,9 @@ func (d *Scene) conclude(traffic Traffic) {
 	}
 	timer.Reset(time.Until(d.client.giveUp))
 	d.resend(d.client, d.client.anyNode, "last", d.answered, true)
+	if d.beforeFinalReads != nil {
+		d.beforeFinalReads()
+	}
 	for _, node := range d.allBut(append(d.stopped(), "witness")...) {
 		since := time.Now()
 		isLate := func() bool { return time.Since(since) > 20*time.Second }
