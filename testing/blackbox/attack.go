@@ -44,6 +44,8 @@ func attack(dir string) bool {
 		{"the answers are right for boundary values", a.edges},
 		{"bad input is refused, and uses up no ID", a.badInput},
 		{"a member cannot act as an operator", a.poseAsOperator},
+		{"a member cannot act for another", a.actForAnotherMember},
+		{"a bad step of a payment is refused, and uses nothing up", a.badSteps},
 		{"a client without a member's certificate gets no answer", a.poseAsMember},
 		{"only a node can connect to the peer port", a.poseAsPeer},
 		{"idle and slow connections harm nobody", a.idleConnections},

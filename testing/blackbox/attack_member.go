@@ -140,6 +140,8 @@ var operatorsRequests = []string{
 	`POST /v1/cutoffs {"id":"00000000-0000-0000-0000-000000000002"}`,
 	`POST /v1/policy {"drain":{"a2":true}}`,
 	`POST /v1/policy {"evict":"b"}`,
+	`POST /v1/policy {"evict_over_ms":0}`,
+	`POST /v1/changes {"id":"00000000-0000-0000-0000-000000000003","action":"withdraw","account":"12","amount":"9"}`,
 	`POST /v1/verification {"id":1,"begin":true,"mb_per_s":1}`,
 	`POST /v1/backup/cuts {"tag":"1"}`,
 	`POST /v1/upgrade {"rules":2}`,
@@ -154,9 +156,9 @@ var operatorsRequests = []string{
 	"GET /console/views",
 }
 
-// Every path in the OpenAPI document must be either in operatorsRequests or under one of these prefixes. So a new route
-// makes the attack fail until it is added to one of the two lists.
-var membersPaths = []string{"/v1/transfers", "/v1/accounts/", "/v1/members/", "/v1/cutoffs/", "/v1/status", "/livez", "/readyz", "/metrics", "/openapi.json"}
+// Every path in the OpenAPI document must be in operatorsRequests, in requestsOfMember7, or under one of these prefixes. So a
+// new route makes the attack fail until it is added to one of the lists.
+var membersPaths = []string{"/v1/transfers", "/v1/accounts/", "/v1/cutoffs/", "/v1/status", "/livez", "/readyz", "/metrics", "/openapi.json"}
 
 func (a *Attacker) poseAsOperator() {
 	for _, request := range operatorsRequests {
@@ -165,7 +167,8 @@ func (a *Attacker) poseAsOperator() {
 		a.ok(reply.Status == 403 || reply.Status == 503, "at the witness", request, reply)
 	}
 	for path := range a.expect(7, "a1", "GET /openapi.json", 200).Fields["paths"].(map[string]any) {
-		tried := strings.Contains(strings.Join(operatorsRequests, " "), " "+strings.ReplaceAll(path, "{partition}", "0"))
+		example := strings.NewReplacer("{partition}", "0", "{member}", "7", "{account}", "12").Replace(path)
+		tried := strings.Contains(strings.Join(slices.Concat(operatorsRequests, requestsOfMember7), " "), " "+example)
 		a.ok(tried || slices.ContainsFunc(membersPaths, func(it string) bool { return strings.HasPrefix(path, it) }), "no attack covers the route", path)
 	}
 	a.expect(operator, "b1", "GET /v1/accounts/5", 404)

@@ -58,9 +58,14 @@ type nodeStatus struct {
 	DrainState         string `json:"drain_state"`
 }
 
-// isReady reports whether the mode is `normal`, and every node is ready.
+// bothSitesServe counts `degraded` without a grant as `normal`. It says only that calls are late, as on a busy machine.
+func (s clusterStatus) bothSitesServe() bool {
+	return s.Mode == "normal" || s.Mode == "degraded" && s.Grant == ""
+}
+
+// isReady reports whether both sites serve, and every node is ready.
 func (s clusterStatus) isReady() bool {
-	return s.Mode == "normal" && !slices.ContainsFunc(s.Nodes, func(it nodeStatus) bool { return !it.Up || !it.Ready })
+	return s.bothSitesServe() && !slices.ContainsFunc(s.Nodes, func(it nodeStatus) bool { return !it.Up || !it.Ready })
 }
 
 // isNormal also requires a leader and five voters in each partition.
@@ -144,7 +149,7 @@ func (l *Lab) status() (seen clusterStatus) {
 	return seen
 }
 
-// leader waits until the mode is `normal` and every node is ready, and returns the leader of a random partition.
+// leader waits until both sites serve and every node is ready, and returns the leader of a random partition.
 func (l *Lab) leader() (string, bool) {
 	for since := time.Now(); time.Since(since) < recoveryMax; time.Sleep(100 * time.Millisecond) {
 		if seen := l.status(); seen.isReady() {

@@ -63,7 +63,7 @@ func (l *Lab) awaitServingAlone(site string) {
 // while. It returns whether both sites still served just before the link was cut.
 func (l *Lab) serveAlone(site string) (wasNormal bool) {
 	l.do("cut", otherSite(site)+":witness")
-	wasNormal = l.status().Mode == "normal"
+	wasNormal = l.status().bothSitesServe()
 	l.do("cut", "a:b")
 	l.awaitServingAlone(site)
 	time.Sleep(1500 * time.Millisecond)

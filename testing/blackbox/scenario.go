@@ -45,6 +45,8 @@ var scenarios = []struct {
 // cluster that does not serve breaks them.
 const failoverWithin, replayWithin = 10 * time.Second, 60 * time.Second
 
+const idleIsNormal = "status: it says `normal` once the faults and the traffic have ended"
+
 // The label of an opening that `meridian lab up` made.
 const imported = "imported"
 
@@ -116,6 +118,7 @@ func staged(traffic Traffic, faults func(*Scene)) func() bool {
 		}
 		if d.conclude(traffic); !isStuck && !d.gaveUp.Load() {
 			d.client.verify("last", traffic.verifyMax)
+			d.require(eventually(recoveryMax, func() bool { return d.status().Mode == "normal" }), idleIsNormal, d.status())
 		}
 		stopRereading()
 		d.close()
