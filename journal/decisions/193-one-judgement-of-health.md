@@ -21,6 +21,25 @@ lagging execution and nodes that were far behind. Their thresholds ignored the 2
 None of the rejected options was built. A failed leader is the one exception to self-judgement: a crash wipes its memory, so its successor keeps the record.
 A hung disk still counts as down after a second, because an operator may turn eviction off.
 
+## Results
+On a quiet 32-core machine, at 40,000 transfers a second with 300,000 accounts. Each figure is one drill of a few seconds, and no answer was wrong.
+The runs before had seeds of their own, and also lacked the new log and the thinner traffic on the link, so they show the kind of change and not its own gain.
+
+| Drill and fault | `slow_ms` | Gap, ms | Removals | Before |
+|---|---|---|---|---|
+| `slow-leader`: 59 ms away | 500 | 92 | 1 | `slow_ms` 3,100, the whole fault |
+| `stutter`: stops and runs of 157 and 917 ms; 61 and 68; 33 and 114 | 200; 400; **800** | 142; 63; 37 | 1 each | |
+| `slow-disk`: the leader's fsyncs take 73 ms | 0 | 10 | 1 | |
+| `slow-follower`: 34 ms away | 200 | 5 | 1 | |
+| `slow-site`: fsyncs of 295; 119 ms | 200; 200 | 155; 120 | 1 each | No way out |
+| `slow-link`: 690 ms, over 3.2 s | 700 | 12 | 1 | No service |
+| `thin-link`: 45 of 85 Mbit/s | 500 | 21 | 1 | `slow_ms` 3,700, gaps of 248 to 836 ms |
+| `lossy-link`: 7.1% | 1,200 | **215** | 5, with 24 elections | |
+| `mild-syncs`: 13 ms; `mild-loss`: 0.5% | 3,000; 600 | 22; 6 | None, and no election | |
+| `healthy`, twice | | | None, and no election | |
+
+The bold figures miss their limits of 500 and 200 ms. `flapping` and `overload` were not run, and nothing ran for ten minutes.
+
 ## What went wrong on the way
 - **An overload evicted the leader's site.** On real processes that were offered far more than they could take, the leader was slow and site B, which led nothing, looked three times as fast.
   A site is now blamed only if its second-best node is slow too, and the link only if neither site is. For the same reason a node that executes for over half of its time does not count as fast.
@@ -34,6 +53,8 @@ A hung disk still counts as down after a second, because an operator may turn ev
 
 ## What it does not do
 - A very lossy link can stop commits for 350 to 480 ms in the simulator before a site is evicted. Its peers keep timing out and returning, so neither the failure detector nor the rule for stopped commits applies throughout.
-- Short, rare stalls take a while to add up to 150 ms: five of 40 ms every 220 ms (calculated). Counting each stall for more would sideline nodes of a busy test machine, so we did not.
+- Short, rare stalls take a while to add up to 150 ms: that is the miss of `stutter` above. Counting each stall for more would sideline nodes of a busy test machine, so we did not.
+- On a machine with four times as many runnable threads as cores, `healthy` with its bursts still had 6 and 11 removals and a grant. Nodes were also timing out there, and a starved relay looks like a slow link.
+- Uneven loss can make one node look at fault, and it is then sidelined before the site is evicted.
 - One slow pair of nodes is not named, unless it makes one of them fall behind.
 - A site that keeps failing outright still waits at most 32 s.
