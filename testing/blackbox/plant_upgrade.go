@@ -2,6 +2,8 @@ package main
 
 // The errors that are planted in a record of an upgrade, each with the rule that must catch it.
 
+import "slices"
+
 var upgradePlantings = []Planting{
 	{needsEveryMachine, func(p *EditedRecord) { p.edit("upgrade", isLabelled(withoutAMachine)).Got.Outcome = "done" }},
 	{switchesAndIsShown, func(p *EditedRecord) { p.edit("upgrade", isLabelled("last")).Got.Outcome = "refused" }},
@@ -13,7 +15,7 @@ var upgradePlantings = []Planting{
 		p.editAll("transfer", hasID(id), func(c *Call) { c.HTTP = 409 })
 	}},
 	// What is excused in the older program, and under its rules, is not excused afterwards.
-	{sharesNoID, func(p *EditedRecord) { p.edit("change", status(409)).HTTP = 200 }},
+	{sharesNoID, func(p *EditedRecord) { p.edit("change", p.conflictsAfterTheSwitch).HTTP = 200 }},
 	{hidesDeclines, (*EditedRecord).showADeclineToItsPayee},
 	{showsThePreviousBalance, func(p *EditedRecord) { p.edit("cutoff", p.followsAKnownCutoff).Got.Positions[0].Previous = "" }},
 	// The migration forgets an ID.
@@ -25,3 +27,9 @@ var upgradePlantings = []Planting{
 }
 
 func isLabelled(label string) func(*Call) bool { return func(c *Call) bool { return c.Label == label } }
+
+// conflictsAfterTheSwitch reports whether a funding lost its ID, and was first sent after `meridian upgrade` succeeded.
+func (p *EditedRecord) conflictsAfterTheSwitch(c *Call) bool {
+	_, done := p.clean.switchOfRules()
+	return c.HTTP == 409 && !slices.ContainsFunc(p.clean.byKind["change"], func(it *Call) bool { return it.Ask.ID == c.Ask.ID && it.Sent < done })
+}
