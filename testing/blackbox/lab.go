@@ -27,7 +27,7 @@ const accountsHeader = "account,member,opening_balance,overdraft_limit\n"
 
 type Lab struct {
 	*Verdict              // for the rules that are checked here, and not from the record
-	dir                   string
+	dir, anAccount        string
 	faults                *os.File
 	random                *rand.Rand
 	commandMax, statusMax time.Duration // after which a command, or `meridian status`, is killed
@@ -81,6 +81,7 @@ func startLab(dir, accounts string, commandMax time.Duration) *Lab {
 	lab := &Lab{Verdict: newVerdict(), dir: filepath.Join(dir, "lab"), faults: faults, random: rand.New(rand.NewPCG(*seed, 0))}
 	lab.snapshots, lab.processes.watched = map[string][]string{}, map[string]int{}
 	lab.commandMax, lab.statusMax = commandMax, commandMax
+	lab.anAccount, _, _ = strings.Cut(accounts, ",")
 	csv := filepath.Join(dir, "accounts.csv")
 	check(os.WriteFile(csv, []byte(accountsHeader+accounts), 0o644))
 	cleanUp = func() { meridian("lab", "down", "--dir", lab.dir) }

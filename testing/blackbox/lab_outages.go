@@ -134,7 +134,7 @@ func (l *Lab) expectServiceWith(action, name string) {
 func (l *Lab) expectService(circumstance string) {
 	l.log("must-serve", circumstance)
 	for since := time.Now(); time.Since(since) < recoveryMax; time.Sleep(100 * time.Millisecond) {
-		if meridianWithin(5*time.Second, "balance", "1", "--cluster", l.file()).Status == 0 {
+		if meridianWithin(5*time.Second, "balance", l.anAccount, "--cluster", l.file()).Status == 0 {
 			break
 		}
 	}
