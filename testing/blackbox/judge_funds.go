@@ -254,7 +254,15 @@ func (v *Verdict) judgeStepsInCutoffs() {
 				}
 			}
 		}
-		v.require(slices.Equal(due[1:], c.Details.Totals), totalsAddUp, due[1:], "are due in", c)
+		// This traffic takes its first cut-off after the switch, and only that one may lack earlier debits and credits.
+		isPartial := c.Got.Cutoff == 1 && len(v.byKind["migrate"]) > 0
+		matches := func(due, it Totals) bool {
+			if isPartial {
+				due.Debits, due.Credits = min(due.Debits, it.Debits), min(due.Credits, it.Credits)
+			}
+			return due == it
+		}
+		v.require(c.Details.IsPartial == isPartial && slices.EqualFunc(due[1:], c.Details.Totals, matches), totalsAddUp, due[1:], "are due in", c)
 	}
 }
 

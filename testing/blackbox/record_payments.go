@@ -44,6 +44,7 @@ type Details struct {
 	Declines    []Notice `json:"declines,omitempty"`
 	ListedAfter string   `json:"listed_after,omitempty"`
 	Totals      []Totals `json:"positions,omitempty"`
+	IsPartial   bool     `json:"totals_partial,omitempty"`
 }
 
 type Step struct {
