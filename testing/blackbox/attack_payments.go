@@ -97,7 +97,7 @@ func (a *Attacker) badSteps() {
 	a.expect(8, "b1", back(`"1"`), 400, "reason=too_many_returns")
 
 	for _, list := range []string{"members/7/declines", "members/7/accounts", "cutoffs"} {
-		for _, query := range []string{"after=x", "after=%ff", "after=-1", "limit=0", "limit=x"} {
+		for _, query := range []string{"after=x", "after=%ff", "after=-1", "limit=-1", "limit=x"} {
 			a.expect(7, "a1", "GET /v1/"+list+"?"+query, 400)
 		}
 	}
