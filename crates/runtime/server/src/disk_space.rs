@@ -12,7 +12,8 @@ use service::DiskSpace;
 use crate::inbox::Inboxes;
 
 const INTERVAL: Duration = Duration::from_millis(250);
-/// Room for the log at its longest, and for what is in flight when the gateways stop.
+/// Room for what is in flight when the gateways stop, and for the log's next segments. A log that grows
+/// for an absent peer does so with new transfers, and so takes its room from the space above the reserve.
 const RESERVE_MIN: u64 = 2 << 30;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
 /// A week, so that nights and weekends count for what they are.

@@ -58,7 +58,7 @@ pub struct Batch {
 
 pub struct Written {
     pub len: usize,
-    /// Whether it began a segment, which leaves work for [`Log::keep_up`].
+    /// Whether it began a segment or dropped entries, which leaves work for [`Log::keep_up`].
     pub needs_upkeep: bool,
 }
 
@@ -132,7 +132,9 @@ impl Appender {
         }
         contents.manifest.clone_from(&self.manifest);
         contents.node_state = node_state.or(contents.node_state.take());
-        Ok(Written { len: sectors(batch) * SECTOR_LEN, needs_upkeep: begins_segment })
+        let drops_entries = groups.iter().any(|it| it.clear || it.compact_below.is_some());
+        let needs_upkeep = begins_segment || drops_entries;
+        Ok(Written { len: sectors(batch) * SECTOR_LEN, needs_upkeep })
     }
 
     /// An entry that this same write replaces is left out, since nothing could tell it from its successor.
