@@ -39,7 +39,19 @@ impl CheckValue {
     pub(crate) fn of_commands(commands: &[Command]) -> Self {
         let requests = commands.iter().filter_map(Command::request);
         let steps = commands.iter().filter_map(Command::step).map(Self::of_request);
-        requests.map(|it| Self::of(&[it.transfer]).absent_below(it.absent_below)).chain(steps).sum()
+        let requests = requests.map(|it| Self::of(&[it.transfer]).absent_below(it.absent_below));
+        requests.chain(steps).chain(commands.iter().map(Self::of_order)).sum()
+    }
+
+    /// Covers how a command depends on those before it. Without that, a transfer could overtake another,
+    /// or be declined by a partition that does not have its account.
+    pub(crate) fn of_order(command: &Command) -> Self {
+        match command {
+            Command::Chained(_) | Command::ChainedStep(_) => Self(1),
+            Command::Ordered(_) => Self(2),
+            Command::ChainedOrdered(_) => Self(3),
+            _ => Self(0),
+        }
     }
 
     pub(crate) fn of_step(step: &PaymentStep) -> Self {
@@ -88,7 +100,9 @@ impl Sum for CheckValue {
 
 #[cfg(test)]
 mod tests {
-    use ledger::TransferId;
+    use std::collections::BTreeSet;
+
+    use ledger::{CallRef, Request, TransferId};
 
     use super::*;
 
@@ -106,5 +120,15 @@ mod tests {
             corrupt[bit / 64] ^= 1 << (bit % 64);
             assert_ne!(of(corrupt), of(words), "bit {bit}");
         }
+    }
+
+    /// An ordered transfer that became a plain one would be declined, as its account is in another partition.
+    #[test]
+    fn a_transfer_that_is_logged_in_another_way_has_another_check_value() {
+        let transfer = Transfer::reservation(TransferId(1));
+        let request = Request { transfer, origin: CallRef(0), absent_below: ArchiveOffset(0) };
+        let ways = [Command::Transfer, Command::Chained, Command::Ordered, Command::ChainedOrdered];
+        let values = ways.map(|way| CheckValue::of_commands(&[way(request)]).0);
+        assert_eq!(BTreeSet::from(values).len(), ways.len());
     }
 }

@@ -47,7 +47,7 @@ struct Bucket {
 }
 
 /// Where an account belongs.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct Place {
     shard: usize,
     tag: u32,
@@ -76,6 +76,11 @@ impl AccountIndex {
             alarm.raise_unless(hidden.is_none());
             hidden
         })
+    }
+
+    /// Whether a search for one of two different accounts may rightly meet the row of the other.
+    pub fn collides(&self, one: AccountId, other: AccountId) -> bool {
+        one != other && self.place_of(one) == self.place_of(other)
     }
 
     /// Brings the account's first bucket into the CPU's cache. Nothing depends on what is read, so
