@@ -1,0 +1,38 @@
+# 190 Pacing epochs and wake-ups
+
+**Status:** In the product. The variables that chose each design are [a patch](../experiments/pacing/README.md).
+
+## The problem
+
+At 2,000/s the nodes used 5.3 cores, and at 40,000/s two thirds of their CPU was fixed cost. A leader started an epoch every 0.5 ms, however little it
+held, and each costs every node a log write, several socket writes and about six wake-ups. With partitions on several machines, epochs queued up.
+
+## Epochs
+
+A leader times its epochs from their logging to the end of their execution. The interval is a third of that *turnaround*, between 0.5 and 2 ms, and twice
+that while no log has eight commands waiting. An idle leader still starts at once. The old doubling, while commits or execution are behind, is a second
+lower bound. If partitions are apart, commands start no epoch while two are unfinished, unless an entry is full. An earlier study of twelve nodes found
+that this halves the median; I did not measure it again.
+
+The first measurements, on a quiet 32-core machine with one million accounts, in runs of 4 s, with the log that made two syncs:
+
+| | p50, ms | CPU, µs |
+|---|---|---|
+| 40,000/s, every 0.5 ms | 8.0 / 8.3 / 7.9 | 287 / 289 / 278 |
+| A quarter of the turnaround | 8.4 / 8.5 / 7.9 | 272 / 269 / 252 |
+| ... with one API worker | 14.3 (busy host) / 8.3 / 7.8 | 221 / 233 / 217 |
+| Half of the turnaround, with one worker | 13.3 (busy host) / 7.7 / 7.2 | 216 / 218 / 190 |
+| A quarter, one worker, no sleep in the loops and 100 µs in the API | 11.6 (busy host) / 8.0 / 7.5 | 221 / 247 / 228 |
+| 2,000/s, a quarter | 6.8 / 6.3 / 6.1 | 2,608 / 2,505 / 2,456 |
+| Half, with one worker | 6.7 / 6.5 / 6.1 | 2,183 / 2,077 / 1,932 |
+| 250,000/s, every 0.5 ms | 40 / 33 / 21 | 65 / 67 / 64 |
+| A quarter | 153 / 71 / 29 | 72 / 64 / 69 |
+
+My first version multiplied the stretched interval by the doubling. At 250,000/s that was worse than the fixed interval in every round, so it now takes
+the greater of the two. Fewer epochs did not lengthen the median, because a write then less often waits for the one before.
+
+## Wake-ups
+
+Each loop slept for the rest of an interval after a turn, and then waited for its sockets. That is two wake-ups where one would do, unless at least two
+things arrive during the sleep. The event loop's 100 µs seldom have that, so it no longer sleeps. An API worker sleeps only while its rounds are under
+0.5 ms apart.
