@@ -44,6 +44,10 @@ the fairer comparison with one thread.
 - **Starting calls before executing shows no gain of its own** at either p50 or p99. It stays because the same change sends the answers of the second pass
   before the third begins, which the loop had undone.
 
+Later, with the log that syncs once and [fewer epochs](190-pacing-epochs-and-wake-ups.md), the difference at 250,000/s was plain. One thread answered
+182 / 162 / 160 thousand a second, with a p99 of over 3 s, and two to five nodes were sidelined in each run. Moving answered all, with a p99 of 70 / 70 / 48 ms.
+At 40,000/s execution now stays on the event loop.
+
 ## What was not built
 
 I expected to need four stages. A profile of the execution thread says that the other two could gain little:
@@ -59,4 +63,4 @@ These shares are from one profile of an overloaded machine, sorted by the names 
 ## The next levers
 
 At 250,000/s the leader's execution is at 0.8 to 0.95 of a core, and the load generator's threads at 0.85. Execution's profile is flat: hash tables, the
-allocator and checksums. At 40,000/s two thirds of the CPU is the fixed cost of turns: on a starved machine, whose turns are long, the same rate cost 83 µs.
+allocator and checksums. At 40,000/s about two thirds of the CPU seems to be the fixed cost of turns: on a starved machine, whose turns are long, that rate cost 83 µs.

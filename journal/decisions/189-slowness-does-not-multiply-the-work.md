@@ -43,3 +43,14 @@ arrive in twice that time and the round trip to the leader. It uses arrivals, be
 | **Refuse a new call while its caller's oldest has been queued for 100 ms** | Chosen. A refusal takes one turn, and a member whose queue moves is never refused |
 
 At twice the rate, an accepted call then waits up to 200 ms. The queue runs empty before calls are accepted again, and the running calls bridge that.
+
+Three runs of `meridian drill overload --highest 250000` on a quiet 32-core machine, in a build that also had [the workers that stand by](../experiments/pacing/README.md):
+
+| | Target | Measured |
+|---|---|---|
+| Answered, of 500,000 offered a second | 225,000 | 316,000 / 321,000 / 313,000 |
+| A refusal, p50 and p99 | Under 20 ms | 1.4 ms, and **36 / 51 / 52** |
+| Elections | None | **12** / 0 / 0 |
+
+The elections came with two removals: the judgement of health seems to take a busy node for a slow one ([liveness-41](../bugs/liveness-41-an-overload-sidelines-busy-nodes.md)). One of three plain runs at 250,000/s had six, too. I have
+not traced the slow refusals. They still wait for a turn of execution, which is busiest just then, so the next step is to refuse at the API's admission.

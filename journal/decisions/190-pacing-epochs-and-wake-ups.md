@@ -36,3 +36,32 @@ the greater of the two. Fewer epochs did not lengthen the median, because a writ
 Each loop slept for the rest of an interval after a turn, and then waited for its sockets. That is two wake-ups where one would do, unless at least two
 things arrive during the sleep. The event loop's 100 µs seldom have that, so it no longer sleeps. An API worker sleeps only while its rounds are under
 0.5 ms apart.
+
+I have no run of that change alone. The row above that comes nearest shows about 0.3 ms less, and no saving in the loops' CPU.
+
+## With the log that syncs once
+
+The same method, with the rules above. The floor was 3.0 to 3.1 ms, 2.9 at the low rate and 3.5 at the high one. Bold is the product.
+
+| | p50, ms | p99, ms | CPU, µs |
+|---|---|---|---|
+| 40,000/s, every 0.5 ms | 5.7 / 5.8 / 5.7 | 8.5 / 9.7 / 9.0 | 235 / 239 / 237 |
+| **A third of the turnaround** | 5.9 / 5.5 / 5.8 | 8.6 / 7.6 / 8.3 | 213 / 199 / 211 |
+| ... and one API worker stands by | 6.2 / 5.8 / 5.9 | 8.9 / 8.1 / 8.3 | 192 / 182 / 187 |
+| ... and half of the turnaround | 6.3 / 6.2 / 6.3 | 8.9 / 9.1 / 8.9 | 176 / 172 / 174 |
+| 2,000/s, a third | 4.9 / 4.8 / 4.9 | 6.5 / 6.5 / 6.6 | 1,880 / 1,889 / 1,902 |
+| **... and twice that while nearly empty** | 5.4 / 5.4 / 5.6 | 7.3 / 7.5 / 7.7 | 1,487 / 1,451 / 1,534 |
+| **250,000/s** | 22 / 22 / 16 | 70 / 70 / 48 | 62 / 63 / 60 |
+| ... and one API worker stands by | 148 / 24 / 18 | 1,709 / 79 / 63 | 73 / 60 / 58 |
+
+- The pace saves 29 µs at 40,000/s for nothing. Waiting while epochs are nearly empty saves 0.8 of a core at 2,000/s, for 0.6 ms.
+- **Standing by lost.** One worker wakes the other in nearly every round, and keeping that one asleep saves 21 µs. But it adds 0.2 ms to the median, and
+  was worse at 250,000/s in every round. In the first a node was sidelined, and only 202,000 a second were answered.
+
+## What is still missed
+
+| Target | Now | Next |
+|---|---|---|
+| 140 µs at 40,000/s | 208, of which the loops take 102 and the API 80 | Each lever above buys CPU with latency. Fewer socket writes for an epoch would not |
+| 2 cores at 2,000/s | 3.0, of which the loops take 2 | Heartbeats, progress reports and ticks wake a node over 1,000 times a second (calculated). They could share a beat |
+| p99 under 20 ms at 250,000/s, for 45 µs | 48 to 70 ms, for 62 µs | The busiest execution thread is at 0.86 to 0.96 of a core. Doubling enlarges the epochs only once a queue stands, so a queue does |
