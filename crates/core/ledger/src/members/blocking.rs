@@ -6,13 +6,16 @@
 //!
 //! Invariant: a member's block and an operator's are independent, and neither call lifts the other. The
 //! row is blocked while either holds, so a transfer tests nothing more.
+//!
+//! Invariant: of the members, only the payee can make a post fail. The payer could otherwise cancel its
+//! hold, by blocking the account that pays or one that takes a fee.
 
 use std::collections::BTreeMap;
 
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, AccountStatus, MemberId, OwnChange, Partition};
+use crate::{Account, AccountId, AccountStatus, MemberId, OwnChange, Partition};
 
 /// Blocks the account if `revision` is odd, and unblocks it otherwise.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -63,6 +66,17 @@ impl Partition {
     /// How often the account's member has blocked or unblocked it.
     pub fn block_revision(&self, account: AccountId) -> u32 {
         self.state.payments.blocks.accounts.get(&account).map_or(0, |block| block.revision)
+    }
+
+    /// The account as it would be if its member had not blocked it.
+    pub(crate) fn without_own_block(&self, id: AccountId) -> Option<Account> {
+        let (mut row, blocks) = (*self.accounts.get(id)?, &self.state.payments.blocks.accounts);
+        if row.status == AccountStatus::Blocked
+            && blocks.get(&id).is_some_and(|it| it.holds() && !it.is_operators_too)
+        {
+            row.status = AccountStatus::Open;
+        }
+        Some(row.account(&self.state.suspended))
     }
 
     /// Like an operator's change, it must be made between two epochs.

@@ -6,7 +6,7 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Balance, DeclineReason, Invalid, OverdraftLimit};
+use crate::{Amount, Balance, DeclineReason, Invalid, OverdraftLimit};
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct AccountId(NonZeroU64);
@@ -63,6 +63,15 @@ pub struct Account {
     pub balance: Balance,
     pub limit: OverdraftLimit,
     pub status: AccountStatus,
+}
+
+impl Account {
+    /// How much it can receive, provided that it can receive this amount.
+    pub(crate) fn room_for(self, amount: Amount) -> Result<i128, DeclineReason> {
+        self.status.refusal().map_or(Ok(()), Err)?;
+        self.balance.credit(amount).ok_or(DeclineReason::Overflow)?;
+        Ok(self.balance.room())
+    }
 }
 
 /// An account as a read shows it, with what lies beside its row.

@@ -51,7 +51,13 @@ impl Partition {
                 let leg = request.leg().ok_or(Divergence::Message)?;
                 // Legs to one account that fit only one at a time would be postponed for ever.
                 let together = legs.total_to(leg.credit).unwrap_or(leg.amount);
-                let room = self.room_for(together, self.accounts.find(leg.credit));
+                let account = if *action == StepAction::Post && leg.credit != legs.first().credit {
+                    self.without_own_block(leg.credit)
+                } else {
+                    self.account(leg.credit)
+                };
+                let room = account.ok_or(DeclineReason::UnknownAccount);
+                let room = room.and_then(|it| it.room_for(together));
                 let vote = room.map_or_else(CreditVote::Decline, |_| CreditVote::Accept);
                 votes.steps.get_or_insert_default().legs.push(vote);
                 if let Ok(room) = room
@@ -151,7 +157,7 @@ impl Partition {
         if self.is_overdue(key) {
             return self.expire(key, verdicts).map(|()| None);
         }
-        let payer = self.account(step.payment.debit).ok_or(Divergence::CheckValue)?;
+        let payer = self.without_own_block(step.payment.debit).ok_or(Divergence::CheckValue)?;
         let outcome = match payer.status.refusal().map_or(legs, CreditVote::Decline) {
             _ if step.action != StepAction::Post => StepOutcome::Voided,
             CreditVote::Accept => StepOutcome::Settled,

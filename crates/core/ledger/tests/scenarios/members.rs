@@ -184,6 +184,25 @@ fn an_account_is_blocked_until_both_its_member_and_an_operator_have_lifted_their
 }
 
 #[test]
+fn a_post_is_stopped_by_an_operator_or_by_the_payees_block_and_by_no_other_members() {
+    // The payer, the payee, and the account that takes the fee.
+    for (number, by_operator) in (1..=3).flat_map(|it| [0, 1, 2].map(|how| (it, how))) {
+        let mut bank = Bank::with_payments(&[(100, 0), (0, 0), (0, 0)]);
+        bank.begin(hold(1, 1, &[(2, 60), (3, 5)]));
+        assert_eq!(bank.block_own(number, number, 1), Made);
+        match by_operator {
+            1 => _ = bank.change(9, Change::Block(account(number))),
+            2 => _ = bank.change(9, Change::Suspend(member(number))),
+            _ => {}
+        }
+        let is_stopped = by_operator > 0 || number == 2;
+        let expected = if is_stopped { Declined(AccountBlocked) } else { Settled };
+        assert_eq!(bank.follow(1, POST), Ok(expected), "{number} {by_operator}");
+        assert_eq!(bank.begin(hold(2, 1, &[(2, 1), (3, 1)])), Declined(AccountBlocked));
+    }
+}
+
+#[test]
 fn one_member_cannot_take_every_slot_for_blocks() {
     const SHARE: usize = 16 * DEDUP_WINDOW / 2;
     let mut bank = Bank::with_payments(&[]);

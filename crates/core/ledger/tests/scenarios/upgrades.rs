@@ -80,7 +80,7 @@ fn rules_3_execute_every_kind_of_step_as_they_first_did() {
         [pay(1, 1, &[(2, 60), (3, 1)]), pay(2, 1, &[(9, 1)]), before(4, pay(3, 1, &[(2, 1)]))];
     firsts
         .into_iter()
-        .chain((4..=7).map(|id| hold(id, 1, &[(2, 50)])))
+        .chain([4, 5, 6, 7, 9].map(|id| hold(id, 1, &[(2, 50)])))
         .for_each(|it| _ = bank.begin(it));
     for (id, step) in [(4, post(30)), (5, void()), (1, give_back(1, 10)), (4, give_back(1, 30))] {
         bank.follow(id, step).unwrap();
@@ -94,14 +94,17 @@ fn rules_3_execute_every_kind_of_step_as_they_first_did() {
     bank.queue(bank.placement.of_account(block.account), Command::BlockOwn(CallRef(0), block));
     bank.send_op(22, AdminAction::CutOff);
     bank.finish();
+    // The payer's own block does not stop a post, and an operator's does.
     bank.follow(6, POST).unwrap();
+    bank.change(23, Change::Block(account(1)));
+    bank.follow(9, POST).unwrap();
     bank.set_time(2_000);
     bank.expire(1, 9);
     bank.finish();
     // A digest covers every message and every record so far.
     let digests = bank.placement.all().map(|id| bank.replica(id).partition().digest());
     let digests = postcard::to_stdvec(&Vec::from_iter(digests)).unwrap();
-    assert_eq!(crc32fast::hash(&digests), 1_758_107_930);
+    assert_eq!(crc32fast::hash(&digests), 2_813_326_125);
 }
 
 fn rules(bank: &Bank) -> Vec<Rules> {

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use meridian_ledger::AccountStatus::Open;
 use meridian_ledger::DeclineReason::{DeadlinePassed, InsufficientFunds, Overflow, TooManyHolds};
 use meridian_ledger::StepAction::{Expire, Hold, Pay, Post, Return, Void};
 use meridian_ledger::StepOutcome::{Declined, Expired, Held, Settled, Voided};
 use meridian_ledger::{
-    AccountId, ArchiveOffset, Command, Decision, DeclineReason, Epoch, Event, Leg, Outcome,
-    PaymentStep, Request, StepDecision, StepKey, StepOutcome, StepRequest,
+    Account, AccountId, ArchiveOffset, Command, Decision, DeclineReason, Epoch, Event, Leg,
+    Outcome, PaymentStep, Request, StepDecision, StepKey, StepOutcome, StepRequest,
 };
 
 use super::{BALANCE_MAX, NaiveLedger, balance};
@@ -177,19 +178,31 @@ impl NaiveLedger {
         let (own, mut all_fit) = (&steps[place], true);
         let takes_room = |step: &PaymentStep| !matches!(step.action, Hold(..) | Void(_));
         for &Leg { credit, .. } in own.payment.legs.as_slice() {
-            let room = BALANCE_MAX - balance(&self.usable(credit)?);
+            let room = BALANCE_MAX - balance(&self.usable_in(own, credit)?);
             let share = |step| sum(step, |leg| leg.credit == credit);
             if share(own) > room {
                 return Err(Overflow);
             }
             let ahead = steps.iter().enumerate().filter(|&(other_place, other)| {
                 takes_room(other)
+                    && self.usable_in(other, credit).is_ok()
                     && share(other) <= room
                     && (total(other), other_place) <= (total(own), place)
             });
             all_fit &= ahead.map(|(_, other)| share(other)).sum::<i128>() <= room;
         }
         Ok(all_fit || !takes_room(own))
+    }
+
+    /// A post heeds no member's block but the payee's.
+    fn usable_in(&self, step: &PaymentStep, id: AccountId) -> Result<Account, DeclineReason> {
+        let open = |it: &&Account| it.status == Open && !self.suspended.contains(&it.member);
+        match self.accounts.get(&id).filter(open) {
+            Some(&account) if step.action == Post && id != step.payment.legs.first().credit => {
+                Ok(account)
+            }
+            _ => self.usable(id),
+        }
     }
 
     fn expire(&mut self, hold: &StepDecision) {
@@ -203,7 +216,7 @@ impl NaiveLedger {
             self.expire(&hold);
             return Err("overdue");
         }
-        let outcome = match self.usable(step.payment.debit).and(fit) {
+        let outcome = match self.usable_in(&step, step.payment.debit).and(fit) {
             _ if step.action != Post => Voided,
             Ok(true) => Settled,
             Ok(false) => return Err("postponed credit"),
