@@ -1,6 +1,6 @@
 # 209 Payments in the protocol: new calls, old answers, and one path for a first step
 
-**Status:** Current. The options that lost were argued, and not built.
+**Status:** Current, except that [226](226-what-other-members-can-do-to-you.md) changed a lookup's old fields and the columns of CSV. The options that lost were argued, and not built.
 
 ## The problem
 
@@ -57,5 +57,5 @@ exactly two notices for each. Ten transfers of that account meanwhile took 5 to 
 ## What remains
 
 - No step's latency has been measured on a quiet machine, nor that of transfers while a million holds expire.
-- `verify` does not compare listed declines or a cut-off's totals with the archive.
+- `verify` does not compare a cut-off's totals with the archive, nor the listed declines for an unknown account or a deadline.
 - The simulator's random runs make no own openings or blocks, and no statements by time. The ledger's tests and the tests on real processes have those.

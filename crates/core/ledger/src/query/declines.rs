@@ -26,9 +26,17 @@ pub struct Decline {
     pub time: Timestamp,
 }
 
+impl Decline {
+    pub(crate) fn of(step: &PaymentStep, reason: DeclineReason, time: Timestamp) -> Self {
+        let Payment { debit, legs, reference, .. } = step.payment;
+        let (key, first, total) = (step.key(), legs.first(), legs.total());
+        Self { key, debit, first, total, reference, reason, time }
+    }
+}
+
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct DeclineLists {
-    listed_after: Timestamp,
+    pub listed_after: Timestamp,
     members: Map<MemberId, Index>,
 }
 
@@ -84,13 +92,11 @@ impl Partition {
 
     /// Lists a step that this partition has just declined.
     pub(crate) fn list_decline(&mut self, step: &PaymentStep, reason: DeclineReason) {
-        let (Payment { debit, legs, reference, .. }, time) = (step.payment, self.time());
         if !self.state.payments.is_off()
-            && let Some(row) = self.accounts.get(debit)
+            && let Some(row) = self.accounts.get(step.payment.debit)
         {
+            let decline = Decline::of(step, reason, self.time());
             let index = self.state.payments.declines.members.entry(row.member).or_default();
-            let (key, first, total) = (step.key(), legs.first(), legs.total());
-            let decline = Decline { key, debit, first, total, reference, reason, time };
             index.write(&Record::Declined(row.member, decline), &mut self.records);
         }
     }

@@ -113,8 +113,8 @@ pub struct Legs {
     pub net: i128,
     /// Credit postings minus debit postings, filed under the debit account.
     pub unmatched: Sketch,
-    /// Credit postings minus the decisions that say `settled`, filed in the same way. Notices and open
-    /// holds are set against their decisions here too.
+    /// Credit postings minus the decisions that say `settled`, filed in the same way. Notices, open
+    /// holds and listed declines are set against their decisions here too.
     pub undecided: Sketch,
 }
 

@@ -25,6 +25,9 @@ fn verified_bank() -> Bank {
     }
     bank.set_time(1_000);
     bank.expire(1, 9);
+    bank.begin(pay(7, 1, &[(2, 99)]));
+    bank.submit(transfer(8, 1, 3, 99));
+    bank.begin(pay(9, 999, &[(2, 1)]));
     bank.send_verify(1);
     bank.begin(hold(6, 1, &[(2, 33)]));
     bank
@@ -69,6 +72,17 @@ fn a_posting_or_a_notice_that_differs_from_its_decision_names_the_payer() {
     ];
     for forge in forgeries {
         let (discrepancies, legs) = judge(&mut verified_bank(), forge);
+        assert_eq!((discrepancies, legs.undecided.remainder()), (vec![], Some(only(1))));
+    }
+}
+
+#[test]
+fn a_listed_decline_that_differs_from_its_decision_names_the_payer() {
+    for id in [7, 8] {
+        let (discrepancies, legs) = judge(&mut verified_bank(), |record| match record {
+            Record::Declined(_, it) if { it.key.id.0 } == id => it.total = amount(98),
+            _ => {}
+        });
         assert_eq!((discrepancies, legs.undecided.remainder()), (vec![], Some(only(1))));
     }
 }
