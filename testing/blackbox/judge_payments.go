@@ -273,10 +273,11 @@ func (v *Verdict) judgeLookupOf(p *Payment, c *Call) {
 		return
 	}
 	told := c.Details
-	isSame := Leg{c.Got.Debit, c.Got.Credit, c.Got.Amount} == Leg{p.ask.Debit, p.ask.Credit, p.ask.Amount} && slices.Equal(told.Linked, p.terms.Linked)
+	isSame := c.Got.Debit == p.ask.Debit && c.Got.Credit == p.ask.Credit && slices.Equal(told.Linked, p.terms.Linked)
 	v.require(isSame && told.Deadline == p.terms.Deadline && told.HoldSeconds == p.terms.HoldSeconds, stepWasRequested, c, p.attempts[0])
 	v.require(told.Reference == p.terms.Reference, referenceIsExact, c, p.attempts[0])
-	state, returned := "", int64(0)
+	// The fields of a plain transfer describe the post, if the lookup shows one.
+	state, returned, plain := "", int64(0), first.Step
 	for _, it := range told.Steps {
 		s := p.step(it.Number)
 		if !v.require(s != nil, stepKeepsItsOutcome, c, p.last) {
@@ -285,13 +286,18 @@ func (v *Verdict) judgeLookupOf(p *Payment, c *Call) {
 		v.require(it.Time == s.Time, stepHasOneTime, c, s)
 		it.Time = s.Time
 		v.require(it == s.Step, stepKeepsItsOutcome, c, s)
+		if it.Kind == "post" {
+			plain = it
+		}
 		if it.Number < 2 {
 			state = it.Outcome
 		} else if it.Outcome == "settled" {
 			returned += it.Amount
 		}
 	}
-	v.require(c.Got.Outcome == first.Outcome && told.State == state && told.Returned == returned, stepKeepsItsOutcome, c, p.last)
+	v.require(c.Got.Amount == plain.Amount, stepWasRequested, c, p.last)
+	v.require(c.Got.Time == plain.Time, stepHasOneTime, c, p.last)
+	v.require(c.Got.Outcome == plain.Outcome && c.Got.Reason == plain.Reason && told.State == state && told.Returned == returned, stepKeepsItsOutcome, c, p.last)
 	for _, s := range p.steps {
 		isShown := slices.ContainsFunc(told.Steps, func(it Step) bool { return it.Number == s.Number })
 		if s.Kind == "return" && s.Outcome == "declined" && !isPayee {

@@ -238,6 +238,7 @@ CONFIRMED_PAYMENT = """\
 Held
 available 895
 HELD INV 7 105
+HOLD
 Settled Conflict
 Settled
 HOLD 100 POST 100 RETURN 30 30

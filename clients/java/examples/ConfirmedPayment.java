@@ -35,6 +35,7 @@ public final class ConfirmedPayment {
     Notice notice = payee.follow(8, "").flatMap(it -> it.notices().stream()).findFirst().orElseThrow();
     System.out.println(notice.event() + " " + notice.reference() + " " + notice.total());
     UUID id = notice.transfer().id();
+    print(payer.lookUp(id).join().orElseThrow().steps().stream().map(it -> it.kind()));
     show(payee.post(id).join(), payee.voidHold(id, "").join());
     show(payee.returnTransfer(id, Transfer.newId(), 30, "AM09").join());
     var decision = payer.lookUp(id).join().orElseThrow();

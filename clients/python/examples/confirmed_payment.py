@@ -40,6 +40,9 @@ async def main(payer: Client, payee: Client) -> None:
     notice = (await anext(it async for it in payee.feed(8, follow=True) if it.notices)).notices[0]
     print(notice.event.name, notice.reference, notice.total)
     id = notice.transfer.id
+    opened = await payer.look_up(id)
+    assert opened is not None
+    print(*(step.kind.name for step in opened.steps))
     show(await payee.post(id), await payee.void(id))
     show(await payee.return_transfer(id, return_id=new_id(), amount=30, code="AM09"))
     decision = await payer.look_up(id)

@@ -181,7 +181,11 @@ class Step:
 
 @dataclass(frozen=True, slots=True)
 class Decision:
-    """A transfer with its final outcome. For a hold that is `Held`, and `steps` says how it has ended."""
+    """A transfer with its final outcome.
+
+    A hold has the outcome and the amount of its post. Without one it is `Held`, and `steps` says
+    whether it has ended.
+    """
 
     transfer: Transfer
     outcome: Settled | Declined | Held

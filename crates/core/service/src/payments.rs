@@ -114,6 +114,12 @@ impl PaymentHistory {
         ending.unwrap_or(&self.steps[0]).1
     }
 
+    /// What has become of the money: a hold's post if it has one, and otherwise step 0. A program that
+    /// knows no holds reads only this, and must find the outcome, time and amount of its postings.
+    pub fn outcome(&self) -> StepResult {
+        self.steps.iter().find(|(kind, _)| *kind == StepKind::Post).unwrap_or(&self.steps[0]).1
+    }
+
     /// The sum of the returns that have settled.
     pub fn returned(&self) -> u64 {
         let returns = self.steps.iter().filter(|(kind, _)| matches!(kind, StepKind::Return(..)));

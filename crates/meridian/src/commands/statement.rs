@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use api::{StatementJson, postings_csv};
+use api::{Columns, StatementJson, postings_csv};
 use client::{Client, ReadError};
 use ledger::{AccountId, Rest};
 use service::{PAGE_MAX, StatementPage, StatementQuery};
@@ -46,6 +46,10 @@ pub struct Args {
     /// Print CSV in place of the table
     #[arg(long)]
     csv: bool,
+    // `Columns` says why this is off, and when to turn it on.
+    /// Add the columns step, leg, reference, return_id and code to the CSV
+    #[arg(long, requires = "csv")]
+    all_columns: bool,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -74,7 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
         {
             anyhow::bail!("cannot write to stderr: {error}");
         }
-        postings_csv(&statement.postings, None)
+        postings_csv(&statement.postings, args.all_columns.then_some(Columns::All))
     } else {
         table(&statement.postings) + &ending
     };

@@ -118,6 +118,12 @@ fn p10_a_hold_is_posted_voided_or_expires_exactly_once_and_both_feeds_tell() {
     until(|| dir.get(8, &format!("/v1/transfers/{}", id(3)))["state"] == "expired");
     assert_eq!(dir.follow(8, 3, "post", Value::Null), "200 expired null");
     assert_eq!(fields(&dir.get(7, "/v1/accounts/12"), "balance held available"), "940 0 940");
+    // A program that knows no holds finds in a lookup what its posting says.
+    let posting = &dir.get(8, "/v1/accounts/34/statement")["postings"][0];
+    assert_eq!(
+        fields(&dir.get(8, &format!("/v1/transfers/{}", id(1))), "outcome amount time"),
+        format!("settled {}", fields(posting, "amount time"))
+    );
 
     for (number, change) in [(7, "-60"), (8, "60")] {
         let feed = || dir.get(number, &format!("/v1/members/{number}/feed"));
@@ -174,9 +180,13 @@ fn p11_p12_p13_fees_settle_with_their_payment_and_returns_never_exceed_it() {
     );
     assert_eq!(fields(&found, "state returned"), "settled 100");
 
-    let request = "GET /v1/accounts/34/statement?format=csv";
-    let csv = https_once(&dir.cluster(), member(8), "a1", request, "").unwrap().1;
-    assert!(csv.ends_with(",0,0,\"'=SUM(1,\"\"2\"\")\",,\n"), "{csv}");
+    let csv = |more: &str| {
+        let request = format!("GET /v1/accounts/34/statement?format=csv{more}");
+        https_once(&dir.cluster(), member(8), "a1", &request, "").unwrap().1
+    };
+    let (narrow, wide) = (csv(""), csv("&columns=all"));
+    assert_eq!(Vec::from_iter(narrow.lines().map(|it| it.split(',').count())), [8; 4], "{narrow}");
+    assert!(wide.ends_with(",0,0,\"'=SUM(1,\"\"2\"\")\",,\n"), "{wide}");
     let declines = dir.pages(7, "/v1/members/7/declines?", "declines");
     assert_eq!(rows(&declines, "total reason"), ["105 unknown_account", "100 deadline_passed"]);
     dir.succeed("verify --cluster lab.json");
@@ -197,7 +207,11 @@ fn a_member_and_the_house_run_their_day_from_the_command_line() {
         (pay(2, "--hold-seconds 600"), "outcome", "0 held"),
         (pay(3, "--hold-seconds 600"), "outcome", "0 held"),
         (format!("post {first} --amount 1 --member 8"), "reason", "1 bad_legs"),
+        (format!("lookup {first} --member 9"), "outcome state", "0 held held"),
+        // The payer cannot cancel its hold in this way.
+        ("accounts block 12 --member 7".into(), "block_revision", "0 1"),
         (format!("post {first} --member 8"), "outcome amount", "0 settled 100"),
+        ("accounts unblock 12 --member 7".into(), "block_revision", "0 2"),
         (format!("void {second} --code AC04 --member 8"), "outcome", "0 voided"),
         (format!("return {first} --amount 30 --return-id {second} --member 8"), "step", "0 2"),
         (format!("lookup {first} --member 7"), "state returned reference", "0 settled 30 A"),

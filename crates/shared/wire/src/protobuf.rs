@@ -325,7 +325,7 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
         reply::Kind::Retry(retry) => {
             Reply::Retry(Numbered::of(retry.reason).unwrap_or(RetryReason::OutcomeUnknown))
         }
-        reply::Kind::Decision(decision) => pages::decode_decision(decision)?,
+        reply::Kind::Decision(it) | reply::Kind::OpenHold(it) => pages::decode_decision(it)?,
         reply::Kind::UnknownTransfer(_) => Reply::UnknownTransfer,
         reply::Kind::Feed(page) => pages::decode_feed(page)?,
         reply::Kind::Statement(page) => pages::decode_statement(page)?,

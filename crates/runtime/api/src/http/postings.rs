@@ -18,8 +18,8 @@ pub struct DecisionJson {
     pub id: String,
     pub debit: String,
     pub credit: String,
+    /// These four are those of [`PaymentHistory::outcome`].
     pub amount: String,
-    /// These three are step 0's.
     pub outcome: &'static str,
     pub reason: Option<&'static str>,
     pub time: String,
@@ -36,8 +36,8 @@ pub struct DecisionJson {
 impl From<&PaymentHistory> for DecisionJson {
     fn from(history: &PaymentHistory) -> Self {
         let (PaymentStep { payment, action }, first) = (history.terms, history.steps[0].1);
-        let Transfer { id, debit, credit, amount, .. } = payment.first_leg();
-        let (outcome, reason) = outcome_and_reason(first.outcome);
+        let (Transfer { id, debit, credit, .. }, result) = (payment.first_leg(), history.outcome());
+        let (outcome, reason) = outcome_and_reason(result.outcome);
         let linked = payment.legs.as_slice()[1..].iter().map(|leg| {
             let (credit, amount) = (leg.credit.to_string(), leg.amount.get().to_string());
             json!({ "debit": debit.to_string(), "credit": credit, "amount": amount })
@@ -46,10 +46,10 @@ impl From<&PaymentHistory> for DecisionJson {
             id: text::of_id(id),
             debit: debit.to_string(),
             credit: credit.to_string(),
-            amount: amount.get().to_string(),
+            amount: result.amount.get().to_string(),
             outcome,
             reason,
-            time: time(first.time.0),
+            time: time(result.time.0),
             reference: payment.reference.get().map(Into::into),
             deadline: history.terms.deadline().map(|it| time(it.0)),
             hold_seconds: if let StepAction::Hold(_, it) = action { Some(it.get()) } else { None },
@@ -149,17 +149,19 @@ fn notice(Notice { account, hold, cutoff }: &Notice) -> Value {
     })
 }
 
-/// Asks for the columns of payments in CSV, also where no posting needs them.
+/// Asks for the columns of payments in CSV. They are off, because a reader that goes by position would
+/// break. Ask for them to read references, or to tell a return from its original. See
+/// journal/decisions/226-what-other-members-can-do-to-you.md.
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Columns {
     All,
 }
 
-/// Formats postings as CSV, with a header. Plain transfers alone keep the columns that they have
-/// always had.
+/// Formats postings as CSV, with a header. The columns do not depend on the postings, which other
+/// members can cause.
 pub fn postings_csv(postings: &[Line], columns: Option<Columns>) -> String {
-    let is_wide = columns.is_some() || postings.iter().any(|it| it.detail.is_some());
+    let is_wide = columns.is_some();
     let mut csv = "transfer,account,amount,balance,cutoff,funding,counterparty,time".to_owned();
     csv += if is_wide { ",step,leg,reference,return_id,code\n" } else { "\n" };
     for it in postings.iter().map(PostingJson::from) {

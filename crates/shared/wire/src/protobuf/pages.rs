@@ -100,8 +100,8 @@ pub(super) fn encode_decision(Decision { transfer, outcome, time }: Decision) ->
 }
 
 /// A decision that has only the fields of a plain transfer's.
-pub(super) fn decision_of(transfer: proto::Transfer, first_step: reply::Kind) -> proto::Decision {
-    let outcome = match first_step {
+pub(super) fn decision_of(transfer: proto::Transfer, result: reply::Kind) -> proto::Decision {
+    let outcome = match result {
         reply::Kind::Settled(it) => Some(decision::Outcome::Settled(it)),
         reply::Kind::Declined(it) => Some(decision::Outcome::Declined(it)),
         reply::Kind::Held(it) => Some(decision::Outcome::Held(it)),

@@ -135,12 +135,16 @@ pub(super) fn encode_reply(reply: PaymentReply) -> reply::Kind {
         PaymentReply::Decided { result, replayed } => encode_result(result, replayed),
         PaymentReply::Invalid(why) => reply::Kind::Invalid(Problem::from(why).into()),
         PaymentReply::History(history) => {
-            let transfer = encode_transfer(&history.terms.payment.first_leg());
-            reply::Kind::Decision(proto::Decision {
+            let (mut transfer, outcome) =
+                (encode_transfer(&history.terms.payment.first_leg()), history.outcome());
+            transfer.amount = outcome.amount.get();
+            let is_open = history.state().outcome == StepOutcome::Held;
+            let kind = if is_open { reply::Kind::OpenHold } else { reply::Kind::Decision };
+            kind(proto::Decision {
                 payment: Some(encode_payment(&history.terms).into()),
                 steps: history.steps.iter().map(encode_step).collect(),
                 returned: history.returned(),
-                ..pages::decision_of(transfer, encode_result(history.steps[0].1, false))
+                ..pages::decision_of(transfer, encode_result(outcome, false))
             })
         }
     }
@@ -304,4 +308,35 @@ pub(super) fn decode_notice(it: proto::Notice) -> Option<Notice> {
         time: Timestamp(it.time_unix_ms),
     };
     Some(Notice { account: it.account.try_into().ok()?, hold, cutoff: CutoffNumber(it.cutoff) })
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{StepDecision, TransferId};
+
+    use super::*;
+    use crate::proto::decision::Outcome;
+
+    /// Earlier libraries take every `decision` that is not `settled` for declined.
+    #[test]
+    fn a_program_that_knows_no_holds_gets_no_wrong_answer_from_a_lookup() {
+        let decision = |amount: u64, action, outcome, time| {
+            let [debit, credit] = [1, 2].map(|it: u64| it.try_into().unwrap());
+            let transfer = Transfer::new(TransferId(1), debit, credit, amount.try_into().unwrap());
+            let step = PaymentStep { action, ..transfer.unwrap().into() };
+            StepDecision { step, outcome, time: Timestamp(time) }
+        };
+        let hold = StepAction::Hold(Deadline::default(), HoldSeconds::MAX);
+        let steps = [
+            decision(100, hold, StepOutcome::Held, 5),
+            decision(60, StepAction::Post, StepOutcome::Settled, 7),
+        ];
+        let look_up = |steps| encode_reply(PaymentReply::History(PaymentHistory::of(steps)));
+        assert!(matches!(look_up(&steps[..1]), reply::Kind::OpenHold(_)));
+        let reply::Kind::Decision(posted) = look_up(&steps) else { panic!("no decision") };
+        assert!(matches!(posted.outcome, Some(Outcome::Settled(it)) if it.time_unix_ms == 7));
+        assert_eq!(posted.transfer.as_ref().unwrap().amount, 60);
+        let whole = PaymentReply::History(PaymentHistory::of(&steps));
+        assert_eq!(pages::decode_decision(posted), Some(whole.into()));
+    }
 }

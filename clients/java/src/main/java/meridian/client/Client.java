@@ -285,12 +285,14 @@ public final class Client implements AutoCloseable {
   public CompletableFuture<Optional<Decision>> lookUp(UUID id) {
     var call =
         Wire.Call.newBuilder().setLookup(Wire.TransferQuery.newBuilder().setId(Codec.encode(id)));
-    return read(call, KindCase.DECISION, KindCase.UNKNOWN_TRANSFER)
+    return read(call, KindCase.DECISION, KindCase.OPEN_HOLD, KindCase.UNKNOWN_TRANSFER)
         .thenApply(
             reply ->
-                reply.hasDecision()
-                    ? Optional.of(Codec.decision(reply.getDecision()))
-                    : Optional.empty());
+                switch (reply.getKindCase()) {
+                  case DECISION -> Optional.of(Codec.decision(reply.getDecision()));
+                  case OPEN_HOLD -> Optional.of(Codec.decision(reply.getOpenHold()));
+                  default -> Optional.empty();
+                });
   }
 
   /**

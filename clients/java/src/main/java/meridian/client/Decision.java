@@ -6,7 +6,8 @@ import java.util.UUID;
 
 /**
  * A transfer with its final outcome, which is {@link Outcome.Settled} or {@link Outcome.Declined}.
- * For a hold it is {@link Outcome.Unknown}, and {@code steps} says what has become of it.
+ * A hold has the outcome and the amount of its post. Without one it is {@link Outcome.Unknown}, and
+ * {@code steps} says whether it has ended.
  *
  * @param payment its terms; like {@code steps}, it is empty for a plain transfer with no return
  * @param returned the sum of the settled returns
