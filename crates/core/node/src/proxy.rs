@@ -224,6 +224,10 @@ impl ReplicatorProxy {
         self.view.is_draining
     }
 
+    pub fn is_out_for_slowness(&self) -> bool {
+        self.view.is_out_for_slowness
+    }
+
     pub fn is_retired(&self) -> bool {
         self.view.is_retired
     }

@@ -23,7 +23,8 @@ const REPLICAS_TO_SPARE_ONE: usize = 3;
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub struct SpaceReport {
     space: DiskSpace,
-    /// A node that is drained or evicted does not count, so an operator can give a full one up.
+    /// A node that an operator has drained or evicted does not count, so a full one can be given up. One
+    /// that is only slow does.
     is_in_service: bool,
 }
 

@@ -356,20 +356,27 @@ fn returning_site_catches_up_within_its_rate_limit(world: &mut World) {
     let before = world.p0_replica(B1).last.index;
     world.repair_links();
     world.reach("b1 begins to catch up", |world| world.p0_replica(B1).last.index > before);
-    // The budget takes this long to grow to its limit.
-    world.run(ms(1200));
-    let before = world.p0_replica(B1).last.index;
-    world.run(ms(500));
-    let sent = world.p0_replica(B1).last.index - before;
-    check!(sent <= 60, "b1 was sent {sent} entries in 50 ticks");
-    let reference = world.invariants.reference(P0);
-    let size = |index| reference.entry(index).map(|entry| entry.data.len() as u64 + 64);
-    let sent_bytes: u64 = (before + 1..=before + sent).filter_map(size).sum();
-    check!(sent_bytes <= 5000, "b1 was sent {sent_bytes} bytes in 50 ticks");
-    // New entries do not count against the limit, so the load must not lengthen this time. The size
-    // has a bound of its own, or a log that grew without need would be given more time.
-    let bytes: u64 = (before + sent + 1..).map_while(size).sum();
-    check!(bytes <= 70_000, "b1 has missed {bytes} bytes in the time of 200 transfers");
+    // The budget takes over a second to grow to its limit, so the first 50 ticks alone would prove little.
+    let size = |world: &World, index| {
+        world.invariants.reference(P0).entry(index).map(|entry| entry.data.len() as u64 + 64)
+    };
+    let missed = |world: &World| -> u64 {
+        (world.p0_replica(B1).last.index + 1..).map_while(|it| size(world, it)).sum()
+    };
+    for _ in 0..4 {
+        let before = world.p0_replica(B1).last.index;
+        world.run(ms(500));
+        let sent = world.p0_replica(B1).last.index - before;
+        check!(sent <= 60, "b1 was sent {sent} entries in 50 ticks");
+        let sent_bytes: u64 = (before + 1..=before + sent).filter_map(|it| size(world, it)).sum();
+        check!(sent_bytes <= 5000, "b1 was sent {sent_bytes} bytes in 50 ticks");
+        // The size has a bound of its own, or a log that grew without need would be given more time.
+        let bytes = missed(world);
+        check!(bytes <= 70_000, "b1 has missed {bytes} bytes in the time of 200 transfers");
+    }
+    let bytes = missed(world);
+    check!(bytes > 0, "b1 has caught up faster than the limit allows");
+    // New entries do not count against the limit, so the load must not lengthen this time.
     let limit = ms(1000 * bytes / 6400 + 500);
     world.start_load();
     if !world.run_until(limit, |world| world.p0_replica(B1).last == world.p0_replica(A1).last) {

@@ -17,6 +17,8 @@ scripts![
     full_disks_refuse_a_members_new_account,
     one_full_disk_stops_nothing,
     full_site_stops_new_transfers_until_it_is_evicted,
+    sidelined_node_with_room_lets_the_ledger_spare_a_full_one,
+    full_disks_keep_their_reserve_although_they_are_slow,
 ];
 
 /// Lets half a second pass, in which the `short` nodes are within their reserve.
@@ -93,4 +95,27 @@ fn full_site_stops_new_transfers_until_it_is_evicted(world: &mut World) {
     world.expect("site A serves alone", |world| world.holder() == Some(Site::A));
     report_space(world, B);
     world.expect_service_at(A);
+}
+
+fn sidelined_node_with_room_lets_the_ledger_spare_a_full_one(world: &mut World) {
+    world.kill(B);
+    world.expect_service_at(A);
+    world.slow_disks(A3, ms(60));
+    world.reach("a3 is sidelined", |world| world.sidelined() == A3);
+    report_space(world, A2);
+    world.require("a3 is still sidelined", world.sidelined() == A3);
+    let transfer = Call::Transfer(world.clients.workload.probe_transfer(P0));
+    let reply = reply_to(world, A1, transfer);
+    check!(reply != Reply::Retry(RetryReason::DiskFull), "one full disk has stopped the ledger");
+}
+
+/// A disk that is nearly full is often slow. Only an operator may give it up.
+fn full_disks_keep_their_reserve_although_they_are_slow(world: &mut World) {
+    let full = world.rng.pick(&[A3 | B3, B]);
+    world.slow_disks(full, ms(150));
+    world.reach("they are removed", |world| world.sidelined() == full || world.holder().is_some());
+    report_space(world, full);
+    report_space(world, full);
+    expect_disk_full_at(world, A1);
+    report_space(world, W);
 }

@@ -39,6 +39,12 @@ scripts![
     fault_that_comes_and_goes_is_removed_ever_more_rarely: ProductionRoles,
     distance_is_no_fault,
     bursts_hiccups_and_silences_remove_nothing,
+    drained_site_is_not_left_to_serve_alone,
+    sidelined_node_serves_when_it_is_needed,
+    slow_witness_removes_nothing,
+    stalls_that_all_share_remove_nothing,
+    site_votes_again_over_a_link_that_has_become_longer,
+    dead_voters_do_not_make_their_site_slow,
 ];
 
 const READ_EVERY: Duration = ms(10);
@@ -247,6 +253,82 @@ fn bursts_hiccups_and_silences_remove_nothing(world: &mut World) {
     check!(world.status(A1).mode == Mode::Normal, "a healthy cluster is not normal");
 }
 
+/// An operator drains a site in order to work on it, and is told that both sites still save every transfer.
+fn drained_site_is_not_left_to_serve_alone(world: &mut World) {
+    let (drained, sync) = (world.rng.pick(&[B, B1 | B2]), world.rng.millis(120..=300));
+    world.drain(drained);
+    world.wait_about_a_second();
+    world.slow_disks(A, sync);
+    world.watch(ms(2000));
+    check!(world.grant(W).number == 0, "site B has the grant, although {drained} are drained");
+    world.drain(Nodes::default());
+    world.expect("site B serves alone", |world| world.holder() == Some(Site::B));
+}
+
+fn sidelined_node_serves_when_it_is_needed(world: &mut World) {
+    let (slow, sync) = (world.rng.pick(&[A1, A2, A1 | A2]), world.rng.millis(25..=45));
+    world.slow_disks(slow, sync);
+    world.watch(ms(2500));
+    world.require("they are sidelined", world.sidelined() == slow);
+    match world.rng.within(0..3) {
+        0 => world.kill(B),
+        1 => world.cut(B, A | W),
+        _ => world.drain(B),
+    }
+    world.expect_service();
+    world.wait_about_a_second();
+    world.kill(A3);
+    world.expect_service();
+}
+
+fn slow_witness_removes_nothing(world: &mut World) {
+    let size = world.rng.millis(30..=300);
+    match world.rng.within(0..3) {
+        0 => world.impair(W, DATA, world.queue(size, ms(500))),
+        1 => world.stutter(W, world.rhythm(size, size)),
+        _ => world.slow_disks(W, size),
+    }
+    world.expect_nothing_removed(ms(3000)).expect_at_most(Duration::ZERO, ms(200));
+    world.heal();
+    world.expect_nothing_removed(ms(1000));
+}
+
+/// Each is longer than the silence or the stop of commits that would count against one site.
+fn stalls_that_all_share_remove_nothing(world: &mut World) {
+    let threshold = world.rng.pick(&[ms(50), ms(100)]);
+    world.set_eviction_threshold(Some(threshold));
+    for _ in 0..5 {
+        let stall = world.rng.millis(80..=400);
+        match world.rng.within(0..3) {
+            0 => world.pause(ALL, stall),
+            1 => world.pause(DATA, stall.min(ms(110))),
+            _ => (ALL & world.setup.nodes).iter().for_each(|it| world.hang_disk(it, stall)),
+        }
+        world.expect_nothing_removed(ms(900));
+    }
+}
+
+fn site_votes_again_over_a_link_that_has_become_longer(world: &mut World) {
+    world.impair(A, B, world.queue(ms(200), Duration::ZERO));
+    world.watch(ms(2000));
+    world.require("a site is evicted", world.holder().is_some());
+    let delay = world.rng.millis(10..=30);
+    world.impair(A, B, world.queue(delay, Duration::ZERO));
+    world.watch(ms(6000));
+    world.expect("both sites serve again", |world| world.holder().is_none());
+    world.wait(3000..=3100);
+    world.expect_nothing_removed(ms(2000));
+}
+
+/// Commits stop, and the site's third node still answers.
+fn dead_voters_do_not_make_their_site_slow(world: &mut World) {
+    world.crash(B1 | B2);
+    for _ in 0..20 {
+        world.watch(ms(50));
+        check!(world.status(W).slow_site.is_none(), "the witness blames slow commits");
+    }
+}
+
 /// What the readers saw for a while.
 #[derive(Debug)]
 struct Watched {
@@ -283,7 +365,7 @@ impl World<'_> {
         self.node(node.id()).expect("it is running").status()
     }
 
-    fn sidelined(&self) -> Nodes {
+    pub(super) fn sidelined(&self) -> Nodes {
         let is_sidelined =
             |it| self.replicator(it).drain_state(it) == replication::DrainState::Sidelined;
         self.running().those(is_sidelined)

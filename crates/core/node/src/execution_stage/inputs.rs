@@ -71,7 +71,8 @@ impl ExecutionStage {
             Input::Disk(done) => self.disk_done(done),
             Input::DiskSpace(space) => {
                 let Self { replicator, outbox, .. } = self;
-                Reserve::announce(space, !replicator.is_draining(), replicator.topology(), outbox)
+                let counts = !replicator.is_draining() || replicator.is_out_for_slowness();
+                Reserve::announce(space, counts, replicator.topology(), outbox)
             }
             other => unreachable!("replication keeps {other:?} for itself"),
         }

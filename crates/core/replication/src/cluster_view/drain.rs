@@ -64,6 +64,14 @@ impl ClusterView {
         self.site_to_evict() == Some(site) && self.grant.excludes(site)
     }
 
+    /// Whether this node is out of service for being slow, and not at an operator's request.
+    pub fn is_out_for_slowness(&self) -> bool {
+        let Some(site) = self.site_of(self.me) else { return false };
+        let state = self.drain_state(self.me);
+        let is_ordered = state >= DrainState::Drained || self.evicted_by_operator() == Some(site);
+        !is_ordered && (state == DrainState::Sidelined || self.is_evicted(site))
+    }
+
     /// Whether clients should be sent to another node. A node that is drained or sidelined, or is catching up
     /// after a start or a long lag, still serves them while no other node can.
     pub fn is_draining(&self) -> bool {

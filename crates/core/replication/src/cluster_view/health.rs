@@ -316,9 +316,10 @@ impl ClusterView {
                 && self.health.stepped_at.is_none_or(|at| now >= at + CONFIRM_FOR)
                 && verdict::suspects(&members, self.me).is_empty();
         let is_too_slow = |&site: &Site| {
+            // Drained nodes may be about to be switched off, so the only copy must not depend on them.
             let staying = members
                 .iter()
-                .filter(|it| it.site != site && self.drain_state(it.node) < DrainState::Stopping);
+                .filter(|it| it.site != site && self.drain_state(it.node) < DrainState::Drained);
             let mut trips: Vec<_> = staying.map(|it| self.present_round_trip(it.node)).collect();
             trips.sort_unstable();
             self.grant.holder() != Some(site)
