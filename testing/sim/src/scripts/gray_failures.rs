@@ -116,7 +116,7 @@ fn queue_between_the_sites_grows_until_one_is_evicted(world: &mut World) {
     world.expect_eviction(None, "the link between the sites", ms(200));
 }
 
-fn site_with_slow_disks_is_evicted(world: &mut World) {
+pub(super) fn site_with_slow_disks_is_evicted(world: &mut World) {
     let (site, sync) = (world.rng.pick(&Site::BOTH), world.rng.millis(100..=900));
     world.slow_disks(Nodes::of_site(site), sync);
     world.expect_eviction(Some(site), "to write faster", ms(200));
