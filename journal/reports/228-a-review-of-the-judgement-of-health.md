@@ -19,7 +19,7 @@ It was made by a model that wrote none of the code, by reading and in the simula
 | A reading of a running node's log | **Removed with the old log, and replaced** |
 | `a_long_tail_that_is_kept_for_an_absent_peer_is_not_written_twice` | **Weakened, and restored.** It checked the log's size only at the end |
 | The store's other bounds on the log's size | The same bounds, but they wait for the thread that frees files |
-| The salvage model | It also excuses an admitted loss after damage to a segment that is ready but unwritten. The new format cannot tell that from a damaged write |
+| The salvage model | **Weakened, and mostly restored.** Damage to a segment that is ready but unwritten excused old votes and a loss that was not admitted. It now excuses only an end that is admitted to be unknown, because the new format cannot tell it from a damaged write |
 | A faulty disk's audit | **Looser in time.** It has 120 s for each 200,000 transfers, and had that for all. It checks the same answers |
 | The simulator's lossy and cut links | **Kinder.** They tell the gateway at once that it may have lost a message. A real link drops one without a word while 32 MiB are unsent, and that call then waits for its deadline. No test covers that |
 | F7 in the list of promises | A slow disk now costs "up to 500 ms", and was "about 250 ms". The scripts for slow and hung disks kept their limits |

@@ -139,9 +139,10 @@ fn run(seed: u64) {
             .filter_map(|_| damage(&machine, newest, &mut dice))
             .collect();
         let is_copy_hit = done.iter().any(|(it, _)| *it == machine.path(MARKS[0]));
+        let is_end_hit = done.iter().any(|(it, _)| it == newest);
         // Damage to a segment that is ready for later writes looks like damage to such a write.
-        let is_end_hit =
-            done.iter().any(|(it, _)| it >= newest && it.extension() == newest.extension());
+        let is_later_hit =
+            done.iter().any(|(it, _)| it > newest && it.extension() == newest.extension());
         let case = Vec::from_iter(done.iter().map(|(_, what)| what));
         let case = format!("seed {seed}, round {round}, newest {:?}: {case:?}", newest.file_name());
 
@@ -174,7 +175,10 @@ fn run(seed: u64) {
                 let end = |it: &Group| it.last().max(it.lost_end);
                 // Only a log that has really lost its last writes may say that it does not know its end.
                 let is_end_unknown = kept.lost_end == Some(UNKNOWN_END) && admits_a_loss;
-                assert!(end(kept) == end(whole) || is_end_unknown && is_end_hit, "its end; {case}");
+                assert!(
+                    end(kept) == end(whole) || is_end_unknown && (is_end_hit || is_later_hit),
+                    "its end; {case}"
+                );
             }
             history.truncate(history.len() - age);
         }
