@@ -25,7 +25,8 @@ On a lab, over HTTP and at all six nodes:
 - 80 concurrent returns of one payment: 64 settled, and 16 got `too_many_returns`.
 - 25 holds with four rival endings each, and then ten concurrent returns under five IDs. Each hold ended once, and no returns exceeded what had settled. None of these holds expired first.
 
-After the fixes, the outside checker's `payments` scenario broke no rule in 43,079 steps under faults.
+After the fixes, the outside checker's `payments` scenario broke no rule under faults, and its 37 planted errors were caught. 100 seeds of the simulator passed with payments, some with recoveries.
+Neither of those makes a member's own block, so only the ledger's tests and a lab have run the new rule.
 
 ## Tests that had been changed
 - `no_caller_can_name_the_draft_rules` went with the draft, and `permissions.txt` still shows rules 255 refused. That file gained routes, and changed only in messages and allowed methods.
@@ -37,4 +38,4 @@ This review changed three. The history that pins rules 3 had a post that its pay
 With the old rule put back, the old history gave its old digest. The naive ledger has the new rule. The outside checker expects a post's outcome in a lookup, and now checks its time and reason too.
 
 ## Not read
-The skip links of statements by time, the members' directory, the leader's pace of expiries, the checkpoint's and the backup's formats, and most of the Java client. No recovery was run, and its effect on a step's basis was only read.
+The skip links of statements by time, the members' directory, the leader's pace of expiries, the checkpoint's and the backup's formats, and most of the Java client. No payment was recovered on real processes, and a recovery's effect on a step's basis was only read.
