@@ -7,6 +7,9 @@ It was made by a model that wrote none of the code, by reading and in the simula
 | [A drained site was left to serve alone](../bugs/liveness-60-a-drained-site-was-left-to-serve-alone.md) | Fixed |
 | [Slow nodes fell out of the reserve's count](../bugs/liveness-61-slow-nodes-fell-out-of-the-reserve.md) | Fixed |
 | [A large site with slow disks is evicted late](../bugs/liveness-62-a-large-slow-site-is-evicted-late.md) | Open |
+| [A healthy site stayed evicted beside a slow one](../bugs/liveness-64-a-healthy-site-waited-beside-a-slow-one.md) | Fixed |
+| [A lossy link's pause, two slow voters, and removals near the highest rate](../bugs/liveness-63-the-judgement-of-health-misses-three-aims.md) | Open |
+| One stall of 120 ms of one site's disks evicts it for about 5 s | Left. It is the price of a pause under 200 ms, and a silence of 130 ms does the same |
 
 ## What held
 - **In new scripts:** sidelined nodes serve when the rest die or are drained. A slow witness, and stalls that all share, remove nothing, even at a threshold of 50 ms. An evicted site votes again over a link that has become longer. Two dead voters do not get their site called slow.
@@ -23,6 +26,10 @@ It was made by a model that wrote none of the code, by reading and in the simula
 | A faulty disk's audit | **Looser in time.** It has 120 s for each 200,000 transfers, and had that for all. It checks the same answers |
 | The simulator's lossy and cut links | **Kinder.** They tell the gateway at once that it may have lost a message. A real link drops one without a word while 32 MiB are unsent, and that call then waits for its deadline. No test covers that |
 | F7 in the list of promises | A slow disk now costs "up to 500 ms", and was "about 250 ms". The scripts for slow and hung disks kept their limits |
+| The new scripts for a lossy link and for two slow voters | **Eased after they failed.** Expected failures now demand the real limits |
+| The new script for the operators' threshold | It allows a gap of three fsyncs, and not 200 ms. Its disks are slow before the threshold is lowered, so the aim does not apply |
+| The faulty disk's migration | It ignores `last-write`, which is never fsynced. **The short run takes only the oldest release's data** |
+| The history of the first release, and the simulator's chains | The old logs are frozen and replayed, and new ones are compared in all but the form of their messages. A chain may be answered short only where its debit account changes |
 | `evicted_site_is_slow` | As strict. It turns the witness's eviction off, so that it still tests the operator's |
 | The tests of liveness-4, -32 and -38 | Unchanged, and no longer expected to fail |
 | `do_both_sites_serve`, and the lab's wait of 3 s | The first is what `normal` meant. The second only adds to a wait |

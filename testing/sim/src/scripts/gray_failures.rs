@@ -45,6 +45,7 @@ scripts![
     stalls_that_all_share_remove_nothing,
     site_votes_again_over_a_link_that_has_become_longer,
     dead_voters_do_not_make_their_site_slow,
+    evicted_site_need_not_wait_once_the_other_is_slow: ProductionRoles,
 ];
 
 const READ_EVERY: Duration = ms(10);
@@ -125,9 +126,13 @@ pub(super) fn site_with_slow_disks_is_evicted(world: &mut World) {
 /// Nothing may commit from the start, and the link must first stay over the threshold. That takes longer
 /// than noticing a cut.
 fn lossy_link_gets_a_site_evicted(world: &mut World) {
+    expect_a_lossy_link_to_cost(world, ms(450));
+}
+
+pub(super) fn expect_a_lossy_link_to_cost(world: &mut World, gap: Duration) {
     let per_mille = world.rng.within(50..=150);
     world.impair(A, B, Impairment::Loss { per_mille, resent_within: ms(200) });
-    world.expect_eviction(None, "is evicted", ms(450));
+    world.expect_eviction(None, "is evicted", gap);
 }
 
 fn thin_link_gets_a_site_evicted(world: &mut World) {
@@ -327,6 +332,20 @@ fn dead_voters_do_not_make_their_site_slow(world: &mut World) {
         world.watch(ms(50));
         check!(world.status(W).slow_site.is_none(), "the witness blames slow commits");
     }
+}
+
+/// After a relapse it would otherwise stay out for 16 s, and after more for ten minutes.
+fn evicted_site_need_not_wait_once_the_other_is_slow(world: &mut World) {
+    for _ in 0..2 {
+        world.reach("the cluster is back to normal", World::is_normal);
+        world.slow_disks(B, ms(150));
+        world.watch(ms(1000));
+        world.require("site B is evicted", world.holder() == Some(Site::A));
+        world.slow_disks(B, world.setup.sync);
+    }
+    world.slow_disks(A, ms(150));
+    let has_moved = world.run_until(ms(8000), |world| world.holder() == Some(Site::B));
+    check!(has_moved, "the slow site still serves alone");
 }
 
 /// What the readers saw for a while.

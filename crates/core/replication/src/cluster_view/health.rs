@@ -322,17 +322,20 @@ impl ClusterView {
                 .filter(|it| it.site != site && self.drain_state(it.node) < DrainState::Drained);
             let mut trips: Vec<_> = staying.map(|it| self.present_round_trip(it.node)).collect();
             trips.sort_unstable();
-            self.grant.holder() != Some(site)
-                && trips.get(1).is_some_and(|&trip| verdict::is_too_slow(&members, site, trip))
+            trips.get(1).is_some_and(|&trip| verdict::is_too_slow(&members, site, trip))
         };
-        let found =
-            self.sites_by_drain_state().into_iter().rev().find(|it| may_act && is_too_slow(it));
+        let holder = self.grant.holder();
+        let mut sites = self.sites_by_drain_state().into_iter().rev();
+        let found = sites.find(|it| may_act && holder != Some(*it) && is_too_slow(it));
+        // The holder cannot be evicted until the other site is back.
+        let is_needed = found.is_none() && holder.as_ref().is_some_and(is_too_slow);
         // A removal counts once it has taken effect. It gives up the second copy, so even the first
         // lasts longer than that of a site which has failed outright.
-        let excluded = self.grant.holder().map(Site::other);
+        let excluded = holder.map(Site::other);
         let condemned = replace(&mut self.health.condemned, found.filter(|_| found != excluded));
         for (site, record) in Site::BOTH.into_iter().zip(&mut self.health.sites) {
-            if excluded != Some(site) || self.maintenance.eviction_threshold.is_none() {
+            if excluded != Some(site) || is_needed || self.maintenance.eviction_threshold.is_none()
+            {
                 record.lift(now);
             } else if found.or(condemned) == Some(site) {
                 record.note_fault(2 * self.tuning.hold_down, &self.tuning, now);
