@@ -8,4 +8,4 @@
 |---|---|---|
 | A very lossy link costs a pause of 350 to 480 ms in the simulator. The drill `lossy-link` measured 215 ms. The aim is 200 | The peers keep timing out and returning, so neither the failure detector nor the rule for stopped commits applies throughout | `very_lossy_link_costs_no_longer_a_pause_than_a_cut` |
 | Two very slow voters get their site evicted, although its third node could vote | The change of voters needs their commits. Their death would cost the same | `two_very_slow_voters_of_a_site_do_not_cost_the_second_copy` |
-| At 250,000 transfers a second, nodes were removed in 2 of 6 runs, and in 1 of 3 overload drills | Not examined. Peers count as busy only by their execution, and CPU may be short elsewhere | None |
+| Near the highest rate, busy nodes are sidelined | See [liveness-41](liveness-41-an-overload-sidelines-busy-nodes.md) | None |

@@ -34,7 +34,8 @@ It was made by a model that wrote none of the code, by reading and in the simula
 | The tests of liveness-4, -32 and -38 | Unchanged, and no longer expected to fail |
 | `do_both_sites_serve`, and the lab's wait of 3 s | The first is what `normal` meant. The second only adds to a wait |
 | `under_load_the_leader_sends_no_commit_index_by_itself`, and the splitting of held packets | As strict. The count is exact, and holds and checks still see each Raft message |
-| The gateway's, the concurrency limit's and the overload drill's | New, or stricter |
+| The gateway's, the concurrency limit's and the overload drill's | New, or stricter. But `slow_commits_do_not_cap_the_rate` failed with transfers and now uses reads, so no script shows it for transfers |
+| The simulator's check that the status has the newest topology after each input | **Removed** with the split into stages, and not restored |
 | The store's and the faulty disk's others | As strict. Failed truncations are no longer injected into a salvage |
 
 ## Not read
