@@ -51,7 +51,9 @@ func (a *Attacker) actForAnotherMember() {
 		}
 	}
 	a.expect(65535, "b2", "GET /v1/transfers/"+id, 403)
-	a.expect(8, "b2", path+"/void {}", 200, "outcome=voided", "replayed=false")
+	a.expect(7, "a1", "POST /v1/members/7/accounts/90/block {}", 200) // Nor can the payer cancel its hold in this way.
+	a.expect(8, "b2", path+"/post {}", 200, "outcome=settled", "replayed=false")
+	a.expect(7, "a1", `POST /v1/members/7/accounts/90/unblock {"block_revision":1}`, 200)
 }
 
 func (a *Attacker) badSteps() {
