@@ -42,6 +42,8 @@ type Lab struct {
 
 type clusterStatus struct {
 	Mode, Grant, Evicted string
+	GrantNumber          int      `json:"grant_number"`
+	SlowSite             string   `json:"slow_site"`
 	Waiting              []string `json:"waiting_for"`
 	Nodes                []nodeStatus
 	Partitions           []partitionStatus

@@ -20,6 +20,10 @@ func (d *Scene) slowly(format string, values ...any) {
 		d.briefly("kill", "start", oneOf(d, d.nodes...))
 	}
 	d.do("repair")
+	d.undoFaults()
+	// A slow site is kept out for 4 s, and four times as long after each relapse, up to ten minutes. Each took a grant.
+	probation := min(10*time.Minute, time.Second<<(2*min(5, d.status().GrantNumber)))
+	d.insist("without a slow site", probation+recoveryMax, func() bool { s := d.status(); return s.Mode != "" && s.SlowSite == "" })
 }
 
 func (d *Scene) slowFaults() []Fault {
