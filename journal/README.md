@@ -44,6 +44,12 @@ These ten decisions explain the system, and are best read in this order.
 - [145: A lone site's new leader waits for the witness, and for nobody in its place](decisions/145-a-new-leader-waits-for-the-witness-alone.md)
 - [146: A restarted witness does not take a site's silence for an answer](decisions/146-silence-is-no-answer.md)
 - [147: A process that has lost over a second begins again](decisions/147-a-process-that-has-lost-time-begins-again.md)
+- [176 All groups share one packet to each peer, and a learner writes every 4 ms](decisions/176-one-packet-for-all-groups.md)
+- [177 The other site's voters forward each entry to their learner](decisions/177-the-far-voters-forward-entries.md)
+- [178 Catching up has one budget, which follows the link's delay](decisions/178-one-budget-for-catching-up.md)
+- [179 Nodes that share no group exchange a third of the heartbeats](decisions/179-fewer-heartbeats-between-strangers.md)
+- [193 Each node times the commit's path, and the least that explains a delay is removed](decisions/193-one-judgement-of-health.md)
+- [194 A long freeze still counts as a crash](decisions/194-a-long-freeze-still-counts-as-a-crash.md)
 
 ### Transfers and reads
 
@@ -58,6 +64,10 @@ These ten decisions explain the system, and are best read in this order.
 - [155 Holds live with their payer, and a later step proves what it was derived from](decisions/155-holds-and-the-basis-of-a-step.md)
 - [156 A member's day and the house's: positions, listings, own accounts, declines, totals and withdrawals](decisions/156-a-members-day-and-the-houses.md)
 - [157 A step at the gateway, in the ID index and in the simulator](decisions/157-a-step-at-the-gateway.md)
+- [181 A node's replicas execute in one sweep, and share their messages](decisions/181-one-sweep-over-a-nodes-partitions.md)
+- [182 Pack the receipts and the entries, and keep the receipts' bodies](decisions/182-pack-receipts-and-keep-their-bodies.md)
+- [183 Replicas with much to do execute on several threads](decisions/183-replay-on-several-threads.md)
+- [184 One partition decides an ordered batch, from quotes of the other partitions' funds](decisions/184-an-ordered-batch-in-one-epoch.md)
 
 ### Feeds, lookups, cut-offs and account changes
 
@@ -81,6 +91,11 @@ These ten decisions explain the system, and are best read in this order.
 - [77 Skip needless full checkpoints, and grow log files a page at a time](decisions/77-fewer-full-checkpoints-and-true-write-counts.md)
 - [96 Tell log corruption from a torn write, and verify checkpoints before a recovery](decisions/96-tell-log-corruption-from-a-torn-write.md)
 - [163 Old history moves to object storage](decisions/163-old-history-in-object-storage.md)
+- [171 Our own write-ahead log, on prewritten segments](decisions/171-our-own-log.md)
+- [172 One fsync for each write, with stamped sectors](decisions/172-one-fsync-with-stamped-sectors.md)
+- [173 Queueing the log's writes gains nothing](decisions/173-queued-writes-gain-nothing.md)
+- [174 A start writes again only what can be unsynced](decisions/174-a-start-rewrites-only-what-can-be-unsynced.md)
+- [213 Time-ordered IDs skip old runs](decisions/213-time-ordered-ids-skip-old-runs.md)
 
 ### Threads and latency
 
@@ -92,6 +107,13 @@ These ten decisions explain the system, and are best read in this order.
 - [61 The allocator keeps freed memory, to avoid page-fault stalls](decisions/61-allocator-keeps-freed-memory.md)
 - [65 Keep off the CPU core that handles the disk's interrupts](decisions/65-avoid-the-disk-interrupt-core.md)
 - [114 Put all leaders on one machine, and let epochs do the batching](decisions/114-all-leaders-on-one-machine.md)
+- [168 A replica's health, fencing and log identity get a module each](decisions/168-three-parts-of-a-replica.md)
+- [187 A node is two stages](decisions/187-a-node-is-two-stages.md)
+- [188 What relied on one thread](decisions/188-what-relied-on-one-thread.md)
+- [189 Slowness does not multiply the work](decisions/189-slowness-does-not-multiply-the-work.md)
+- [202 One self-checking index of accounts](decisions/202-one-self-checking-account-index.md)
+- [203 Stalls of our own making, and how to tell them from the host's](decisions/203-stalls-of-our-own-making.md)
+- [204 A cheaper front, on the same libraries](decisions/204-a-cheaper-front.md)
 
 ### Overload and fairness
 
@@ -114,6 +136,10 @@ These ten decisions explain the system, and are best read in this order.
 - [150: One CSV reader, and a summary that says what moved](decisions/150-one-csv-reader-and-an-honest-summary.md)
 - [151: An ordered batch stops at a debit account that is not open](decisions/151-an-ordered-batch-stops-at-an-unopened-account.md)
 - [152: Space out the copies of bulky calls](decisions/152-space-out-the-copies-of-bulky-calls.md)
+- [208 One table says who may make each call, and what it weighs](decisions/208-one-table-of-calls.md)
+- [209 Payments in the protocol: new calls, old answers, and one path for a first step](decisions/209-payments-in-the-protocol.md)
+- [210 One gate at the gateway refuses every call that needs later rules](decisions/210-one-gate-before-the-switch.md)
+- [211 Declines are listed for every member](decisions/211-declines-are-listed-for-every-member.md)
 
 ### Operating a cluster
 
@@ -130,6 +156,10 @@ These ten decisions explain the system, and are best read in this order.
 - [136 Formats change in a planned stop, and CI opens frozen data](decisions/136-a-planned-stop-and-frozen-data.md)
 - [137 Bytes that are intact but unknown stop the node](decisions/137-intact-but-unknown-is-not-damage.md)
 - [138 The backups of `eb8aab4` are converted as they are read](decisions/138-unsigned-backups-are-converted-on-reading.md)
+- [198 The lab makes links, disks and machines slow from outside the node](decisions/198-gray-failures-from-outside-the-node.md)
+- [199 Each gray failure has a drill, whose seed draws its size](decisions/199-a-drill-for-each-gray-failure.md)
+- [200 A reserve of disk, which the gateways keep](decisions/200-a-reserve-of-disk.md)
+- [201 `meridian doctor` needs no running node, and says what it cannot tell](decisions/201-doctor-needs-no-running-node.md)
 
 ### Backup and disaster recovery
 
@@ -232,6 +262,8 @@ These ten decisions explain the system, and are best read in this order.
 - [165 A model's review of upgrades and of certificates' generations](reports/165-review-of-upgrades-and-generations.md)
 - [166 A review of the fixes to lookups, fundings, batches and clients](reports/166-review-of-the-fixes-to-answers.md)
 - [167: A model's second look at late fixes and changed tests](reports/167-a-second-look-at-late-fixes-and-changed-tests.md)
+- [220 A review of a node's two stages, the link's packets, and four smaller changes](reports/220-review-of-the-stages-and-the-link.md)
+- [224 A review of our own log, ordered batches in one epoch, the account index and the API's shortcuts](reports/224-review-of-the-log-ordered-batches-and-the-account-index.md)
 
 ## Experiments
 
@@ -239,6 +271,10 @@ These patches are not part of the product.
 
 - [Old history in object storage: the storage layer](experiments/object-storage/README.md)
 - [What payments cost the ledger, in instructions](experiments/payments-cost/README.md)
+- [What execution costs](experiments/execution-cost/README.md)
+- [Ways to tell a damaged write from a torn one](experiments/one-sync/README.md)
+- [Queued writes to the log](experiments/queued-writes/README.md)
+- [A thread that touches free memory before the node needs it](experiments/warm-memory/README.md)
 
 ## Bugs
 
@@ -289,6 +325,8 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [clients-55](bugs/clients-55-a-typo-makes-a-member.md) | A mistyped `--owner` made a permanent new member | Fixed |
 | [clients-60](bugs/clients-60-a-payment-passed-for-a-title.md) | A payment above a file's header passed for a title | Fixed |
 | [clients-61](bugs/clients-61-an-outage-delays-the-next-failover.md) | An outage delays the next large batch's failover | Open |
+| [clients-62](bugs/clients-62-a-paid-row-was-reported-as-stopped.md) | A row that was paid could be reported as `batch_stopped` | Fixed |
+| [clients-63](bugs/clients-63-half-an-amount-hid-in-an-ignored-column.md) | The end of an amount could hide in an ignored column | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -307,10 +345,13 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [ledger-36](bugs/ledger-36-a-payee-reads-why-the-payer-was-declined.md) | A payee reads why the payer was declined | Fixed |
 | [ledger-37](bugs/ledger-37-a-funding-and-a-transfer-share-an-id.md) | A funding and a transfer share an ID in one feed | Fixed |
 | [ledger-40](bugs/ledger-40-a-reservation-is-listed-as-doubtful.md) | A funding's reservation is listed as a doubtful transfer | Fixed |
+| [ledger-50](bugs/ledger-50-a-huge-offset-stops-a-node.md) | A request for records at a huge offset stopped the node | Fixed |
+| [ledger-60](bugs/ledger-60-a-displaced-row-made-an-account-seem-unknown.md) | A displaced row made an account seem unknown | Fixed |
+| [ledger-61](bugs/ledger-61-no-check-value-covered-how-a-transfer-is-logged.md) | No check value covered how a transfer is logged | Fixed |
 | [liveness-1](bugs/liveness-1-old-retries-stop-all-old-lookups.md) | One member's old retries on a cold disk stopped all old lookups at that node | Fixed |
 | [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Fixed |
 | [liveness-3](bugs/liveness-3-a-returning-site-never-voted-again.md) | A site that returned never voted again, if only the usual leader lacked one link | Fixed |
-| [liveness-4](bugs/liveness-4-a-site-with-very-slow-disks.md) | A site whose fsyncs took just under a second stopped answers for seconds at a time | Partly fixed |
+| [liveness-4](bugs/liveness-4-a-site-with-very-slow-disks.md) | A site whose fsyncs took just under a second stopped answers for seconds at a time | Fixed |
 | [liveness-5](bugs/liveness-5-start-before-the-network.md) | A node that started before its address existed was never started again | Fixed |
 | [liveness-6](bugs/liveness-6-the-leadership-bounced.md) | With one link cut, the leadership bounced between two nodes | Fixed |
 | [liveness-10](bugs/liveness-10-starved-machines-queue-epochs.md) | With six machines in a site and too little CPU, every call waits behind a queue of epochs until its deadline | Fixed |
@@ -327,10 +368,12 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-28](bugs/liveness-28-a-cut-off-machine-holds-its-calls.md) | A machine that was cut off from the other site held its calls for a second | Fixed |
 | [liveness-29](bugs/liveness-29-drills-miss-their-limits-while-a-node-returns.md) | Since the fixes, drills sometimes miss their limits | Open |
 | [liveness-30](bugs/liveness-30-a-returning-leader-causes-refusals.md) | A leader that returned during its own replacement made a healthy machine refuse its calls | Fixed |
-| [liveness-32](bugs/liveness-32-each-short-flap-costs-a-pause.md) | Each flap of the link that is shorter than the failure timeout costs its own pause | Open |
+| [liveness-32](bugs/liveness-32-each-short-flap-costs-a-pause.md) | Each flap of the link that is shorter than the failure timeout costs its own pause | Fixed |
 | [liveness-37](bugs/liveness-37-stalls-of-the-witness-restart-the-hold-down.md) | Short stalls of the witness kept a healthy site from voting again | Fixed |
-| [liveness-38](bugs/liveness-38-one-congested-machine-stops-the-ledger.md) | A long queue into one machine can stop the ledger | Open |
+| [liveness-38](bugs/liveness-38-one-congested-machine-stops-the-ledger.md) | A long queue into one machine can stop the ledger | Fixed |
 | [liveness-39](bugs/liveness-39-ordinary-hosts-stop-a-node.md) | Ordinary signals and limits stop a node | Fixed |
+| [liveness-55](bugs/liveness-55-catching-up-starved-on-a-longer-link.md) | Catching up starved on a link that had become longer or uneven | Fixed |
+| [liveness-56](bugs/liveness-56-members-opened-accounts-within-the-reserve.md) | Members could open accounts within the reserve of disk | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -415,7 +458,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [operations-97](bugs/operations-97-yes-accepted-any-loss.md) | `recover --yes` accepted a loss of any age | Fixed |
 | [operations-100](bugs/operations-100-a-resumed-recovery-fenced-nothing.md) | A resumed recovery with other survivors converted them without fencing the lost machines | Fixed |
 | [operations-101](bugs/operations-101-the-advice-after-a-restore-could-pay-twice.md) | The advice after a restore could pay twice | Fixed |
-| [operations-102](bugs/operations-102-a-recovery-can-miss-a-wrong-result.md) | A recovery misses a wrong result unless every partition has that epoch's receipt | Open |
+| [operations-102](bugs/operations-102-a-recovery-can-miss-a-wrong-result.md) | A recovery misses a wrong result unless every partition has that epoch's receipt | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Partly fixed |
@@ -461,6 +504,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [replication-65](bugs/replication-65-an-empty-machine-answered-for-its-site.md) | One empty machine answered for its whole site, and old disks served | Fixed |
 | [replication-66](bugs/replication-66-freezes-in-turn-make-a-lone-site-wait.md) | Freezes in turn make a lone site wait for the dead one | Open |
 | [replication-67](bugs/replication-67-a-leader-was-slow-to-notice-a-fetched-checkpoint.md) | A leader was slow to notice that a follower had fetched a checkpoint | Fixed |
+| [replication-68](bugs/replication-68-a-stall-made-the-link-look-congested.md) | One stall made the link look congested for as long as a replica caught up | Fixed |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
@@ -513,6 +557,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [security-63](bugs/security-63-a-rotation-leaves-an-old-certificate-valid.md) | The end of a rotation leaves an old certificate valid | Fixed |
 | [security-64](bugs/security-64-a-stale-file-gives-a-revoked-certificate.md) | A former ledger's file gives a certificate that is revoked from the start | Fixed |
 | [security-65](bugs/security-65-revoking-a-misspelt-name-succeeds.md) | Revoking a misspelt name succeeds | Fixed |
+| [security-66](bugs/security-66-a-revocation-waited-behind-a-drain.md) | A revocation waited behind a drain | Fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
@@ -543,6 +588,8 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [storage-47](bugs/storage-47-overwritten-entries-came-back.md) | A start brought overwritten entries back, if all the others had been compacted | Fixed |
 | [storage-50](bugs/storage-50-a-migration-strands-a-recovery.md) | A migration strands an interrupted recovery | Open |
 | [storage-60](bugs/storage-60-another-format-passed-for-damage.md) | Another release's files passed for damage | Fixed |
+| [storage-61](bugs/storage-61-a-dropped-writes-entries-come-back.md) | Entries of a dropped write come back | Fixed |
+| [storage-76](bugs/storage-76-an-idle-node-kept-its-compacted-log.md) | An idle node kept the files of its compacted log | Fixed |
 
 ## How to read an entry
 
