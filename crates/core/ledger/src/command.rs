@@ -29,7 +29,7 @@ const PACKED_COMMANDS: [fn(Request) -> Command; 4] =
     [Command::Transfer, Command::Chained, Command::Ordered, Command::ChainedOrdered];
 
 impl Entry {
-    /// Appends the entry as a log holds it: its plain transfers as [`Rows`], and the rest as postcard.
+    /// Appends the entry as a log holds it: its plain transfers as `Rows`, and the rest as postcard.
     pub fn pack(&self, bytes: &mut Vec<u8>) {
         let Self { epoch, time, commands, receipts } = self;
         let receipt_bytes: usize = receipts.iter().map(Receipt::len_in_bytes).sum();

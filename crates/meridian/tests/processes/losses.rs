@@ -13,7 +13,8 @@ use store::offline;
 
 use crate::harness::{TestDir, until};
 use crate::recovery::{
-    ask, await_a_wait_for, balance, contents, lab, pay, rejoin, start_lab, was_settled,
+    ask, await_a_wait_for, await_the_usual_voters, balance, contents, lab, pay, rejoin, start_lab,
+    was_settled,
 };
 
 const ALL_BUT_A3: [&str; 6] = ["a1", "a2", "b1", "b2", "b3", "witness"];
@@ -32,6 +33,7 @@ fn lose_an_invoice_on_all_disks_but_one() -> TestDir {
     let data = |node| dir.cluster().node(node).unwrap().data.clone();
     assert!(!was_settled(&dir, 1));
     dir.succeed("verify --cluster lab.json --wait 60");
+    await_the_usual_voters(&dir);
     lab(&dir, &["kill all"]);
     for data in ALL_BUT_A3.map(data) {
         let copied =
