@@ -22,6 +22,8 @@ pub struct Health {
     execution: ExecutionHealth,
     unsynced: Lag,
     uncommitted: Lag,
+    /// The same whatever the role, so that an election does not hide how long entries have waited.
+    uncommitted_in_any_role: Lag,
 }
 
 impl Health {
@@ -106,12 +108,15 @@ impl Replica {
         let last = self.log().last().index;
         self.health.unsynced.follow(self.storage.durable.index, last, now);
         self.health.uncommitted.follow(self.commit_awaited(), last, now);
+        self.health.uncommitted_in_any_role.follow(self.raft.raft_log.committed, last, now);
     }
 
     pub fn sample_waits(&mut self, now: Time) -> Waits {
         let last = self.log().last().index;
         let disk = self.health.unsynced.sample(self.storage.durable.index, last, now);
-        let commit = self.health.uncommitted.sample(self.commit_awaited(), last, now);
+        self.health.uncommitted.sample(self.commit_awaited(), last, now);
+        let committed = self.raft.raft_log.committed;
+        let commit = self.health.uncommitted_in_any_role.sample(committed, last, now);
         let commit = self.leader.is_some().then_some(commit);
         let ExecutionHealth { behind: execution, is_busy, .. } = self.health.execution;
         Waits {
