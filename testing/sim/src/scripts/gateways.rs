@@ -23,7 +23,7 @@ fn slow_commit_logs_a_transfer_once(world: &mut World) {
     world.quiesce();
     let logged = |world: &World| world.invariants.reference(P0).logged_transfers;
     let before = logged(world);
-    (DATA & world.setup.nodes).iter().for_each(|node| world.slow_disk(node, ms(300)));
+    world.slow_disks(DATA, ms(300));
     let call = world.pay(B3);
     world.run(world.setup.tuning.resend_after + ms(50));
     world.require("it is overdue", world.clients.reply(call).is_none());
