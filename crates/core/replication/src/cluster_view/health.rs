@@ -76,6 +76,8 @@ pub(super) struct Health {
     failed_leaders: BTreeMap<NodeId, Probation>,
     /// At the witness, the record of each site.
     sites: [Probation; 2],
+    /// The site whose present absence has been counted in its record.
+    counted: Option<Site>,
     /// The site that was found too slow at the last tick, before its eviction could take effect.
     condemned: Option<Site>,
 }
@@ -333,12 +335,17 @@ impl ClusterView {
         // lasts longer than that of a site which has failed outright.
         let excluded = holder.map(Site::other);
         let condemned = replace(&mut self.health.condemned, found.filter(|_| found != excluded));
+        self.health.counted = self.health.counted.filter(|&site| excluded == Some(site));
         for (site, record) in Site::BOTH.into_iter().zip(&mut self.health.sites) {
             if excluded != Some(site) || is_needed || self.maintenance.eviction_threshold.is_none()
             {
                 record.lift(now);
             } else if found.or(condemned) == Some(site) {
-                record.note_fault(2 * self.tuning.hold_down, &self.tuning, now);
+                // A site that has not been back has not relapsed, however often the verdict wavers.
+                match self.health.counted.replace(site) {
+                    Some(_) => record.prolong(now),
+                    None => record.note_fault(2 * self.tuning.hold_down, &self.tuning, now),
+                }
             }
         }
         let kept_out = excluded.filter(|&site| self.health.sites[site as usize].lasts(now));

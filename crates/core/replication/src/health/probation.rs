@@ -23,6 +23,11 @@ impl Probation {
             let grown = if is_relapse { GROWTH * self.wait } else { Duration::ZERO };
             self.wait = grown.min(tuning.forget_flaps_after).max(first);
         }
+        self.prolong(now);
+    }
+
+    /// Records a fault that belongs to the last removal.
+    pub fn prolong(&mut self, now: Duration) {
         self.until = now + self.wait;
     }
 
