@@ -114,6 +114,8 @@ These ten decisions explain the system, and are best read in this order.
 - [202 One self-checking index of accounts](decisions/202-one-self-checking-account-index.md)
 - [203 Stalls of our own making, and how to tell them from the host's](decisions/203-stalls-of-our-own-making.md)
 - [204 A cheaper front, on the same libraries](decisions/204-a-cheaper-front.md)
+- [190 Pacing epochs and wake-ups](decisions/190-pacing-epochs-and-wake-ups.md)
+- [226 What another member's use of payments may change for you](decisions/226-what-other-members-can-do-to-you.md)
 
 ### Overload and fairness
 
@@ -264,6 +266,8 @@ These ten decisions explain the system, and are best read in this order.
 - [167: A model's second look at late fixes and changed tests](reports/167-a-second-look-at-late-fixes-and-changed-tests.md)
 - [220 A review of a node's two stages, the link's packets, and four smaller changes](reports/220-review-of-the-stages-and-the-link.md)
 - [224 A review of our own log, ordered batches in one epoch, the account index and the API's shortcuts](reports/224-review-of-the-log-ordered-batches-and-the-account-index.md)
+- [227 A review of payments, before rules 3 are released](reports/227-a-review-of-payments.md)
+- [228 A review of the judgement of health, and of the fault tests that were changed](reports/228-a-review-of-the-judgement-of-health.md)
 
 ## Experiments
 
@@ -275,6 +279,7 @@ These patches are not part of the product.
 - [Ways to tell a damaged write from a torn one](experiments/one-sync/README.md)
 - [Queued writes to the log](experiments/queued-writes/README.md)
 - [A thread that touches free memory before the node needs it](experiments/warm-memory/README.md)
+- [Other ways to pace a node](experiments/pacing/README.md)
 
 ## Bugs
 
@@ -327,6 +332,8 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [clients-61](bugs/clients-61-an-outage-delays-the-next-failover.md) | An outage delays the next large batch's failover | Open |
 | [clients-62](bugs/clients-62-a-paid-row-was-reported-as-stopped.md) | A row that was paid could be reported as `batch_stopped` | Fixed |
 | [clients-63](bugs/clients-63-half-an-amount-hid-in-an-ignored-column.md) | The end of an amount could hide in an ignored column | Fixed |
+| [clients-70](bugs/clients-70-an-earlier-library-read-a-posted-hold-as-declined.md) | An earlier library read a posted hold as declined | Fixed |
+| [clients-71](bugs/clients-71-another-member-could-widen-a-statements-csv.md) | Another member could widen a statement's CSV | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -348,6 +355,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [ledger-50](bugs/ledger-50-a-huge-offset-stops-a-node.md) | A request for records at a huge offset stopped the node | Fixed |
 | [ledger-60](bugs/ledger-60-a-displaced-row-made-an-account-seem-unknown.md) | A displaced row made an account seem unknown | Fixed |
 | [ledger-61](bugs/ledger-61-no-check-value-covered-how-a-transfer-is-logged.md) | No check value covered how a transfer is logged | Fixed |
+| [ledger-65](bugs/ledger-65-a-payer-could-cancel-its-hold.md) | A payer could cancel its hold by blocking its own account | Fixed |
 | [liveness-1](bugs/liveness-1-old-retries-stop-all-old-lookups.md) | One member's old retries on a cold disk stopped all old lookups at that node | Fixed |
 | [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Fixed |
 | [liveness-3](bugs/liveness-3-a-returning-site-never-voted-again.md) | A site that returned never voted again, if only the usual leader lacked one link | Fixed |
@@ -372,8 +380,16 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-37](bugs/liveness-37-stalls-of-the-witness-restart-the-hold-down.md) | Short stalls of the witness kept a healthy site from voting again | Fixed |
 | [liveness-38](bugs/liveness-38-one-congested-machine-stops-the-ledger.md) | A long queue into one machine can stop the ledger | Fixed |
 | [liveness-39](bugs/liveness-39-ordinary-hosts-stop-a-node.md) | Ordinary signals and limits stop a node | Fixed |
+| [liveness-40](bugs/liveness-40-a-call-overtakes-a-drain.md) | A call overtakes a drain or a stop | Fixed |
+| [liveness-41](bugs/liveness-41-an-overload-sidelines-busy-nodes.md) | An overload sidelines busy nodes | Open |
 | [liveness-55](bugs/liveness-55-catching-up-starved-on-a-longer-link.md) | Catching up starved on a link that had become longer or uneven | Fixed |
 | [liveness-56](bugs/liveness-56-members-opened-accounts-within-the-reserve.md) | Members could open accounts within the reserve of disk | Fixed |
+| [liveness-60](bugs/liveness-60-a-drained-site-was-left-to-serve-alone.md) | A drained site was left to serve alone | Fixed |
+| [liveness-61](bugs/liveness-61-slow-nodes-fell-out-of-the-reserve.md) | Slow nodes fell out of the reserve's count | Fixed |
+| [liveness-62](bugs/liveness-62-a-large-slow-site-is-evicted-late.md) | A large site with slow disks is evicted late | Open |
+| [liveness-63](bugs/liveness-63-the-judgement-of-health-misses-three-aims.md) | The judgement of health misses three aims | Open |
+| [liveness-64](bugs/liveness-64-a-healthy-site-waited-beside-a-slow-one.md) | A healthy site stayed evicted beside a slow one | Fixed |
+| [liveness-65](bugs/liveness-65-one-eviction-counted-as-many-relapses.md) | One eviction counted as many relapses | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
