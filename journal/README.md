@@ -265,6 +265,7 @@ These ten decisions explain the system, and are best read in this order.
 - [166 A review of the fixes to lookups, fundings, batches and clients](reports/166-review-of-the-fixes-to-answers.md)
 - [167: A model's second look at late fixes and changed tests](reports/167-a-second-look-at-late-fixes-and-changed-tests.md)
 - [220 A review of a node's two stages, the link's packets, and four smaller changes](reports/220-review-of-the-stages-and-the-link.md)
+- [222 The check of payments and slow faults](reports/222-the-check-of-payments-and-slow-faults.md)
 - [224 A review of our own log, ordered batches in one epoch, the account index and the API's shortcuts](reports/224-review-of-the-log-ordered-batches-and-the-account-index.md)
 - [227 A review of payments, before rules 3 are released](reports/227-a-review-of-payments.md)
 - [228 A review of the judgement of health, and of the fault tests that were changed](reports/228-a-review-of-the-judgement-of-health.md)

@@ -335,3 +335,66 @@ These runs on `e81f8728`, with three machines in a site, tested the new rules.
 | `upkeep` | 91004 | 60 | 369,531 | No rule was broken, but **a new planted error made the checker panic.** With that corrected, all 100 were caught in the same record |
 | `attack` | 91005 | | | Passed |
 | `disasters` | 91006 | 240 | 1,360,652 | Passed, with 38 planted errors. Six recoveries lost 2,772 acknowledged requests between them, each after a warning |
+
+## The checks of `e81f8728` and `be87fd9d`
+
+These runs used optimized builds and new seeds. Each started new faults for 120 s, and was made once. **The machine was overloaded,** with a load average of
+38 to 280 on 32 cores. The labs were on a RAM disk, where an fsync costs nothing. `upgrade` began on `d1827beb`.
+
+### The last commits
+
+These had three machines in a site. No errors were planted in their records.
+
+| Run | Seed | Calls | On `be87fd9d` | Seed | Calls | On `01b4d939`, shortly before |
+|---|---|---|---|---|---|---|
+| `accidents` | 93003 | 733,603 | Passed | 92003 | 523,595 | Passed |
+| `disasters` | 93001 | 682,558 | Passed | 92001 | 410,074 | Passed |
+| `upkeep` | 93002 | 736,965 | Passed | 92002 | 400,654 | Passed |
+| `upgrade` | 93004 | 1,028,963 | **Failed** | 92004 | 550,807 | Passed |
+| `table` |  |  | Not made | 92005 | 3,233,024 | Passed |
+
+**`upgrade` failed because of a bug in the product,** which is open. A `meridian verify` of the older program ran across the migration, and said `NOT SOUND` of a sound cluster ([promises-15](../bugs/promises-15-a-verification-spans-a-migration.md)).
+Every other rule held in that run.
+
+### Every scenario, on `e81f8728`
+
+| Run | Seed | Calls | With three machines in a site | Seed | Calls | With six |
+|---|---|---|---|---|---|---|
+| `attack` | 1799403056 |  | **Failed** |  |  |  |
+| `accidents` | 1799403057 | 272,479 | Passed | 1799403058 | 341,264 | Passed |
+| `upkeep` | 1799403054 | 467,901 | **Failed** | 1799403055 | 252,657 | Passed |
+| `disks` | 1799403059 | 342,841 | Passed | 1799403060 | 278,868 | Passed |
+| `outages` | 1799403061 | 425,229 | Passed | 1799403062 | 384,991 | Passed |
+| `disasters` | 1799403052 | 305,516 | **Failed** | 1799403053 | 142,726 | Passed |
+| `random_changes` | 1799403063 | 403,485 | Passed | 1799403064 | 321,497 | Passed |
+| `random_faults` | 1799403065 |  | Passed |  |  | Not made |
+| `frozen-leader` | 1799403067 | 1,107,229 | Passed |  |  | Not made |
+| `last-writes` | 1799403069 | 1,313,228 | Passed |  |  | Not made |
+| `last-writes-one` | 1799403071 | 1,637,759 | Passed |  |  | Not made |
+| `last-writes-blind` | 1799403073 | 1,503,857 | Passed |  |  | Not made |
+| `empty-volumes` | 1799403075 | 1,583,976 | Passed |  |  | Not made |
+| `bad-checkpoint` | 1799403077 | 3,644,115 | Passed |  |  | Not made |
+| `partial-cuts` | 1799403079 | 1,031,522 | Passed |  |  | Not made |
+| `overlap` | 1799403081 | 1,591,770 | Passed |  |  | Not made |
+| `overlap-disk` | 1799403083 | 1,448,443 | Passed |  |  | Not made |
+| `old-site` | 1799403085 | 1,466,242 | Passed |  |  | Not made |
+| `long-pause` | 1799403087 | 786,659 | **Failed** |  |  | Not made |
+| `leader-change` | 1799403089 | 2,815,568 | Passed |  |  | Not made |
+| `storm` | 1799403091 | 1,271,437 | Passed |  |  | Not made |
+| `table` | 1799403093 | 1,506,862 | **Failed** |  |  | Not made |
+| `short` | 1799403095 | 196,445 | Passed |  |  | Not made |
+| `upgrade` | 91001 | 429,661 | Passed |  |  | Not made |
+
+There was no time for the runs that were not made, nor for `suites`, which repeats parts of `./test.sh`. This `upgrade` lasted 90 s. With three machines, the runs from `attack` to `empty-volumes` used the checker of `d52f3069`,
+which has no rules for A12, Q13 and M7.
+
+| Failed run | What happened | Cause |
+|---|---|---|
+| `table` | After the twelfth of its twenty situations, a site that had returned did not vote again within 90 s | [The product, on a starved machine](../../testing/audit.md#open). At a load average of 145, stalls of up to 280 ms broke the contact at least four times, and the site must stay caught up for 32 s |
+| `disasters` | One ledger's background load had no answer to judge | [The known false alarm](../../testing/audit.md#open). At a load average of about 200, the bench took over 7 s to start, and a disaster came first |
+| `upkeep` | A planted error was missed | The machine and the checker. At a load average of 200 to 250, the driver ran out of time amid its last resends, and read no feed again. No rule noticed that, and one was added |
+| `long-pause` | A planted error was missed | The checker. It moved a time back by 5 s after 6 s without traffic, which is no error. Planted amid the traffic of the same record, it is caught |
+| `attack` | No attack covered `POST /v1/upgrade` | The checker. With that attack added, the run passed (seed 91005) |
+
+**Can the checker fail?** It plants errors in a clean record, one at a time, and must catch each. It caught all 100 in a record of `upkeep`, 38 in one of `disasters`, 37 in one of `long-pause` and 8 in one of
+`upgrade`. [The report](159-the-checks-of-the-promises-run-by-run.md#changes-to-the-checker-at-e81f8728) lists the runs that were made for that.
