@@ -269,6 +269,7 @@ These ten decisions explain the system, and are best read in this order.
 - [224 A review of our own log, ordered batches in one epoch, the account index and the API's shortcuts](reports/224-review-of-the-log-ordered-batches-and-the-account-index.md)
 - [227 A review of payments, before rules 3 are released](reports/227-a-review-of-payments.md)
 - [228 A review of the judgement of health, and of the fault tests that were changed](reports/228-a-review-of-the-judgement-of-health.md)
+- [230 The redesigned node at full size, run by run](reports/230-the-redesigned-node-at-full-size.md)
 
 ## Experiments
 
@@ -281,6 +282,7 @@ These patches are not part of the product.
 - [Queued writes to the log](experiments/queued-writes/README.md)
 - [A thread that touches free memory before the node needs it](experiments/warm-memory/README.md)
 - [Other ways to pace a node](experiments/pacing/README.md)
+- [A series of benchmarks and drills](experiments/series/README.md)
 
 ## Bugs
 
