@@ -60,6 +60,20 @@ impl ExecutionStage {
         }
     }
 
+    /// The gateway has not seen these calls, so it cannot keep their deadline.
+    pub(super) fn refuse_overdue_deferred_calls(&mut self) {
+        let (outbox, deadline) = (&mut self.outbox, self.config.tuning.call_deadline);
+        let Some(deferred) = &mut self.deferred else { return };
+        deferred.retain(|(arrived, input)| match input {
+            Input::Call(id, ..) if outbox.now >= *arrived + deadline => {
+                let refusal = Reply::Retry(RetryReason::Overloaded);
+                outbox.effects.push(Effect::Reply(*id, refusal));
+                false
+            }
+            _ => true,
+        });
+    }
+
     fn input(&mut self, input: Input) {
         match input {
             Input::Call(id, caller, call, check) => self.call(id, caller, call, check),

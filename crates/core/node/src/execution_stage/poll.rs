@@ -162,6 +162,7 @@ impl ExecutionStage {
     }
 
     fn tick(&mut self) {
+        self.refuse_overdue_deferred_calls();
         self.next_tick = self.outbox.now + self.config.tuning.tick;
         self.clocks.expire(self.outbox.now);
         let leads = self.replicas.values().any(|replica| replica.last_proposed().is_some());
