@@ -393,6 +393,8 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-63](bugs/liveness-63-the-judgement-of-health-misses-three-aims.md) | The judgement of health misses three aims | Open |
 | [liveness-64](bugs/liveness-64-a-healthy-site-waited-beside-a-slow-one.md) | A healthy site stayed evicted beside a slow one | Fixed |
 | [liveness-65](bugs/liveness-65-one-eviction-counted-as-many-relapses.md) | One eviction counted as many relapses | Fixed |
+| [liveness-66](bugs/liveness-66-the-fast-site-was-evicted.md) | The fast site was evicted, and the slow one kept | Fixed |
+| [liveness-67](bugs/liveness-67-a-deferred-call-missed-its-deadline.md) | A deferred call missed its deadline | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |

@@ -7,6 +7,8 @@ use crate::topology::{NodeId, Site};
 
 /// A removal must promise to shorten the delay by this factor.
 const GAIN_MIN: u64 = 3;
+/// A shorter mean delay may be what is left of a hiccup.
+const NOTICEABLE_US: u64 = 5_000;
 /// A busy node counts as having these mean delays, as it would if it had any more work. Three times the
 /// first is as much as a leader lets its queue of epochs grow.
 const OVERLOADED_EXECUTION_US: u32 = 70_000;
@@ -111,7 +113,10 @@ pub fn is_too_slow(members: &[Member], site: Site, to_witness: Duration) -> bool
     // An overload slows the leaders down first, and would do the same to the other site's.
     let is_the_sites_fault =
         second_best(members, site).is_some_and(|it| GAIN_MIN * alone < it && !is_far_shorter(it));
-    let is_the_links_fault = delay_alone(members, site).is_none_or(is_far_shorter);
+    // A commit can take several slow writes, so its length alone does not clear the other site's disks.
+    let is_other_slower = |own| alone >= NOTICEABLE_US && GAIN_MIN * own < alone;
+    let is_the_links_fault =
+        delay_alone(members, site).is_none_or(|own| is_far_shorter(own) && !is_other_slower(own));
     (is_the_sites_fault || is_the_links_fault)
         && is_far_shorter(alone)
         && 2 * to_witness < Duration::from_millis(peak_ms.into())
@@ -224,6 +229,7 @@ mod tests {
             ("under the threshold", 80, 0, 40, 10, [false, false]),
             ("site B's disks", 300, 0, 200, 10, [false, true]),
             ("site A's disks", 300, 200, 0, 10, [true, false]),
+            ("site A's disks, for several writes", 3000, 800, 0, 10, [true, false]),
             ("all disks", 300, 200, 200, 10, [false, false]),
             ("site A is slow, and site B far slower", 1400, 300, 1400, 10, [false, true]),
             ("the link, so either would do", 300, 0, 0, 10, [true, true]),
