@@ -59,3 +59,16 @@ The host was busy in all but `disk-full`: 1,700 s were stolen in 950 s. Its disk
 - **A starting node and the floor.** In `site-loss`, `power-loss`, `rolling-restart` and `rejoin`, the floor's own p99.9 was 260 to 1,284 ms. In the two `link-cut` runs, which start no process, it was 14 and 30 on the same host.
   That points to the writes or reads of nodes that start and catch up, on the one shared disk. In `site-loss` the worst second came before any start, so the host has a share too. Separate disks would tell.
 - **Not run, for lack of time:** `4ca2a5c`, runs of 120 s, the other shapes, second and third runs of most drills, and enough quiet rates for a plot. The gray drills are in [193](../decisions/193-one-judgement-of-health.md).
+
+## A third series, at `15fcd031` on a quiet host
+
+No run had a violation.
+
+| Run | Seed | Result |
+|---|---|---|
+| `healthy`, 40 s, a million accounts | 471396248 | **30 elections and 4 removals,** probably [liveness-41](../bugs/liveness-41-an-overload-sidelines-busy-nodes.md) |
+| `upgrade` | 3545343787 | A stop of 13.1 s, and a switch of 5 ms |
+| `site-loss` | 2532994480 | A gap of 48 ms, and calm after 1 s |
+| `replace-machine` | 3800483683 | A gap of 22 ms. The worst second's p99 was **35 ms** |
+| `rolling-restart` | 3189598088 | A gap of 43 ms. The worst second's p99 was **43 ms** |
+| `standing-orders`, `ticket-sale` and HTTP/1.1, on a million accounts | 1800610579, 228549286, 692083970 | p99 of **27, 41 and 50 ms** in the worst 10 s |

@@ -8,7 +8,7 @@ no node calls them yet, and because code that deletes history needs a review fir
 | 0001 | The crate `objects`: encrypted segments in folders or S3, with uploads, ranged reads, failover and refills |
 | 0002 | In `store`: the watermark, `upload` and `offload`, and reading old records for lookups, scans, `verify`, backups, state transfer and the index |
 
-They were made on `01b4d939`. They leave `Cargo.lock` out, so the first build changes it.
+They were made on `01b4d939`, and the store has changed since, so expect conflicts. They leave `Cargo.lock` out, so the first build changes it.
 
 ```sh
 git am -3 journal/experiments/object-storage/*.patch
