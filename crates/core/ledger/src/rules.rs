@@ -28,7 +28,8 @@ impl Rules {
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
-    pub const NEWEST: Self = Self::V3;
+    pub const V4: Self = Self(4);
+    pub const NEWEST: Self = Self::V4;
 
     /// The rules that bring holds, references, deadlines, linked legs and returns, and the calls with
     /// which a member and the house run their day.

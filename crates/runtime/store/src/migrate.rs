@@ -27,6 +27,8 @@ const STEPS: [&[Step]; (FORMAT - OLDEST_FORMAT) as usize] = [
     &[],
     // From 17 to 18.
     &[convert_log],
+    // From 18 to 19. The number keeps out a release that cannot read the log's new commands.
+    &[],
 ];
 
 /// Whether the directory has data that [`migrate`] would convert.
