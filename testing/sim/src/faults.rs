@@ -207,6 +207,7 @@ impl World<'_> {
             (disk.sync, disk.hung_until, disk.unreadable_percent) = (self.setup.sync, self.now, 0);
             disk.expired_percent = 0;
             machine.stutter = None;
+            machine.process.iter_mut().for_each(|it| it.turn_takes = Duration::ZERO);
             machine.clock.set_rate(self.now, 100);
             if let Some(process) = &mut machine.process {
                 let resumes = self.now + self.streams.of(Purpose::Process(machine.id)).up_to(TICK);

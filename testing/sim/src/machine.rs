@@ -50,6 +50,8 @@ pub struct Process {
     pub replication: Thread<ToReplication>,
     pub execution: Thread<ToExecution>,
     pub paused_until: Time,
+    /// How long each turn of execution keeps its thread.
+    pub turn_takes: Time,
     pub is_stopping: bool,
     pub memory: Memory,
     /// The calls that are waiting for a reply, each with the time on this machine's clock at which
@@ -134,6 +136,7 @@ impl Process {
             replication: Thread::new(first_iteration),
             execution: Thread::new(first_iteration),
             paused_until: first_iteration,
+            turn_takes: Time::ZERO,
             is_stopping: false,
             memory: Memory::Sound,
             calls: BTreeMap::new(),

@@ -99,6 +99,14 @@ impl World<'_> {
         }
     }
 
+    /// Each turn of these processes' execution takes this long, as it does under a heavy load.
+    pub fn slow_turns(&mut self, nodes: Nodes, takes: Duration) {
+        say!(self, Events, "TURNS of {} take {takes:?}", nodes & self.running());
+        for node in (nodes & self.running()).iter() {
+            self.machine_mut(node).process.iter_mut().for_each(|it| it.turn_takes = takes);
+        }
+    }
+
     /// Every write to these nodes' logs takes exactly `sync`.
     pub fn slow_disks(&mut self, nodes: Nodes, sync: Duration) {
         for node in (nodes & self.setup.nodes).iter() {

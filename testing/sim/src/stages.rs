@@ -163,6 +163,10 @@ impl Process {
             }
         }
         it.has_answered = !stage.is_held_up();
+        if it.has_answered {
+            stage.note_turn(self.turn_takes);
+            thread.hung_until = it.now + self.turn_takes;
+        }
         thread.next_turn = it.next_turn(stage.wake_at());
     }
 }

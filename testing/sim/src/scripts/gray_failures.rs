@@ -39,6 +39,8 @@ scripts![
     fault_that_comes_and_goes_is_removed_ever_more_rarely: ProductionRoles,
     distance_is_no_fault,
     bursts_hiccups_and_silences_remove_nothing,
+    bursts_that_keep_all_nodes_busy_remove_nothing,
+    machines_that_starve_together_remove_nothing,
     drained_site_is_not_left_to_serve_alone,
     sidelined_node_serves_when_it_is_needed,
     slow_witness_removes_nothing,
@@ -256,6 +258,38 @@ fn bursts_hiccups_and_silences_remove_nothing(world: &mut World) {
         world.start_load();
     }
     check!(world.status(A1).mode == Mode::Normal, "a healthy cluster is not normal");
+}
+
+/// One node has the most to execute and to write, and falls behind in each burst. Only once the others have
+/// time to spare does that make it slow.
+fn bursts_that_keep_all_nodes_busy_remove_nothing(world: &mut World) {
+    let (busiest, longest) = (world.leader_or_another(), world.rng.millis(30..=45));
+    for _ in 0..3 {
+        let (usual, burst) = (world.rng.millis(2..=5), world.rng.millis(500..=2000));
+        world.slow_turns(DATA, usual);
+        world.slow_turns(busiest, longest);
+        world.slow_disks(busiest, longest);
+        world.expect_nothing_removed(burst);
+        world.heal();
+        world.expect_nothing_removed(ms(1200));
+    }
+    world.slow_turns(busiest, longest);
+    world.expect("the slow node is sidelined", |world| world.sidelined() == busiest);
+}
+
+/// All wait for a core, and one has the bad luck to wait far longer.
+fn machines_that_starve_together_remove_nothing(world: &mut World) {
+    for _ in 0..3 {
+        for node in (ALL & world.setup.nodes).iter() {
+            let (stop, run) = (world.rng.millis(5..=12), world.rng.up_to(ms(2)) + us(500));
+            world.stutter(node.into(), world.rhythm(stop, run));
+        }
+        let (unlucky, stop) = (world.leader_or_another(), world.rng.millis(20..=50));
+        world.stutter(unlucky, world.rhythm(stop, stop / 2));
+        world.expect_nothing_removed(ms(1000));
+    }
+    world.heal();
+    world.expect_nothing_removed(ms(1200));
 }
 
 /// An operator drains a site in order to work on it, and is told that both sites still save every transfer.

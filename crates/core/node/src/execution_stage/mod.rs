@@ -5,7 +5,7 @@
 mod hosted_partitions;
 mod inputs;
 mod poll;
-mod utilisation;
+pub(crate) mod utilisation;
 
 use std::sync::Arc;
 

@@ -168,10 +168,10 @@ impl ExecutionStage {
         let leads = self.replicas.values().any(|replica| replica.last_proposed().is_some());
         self.clocks.note_role(leads, self.outbox.now);
         self.clocks.warn_of_skew(self.config.me, self.outbox.now);
-        let is_busy = self.utilisation.is_busy(self.outbox.now);
+        let load = self.utilisation.take_load(self.outbox.now);
         let Self { replicas, replicator, config, outbox, .. } = self;
         replicas.values_mut().for_each(|replica| {
-            replica.tick(replicator, &self.clocks, is_busy, &config.tuning, outbox)
+            replica.tick(replicator, &self.clocks, load, &config.tuning, outbox)
         });
         if replicator.topology().location(config.me) != Location::Witness
             && !replicator.holds_lost_commits()

@@ -2,7 +2,7 @@
 //! none of it affects safety.
 
 use super::ClusterView;
-use crate::health::report::Part;
+use crate::health::verdict;
 use crate::topology::drain::{DrainState, Maintenance};
 use crate::topology::{GroupId, Location, NodeId, Site};
 
@@ -18,8 +18,8 @@ impl ClusterView {
     /// A node whose execution is far behind, for example because it was cut off, has as much to catch up
     /// on as after a restart. Its clients' calls would wait behind that work.
     pub fn note_if_caught_up(&mut self) {
-        let is_far_behind = self.health_of(self.me)[Part::Execution].is_slow;
-        self.has_caught_up = self.is_ready(self.me) || self.has_caught_up && !is_far_behind;
+        let is_far_behind = || verdict::is_far_behind(&self.members(), self.me);
+        self.has_caught_up = self.is_ready(self.me) || self.has_caught_up && !is_far_behind();
     }
 
     /// The site that an operator has asked to evict, whether or not that has taken effect.

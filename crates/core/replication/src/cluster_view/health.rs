@@ -83,9 +83,9 @@ pub(super) struct Health {
 }
 
 impl ClusterView {
-    /// Runs on each tick, and at the witness whenever there is news. Returns whether the result is worth
-    /// an immediate heartbeat.
-    pub fn judge_health(&mut self, replicas: &[Waits]) -> bool {
+    /// Runs on each tick, which is `overdue`, and at the witness whenever there is news. Returns whether the
+    /// result is worth an immediate heartbeat.
+    pub fn judge_health(&mut self, replicas: &[Waits], overdue: Duration) -> bool {
         let news = |Health { is_sidelined, report, .. }: &Health| {
             (*is_sidelined, report.slow_site, report.have_commits_stopped)
         };
@@ -94,7 +94,7 @@ impl ClusterView {
         self.note_steps();
         if let Some(site) = self.site_of(self.me) {
             self.note_failed_leaders();
-            self.take_samples(site, Waits::of_node(replicas));
+            self.take_samples(site, Waits::of_node(replicas), overdue);
             self.judge_self();
         } else {
             self.judge_sites();
@@ -224,7 +224,7 @@ impl ClusterView {
         peer.last_round_trip + self.now().saturating_sub(due)
     }
 
-    fn take_samples(&mut self, site: Site, waits: Waits) {
+    fn take_samples(&mut self, site: Site, waits: Waits, overdue: Duration) {
         let beyond = |(time, distance): (Duration, Duration)| {
             if time >= distance + LATE_FROM { time } else { Duration::ZERO }
         };
@@ -241,6 +241,8 @@ impl ClusterView {
             network: within.into_iter().chain(across).map(beyond).min().unwrap_or_default(),
             link: across.map(beyond).unwrap_or_default(),
             commits: commits.map(beyond).unwrap_or_default(),
+            overdue,
+            is_executing: waits.is_busy,
         };
         self.note_silence_of(site.other());
         let is_catching_up = !self.has_caught_up && waits.commit.is_none();
@@ -253,7 +255,7 @@ impl ClusterView {
         }
         health.meter.note(samples, now - replace(&mut health.sampled_at, now), threshold);
         health.report = health.meter.report(now);
-        (health.report.is_catching_up, health.report.is_busy) = (is_catching_up, waits.is_busy);
+        health.report.is_catching_up = is_catching_up;
         // A stop that began with a silence is no sign of slowness, and ends with that silence.
         health.unheard_at = if is_heard { health.unheard_at } else { now };
         let stopped = waits.stopped.min(now - health.unheard_at);

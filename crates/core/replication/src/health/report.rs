@@ -12,6 +12,14 @@ use crate::topology::Site;
 const FLAPS_WITHIN: Duration = Duration::from_secs(10);
 /// How long a flap is reported, so that the reports of both sites overlap.
 const FLAP_REPORTED_FOR: Duration = Duration::from_millis(200);
+/// A busy node counts as having this delay, as it would if it had any more work. In bursts, one of six
+/// equally busy nodes falls up to three times as far behind: see journal/decisions/243.
+const DELAY_IF_BUSY: Duration = Duration::from_millis(100);
+/// A node is busy if its last `TICKS_AVERAGED` ticks were this late on average.
+const BUSY_FROM_OVERDUE: Duration = Duration::from_millis(1);
+const TICKS_AVERAGED: u32 = 10;
+/// A later tick counts as this late, so that a hiccup or two make no node busy.
+const OVERDUE_MAX: Duration = Duration::from_millis(4);
 
 /// The status names these in the same order.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -20,7 +28,7 @@ pub enum Part {
     Stalls,
     /// From an entry's arrival until it is fsynced.
     Disk,
-    /// How long ago another replica finished an epoch that this node has not.
+    /// How long ago another replica finished an epoch that this node has not, or the length of a turn.
     Execution,
     /// The round trip to the data node that answers soonest.
     Network,
@@ -42,8 +50,9 @@ pub struct Report {
     /// Whether the node leads nothing, and is catching up after a start or a long absence. That is
     /// hard work, so its readings then prove nothing.
     pub is_catching_up: bool,
-    /// Whether it has too little CPU to spare to be any faster in a slow node's place.
-    pub is_busy: bool,
+    /// The mean delay that it would have had in another node's place, for want of spare CPU. It rises
+    /// and fades as the readings do, so a burst excuses them for as long as they remember it.
+    pub busy_us: u32,
     /// Whether its `Part::Commits` stays over the threshold for evicting a site.
     pub is_over_threshold: bool,
     /// Whether it leads, and a steady stream of entries has had no commit at all for that long, although
@@ -92,6 +101,10 @@ pub struct Samples {
     pub network: Duration,
     pub link: Duration,
     pub commits: Duration,
+    /// How late the tick is. It waits for a core, or for other work.
+    pub overdue: Duration,
+    /// Whether execution takes most of its thread's time.
+    pub is_executing: bool,
 }
 
 /// A node's gauges.
@@ -100,6 +113,8 @@ pub struct Meter {
     gauges: [Gauge; Part::ALL.len()],
     /// `Part::Commits` again, but late only from the threshold on.
     over_threshold: Gauge,
+    busy: Gauge,
+    mean_overdue: Duration,
     silence_ended_at: Option<Duration>,
     flapped_at: Option<Duration>,
 }
@@ -107,7 +122,7 @@ pub struct Meter {
 impl Meter {
     /// Lets `span` pass. Without a `threshold`, no site is ever evicted for being slow.
     pub fn note(&mut self, samples: Samples, span: Duration, threshold: Option<Duration>) {
-        let Samples { stalls: (longest, stalled), disk, execution, network, link, commits } =
+        let Samples { stalls: (longest, stalled), disk, execution, network, link, commits, .. } =
             samples;
         let [stalls, others @ ..] = &mut self.gauges;
         stalls.note_lateness(longest, stalled, span);
@@ -115,6 +130,10 @@ impl Meter {
             gauge.note(sample, span, LATE_FROM);
         }
         self.over_threshold.note(commits, span, threshold.unwrap_or(Duration::MAX));
+        let earlier = self.mean_overdue * (TICKS_AVERAGED - 1);
+        self.mean_overdue = (earlier + samples.overdue.min(OVERDUE_MAX)) / TICKS_AVERAGED;
+        let is_busy = samples.is_executing || self.mean_overdue >= BUSY_FROM_OVERDUE;
+        self.busy.note(DELAY_IF_BUSY * u32::from(is_busy), span, LATE_FROM);
     }
 
     /// Records that the other site has just been heard again, after a silence that held calls up for
@@ -132,6 +151,7 @@ impl Meter {
     pub fn report(&self, now: Duration) -> Report {
         Report {
             readings: self.gauges.each_ref().map(Gauge::reading),
+            busy_us: self.busy.reading().mean_us,
             is_over_threshold: self.over_threshold.is_slow_now(),
             link_flaps: self.flapped_at.is_some_and(|at| now < at + FLAP_REPORTED_FOR),
             ..Report::default()

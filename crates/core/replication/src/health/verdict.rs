@@ -9,10 +9,6 @@ use crate::topology::{NodeId, Site};
 const GAIN_MIN: u64 = 3;
 /// A shorter mean delay may be what is left of a hiccup.
 const NOTICEABLE_US: u64 = 5_000;
-/// A busy node counts as having these mean delays, as it would if it had any more work. Three times the
-/// first is as much as a leader lets its queue of epochs grow.
-const OVERLOADED_EXECUTION_US: u32 = 70_000;
-const OVERLOADED_STALLS_US: u32 = 10_000;
 /// The parts whose delays no other node can cause, other than a whole site.
 const CAUSES: &[Part] = &[Part::Stalls, Part::Disk, Part::Network, Part::Link];
 /// Execution also falls behind if a peer is slow to pass something on, so it is looked at last.
@@ -42,20 +38,29 @@ impl Member {
 
     /// The greatest mean delay among `parts`.
     fn delay(&self, parts: &[Part]) -> u64 {
-        let floor = |part| match part {
-            Part::Execution if self.report.is_busy => OVERLOADED_EXECUTION_US,
-            Part::Stalls if self.report.is_busy => OVERLOADED_STALLS_US,
-            _ => 0,
-        };
-        let delays = parts.iter().map(|&part| self.report[part].mean_us.max(floor(part)));
-        delays.max().unwrap_or(0).into()
+        parts.iter().map(|&part| self.report[part].mean_us).max().unwrap_or(0).into()
     }
 
-    /// The same among those of them that are slow, if any is.
+    /// The greatest mean delay among those of `parts` that are slow, if any is.
     fn slowness(&self, parts: &[Part]) -> Option<u64> {
         let readings = parts.iter().map(|&part| self.report[part]);
         readings.filter(|it| it.is_slow).map(|it| u64::from(it.mean_us)).max()
     }
+}
+
+/// The mean delay that the load alone could cause on any of these nodes. One of them may be busy only
+/// because it leads, so the second busiest counts.
+fn delay_from_load<'a>(members: impl Iterator<Item = &'a Member>) -> u64 {
+    let mut delays: Vec<_> = members.map(|it| it.report.busy_us).collect();
+    delays.sort_unstable();
+    delays.into_iter().nth_back(1).unwrap_or(0).into()
+}
+
+/// Whether the node's execution lags by far more than the load explains.
+pub fn is_far_behind(members: &[Member], node: NodeId) -> bool {
+    let own = members.iter().find(|it| it.node == node);
+    let others = members.iter().filter(|it| it.node != node && it.is_judged());
+    own.and_then(|it| it.slowness(&[Part::Execution])) >= Some(GAIN_MIN * delay_from_load(others))
 }
 
 /// How many nodes may be sidelined. The rest must be the majority, or they prove nothing.
@@ -80,7 +85,9 @@ pub fn suspects(members: &[Member], me: NodeId) -> Vec<NodeId> {
         ranked.sort_by_key(|it| (std::cmp::Reverse(it.slowness(parts)), it.node));
         let stands_out = |&count: &usize| {
             let (slowness, rest) = (ranked[count - 1].slowness(parts), &ranked[count..]);
-            rest.iter().all(|it| it.is_current && Some(GAIN_MIN * it.delay(parts)) <= slowness)
+            let is_far_shorter = |delay| Some(GAIN_MIN * delay) <= slowness;
+            rest.iter().all(|it| it.is_current && is_far_shorter(it.delay(parts)))
+                && is_far_shorter(delay_from_load(rest.iter().copied()))
         };
         let count = (1..ranked.len().min(room + 1)).find(stands_out)?;
         Some(ranked[..count].iter().map(|it| it.node).collect())
@@ -118,7 +125,7 @@ pub fn is_too_slow(members: &[Member], site: Site, to_witness: Duration) -> bool
     let is_the_links_fault =
         delay_alone(members, site).is_none_or(|own| is_far_shorter(own) && !is_other_slower(own));
     (is_the_sites_fault || is_the_links_fault)
-        && is_far_shorter(alone)
+        && is_far_shorter(alone.max(delay_from_load(at(site.other()))))
         && 2 * to_witness < Duration::from_millis(peak_ms.into())
 }
 
@@ -209,9 +216,20 @@ mod tests {
             [(100, false, true), (100, true, false), (900, true, true)]
         {
             let mut members = cluster(&[(1, Part::Execution, behind_ms)]);
-            members.iter_mut().for_each(|it| it.report.is_busy = are_busy);
+            members.iter_mut().for_each(|it| it.report.busy_us = 100_000 * u32::from(are_busy));
             assert_eq!(suspects(&members, NodeId(1)) == [NodeId(1)], is_suspected);
         }
+    }
+
+    #[test]
+    fn a_busy_leader_does_not_excuse_a_slow_follower() {
+        let mut members = cluster(&[(2, Part::Disk, 20), (2, Part::Execution, 200)]);
+        members[0].report.busy_us = 100_000;
+        assert_eq!(suspects(&members, NodeId(2)), [NodeId(2)]);
+        assert!(is_far_behind(&members, NodeId(2)));
+        members[4].report.busy_us = 100_000;
+        assert_eq!(suspects(&members, NodeId(2)), []);
+        assert!(!is_far_behind(&members, NodeId(2)));
     }
 
     #[test]
