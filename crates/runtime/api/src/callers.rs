@@ -15,7 +15,6 @@ use tracing::info;
 use wire::{Class, Problem};
 
 use crate::admission::{Capacity, Share};
-use crate::until::until;
 
 /// The most connections to one node. A caller may not hold more than are still free, so one caller
 /// cannot lock out a new one.
@@ -118,18 +117,14 @@ pub(crate) fn revoked() -> Problem {
 }
 
 impl ConnectionSlot {
-    /// Runs `connection`, and ends it early if the certificate is revoked or expires.
-    pub async fn run_while_valid(self, connection: impl Future<Output = ()>) {
+    /// Returns once the certificate is revoked or has expired. The connection must then be closed.
+    pub async fn invalid(&self) {
         let Certificate { identity, serial, .. } = &self.certificate;
-        let invalid = async {
-            tokio::select! {
-                () = self.callers.policy.revocation_of(*serial) => "was revoked",
-                () = self.certificate.expiry(SystemTime::now) => "has expired",
-            }
+        let why = tokio::select! {
+            () = self.callers.policy.revocation_of(*serial) => "was revoked",
+            () = self.certificate.expiry(SystemTime::now) => "has expired",
         };
-        if let Err(why) = until(invalid, connection).await {
-            info!(%identity, %serial, "closed a connection whose certificate {why}");
-        }
+        info!(%identity, %serial, "closed a connection whose certificate {why}");
     }
 }
 

@@ -1,132 +1,320 @@
-//! Shares the API's threads fairly among callers, however many tasks each caller has.
+//! Runs the connections' jobs, fairly among callers and on as few threads as keep up.
 //!
-//! Tokio schedules tasks round-robin, and each HTTP/2 request is a task. A member with 6,000
-//! requests in flight would be polled 6,000 times as often as a member with one, even if all its
-//! requests were being refused. To prevent that, each caller's connections and requests run inside
-//! the caller's own executors. An executor is a single Tokio task, which yields after a short time
-//! slice.
+//! Tokio would schedule the connections round-robin, so a member with 1,000 busy ones would get 1,000
+//! times as much as a member with one, even if all its requests were being refused. Here the callers
+//! that have work take turns, of one time slice each.
+//!
+//! Waking a thread costs more than a call does. So one Tokio task runs all the jobs, and wakes a helper
+//! thread only when what is waiting would take those at work longer than a time slice.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Context, Wake, Waker};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
 use service::Caller;
 use slab::Slab;
 use tokio::runtime::Handle;
-use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
-use tokio::task::JoinSet;
+use tokio::task::{self, JoinSet};
 
-/// How long an executor runs before it yields to other executors and to the I/O driver.
+/// How long a caller runs before it yields to the others, and the task before it yields to the sockets.
 const TIME_SLICE: Duration = Duration::from_micros(200);
+const HELPERS_MAX: usize = 3;
 
-/// All callers' executors. Dropping this stops them and all their jobs.
+/// Dropping this stops all its jobs.
+pub(crate) struct FairExecutor {
+    shared: Arc<Shared>,
+    /// Each caller's place in `State::queues`.
+    places: BTreeMap<Caller, usize>,
+    helpers: Vec<JoinHandle<()>>,
+    _task: JoinSet<()>,
+}
+
 #[derive(Default)]
-pub(crate) struct Executors {
-    by_caller: BTreeMap<Caller, VecDeque<FairExecutor>>,
-    tasks: JoinSet<()>,
+struct Shared {
+    state: Mutex<State>,
+    help_wanted: Condvar,
 }
 
-impl Executors {
-    /// Returns one of the caller's executors, in rotation. A caller has up to one for each worker
-    /// thread, so that it can use every thread when no one else needs them.
-    pub fn next_for(&mut self, caller: Caller) -> FairExecutor {
-        let own = self.by_caller.entry(caller).or_default();
-        if own.len() < Handle::current().metrics().num_workers() {
-            let (sender, messages) = mpsc::unbounded_channel();
-            self.tasks.spawn(FairExecutor(sender.clone()).work(messages));
-            own.push_front(FairExecutor(sender));
-        }
-        let next = own[0].clone();
-        own.rotate_left(1);
-        next
-    }
+#[derive(Default)]
+struct State {
+    jobs: Slab<Job>,
+    queues: Vec<Queue>,
+    /// The queues that have a job, with the one whose turn it is first.
+    turns: VecDeque<usize>,
+    /// How many jobs are in all queues. Each is there at most once.
+    queued: usize,
+    sleeping_task: Option<Waker>,
+    /// How many helpers have been asked for, and how many of those are at work already.
+    helpers_wanted: usize,
+    helpers_working: usize,
+    is_stopped: bool,
 }
 
-/// A handle to one executor. Its queue is bounded in practice, because it holds each job at most
-/// once, and the limits on connections and requests bound the number of jobs.
-#[derive(Clone)]
-pub(crate) struct FairExecutor(UnboundedSender<Message>);
-
-enum Message {
-    New(BoxFuture<'static, ()>),
-    Woken(usize),
+#[derive(Default)]
+struct Queue {
+    jobs: VecDeque<usize>,
+    /// How much of its time slice the caller has used.
+    worked: Duration,
 }
 
-struct TaskWaker {
+struct Job {
+    queue: usize,
+    /// A thread has it while it runs the job.
+    work: Option<Work>,
+    /// Whether it is in its queue, or will be when it has run.
+    is_woken: bool,
+}
+
+struct Work {
+    future: BoxFuture<'static, ()>,
+    waker: Waker,
+}
+
+struct JobWaker {
+    shared: Arc<Shared>,
     job: usize,
-    is_queued: AtomicBool,
-    executor: FairExecutor,
 }
 
 impl FairExecutor {
-    async fn work(self, mut messages: UnboundedReceiver<Message>) {
-        let (mut jobs, mut worked) = (Slab::new(), Duration::ZERO);
-        while let Some(message) = messages.recv().await {
-            let began = Instant::now();
-            let job = match message {
-                Message::Woken(job) => job,
-                Message::New(future) => {
-                    let (job, executor) = (jobs.vacant_key(), self.clone());
-                    let state = Arc::new(TaskWaker { job, is_queued: false.into(), executor });
-                    jobs.insert((future, Waker::from(state.clone()), state))
-                }
+    pub fn start() -> Self {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        Self::with_helpers((cores - 1).min(HELPERS_MAX))
+    }
+
+    fn with_helpers(count: usize) -> Self {
+        let (shared, mut task) = (Arc::<Shared>::default(), JoinSet::new());
+        task.spawn(shared.clone().lead(count));
+        let start_helper = |_| {
+            let (shared, runtime) = (shared.clone(), Handle::current());
+            let thread = thread::Builder::new().name("api-helper".into());
+            thread.spawn(move || shared.help(&runtime)).expect("a node can start its threads")
+        };
+        let helpers = (0..count).map(start_helper).collect();
+        Self { shared, places: BTreeMap::new(), helpers, _task: task }
+    }
+
+    /// Nothing makes a job yield, so it must itself bound what it does in one poll.
+    pub fn execute(&mut self, caller: Caller, job: impl Future<Output = ()> + Send + 'static) {
+        let future = Box::pin(task::coop::unconstrained(job));
+        let mut state = self.shared.lock();
+        let queue = *self.places.entry(caller).or_insert_with(|| {
+            state.queues.push(Queue::default());
+            state.queues.len() - 1
+        });
+        let job = state.jobs.vacant_key();
+        let waker = Waker::from(Arc::new(JobWaker { shared: self.shared.clone(), job }));
+        let work = Some(Work { future, waker: waker.clone() });
+        state.jobs.insert(Job { queue, work, is_woken: false });
+        drop(state);
+        waker.wake();
+    }
+}
+
+impl Drop for FairExecutor {
+    fn drop(&mut self) {
+        self.shared.lock().is_stopped = true;
+        self.shared.help_wanted.notify_all();
+        self.helpers.drain(..).for_each(|helper| drop(helper.join()));
+        // Dropping a job may wake another, which takes the lock.
+        let jobs = std::mem::take(&mut self.shared.lock().jobs);
+        drop(jobs);
+    }
+}
+
+impl Shared {
+    async fn lead(self: Arc<Self>, helpers: usize) {
+        loop {
+            std::future::poll_fn(|context| self.run_slice(context, helpers)).await;
+            task::yield_now().await;
+        }
+    }
+
+    /// Runs jobs. It is ready if it has used up a time slice, and otherwise waits for more.
+    fn run_slice(&self, context: &Context, helpers: usize) -> Poll<()> {
+        let (began, mut state) = (Instant::now(), self.lock());
+        let (mut now, mut done) = (began, 0);
+        while now < began + TIME_SLICE {
+            let Some(next) = state.next() else {
+                state.sleeping_task = Some(context.waker().clone());
+                return Poll::Pending;
             };
-            // A finished job's waker may still fire. If another job has taken its slot, the extra
-            // poll is harmless.
-            let Some((future, waker, state)) = jobs.get_mut(job) else { continue };
-            state.is_queued.swap(false, Ordering::AcqRel);
-            if future.as_mut().poll(&mut Context::from_waker(waker)).is_ready() {
-                drop(jobs.remove(job));
+            drop(state);
+            (state, done) = (self.run(next, &mut now), done + 1);
+        }
+        if state.helpers_wanted < helpers && state.queued >= done * (state.helpers_wanted + 1) {
+            state.helpers_wanted += 1;
+            drop(state);
+            self.help_wanted.notify_one();
+        }
+        Poll::Ready(())
+    }
+
+    fn help(&self, runtime: &Handle) {
+        let (_sockets_and_timers, mut state) = (runtime.enter(), self.lock());
+        while !state.is_stopped {
+            if state.helpers_working == state.helpers_wanted {
+                state = self.help_wanted.wait(state).unwrap_or_else(PoisonError::into_inner);
+                continue;
             }
-            worked += began.elapsed();
-            if worked >= TIME_SLICE {
-                worked = Duration::ZERO;
-                tokio::task::yield_now().await;
+            state.helpers_working += 1;
+            let mut now = Instant::now();
+            while let Some(next) = state.next() {
+                drop(state);
+                state = self.run(next, &mut now);
             }
+            state.helpers_working -= 1;
+            state.helpers_wanted -= 1;
+        }
+    }
+
+    /// Polls a job, and charges its caller for the time since `clock`, which it moves on.
+    fn run(&self, (key, mut work): (usize, Work), clock: &mut Instant) -> MutexGuard<'_, State> {
+        let polled = work.future.as_mut().poll(&mut Context::from_waker(&work.waker));
+        let work = polled.is_pending().then_some(work);
+        let began = std::mem::replace(clock, Instant::now());
+        let mut state = self.lock();
+        let Some(job) = state.jobs.get_mut(key) else {
+            drop((state, work));
+            return self.lock();
+        };
+        job.work = work;
+        let queue = job.queue;
+        if job.work.is_none() {
+            state.jobs.remove(key);
+        } else if job.is_woken {
+            state.enqueue(key, queue);
+        }
+        state.queues[queue].worked += *clock - began;
+        state
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl State {
+    fn enqueue(&mut self, job: usize, queue: usize) {
+        if self.queues[queue].jobs.is_empty() {
+            self.turns.push_back(queue);
+        }
+        self.queues[queue].jobs.push_back(job);
+        self.queued += 1;
+    }
+
+    fn next(&mut self) -> Option<(usize, Work)> {
+        loop {
+            let queue = &mut self.queues[*self.turns.front().filter(|_| !self.is_stopped)?];
+            if queue.worked >= TIME_SLICE {
+                queue.worked = Duration::ZERO;
+                self.turns.rotate_left(1);
+                continue;
+            }
+            let key = queue.jobs.pop_front().expect("an empty queue has no turn");
+            if queue.jobs.is_empty() {
+                self.turns.pop_front();
+            }
+            self.queued -= 1;
+            self.jobs[key].is_woken = false;
+            return Some((
+                key,
+                self.jobs[key].work.take().expect("a job that runs is in no queue"),
+            ));
         }
     }
 }
 
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for FairExecutor {
-    fn execute(&self, job: F) {
-        let _ = self.0.send(Message::New(Box::pin(job)));
-    }
-}
-
-impl Wake for TaskWaker {
+impl Wake for JobWaker {
     fn wake(self: Arc<Self>) {
         self.wake_by_ref();
     }
 
+    /// A finished job's waker may still fire. If another job has taken its slot, the extra poll is
+    /// harmless.
     fn wake_by_ref(self: &Arc<Self>) {
-        if !self.is_queued.swap(true, Ordering::AcqRel) {
-            let _ = self.executor.0.send(Message::Woken(self.job));
+        let mut state = self.shared.lock();
+        let Some(job) = state.jobs.get_mut(self.job) else { return };
+        if std::mem::replace(&mut job.is_woken, true) || job.work.is_none() {
+            return;
         }
+        let queue = job.queue;
+        state.enqueue(self.job, queue);
+        let task = state.sleeping_task.take();
+        drop(state);
+        task.into_iter().for_each(Waker::wake);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicUsize;
+    use std::collections::HashSet;
+    use std::sync::atomic::{AtomicUsize, Ordering};
 
-    use hyper::rt::Executor;
+    use tokio::sync::{mpsc, oneshot};
 
     use super::*;
 
+    fn member(number: u64) -> Caller {
+        Caller::Member(number.try_into().unwrap())
+    }
+
     #[tokio::test]
     async fn a_caller_with_one_job_does_not_wait_for_all_of_anothers() {
-        let mut executors = Executors::default();
-        let [flood, small] =
-            [7, 8].map(|it| executors.next_for(Caller::Member(it.try_into().unwrap())));
+        let mut executor = FairExecutor::with_helpers(0);
         let done = Arc::new(AtomicUsize::new(0));
         for done in std::iter::repeat_n(done.clone(), 10_000) {
-            flood.execute(async move { _ = done.fetch_add(1, Ordering::Relaxed) });
+            executor.execute(member(7), async move { _ = done.fetch_add(1, Ordering::Relaxed) });
         }
-        let (tell, told) = tokio::sync::oneshot::channel();
-        small.execute(async move { _ = tell.send(done.load(Ordering::Relaxed)) });
+        let (tell, told) = oneshot::channel();
+        executor.execute(member(8), async move { _ = tell.send(done.load(Ordering::Relaxed)) });
         assert!(told.await.unwrap() < 1_000);
+    }
+
+    #[tokio::test]
+    async fn helpers_run_jobs_only_while_there_is_a_backlog() {
+        let mut executor = FairExecutor::with_helpers(2);
+        let mut threads_for = async |jobs: usize| {
+            let (tell, mut told) = mpsc::unbounded_channel();
+            for tell in std::iter::repeat_n(tell, jobs) {
+                executor.execute(member(7), async move {
+                    thread::sleep(TIME_SLICE);
+                    tell.send(thread::current().id()).unwrap();
+                });
+            }
+            let mut threads = HashSet::new();
+            while let Some(thread) = told.recv().await {
+                threads.insert(thread);
+            }
+            threads
+        };
+        assert_eq!(threads_for(1).await, [thread::current().id()].into());
+        assert_eq!(threads_for(3_000).await.len(), 3);
+    }
+
+    /// Each pair of jobs wakes the other, often while that is still running on another thread.
+    #[tokio::test]
+    async fn no_wake_up_is_lost_between_threads() {
+        let (mut executor, mut ends) = (FairExecutor::with_helpers(3), Vec::new());
+        for pair in 1..=500 {
+            let ((ask, mut asked), (answer, mut answered)) = (mpsc::channel(1), mpsc::channel(1));
+            let (tell, told) = oneshot::channel();
+            executor.execute(member(pair), async move {
+                while asked.recv().await.is_some() && answer.send(()).await.is_ok() {}
+            });
+            executor.execute(member(pair), async move {
+                for _ in 0..200 {
+                    ask.send(()).await.unwrap();
+                    answered.recv().await.unwrap();
+                    std::hint::black_box(vec![1_u8; 10_000]);
+                }
+                tell.send(()).unwrap();
+            });
+            ends.push(told);
+        }
+        let all = futures_util::future::try_join_all(ends);
+        tokio::time::timeout(Duration::from_secs(60), all).await.unwrap().unwrap();
     }
 }

@@ -6,10 +6,11 @@
 //! that has come back. A node's ledger ID never changes while it runs, so the check is made once
 //! for each HTTP request or gRPC stream, and not for each call on a stream.
 
-use axum::http::{HeaderMap, HeaderValue};
 use axum::response::Response;
 use config::{Cluster, LEDGER_HEADER, LOSS_HEADER, LedgerChanged, Loss, Predecessor};
+use framing::{Fields, Header};
 use uuid::Uuid;
+use uuid::fmt::Hyphenated;
 use wire::Problem;
 
 pub(crate) const LEDGER_CHANGED: &str = "ledger_changed";
@@ -19,7 +20,7 @@ pub(crate) const LEDGER_CHANGED: &str = "ledger_changed";
 pub struct ServedLedger {
     id: Uuid,
     predecessor: Option<Predecessor>,
-    header: HeaderValue,
+    text: [u8; Hyphenated::LENGTH],
 }
 
 /// The reason why a request's ledger header was refused.
@@ -36,23 +37,23 @@ pub(crate) enum Mismatch {
 
 impl ServedLedger {
     pub fn of(cluster: &Cluster) -> Self {
-        let header = cluster.id.to_string().try_into().expect("a UUID is ASCII");
-        Self { id: cluster.id, predecessor: cluster.predecessor, header }
+        let mut text = [0; _];
+        cluster.id.hyphenated().encode_lower(&mut text);
+        Self { id: cluster.id, predecessor: cluster.predecessor, text }
     }
 
     pub(crate) fn id(&self) -> Uuid {
         self.id
     }
 
-    pub(crate) fn add_header(&self, mut response: Response) -> Response {
-        response.headers_mut().insert(LEDGER_HEADER, self.header.clone());
-        response
+    pub(crate) fn header(&self) -> Header<'_> {
+        (LEDGER_HEADER, &self.text)
     }
 
     /// A request without the header passes. If the header is repeated, every value must match.
-    pub(crate) fn check(&self, request: &HeaderMap) -> Result<(), Mismatch> {
-        for value in request.get_all(LEDGER_HEADER) {
-            let named = Uuid::try_parse_ascii(value.as_bytes()).map_err(|_| {
+    pub(crate) fn check(&self, request: &Fields) -> Result<(), Mismatch> {
+        for value in request.all(LEDGER_HEADER) {
+            let named = Uuid::try_parse_ascii(value).map_err(|_| {
                 let message = "the Meridian-Ledger header must be a single UUID, copied from an \
                     earlier response";
                 Mismatch::Malformed(Problem::invalid("invalid_ledger", message))

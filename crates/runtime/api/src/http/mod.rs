@@ -16,7 +16,6 @@ pub(crate) mod postings;
 mod request;
 mod response;
 mod routes;
-mod shortcut;
 mod unparsed;
 mod upgrade;
 mod verification;
@@ -25,10 +24,11 @@ use std::sync::Arc;
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Request};
-use axum::http::{Method, Uri};
+use axum::http::Uri;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router};
 use config::PolicyFile;
+use framing::Fields;
 use ledger::Invalid;
 use serde_json::Value;
 use service::{Call, PaymentCall, Reply, RetryReason, Status};
@@ -36,12 +36,13 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 use wire::{Class, Problem, machine_change, text};
 
+pub(crate) use self::pages::decision_json;
 use self::request::{Batch, ParsedTransfer};
+pub(crate) use self::request::{CutShort, transfer as parse_transfer};
 pub(crate) use self::response::ErrorResponse;
 pub use self::response::{AccountJson, TransferResult, outcome_and_reason};
 use self::response::{BatchResults, refusal};
-pub(crate) use self::shortcut::answer;
-pub(crate) use self::unparsed::{JsonErrorStream, closing_response, head_too_large};
+pub(crate) use self::unparsed::{refuse_unreadable, tls_required};
 use crate::backend::Session;
 use crate::batch;
 use crate::callers::Callers;
@@ -49,9 +50,11 @@ use crate::served_ledger::Mismatch;
 
 const OPENAPI: &str = include_str!("../../../../../proto/openapi.json");
 
-const SMALL_BYTES_MAX: usize = 16 * 1024;
+pub(crate) const SMALL_BYTES_MAX: usize = 16 * 1024;
 const BATCH_BYTES_MAX: usize = 512 * 1024;
 const OPENINGS_BYTES_MAX: usize = 2 * 1024 * 1024;
+/// The most that any route takes.
+pub(crate) const BODY_BYTES_MAX: usize = OPENINGS_BYTES_MAX;
 
 type Caller = Extension<Session>;
 
@@ -94,10 +97,11 @@ async fn refuse<T>(request: Request, refusal: T) -> T {
 
 /// Refuses a request whose ledger header is malformed or names another ledger. A 400 response to a
 /// transfer or a batch always has an `outcome`, so this one gets one too.
-pub(crate) async fn refuse_mismatch(request: Request, mismatch: Mismatch) -> Response {
+pub(crate) fn refuse_mismatch(head: &Fields, mismatch: Mismatch) -> Response {
+    let uri = head.get(":path").and_then(|path| Uri::try_from(path).ok()).unwrap_or_default();
     let is_transfer =
-        request.method() == Method::POST && request.uri().path().starts_with("/v1/transfers");
-    match refuse(request, mismatch).await {
+        head.get(":method") == Some(b"POST") && uri.path().starts_with("/v1/transfers");
+    match mismatch {
         Mismatch::Malformed(problem) if is_transfer => {
             TransferResult::refused(None, problem).into_response()
         }
@@ -148,8 +152,12 @@ async fn account(
 ) -> Result<impl IntoResponse, ErrorResponse> {
     request::no_parameters(&uri)?;
     let account = text::account(&path.map_err(|_| Invalid::Account)?)?;
-    match session.call(Call::Balance(account)).await {
-        Reply::Account(account) => Ok(Json(AccountJson::from(account))),
+    account_json(session.call(Call::Balance(account)).await).map(Json)
+}
+
+pub(crate) fn account_json(reply: Reply) -> Result<AccountJson, ErrorResponse> {
+    match reply {
+        Reply::Account(account) => Ok(account.into()),
         other => Err(refusal(other).into()),
     }
 }

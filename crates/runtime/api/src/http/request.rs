@@ -4,24 +4,22 @@
 //! move money in a way that the sender did not intend.
 
 use std::borrow::Cow;
-use std::time::Duration;
 
 use axum::extract::Request;
 use axum::http::Uri;
 use axum::http::header::{CONTENT_TYPE, ORIGIN};
-use futures_util::StreamExt;
 use ledger::{AccountId, Leg, Opening, PaymentStep, Transfer};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use service::Call;
-use wire::{BATCH_MAX, Class, Problem, Terms, text};
+use wire::{BATCH_MAX, Problem, Terms, text};
 
-use crate::memory;
-
-const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A request has this if its body is incomplete, and it says why.
+#[derive(Clone)]
+pub(crate) struct CutShort(pub Problem);
 
 /// The result of parsing one submitted transfer.
-pub(super) struct ParsedTransfer {
+pub(crate) struct ParsedTransfer {
     /// The ID exactly as the sender wrote it, or `None` if it is not a valid ID.
     pub id: Option<String>,
     pub transfer: Result<PaymentStep, Problem>,
@@ -41,40 +39,15 @@ impl ParsedTransfer {
 pub(super) async fn body(request: Request, bytes_max: usize) -> Result<Vec<u8>, Problem> {
     check_content_type(&request)?;
     // No route that has a body takes parameters too.
-    let parameters = no_parameters(request.uri());
-    let mut chunks = request.into_body().into_data_stream();
-    let (mut body, mut length) = (Vec::new(), 0_usize);
-    // An oversized body is still read to the end and discarded, because most clients do not read
-    // the response until they have sent the whole request.
-    let read = async {
-        while let Some(chunk) = chunks.next().await {
-            let chunk = chunk?;
-            length = length.saturating_add(chunk.len());
-            if length <= bytes_max {
-                body.extend_from_slice(&chunk);
-            }
-        }
-        Ok(())
-    };
-    let whole = tokio::time::timeout(BODY_TIMEOUT, read).await;
-    parameters?;
-    if length > bytes_max {
-        return Err(Problem::invalid(
-            "body_too_large",
-            format!("this path takes at most {bytes_max} bytes"),
-        ));
-    }
-    match whole {
-        Ok(Ok(())) => Ok(body),
-        Ok(Err(error)) if memory::is_refusal(&error) => Err(memory::too_much_memory()),
-        Ok(Err(_)) => Err(Problem::invalid("incomplete_body", "the request body was incomplete")),
-        // The answer is `retry`, because a slow network does not make the request invalid, and a
-        // final answer could make a bank abandon the transfer.
-        Err(_) => Err(Problem::new(
-            Class::Retry,
-            "body_too_slow",
-            "the body did not arrive in time; send it again",
-        )),
+    no_parameters(request.uri())?;
+    let (mut head, body) = request.into_parts();
+    // The body is in memory, so only its size can make this fail.
+    let body = axum::body::to_bytes(body, bytes_max).await.map_err(|_| {
+        Problem::invalid("body_too_large", format!("this path takes at most {bytes_max} bytes"))
+    })?;
+    match head.extensions.remove() {
+        Some(CutShort(problem)) => Err(problem),
+        None => Ok(body.into()),
     }
 }
 
@@ -105,7 +78,7 @@ fn check_content_type(request: &Request) -> Result<(), Problem> {
 
 pub(super) type Field<'a> = Option<&'a RawValue>;
 
-pub(super) fn transfer(json: &[u8]) -> ParsedTransfer {
+pub(crate) fn transfer(json: &[u8]) -> ParsedTransfer {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Fields<'a> {

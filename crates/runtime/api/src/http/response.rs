@@ -62,6 +62,10 @@ impl TransferResult {
         }
     }
 
+    pub(crate) fn is_success(&self) -> bool {
+        self.status.is_success()
+    }
+
     fn decided(id: Option<String>, outcome: StepOutcome, time: Timestamp, replayed: bool) -> Self {
         let ((outcome, reason), time) =
             (outcome_and_reason(outcome), Some(admin_json::time(time.0)));

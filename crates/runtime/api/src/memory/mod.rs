@@ -2,16 +2,14 @@
 //! member's `budget`.
 //!
 //! Admission control counts only the calls that are in the node. A member could otherwise fill the
-//! node's memory with bodies that never end, or with replies that it never reads. `bodies` counts
-//! what passes through the routes, and `buffers` what waits inside the HTTP/2 library.
+//! node's memory with bodies that never end, or with replies that it never reads. Each buffer of
+//! a connection therefore has a [`Charge`].
 //!
 //! A member that is over its budget is told to retry. If it takes still more, or stays over it for a
 //! minute, its connections are closed, which to a client also means `retry`. Operators have no
 //! budget, because a backup's snapshot may have any size.
 
-mod bodies;
 mod budget;
-mod buffers;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -23,11 +21,8 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use wire::{Class, Problem};
 
-pub(crate) use self::bodies::{is_refusal, meter_response};
 use self::budget::Standing;
 pub(crate) use self::budget::{Budget, Pool};
-use self::buffers::Buffers;
-pub(crate) use self::buffers::CountedStream;
 use crate::listener::SEND_TIMEOUT;
 
 const CHECKS_PER_TIMEOUT: u32 = 12;
@@ -48,10 +43,6 @@ fn size_of_lines(lines: &[Line]) -> usize {
 pub(crate) struct Memory {
     budget: Option<Arc<Budget>>,
     overdrawn: Notify,
-    buffers: Buffers,
-    /// How many pieces of responses have been made, and how many of those have been sent or dropped.
-    queued: AtomicUsize,
-    sent: AtomicUsize,
 }
 
 /// Counts against a member's budget until it is dropped.
@@ -108,14 +99,9 @@ impl Memory {
     }
 
     /// Returns once the connection must be closed, with the reason.
-    ///
-    /// TCP's own timeout does not notice a client that holds its replies back by HTTP/2 flow control.
     pub async fn abused(&self) -> &'static str {
-        let (mut stall, mut checks_over) = (Stall::default(), 0);
+        let mut checks_over = 0;
         while timeout(SEND_TIMEOUT / CHECKS_PER_TIMEOUT, self.overdrawn.notified()).await.is_err() {
-            if stall.has_lasted(self) {
-                return "it takes no replies";
-            }
             // Idle streams keep their buffers. If the budget has shrunk below what those hold, nothing
             // else would bring the member back within it.
             checks_over = if self.has_room() { 0 } else { checks_over + 1 };
@@ -127,24 +113,8 @@ impl Memory {
     }
 }
 
-/// For how many checks in a row a connection has had something to send, and has sent nothing.
-#[derive(Default)]
-struct Stall {
-    sent: usize,
-    checks: u32,
-}
-
-impl Stall {
-    fn has_lasted(&mut self, memory: &Memory) -> bool {
-        let before = std::mem::replace(&mut self.sent, memory.sent.load(Relaxed));
-        let is_stalled = self.sent == before && self.sent < memory.queued.load(Relaxed);
-        self.checks = if is_stalled { self.checks + 1 } else { 0 };
-        self.checks > CHECKS_PER_TIMEOUT
-    }
-}
-
 impl Charge {
-    fn add(&self, bytes: usize) {
+    pub fn add(&self, bytes: usize) {
         let Some(budget) = self.memory.budget.as_ref().filter(|_| bytes > 0) else { return };
         self.bytes.fetch_add(bytes, Relaxed);
         budget.take(bytes);
@@ -153,7 +123,7 @@ impl Charge {
         }
     }
 
-    fn set(&self, bytes: usize) {
+    pub fn set(&self, bytes: usize) {
         let before = self.bytes.load(Relaxed);
         if let Some(budget) = self.memory.budget.as_ref().filter(|_| bytes < before) {
             self.bytes.store(bytes, Relaxed);
@@ -171,10 +141,6 @@ impl Drop for Charge {
 
 #[cfg(test)]
 mod tests {
-    use axum::body::Body;
-    use axum::response::Response;
-    use futures_util::{FutureExt, StreamExt};
-
     use super::*;
 
     #[tokio::test(start_paused = true)]
@@ -193,23 +159,5 @@ mod tests {
         }
         let _others = others();
         assert!(is_closed_within(2 * SEND_TIMEOUT).await, "the member is refused for ever");
-    }
-
-    #[test]
-    fn a_client_that_takes_no_reply_is_closed_and_one_that_takes_a_long_reply_slowly_is_not() {
-        let (memory, mut stall) = (Memory::new(None), Stall::default());
-        let mut is_closed_within = |checks| (0..checks).any(|_| stall.has_lasted(&memory));
-        assert!(!is_closed_within(100), "an idle connection has nothing to take");
-
-        let request = memory.begin_request(0, false);
-        let response = meter_response(Response::new(Body::from(vec![0; 1 << 20])), request);
-        let mut pieces = response.into_body().into_data_stream();
-        let mut next_piece = || pieces.next().now_or_never().flatten().unwrap().unwrap();
-        for _ in 0..10 {
-            let _unsent = next_piece();
-            assert!(!is_closed_within(CHECKS_PER_TIMEOUT));
-        }
-        let _unsent = next_piece();
-        assert!(is_closed_within(CHECKS_PER_TIMEOUT + 2));
     }
 }
