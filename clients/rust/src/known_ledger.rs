@@ -53,7 +53,7 @@ impl KnownLedger {
     }
 
     /// Fails if a ledger newer than `id` is known.
-    pub(crate) fn check(&self, id: Uuid) -> Result<(), LedgerChanged> {
+    pub fn check(&self, id: Uuid) -> Result<(), LedgerChanged> {
         let State { newest, predecessor, .. } = *self.state();
         if newest > id { Err(LedgerChanged::between(id, newest, predecessor)) } else { Ok(()) }
     }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use checker::Site;
-use client::{Endpoint, KnownLedger};
+use client::KnownLedger;
 use config::Cluster;
 use serde::{Deserialize, Serialize};
 use service::{Call, Caller, Reply};
@@ -19,8 +19,9 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::http::{Calls, Endpoint};
 use crate::population::scramble;
-use crate::{Job, Population, Shape, Share, http};
+use crate::{Job, Population, Shape, Share};
 
 /// A node counts as silent if it has had a call outstanding for this long without answering, and
 /// another node has answered since. If all nodes stall together, sending everything twice would not
@@ -29,7 +30,7 @@ const SILENCE: Duration = Duration::from_millis(200);
 /// A node that is given no work is probed this often.
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// gRPC's handshakes run on the worker's own thread, so only this many may be in progress to one node.
+/// How many connections a worker opens to one node at a time.
 const OPENING_MAX: usize = 2;
 const CONNECTIONS_PER_CLIENT: usize = 2;
 
@@ -43,18 +44,6 @@ pub enum Protocol {
     Http,
     /// JSON over a pool of HTTP/1.1 connections.
     Http1,
-}
-
-#[derive(Clone)]
-enum Dialer {
-    Grpc(Endpoint),
-    Http(http::Endpoint),
-}
-
-/// The sending half of an open connection.
-pub(crate) enum Calls {
-    Grpc(client::Calls),
-    Http(mpsc::UnboundedSender<(u64, Call)>),
 }
 
 /// A caller, and the number of one of its clients at a site. It has at most one connection to each
@@ -74,7 +63,7 @@ pub(crate) struct Endpoints {
     /// one.
     pub ledger: KnownLedger,
     /// Indexed by node, and then by caller.
-    by_node: Vec<Vec<Dialer>>,
+    by_node: Vec<Vec<Endpoint>>,
     share: Share,
 }
 
@@ -95,13 +84,9 @@ impl Endpoints {
         let mut by_node = vec![Vec::new(); sites.len()];
         let ledger = KnownLedger::new(cluster.id);
         for &caller in &callers {
-            let grpc = Endpoint::all_with_ledger(cluster, caller, &ledger)?;
             let tls = cluster.api_client_tls(caller)?;
-            for ((of_node, node), grpc) in by_node.iter_mut().zip(cluster.data_nodes()).zip(grpc) {
-                of_node.push(match protocol {
-                    Protocol::Grpc => Dialer::Grpc(grpc),
-                    _ => Dialer::Http(http::Endpoint::new(node, &tls, protocol, ledger.clone())?),
-                });
+            for (of_node, node) in by_node.iter_mut().zip(cluster.data_nodes()) {
+                of_node.push(Endpoint::new(node, &tls, protocol, ledger.clone()));
             }
         }
         Ok(Self { callers, sites, ledger, by_node, share })
@@ -229,10 +214,8 @@ impl Connections {
     pub fn send(&mut self, node: usize, line: Line, tag: u64, call: Call, now: Instant) {
         let (place, len) = (self.place(line), call.transfers().len().max(1));
         let node = &mut self.nodes[node];
-        match &node.connections[place] {
-            Connection::Open(Calls::Grpc(calls)) => _ = calls.send(tag, call),
-            Connection::Open(Calls::Http(calls)) => _ = calls.send((tag, call)),
-            Connection::Closed | Connection::Opening => {}
+        if let Connection::Open(calls) = &node.connections[place] {
+            let _ = calls.send((tag, call));
         }
         if node.outstanding == 0 {
             node.quiet_since = now;
@@ -329,9 +312,9 @@ impl Connections {
         if matches!(node.connections[place], Connection::Closed) && node.opening < OPENING_MAX {
             node.connections[place] = Connection::Opening;
             node.opening += 1;
-            let (dialer, events) =
+            let (endpoint, events) =
                 (self.endpoints.by_node[index][line.caller].clone(), self.events.clone());
-            node.readers.spawn(read_connection(dialer, index, node.generation, line, events));
+            node.readers.spawn(read_connection(endpoint, index, node.generation, line, events));
         }
     }
 }
@@ -353,30 +336,18 @@ impl Node {
 }
 
 async fn read_connection(
-    dialer: Dialer,
+    endpoint: Endpoint,
     node: usize,
     generation: u64,
     line: Line,
     events: mpsc::Sender<ConnectionEvent>,
 ) {
-    let opened = |calls| events.send(ConnectionEvent::Opened { node, generation, line, calls });
-    let replied = |replies| events.send(ConnectionEvent::Replies(Instant::now(), replies));
-    match dialer {
-        Dialer::Grpc(endpoint) => {
-            if let Ok(Ok((calls, mut replies))) = timeout(CONNECT_TIMEOUT, endpoint.connect()).await
-            {
-                let _ = opened(Calls::Grpc(calls)).await;
-                while let Ok(batch) = replies.next().await {
-                    let _ = replied(batch).await;
-                }
-            }
-        }
-        Dialer::Http(endpoint) => {
-            if let Ok(Ok(client)) = timeout(CONNECT_TIMEOUT, endpoint.connect()).await {
-                let (calls, to_send) = mpsc::unbounded_channel();
-                let _ = opened(Calls::Http(calls)).await;
-                let _ = client.serve(to_send, |tag, reply| replied(vec![(tag, reply)])).await;
-            }
+    if let Ok(Ok((calls, mut client))) =
+        Box::pin(timeout(CONNECT_TIMEOUT, endpoint.connect())).await
+    {
+        let _ = events.send(ConnectionEvent::Opened { node, generation, line, calls }).await;
+        while let Ok(replies) = client.next_replies().await {
+            let _ = events.send(ConnectionEvent::Replies(Instant::now(), replies)).await;
         }
     }
     let _ = events.send(ConnectionEvent::Broken { node, generation }).await;

@@ -2,11 +2,11 @@
 //!
 //! The reading follows `proto/openapi.json`, and shares none of the code with which a node writes.
 
+use std::borrow::Cow;
 use std::io::Write;
 use std::time::UNIX_EPOCH;
 
-use hyper::StatusCode;
-use hyper::body::Bytes;
+use http::StatusCode;
 use ledger::{Account, AccountStatus, Decision, Outcome, Timestamp, Transfer, TransferId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -21,7 +21,7 @@ const MALFORMED: Reply = Reply::Batch(Vec::new());
 const TRANSFER_BYTES: usize = 144;
 
 /// Returns the request's path, and its body if it is a POST.
-pub(super) fn request(call: &Call) -> (Bytes, Option<Bytes>) {
+pub(super) fn request(call: &Call) -> (Cow<'static, str>, Option<Vec<u8>>) {
     let mut body = Vec::with_capacity(TRANSFER_BYTES * call.transfers().len());
     let path = match call {
         Call::Balance(account) => return (format!("/v1/accounts/{account}").into(), None),
@@ -43,7 +43,7 @@ pub(super) fn request(call: &Call) -> (Bytes, Option<Bytes>) {
         }
         _ => unreachable!("the workload makes no such call"),
     };
-    (path.into(), Some(body.into()))
+    (path.into(), Some(body))
 }
 
 fn write_transfer(body: &mut Vec<u8>, &Transfer { id, debit, credit, amount, .. }: &Transfer) {
