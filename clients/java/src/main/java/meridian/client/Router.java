@@ -59,8 +59,9 @@ final class Router {
 
   /**
    * On a slow line, pings queue behind a bulky call, and its node seems silent. Copies would fill
-   * the line, so the first waits twice as long as the last such call took, and the later ones ever
-   * longer.
+   * the line, so the first waits twice as long as such a call takes, and the later ones ever
+   * longer. So that an outage does not pass for a slow line, the shorter of the last two calls
+   * counts, and those two must not have overlapped.
    */
   private static final Duration SECOND_COPY_GAP = Duration.ofSeconds(1);
 
@@ -88,8 +89,11 @@ final class Router {
   private boolean closed;
   private long probedAt;
 
-  /** How long the last bulky call took. */
+  /** How long a bulky call takes. */
   private long bulkyCallNanos;
+
+  private long lastBulkyCallNanos;
+  private long lastBulkyCallEndedAt = System.nanoTime();
 
   /** Calls wait until this is complete. It is null before the first call. */
   private CompletableFuture<Void> hold;
@@ -300,8 +304,11 @@ final class Router {
       answer.whenComplete(
           (reply, error) -> {
             deadline.cancel(false);
-            if (error == null && isBulky()) {
-              bulkyCallNanos = System.nanoTime() - firstSentAt;
+            if (error == null && isBulky() && firstSentAt - lastBulkyCallEndedAt >= 0) {
+              lastBulkyCallEndedAt = System.nanoTime();
+              long took = lastBulkyCallEndedAt - firstSentAt;
+              bulkyCallNanos = Math.min(lastBulkyCallNanos, took);
+              lastBulkyCallNanos = took;
             }
             if (nextStep != null) {
               nextStep.cancel(false);

@@ -29,6 +29,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -289,6 +291,24 @@ class ClientTest {
     client.withTimeout(Duration.ofSeconds(4)).transferBatch(payroll, false);
     var calls = Stream.concat(home.calls.stream(), other.calls.stream());
     assertTrue(calls.filter(Wire.Call::hasBatch).count() <= 5);
+  }
+
+  @Test
+  void anOutageDoesNotDelayTheNextLargeBatchsFailover() {
+    pay();
+    home.script = other.script = ClientTest::orderedNode;
+    home.setPaused(true);
+    other.setPaused(true);
+    CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS).execute(() -> home.setPaused(false));
+    var payroll = debitsOf(LongStream.generate(() -> 1).limit(100));
+    client.transferBatch(payroll, false);
+
+    other.setPaused(false);
+    var isLost = new AtomicBoolean(true);
+    home.script = other.script = call -> isLost.getAndSet(false) ? null : orderedNode(call);
+    long began = System.nanoTime();
+    client.withTimeout(Duration.ofSeconds(60)).transferBatch(payroll, false);
+    assertTrue(Duration.ofNanos(System.nanoTime() - began).toMillis() < 3900);
   }
 
   @Test
