@@ -275,7 +275,6 @@ These ten decisions explain the system, and are best read in this order.
 
 These patches are not part of the product.
 
-- [Old history in object storage: the storage layer](experiments/object-storage/README.md)
 - [What payments cost the ledger, in instructions](experiments/payments-cost/README.md)
 - [What execution costs](experiments/execution-cost/README.md)
 - [Ways to tell a damaged write from a torn one](experiments/one-sync/README.md)

@@ -47,6 +47,7 @@ pub async fn discover(
         placement_key: PathBuf::new(),
         operator: credentials,
         acting_operator: None,
+        history: None,
         topology_version: 0,
         nodes: Vec::new(),
         members: BTreeMap::new(),

@@ -32,6 +32,10 @@ pub struct Shape {
     /// The one-way delay between two machines of one site [default: 0]
     #[arg(long, value_name = "MS", value_parser = delay)]
     site_ms: Option<Duration>,
+    /// Move old history to two object stores, and keep this much on each disk, such as 500MB [default:
+    /// keep it all]
+    #[arg(long, value_name = "SIZE")]
+    keep_local: Option<config::Size>,
 }
 
 pub fn delay(text: &str) -> Result<Duration, String> {
@@ -50,6 +54,7 @@ impl Shape {
             link_ms: link_delay,
             witness_ms: witness_delay,
             site_ms: site_delay,
+            keep_local,
         } = *self;
         Plan {
             roster,
@@ -57,6 +62,7 @@ impl Shape {
             link_delay,
             witness_delay,
             site_delay,
+            keep_local,
             members: Population::members().collect(),
             older: None,
         }

@@ -1,4 +1,4 @@
-// Makes the disk of a lab's machine slow or full. The lab loads this into the machine's process
+// Makes the disk of a lab's machine slow or full, and its object stores slow. The lab loads this into the machine's process
 // with LD_PRELOAD, so a node needs no switch for it, and a production node has none.
 //
 // The relay keeps the settings in the file that MERIDIAN_LAB_DISK names (see disk_faults.rs). While
@@ -8,8 +8,12 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <limits.h>
+#include <stdarg.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -110,4 +114,26 @@ ssize_t pwrite64(int fd, const void *bytes, size_t len, off64_t at) { WRITE(pwri
 
 ssize_t pwritev64(int fd, const struct iovec *parts, int count, off64_t at) {
     WRITE(pwritev64, at, total(parts, count), parts, count, at);
+}
+
+// A file in object-stores/SITE opens after as many ms as object-stores/SITE.delay has bytes.
+static void wait_for_store(const char *path) {
+    static const char folder[] = "/object-stores/";
+    const char *found = strstr(path, folder);
+    if (!found) return;
+    char setting[PATH_MAX];
+    snprintf(setting, sizeof setting, "%.*s.delay", (int)(found - path) + (int)sizeof folder, path);
+    struct stat64 delay;
+    for (int64_t began = now(); !stat64(setting, &delay) && now() - began < delay.st_size * (BILLION / 1000);)
+        nanosleep(&(struct timespec){0, delay.st_size < 100 ? BILLION / 1000 : BILLION / 20}, 0);
+}
+
+int open64(const char *path, int flags, ...) {
+    NEXT(open64);
+    va_list rest;
+    va_start(rest, flags);
+    mode_t mode = flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(rest, mode_t) : 0;
+    va_end(rest);
+    wait_for_store(path);
+    return next(path, flags, mode);
 }

@@ -10,6 +10,7 @@
 //! nodes/NAME/data   a machine's data directory
 //! replaced/NAME/    the files and the disk of the previous machine with that name
 //! logs/NAME.log     a machine's output
+//! object-stores/    the two stores for old history, if the lab has them
 //! disk-faults/      that library, and its settings for each machine
 //! state.json        the ports, the delays, the faults and the processes
 //! ```
@@ -24,6 +25,7 @@ mod gray;
 mod host;
 mod machine;
 mod machine_changes;
+mod object_stores;
 mod ports;
 mod process;
 mod relay;

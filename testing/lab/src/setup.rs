@@ -21,6 +21,8 @@ pub struct Plan {
     pub link_delay: Option<Duration>,
     pub witness_delay: Option<Duration>,
     pub site_delay: Option<Duration>,
+    /// Gives the lab two object stores, and keeps this much history on each disk.
+    pub keep_local: Option<config::Size>,
     /// The members to issue certificates to, if they have none yet.
     pub members: Vec<MemberId>,
     /// The program of an earlier release, which creates the lab and runs its nodes at first.
@@ -47,6 +49,12 @@ impl Lab {
             state.delays.link = plan.link_delay.unwrap_or(state.delays.link);
             state.delays.witness = plan.witness_delay.unwrap_or(state.delays.witness);
             state.delays.within_site = plan.site_delay.unwrap_or(state.delays.within_site);
+            let present = cluster.history.as_ref().map(|it| it.keep_local);
+            if let Some(keep_local) = plan.keep_local.filter(|&it| Some(it) != present) {
+                ensure!(self.running()?.is_empty(), "--keep-local can change only while the lab is down");
+                cluster.history = Some(self.make_stores(keep_local)?);
+                cluster.save()?;
+            }
             Ok(cluster.issue_members(plan.members.iter().copied())?)
         })
     }
@@ -67,6 +75,9 @@ impl Lab {
             state.clear_faults();
             Ok(())
         })?;
+        if self.cluster()?.history.is_some() {
+            self.start_store(Target::All)?;
+        }
         self.resume(Target::All)?;
         self.start(Target::All)
     }

@@ -34,6 +34,7 @@ mod machine_changes;
 mod maintenance;
 mod network;
 mod nodes;
+mod object_stores;
 mod observe;
 mod payment_workload;
 mod readers;

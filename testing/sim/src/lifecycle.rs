@@ -64,6 +64,7 @@ impl World<'_> {
         self.finish_feeds();
         self.take_last_backup_cut();
         self.await_quiet();
+        self.await_offloading();
         self.await_that("the logs are short", Self::logs_are_short);
         self.await_that("no disk keeps what has moved away", Self::disks_are_tidy);
         self.idle_cluster_writes_nothing();

@@ -43,6 +43,8 @@ pub enum Purpose {
     Retries,
     /// Which messages are encoded and decoded on their way.
     Encoding,
+    /// The settings, times and failures of the object stores.
+    ObjectStores,
     /// The delay, loss and duplication of what the first node sends to the second.
     Link(NodeId, NodeId),
     /// How long a node's writes to its log take.

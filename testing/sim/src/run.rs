@@ -19,7 +19,8 @@ use crate::world::World;
 pub struct Plan {
     /// The script to follow. Without one, the cluster and its faults are random. Every fifth seed
     /// then has disaster recoveries, half of the seeds are certain to have backups, and a third are
-    /// certain to have changes of machines. A seventh begin with the first rules, and switch.
+    /// certain to have changes of machines. A seventh begin with the first rules, and switch. About a
+    /// quarter have object stores.
     pub script: Option<&'static Script>,
     /// A safety rule to switch off, in order to see the checks fail without it.
     pub removed: Option<Rule>,
@@ -64,6 +65,9 @@ impl Plan {
                     }
                     if seed % 7 == 3 {
                         world.setup.first_rules = ledger::Rules::V1;
+                    }
+                    if seed % 13 < 3 {
+                        world.add_object_stores();
                     }
                     world.begin();
                     if self.payments || seed % 11 < 4 {

@@ -7,7 +7,7 @@ use crate::encoding::{Decoder, Rows, encode};
 use crate::{
     AdminOp, AdminOpId, ArchiveOffset, CutTag, Decision, Epoch, LivePosition, MemberId, Opening,
     OpeningBatch, OpeningResult, OwnBlock, OwnChange, OwnOpening, Receipt, StepDecision,
-    StepRequest, Timestamp, Transfer, TransferId, UnknownFormat, Upgrade, VerifyId,
+    StepRequest, Timestamp, Transfer, TransferId, UnknownFormat, Upgrade, Uploaded, VerifyId,
 };
 
 /// One entry of a partition's log.
@@ -104,6 +104,8 @@ pub enum Command {
     Ordered(Request),
     /// The same, if it must not overtake the transfer before it.
     ChainedOrdered(Request),
+    /// Raises this partition's [`Watermark`](crate::Watermark) by one segment.
+    Uploaded(Box<Uploaded>),
 }
 
 impl Command {

@@ -20,6 +20,7 @@
 //! | `checkpoint` | Writing a partition's state out, and reading it back |
 //! | `backup` | Taking a consistent cut of all partitions, and rebuilding from one |
 //! | `verify` | Proving that the balances follow from the archive |
+//! | `watermark` | How much of the archive is in object storage |
 
 mod admin;
 mod backup;
@@ -36,6 +37,7 @@ mod rules;
 #[cfg(feature = "simulation")]
 mod simulation;
 mod verify;
+mod watermark;
 
 pub use admin::admin_op::{AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditEntry};
 pub use admin::audit_log::AuditLog;
@@ -87,6 +89,7 @@ pub use verify::evidence::{Discrepancy, Evidence, Legs, Milestones};
 pub use verify::proof::Proof;
 pub use verify::sketch::{Sketch, Suspects};
 pub use verify::{VerifyId, VerifyImage};
+pub use watermark::{Uploaded, Watermark};
 
 /// A map that iterates in the same order on every replica. The hash is seeded at random, so that
 /// clients cannot choose keys that collide. The order of iteration depends only on the insertions

@@ -35,6 +35,9 @@ impl Rules {
     /// which a member and the house run their day.
     pub const PAYMENTS: Self = Self::V3;
 
+    /// The rules that let old records leave the nodes' disks.
+    pub const OBJECT_STORAGE: Self = Self::V4;
+
     pub const fn get(self) -> u8 {
         self.0
     }

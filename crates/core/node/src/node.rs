@@ -51,11 +51,11 @@ impl Input {
     /// Whether to give it to the [`ExecutionStage`]. Either stage takes any input, but may only pass
     /// it on.
     pub fn is_for_execution(&self) -> bool {
-        use Done::{ArchiveRead, Archived, LookedUp};
+        use Done::{ArchiveRead, Archived, LookedUp, Offloaded};
         use Input::{Abandon, Call, Cut, Disk, DiskSpace, Upgrade, Verify};
         matches!(self, Call(..) | Abandon(_) | Cut(_) | Verify(_) | Upgrade(_) | DiskSpace(_))
             || self.affects_later_calls()
-            || matches!(self, Disk(Archived(..) | LookedUp(_) | ArchiveRead(_)))
+            || matches!(self, Disk(Archived(..) | LookedUp(_) | ArchiveRead(_) | Offloaded(_)))
     }
 }
 

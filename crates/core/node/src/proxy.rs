@@ -278,6 +278,18 @@ impl ReplicatorProxy {
         self.peers.caught_up[usize::from(group.0)].has(node)
     }
 
+    /// The group's replicas that are caught up, and are not in this node's site.
+    pub fn caught_up_elsewhere(
+        &self,
+        group: GroupId,
+        node: NodeId,
+    ) -> impl Iterator<Item = NodeId> {
+        let topology = self.topology();
+        topology.replicas_by_distance(node, group).into_iter().filter(move |&it| {
+            topology.location(it) != topology.location(node) && self.is_caught_up(it, group)
+        })
+    }
+
     fn group(&self, group: GroupId) -> &GroupView {
         &self.view.groups[usize::from(group.0)]
     }

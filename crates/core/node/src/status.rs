@@ -130,6 +130,7 @@ pub(crate) fn status(
         round_trip_us: node.round_trip.map(|time| time.as_micros() as u64),
         disk_sync_us: node.disk_sync.map(|time| time.as_micros() as u64),
         disk_space: None,
+        history: None,
         clock_offset_ms: clocks.offset_ms(node.node, now),
     });
     let partitions = overview.groups.iter().map(|group| PartitionStatus {

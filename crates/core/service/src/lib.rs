@@ -5,6 +5,7 @@
 //! independently.
 
 mod batch;
+mod history;
 mod machines;
 mod members;
 mod operations;
@@ -24,6 +25,7 @@ use ledger::{
 use serde::{Deserialize, Serialize};
 
 pub use batch::{Batch, Chain};
+pub use history::{HistoryStatus, ObjectsStatus, StoreStatus};
 pub use machines::MachineChange;
 pub use members::{AccountList, DeclineList, MemberCall, MemberReply, OwnRefusal};
 pub use operations::{Handling, Operation, OperationSpec, Permission};

@@ -127,6 +127,8 @@ pub struct NodeStatus {
     pub clock_offset_ms: Option<i64>,
     /// While the reporting node hears it. The witness neither has such a figure nor reports any.
     pub disk_space: Option<DiskSpace>,
+    /// Likewise, if the node has object stores.
+    pub history: Option<crate::HistoryStatus>,
 }
 
 /// The space on the disk of a node's data directory.

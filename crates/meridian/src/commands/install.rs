@@ -82,7 +82,7 @@ pub fn run(Args { bundle, listen, root }: Args) -> Result<Report> {
     let unpacked = unpacked.transpose().with_context(cannot_fill)?;
     for file in bundle::files(cluster, node)? {
         let source = cluster.directory().join(file);
-        let is_secret = source == node.key || source == cluster.placement_key;
+        let is_secret = bundle::secrets(cluster, node).any(|it| *it == source);
         let (mode, owner) = if is_secret { (SECRET, owner) } else { (PUBLIC, None) };
         write_atomically(&files.join(file), &fs::read(source)?, mode, owner)?;
     }

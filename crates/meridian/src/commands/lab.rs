@@ -41,6 +41,16 @@ Example:
   meridian lab stutter a1 --stop-ms 20 --run-ms 20 --dir lab
   meridian lab repair --dir lab                                        ends those";
 
+const STORE_HELP: &str = "\
+A TARGET is the object store of a site (a, b), or all.
+
+Example:
+  meridian lab up --keep-local 500MB --dir lab
+  meridian lab slow-store a --delay-ms 30 --dir lab
+  meridian lab stop-store b --dir lab
+  meridian lab start-store all --dir lab         ends those
+  meridian lab wipe-store a --dir lab            the nodes refill it from b";
+
 /// Run a whole cluster on this machine, and inject faults into it
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
@@ -141,6 +151,24 @@ enum Action {
         #[arg(long, value_name = "MS", value_parser = delay)]
         run_ms: Duration,
     },
+    /// Make object stores refuse every request
+    #[command(after_help = STORE_HELP)]
+    StopStore(TargetArgs),
+    /// Make object stores slow
+    #[command(after_help = STORE_HELP)]
+    SlowStore {
+        #[command(flatten)]
+        stores: TargetArgs,
+        /// The least time that each request takes
+        #[arg(long, value_name = "MS", value_parser = delay)]
+        delay_ms: Duration,
+    },
+    /// Make object stores answer again, at their full speed
+    #[command(after_help = STORE_HELP)]
+    StartStore(TargetArgs),
+    /// Empty object stores
+    #[command(after_help = STORE_HELP)]
+    WipeStore(TargetArgs),
     /// End the stutter of processes, and make their disks fast and large again
     #[command(after_help = GRAY_HELP)]
     Repair {
@@ -317,6 +345,12 @@ pub fn run(Args { action }: Args) -> Result<Report> {
             let rhythm = Rhythm { stopped, running };
             machines.apply(|lab, target| lab.stutter(target, rhythm), "began the stutter of")
         }
+        Action::StopStore(args) => args.apply(Lab::stop_store, "stopped the store of"),
+        Action::SlowStore { stores, delay_ms } => {
+            stores.apply(|lab, target| lab.slow_store(target, delay_ms), "slowed the store of")
+        }
+        Action::StartStore(args) => args.apply(Lab::start_store, "started the store of"),
+        Action::WipeStore(args) => args.apply(Lab::wipe_store, "wiped the store of"),
         Action::Repair { target, directory } => {
             TargetArgs { target, directory }.apply(Lab::repair, "repaired")
         }

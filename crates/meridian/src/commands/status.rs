@@ -46,6 +46,8 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
     lines.extend(status.waiting_for.iter().map(|what| format!("  waiting for {what}")));
     let warnings =
         status.nodes.iter().flat_map(|it| [it.clock_warning(), it.space_warning()]).flatten();
+    let histories = status.nodes.iter().filter_map(|it| Some((&it.name, it.history.as_ref()?)));
+    let warnings = warnings.chain(histories.flat_map(|(name, history)| history.warnings(name)));
     lines.extend(warnings.map(|warning| format!("  warning: {warning}")));
     lines.extend(expiry_warnings(&survey));
     if answered {
@@ -53,6 +55,7 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
         lines.extend(table(&status));
         lines.push(format!("\nAs seen by {}.", status.seen_by));
         lines.extend(space_line(&status));
+        lines.extend(history_line(&status));
         lines.extend(status.rules.map(|rules| rules_line(&status, rules)));
     }
     Ok(Report::new(&status, lines.join("\n")).answer(answered))
@@ -92,6 +95,15 @@ fn space_line(status: &Status) -> Option<String> {
     let lasts =
         days.map(|days| format!(", and the space lasts {days} more days")).unwrap_or_default();
     Some(format!("The fullest disk has room for {:.1} GB{lasts}.", room as f64 / 1e9))
+}
+
+fn history_line(status: &Status) -> Option<String> {
+    let histories = status.nodes.iter().filter_map(|it| Some((&it.name, it.history.as_ref()?)));
+    let (name, history) = histories.max_by_key(|(_, it)| it.local_bytes)?;
+    let [local, uploaded] = [history.local_bytes, history.uploaded_bytes].map(|it| it as f64 / 1e9);
+    Some(format!(
+        "{name} has the most history on its disk, {local:.1} GB, and {uploaded:.1} GB in object storage."
+    ))
 }
 
 fn rules_line(status: &Status, rules: u8) -> String {

@@ -27,6 +27,7 @@ mod maintenance;
 mod member_commands;
 mod mistakes;
 mod monitoring;
+mod old_history;
 mod openapi;
 mod openapi_client;
 mod payments;

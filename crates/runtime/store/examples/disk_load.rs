@@ -78,9 +78,10 @@ impl Node {
         let identity =
             Identity { cluster: "load".into(), node: number.to_string(), layout: "even".into() };
         let (dir, partitions) = (dir.join(&identity.node), Vec::from_iter(PLACEMENT.all()));
-        let opened = Store::open(&dir, &identity, &partitions, Source(source), on_done, |error| {
-            panic!("{error}")
-        });
+        let opened =
+            Store::open(&dir, &identity, &partitions, Source(source), None, on_done, |error| {
+                panic!("{error}")
+            });
         let (written, looked_up, stored) = (written.1.into(), looked_up.1.into(), stored.1.into());
         Arc::new(Self { store: opened.unwrap().0, archived, written, looked_up, stored })
     }

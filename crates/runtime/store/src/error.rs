@@ -80,6 +80,10 @@ pub enum Error {
         "cannot read a file in {dir}: {cause}. It stays where it is; run the release that wrote it"
     )]
     UnknownFormat { dir: PathBuf, cause: io::Error },
+    #[error(
+        "old records of {0} are in object storage, and the cluster file names no store; put its `history` back"
+    )]
+    NoStores(PathBuf),
     #[error("the disk under {dir} is full; free some space and start the node again ({cause})")]
     Full { dir: PathBuf, cause: io::Error },
     #[error(

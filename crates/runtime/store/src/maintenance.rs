@@ -32,7 +32,26 @@ pub fn maintain_indexes(storage: &Storage) -> io::Result<()> {
     }
 }
 
-/// Reads every archive from end to end, and then its partition's checkpoint, over and over. It repairs
+/// Rebuilds the part of a lost index that is below the watermark. The thread above does not, because
+/// the other partitions' indexes would then wait for a slow store, and their new transfers too.
+pub fn index_remote_records(storage: &Storage) -> io::Result<()> {
+    loop {
+        let mut gap = INDEX_GAP;
+        for partition_files in storage.all() {
+            match partition_files.archive.index_from_remote(&storage.remote) {
+                Ok(true) => gap = Duration::ZERO,
+                Ok(false) => {}
+                Err(error) => {
+                    tracing::warn!(%error, "the ID index cannot be rebuilt yet");
+                    gap = if gap.is_zero() { gap } else { REPAIR_RETRY_GAP };
+                }
+            }
+        }
+        storage.control.pause(gap)?;
+    }
+}
+
+/// Reads the local part of every archive, and then its partition's checkpoint, over and over. It repairs
 /// what it or anyone else has found.
 pub fn scrub_and_repair(storage: &Storage) -> io::Result<()> {
     let (mut bookmarks, mut passes) = (read_bookmarks(storage), BTreeMap::new());
@@ -44,7 +63,7 @@ pub fn scrub_and_repair(storage: &Storage) -> io::Result<()> {
             // A pass ends where the archive ended when it began. It would never catch up with a busy one.
             let (end, bookmark) = (archive.confirmed(), bookmarks.get(&partition).copied());
             let pass = passes.entry(partition).or_insert_with(|| resume(archive, bookmark)..end);
-            let from = pass.start;
+            let from = pass.start.max(archive.watermark().offset());
             if from >= pass.end.min(end) {
                 (*pass, checkpoint) = (ArchiveOffset(0)..end, files.checkpoints.newest());
             } else {

@@ -5,6 +5,7 @@
 
 use std::io::{self, Read, Seek};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use fs_err::File;
@@ -12,7 +13,7 @@ use ledger::{ArchiveOffset, CheckpointImage, DamagedRecord, PartitionId, Proof};
 use service::{Damage, ReplicaCheck, StoredPart};
 
 use crate::Error;
-use crate::archive::{Archive, Segments};
+use crate::archive::{Access, Archive, Remote, Segments};
 use crate::checkpoint::{self, Header};
 use crate::control::{Control, Pacer};
 use crate::data_dir::DataDir;
@@ -47,7 +48,7 @@ pub fn running(
             })?;
         }
         wait_for_appends(&storage.control, &partition_files.archive, proof.archive_end())?;
-        let damaged = reader.read_archive(proof)?;
+        let damaged = reader.read_archive(proof, &storage.remote)?;
         damaged.into_iter().for_each(|at| partition_files.archive.note_damage(at));
         Ok(())
     })
@@ -68,15 +69,17 @@ fn wait_for_appends(control: &Control, archive: &Archive, end: ArchiveOffset) ->
 /// the node's name.
 pub fn check_folder(
     dir: &Path,
+    stores: Option<Arc<objects::Stores>>,
     on_step: &mut OnStep,
 ) -> Result<(String, Vec<ReplicaCheck>), Error> {
     let (data_dir, identity) = DataDir::visit(dir)?;
     let partitions = data_dir.partitions().map_err(|cause| Error::disk(dir, cause))?;
+    let remote = Remote::new(stores);
     let check = |partition| {
         Reader::new(&data_dir, partition, on_step).check(|reader| {
             match reader.read_checkpoint()? {
                 _ if !reader.check.damage.is_empty() => Ok(()),
-                Some(image) => reader.read_archive(Proof::begin(image, || {})).map(drop),
+                Some(image) => reader.read_archive(Proof::begin(image, || {}), &remote).map(drop),
                 None => {
                     Err(io::Error::other("it has no checkpoint yet, and so no balances on disk"))
                 }
@@ -113,11 +116,21 @@ impl<'a, 'b> Reader<'a, 'b> {
     }
 
     /// Returns where the first damaged record is, if there is one.
-    fn read_archive(&mut self, mut proof: Proof) -> io::Result<Option<ArchiveOffset>> {
+    fn read_archive(
+        &mut self,
+        mut proof: Proof,
+        remote: &Remote,
+    ) -> io::Result<Option<ArchiveOffset>> {
         let partition = self.check.partition;
-        let segments = Segments::at(self.data_dir.archive(partition));
+        let dir = self.data_dir.archive(partition);
         while let Some(range) = proof.wanted() {
-            if let Err(DamagedRecord(at)) = proof.read(&segments.read_what_exists(range.clone())?) {
+            // The watermark is read after the segments, because it may rise meanwhile.
+            let mut bytes = Segments::at(dir.clone()).read_what_exists(range.clone());
+            let segments = Segments::open(dir.clone())?;
+            if segments.is_remote(range.start) {
+                bytes = remote.read(partition, &segments, range.clone(), Access::InOrder);
+            }
+            if let Err(DamagedRecord(at)) = proof.read(&bytes?) {
                 let (file, offset) = place_in_archive(partition, at);
                 self.check.damage.push(Damage { part: StoredPart::Archive, file, offset });
                 return Ok(Some(at));

@@ -88,6 +88,7 @@ impl Cluster {
             placement_key: beside("sites").join("placement.key"),
             operator: Credentials::named(&beside("operator"), "operator"),
             acting_operator: None,
+            history: None,
             topology_version: 0,
             nodes: nodes.into_iter().map(|plan| plan.lay_out(file)).collect(),
             members: Default::default(),

@@ -16,7 +16,7 @@ use uuid::Uuid;
 use crate::error::OfFile;
 use crate::files::{PUBLIC, replace};
 use crate::node::check_layout;
-use crate::{Credentials, Error, Node, Origin, Predecessor, Site};
+use crate::{Credentials, Error, History, Node, Origin, Predecessor, Site};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Cluster {
@@ -45,6 +45,9 @@ pub struct Cluster {
     /// See [`Self::acting_as`].
     #[serde(skip)]
     pub acting_operator: Option<Credentials>,
+    /// The object stores for old records. Without it, the nodes' disks keep the whole history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history: Option<History>,
     /// The version of the topology that `nodes` reflects. At version 0, the order of `nodes`
     /// determines each node's number and replicas.
     #[serde(default)]
@@ -62,6 +65,7 @@ impl Cluster {
         let text = fs::read(file).of_file(ACTION, file)?;
         let mut cluster: Self = serde_json::from_slice(&text).of_file(ACTION, file)?;
         check_layout(&cluster.nodes, cluster.partitions).of_file(ACTION, file)?;
+        cluster.history.iter().try_for_each(History::check).of_file(ACTION, file)?;
         cluster.file = path::absolute(file).of_file(ACTION, file)?;
         let directory = cluster.directory().to_owned();
         cluster.paths().for_each(|path| *path = directory.join(&path));
@@ -143,6 +147,7 @@ impl Cluster {
         let callers = self.members.values_mut().chain([&mut self.operator]);
         [&mut self.ca, &mut self.ca_key, &mut self.placement_key]
             .into_iter()
+            .chain(self.history.iter_mut().flat_map(History::paths))
             .chain(callers.flat_map(|caller| [&mut caller.cert, &mut caller.key]))
             .chain(
                 self.nodes

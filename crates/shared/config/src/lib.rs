@@ -22,6 +22,7 @@ mod explain;
 mod file;
 mod files;
 mod generations;
+mod history;
 mod identity;
 mod issued;
 #[cfg(feature = "authority")]
@@ -40,6 +41,7 @@ mod revocation_check;
 mod serial;
 mod sightings;
 mod signature;
+mod size;
 mod tls;
 
 pub use certificate::Certificate;
@@ -49,6 +51,7 @@ pub use exit::exit;
 pub use explain::explain;
 pub use file::Cluster;
 pub use generations::Generations;
+pub use history::{AccessKey, Bucket, History, ObjectStore, StorePlace};
 pub use identity::Identity;
 #[cfg(feature = "authority")]
 pub use issuing::Arrival;
@@ -66,4 +69,5 @@ pub use revocation_check::could_serve_without;
 pub use serial::Serial;
 pub use sightings::{Sighting, Sightings};
 pub use signature::{DocumentSigner, DocumentVerifier};
+pub use size::Size;
 pub use tls::anonymous_api_tls;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::rc::Rc;
 
-use ledger::{ArchiveOffset, CheckpointImage, Epoch, Partition, PartitionId};
+use ledger::{ArchiveOffset, CheckpointImage, Epoch, Partition, PartitionId, Watermark};
 use node::disk::{Checkpoint, Stored};
 use node::fallbacks::{FallbackId, Retention};
 use replication::disk::{
@@ -57,6 +57,8 @@ pub struct PartitionFiles {
     pub checkpoint: Option<Rc<CheckpointFile>>,
     /// Only the part below the checkpoint's `archive_end` is certain to survive a crash.
     pub archive: Archive,
+    /// The records below it count as deleted.
+    pub watermark: Watermark,
     pub fallbacks: BTreeMap<FallbackId, Rc<Fallback>>,
 }
 
@@ -148,9 +150,7 @@ impl Contents {
 
     /// Forgets which archive bytes the last process had confirmed, since that is not stored.
     pub fn reopen(&mut self) {
-        self.partitions
-            .values_mut()
-            .for_each(|files| files.archive.reopen(files.synced_end(), files.archive.end()));
+        self.partitions.values_mut().for_each(|files| files.reopen(files.archive.end()));
     }
 
     /// Returns what the real store keeps when it cannot read the log: the
@@ -350,6 +350,18 @@ impl Log {
 }
 
 impl PartitionFiles {
+    /// Like the real store, a start sets aside an archive that begins after its checkpoint.
+    pub fn reopen(&mut self, kept: ArchiveOffset) {
+        if self.watermark.offset() > self.synced_end() {
+            check!(
+                self.checkpoint.is_none(),
+                "a disk has gone back to a checkpoint below its watermark"
+            );
+            (self.archive, self.watermark) = Default::default();
+        }
+        self.archive.reopen(self.synced_end(), kept);
+    }
+
     pub fn synced_end(&self) -> ArchiveOffset {
         self.checkpoint.as_ref().map_or_else(Default::default, |file| file.archive_end)
     }

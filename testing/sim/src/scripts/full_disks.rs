@@ -34,21 +34,15 @@ fn report_space(world: &mut World, short: Nodes) {
     }
 }
 
-fn reply_to(world: &mut World, gateway: Nodes, call: Call) -> Reply {
-    let call = world.call(gateway.id(), Caller::Operator, call);
-    world.expect("the gateway replies", |world| world.clients.reply(call).is_some());
-    world.clients.reply(call).cloned().expect("it has replied")
-}
-
 fn expect_disk_full_at(world: &mut World, gateway: Nodes) {
     let transfer = Call::Transfer(world.clients.workload.probe_transfer(P0));
-    let reply = reply_to(world, gateway, transfer);
+    let reply = world.reply_to(gateway, transfer);
     check!(reply == Reply::Retry(RetryReason::DiskFull), "a new transfer got {reply:?}");
 }
 
 fn full_disks_refuse_only_new_transfers_until_they_are_freed(world: &mut World) {
     let decided = Call::Transfer(world.clients.workload.probe_transfer(P0));
-    let first = reply_to(world, A1, decided.clone());
+    let first = world.reply_to(A1, decided.clone());
     check!(matches!(first, Reply::Decided { .. }), "a healthy cluster answered {first:?}");
     for _ in 0..3 {
         report_space(world, ALL);
@@ -58,7 +52,7 @@ fn full_disks_refuse_only_new_transfers_until_they_are_freed(world: &mut World) 
     let before = archive_end(world);
     for gateway in [A1, A3, B2] {
         expect_disk_full_at(world, gateway);
-        let replay = reply_to(world, gateway, decided.clone());
+        let replay = world.reply_to(gateway, decided.clone());
         check!(matches!(replay, Reply::Decided { .. }), "a replay got {replay:?}");
         let read = world.read(gateway);
         world.expect("a read is answered", |world| world.is_answered(read));
@@ -105,7 +99,7 @@ fn sidelined_node_with_room_lets_the_ledger_spare_a_full_one(world: &mut World) 
     report_space(world, A2);
     world.require("a3 is still sidelined", world.sidelined() == A3);
     let transfer = Call::Transfer(world.clients.workload.probe_transfer(P0));
-    let reply = reply_to(world, A1, transfer);
+    let reply = world.reply_to(A1, transfer);
     check!(reply != Reply::Retry(RetryReason::DiskFull), "one full disk has stopped the ledger");
 }
 

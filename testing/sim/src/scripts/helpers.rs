@@ -132,6 +132,12 @@ impl World<'_> {
         self.disk(W).grant().holder()
     }
 
+    pub(super) fn reply_to(&mut self, gateway: Nodes, call: Call) -> Reply {
+        let call = self.call(gateway.id(), Caller::Operator, call);
+        self.expect("the gateway replies", |world| world.clients.reply(call).is_some());
+        self.clients.reply(call).cloned().expect("it has replied")
+    }
+
     pub(super) fn is_answered(&self, call: CallId) -> bool {
         matches!(self.clients.reply(call), Some(Reply::Decided { .. } | Reply::Account(_)))
     }

@@ -126,6 +126,7 @@ impl Partition {
                     self.state.admin.submitted.push((origin, *op));
                 }
                 Command::Upgrade(upgrade) => upgrades.push(*upgrade),
+                Command::Uploaded(uploaded) => self.note_upload(*uploaded),
                 Command::BlockOwn(origin, request) => {
                     events.push(Event::ChangedOwn(origin, self.set_own_block(request)));
                 }

@@ -106,6 +106,7 @@ impl DeclinesScan {
     pub(crate) fn run(
         self,
         record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
+        is_late: &impl Fn() -> bool,
     ) -> Option<DeclinesScanResult> {
         let Self { request: DeclinesRequest { member, span, from, limit }, index, mut page } = self;
         let mut read = |number| match index.item(number, record_at)? {
@@ -113,6 +114,10 @@ impl DeclinesScan {
             _ => None,
         };
         let (mut first, mut end) = (from.unwrap_or(0), index.len());
+        // Every page but the first begins within the span, and needs no search.
+        if first < end && read(first)?.time >= span.from {
+            end = first;
+        }
         while first < end {
             let middle = first.midpoint(end);
             if read(middle)?.time < span.from { first = middle + 1 } else { end = middle }
@@ -122,7 +127,7 @@ impl DeclinesScan {
             let decline = read(number)?;
             if span.ends_by(decline.time) {
                 break;
-            } else if page.declines.len() == usize::from(limit) {
+            } else if page.declines.len() == usize::from(limit) || number > first && is_late() {
                 page.next = Some(number);
                 break;
             }

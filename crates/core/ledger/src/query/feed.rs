@@ -253,6 +253,7 @@ impl FeedScan {
     pub(crate) fn run(
         self,
         record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
+        is_late: &impl Fn() -> bool,
     ) -> Option<ScanResult> {
         let Self { member, end, completed, mut trees, mut excerpt } = self;
         let after = excerpt.after;
@@ -261,6 +262,10 @@ impl FeedScan {
         while let Some(Tree { first, len, root }) = trees.pop().filter(|tree| tree.first < end) {
             if first + len < after.count {
                 continue;
+            }
+            if !excerpt.items.is_empty() && is_late() {
+                excerpt.complete_through = None;
+                break;
             }
             match record_at(root)? {
                 Record::Index(distances) if len > 1 => {

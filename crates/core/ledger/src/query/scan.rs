@@ -107,10 +107,20 @@ impl Scan {
         self,
         record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
     ) -> Option<ScanResult> {
+        self.run_until(record_at, &|| false)
+    }
+
+    /// Like [`Self::run`], but once `is_late` holds it returns a short page. That always moves the
+    /// cursor on, so a reader reaches the end however slow the records are to read.
+    pub fn run_until(
+        self,
+        record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
+        is_late: &impl Fn() -> bool,
+    ) -> Option<ScanResult> {
         match self {
-            Self::Feed(reading) => reading.run(record_at),
-            Self::Statement(reading) => reading.run(record_at).map(ScanResult::Statement),
-            Self::Declines(reading) => reading.run(record_at).map(ScanResult::Declines),
+            Self::Feed(it) => it.run(record_at, is_late),
+            Self::Statement(it) => it.run(record_at, is_late).map(ScanResult::Statement),
+            Self::Declines(it) => it.run(record_at, is_late).map(ScanResult::Declines),
         }
     }
 }

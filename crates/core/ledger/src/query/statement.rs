@@ -98,6 +98,7 @@ impl StatementScan {
     pub(crate) fn run(
         self,
         record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
+        is_late: &impl Fn() -> bool,
     ) -> Option<StatementScanResult> {
         let Self {
             request: StatementRequest { account, period, span, limit, .. }, is_final, ..
@@ -106,7 +107,7 @@ impl StatementScan {
         let end = |lines, balance| {
             Some(StatementScanResult { lines, rest: Rest::OpeningBalance(balance), is_final })
         };
-        for _ in 0..STEPS_MAX {
+        for _ in (0..STEPS_MAX).take_while(|&step| step == 0 || !is_late()) {
             let record = record_at(at)?;
             let line @ (posting, _) = match record {
                 Record::Opened(it) if it.account == account => {

@@ -5,7 +5,7 @@ use replication::{Location, LogId, NodeId};
 use service::{Call, Caller, Reply, RetryReason};
 
 use super::{ExecutionStage, hosted};
-use crate::disk::{Done, Job};
+use crate::disk::{Done, Job, LookupResult};
 use crate::handover::{News, Order, Question};
 use crate::message::{Delivery, EpochGoals, Message, Progress, Response, gateway_of};
 use crate::proxy::ReplicatorProxy;
@@ -177,6 +177,7 @@ impl ExecutionStage {
                 self.gateway.on_response(origin, response, outbox)
             }
             Message::DiskSpace(it) => self.reserve.heard(from, it, replicator.topology(), outbox),
+            Message::History(status) => self.offloading.heard(from, status, outbox.now),
             Message::Copying(progress) => self.state_transfers.heard(from, progress, outbox.now),
             Message::SiteEvidence(site, evidence) => self.fallbacks.receive(site, evidence),
         }
@@ -207,7 +208,11 @@ impl ExecutionStage {
             Done::LookedUp(results) => {
                 for (lookup, result) in results {
                     let (me, partition) = (outbox.me, lookup.partition);
-                    let next = |origin| next_replica(replicator, partition, gateway_of(origin), me);
+                    let choose = match result {
+                        LookupResult::Unreachable => replica_in_other_site,
+                        _ => next_replica,
+                    };
+                    let next = |origin| choose(replicator, partition, gateway_of(origin), me);
                     hosted(replicas, partition).looked_up(lookup, result, next, outbox);
                 }
             }
@@ -222,6 +227,7 @@ impl ExecutionStage {
             Done::Fetching { partition, bytes_done, bytes_total } => {
                 self.state_transfers.progress(partition, bytes_done, bytes_total)
             }
+            Done::Offloaded(outcome) => self.offloading.finished(outcome, outbox),
             Done::FetchFailed(partition) => self.state_transfers.end(partition),
             other => unreachable!("replication keeps {other:?} for itself"),
         }
@@ -253,4 +259,16 @@ fn next_replica(
     let replicas = replicator.topology().replicas_by_distance(gateway, group(partition));
     let mut further = replicas.into_iter().skip_while(|&node| node != me).skip(1);
     further.find(|&node| replicator.is_caught_up(node, group(partition)))
+}
+
+/// A site's replicas reach the object stores by the same network, so one in each site is enough to ask.
+fn replica_in_other_site(
+    replicator: &ReplicatorProxy,
+    partition: PartitionId,
+    gateway: NodeId,
+    me: NodeId,
+) -> Option<NodeId> {
+    let topology = replicator.topology();
+    let is_first = topology.location(me) == topology.location(gateway);
+    replicator.caught_up_elsewhere(group(partition), me).next().filter(|_| is_first)
 }

@@ -19,6 +19,7 @@ use crate::clocks::Clocks;
 use crate::disk::Checkpoint;
 use crate::exchange::Exchange;
 use crate::gateway::Gateway;
+use crate::offloading::Offloading;
 use crate::outbox::Outbox;
 use crate::proxy::ReplicatorProxy;
 use crate::replica::{Replica, Replicas};
@@ -41,6 +42,7 @@ pub struct ExecutionStage {
     gateway: Gateway,
     state_transfers: StateTransfers,
     reserve: Reserve,
+    offloading: Offloading,
     fallbacks: fallbacks::Tracker,
     outbox: Outbox,
     utilisation: Utilisation,
@@ -81,6 +83,7 @@ impl ExecutionStage {
             gateway: Gateway::new(config.me, incarnation),
             state_transfers: StateTransfers::default(),
             reserve: Reserve::default(),
+            offloading: Offloading::new(),
             fallbacks: fallbacks::Tracker::new(config.placement.all().count()),
             outbox: Outbox::new(config.me, incarnation, config.placement.all().count(), now),
             utilisation: Utilisation::default(),
@@ -97,6 +100,7 @@ impl ExecutionStage {
         let mut status =
             status::status(overview, state_transfers, clocks, topology, config.me, outbox.now);
         self.reserve.add_to(&mut status, topology, outbox);
+        self.offloading.add_to(&mut status, topology, outbox.now);
         for ledger in self.replicas.values().map(Replica::ledger) {
             let overdue = ledger.next_expiry().map_or(0, |it| ledger.time().0.saturating_sub(it.0));
             status.holds.open += ledger.hold_count() as u64;

@@ -182,6 +182,9 @@ impl ExecutionStage {
                 self.exchange.tick(replicas, replicator, &mut self.clocks, &config.tuning, outbox);
             self.gateway.routes_changed(&changed, outbox.now);
             self.fallbacks.tick(replicas, replicator, &self.state_transfers, outbox);
+            if let Some(settings) = &config.tuning.offloading {
+                self.offloading.tick(settings, config.ledger_id, replicas, replicator, outbox);
+            }
         }
         outbox.barriers.expire(outbox.now.saturating_sub(config.tuning.call_deadline));
         self.gateway.tick(config, outbox);

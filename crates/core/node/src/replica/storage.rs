@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use ledger::{
     ArchiveBatch, ArchiveOffset, BackupCut, CheckpointImage, Entry, Epoch, Partition, Scan,
-    VerifyImage,
+    VerifyImage, Watermark,
 };
 use replication::Applied;
 
@@ -53,9 +53,13 @@ pub(super) struct Storage {
     /// When the last checkpoint was asked for, if it has not been written.
     checkpoint_asked_at: Option<Time>,
     log_bytes: LogBytes,
-    /// The number of accounts in the last checkpoint.
+    /// The number of accounts in the last checkpoint, and the end of its records.
     accounts_checkpointed: u64,
+    archive_checkpointed: ArchiveOffset,
     backup_cut: Option<Arc<BackupCut>>,
+    /// The watermark of the last finished epoch, and of the last stable one.
+    uploaded: ArchiveOffset,
+    stable_watermark: Watermark,
 }
 
 /// The epochs whose receipts this replica has written to its log, one after another.
@@ -87,6 +91,7 @@ enum Output {
     Scan(ArchiveRead, Scan),
     VerifyImage(Box<VerifyImage>),
     BackupCut(Box<BackupCut>),
+    Watermark(Watermark),
 }
 
 /// The steps of a checkpoint. It is taken at the end of an epoch in which the log has an entry, so
@@ -118,7 +123,10 @@ impl Storage {
             checkpoint_asked_at: None,
             log_bytes: LogBytes::default(),
             accounts_checkpointed: ledger.account_count() as u64,
+            archive_checkpointed: ledger.archive_end(),
             backup_cut: None,
+            uploaded: ledger.watermark().offset(),
+            stable_watermark: ledger.watermark().clone(),
         }
     }
 }
@@ -194,6 +202,10 @@ impl Replica {
         self.storage.backup_cut.as_ref()
     }
 
+    pub fn stable_watermark(&self) -> &Watermark {
+        &self.storage.stable_watermark
+    }
+
     pub(super) fn note_committed(
         &mut self,
         index: u64,
@@ -217,7 +229,10 @@ impl Replica {
 
     pub(super) fn store_finished_epoch(&mut self, outbox: &mut Outbox) {
         let ledger = self.executor.partition_mut();
+        let uploaded = ledger.watermark().offset();
+        let has_risen = mem::replace(&mut self.storage.uploaded, uploaded) < uploaded;
         let images = [
+            has_risen.then(|| Output::Watermark(ledger.watermark().clone())),
             ledger.take_verify_image().map(Output::VerifyImage),
             ledger.take_backup_cut().map(Output::BackupCut),
         ];
@@ -278,6 +293,7 @@ impl Replica {
                 Output::Scan(read, scan) => outbox.scans.push((read, scan)),
                 Output::VerifyImage(image) => outbox.effects.push(Effect::VerifyImage(image)),
                 Output::BackupCut(cut) => storage.backup_cut = Some(cut.into()),
+                Output::Watermark(watermark) => storage.stable_watermark = watermark,
             }
         }
         storage.checkpoint = match mem::take(&mut storage.checkpoint) {
@@ -297,6 +313,7 @@ impl Replica {
                 storage.log_bytes.checkpointed = storage.log_bytes.attempted;
                 storage.checkpoint_asked_at = None;
                 storage.accounts_checkpointed = image.account_count() as u64;
+                storage.archive_checkpointed = image.archive_end();
                 outbox.disk(Job::Checkpoint { partition: self.id, applied, image });
                 Checkpoint::Writing
             }
@@ -325,7 +342,10 @@ impl Replica {
         let worth =
             tuning.checkpoint_interval_bytes().max(accounts_checkpointed * LOG_BYTES_PER_ACCOUNT);
         let logged = log_bytes.counted.saturating_sub(log_bytes.checkpointed);
-        100 * (logged + opened * ACCOUNT_BYTES) / worth
+        // A record cannot leave the disk before a checkpoint covers it.
+        let uncovered = self.ledger().archive_end().0 - self.storage.archive_checkpointed.0;
+        let allowed = tuning.offloading.map_or(u64::MAX, |it| it.keep_local.max(it.segment_len));
+        (100 * (logged + opened * ACCOUNT_BYTES) / worth).max(100 * uncovered / allowed)
     }
 
     pub fn is_checkpointing(&self) -> bool {

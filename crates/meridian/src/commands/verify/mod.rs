@@ -39,7 +39,8 @@ const MB: u64 = 1_000_000;
 pub struct Args {
     #[command(flatten)]
     cluster: Option<ClusterArgs>,
-    /// Check only this data directory, up to its checkpoints. Its node must be stopped
+    /// Check only this data directory, up to its checkpoints. Its node must be stopped. If old records
+    /// are in object storage, give --cluster too
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     /// The most megabytes a second that each running node may read from its disk
@@ -54,7 +55,7 @@ pub fn run(args: Args) -> Result<Report> {
     let options =
         VerifyOptions { mb_per_s: args.mb_per_s, timeout: Duration::from_secs(args.wait.into()) };
     let verdict = match (args.data, args.cluster) {
-        (Some(dir), _) => verify_directory(&dir)?,
+        (Some(dir), cluster) => verify_directory(&dir, cluster)?,
         (None, Some(cluster)) => verify_cluster(&cluster.load()?, options)?,
         (None, None) => bail!("give --cluster or --data"),
     };
@@ -84,10 +85,11 @@ fn verify_cluster(cluster: &config::Cluster, options: VerifyOptions) -> Result<V
     Ok(Verdict::of_cluster(&status.partitions, answers.collect()))
 }
 
-fn verify_directory(dir: &Path) -> Result<Verdict> {
+fn verify_directory(dir: &Path, cluster: Option<ClusterArgs>) -> Result<Verdict> {
     ensure!(dir.is_dir(), "there is no directory {}", dir.display());
     let (progress, mut read) = (Progress::start(), 0);
-    let checked = store::check_folder(dir, &mut |_, len| {
+    let stores = cluster.map(|it| server::open_stores(&it.load()?, None)).transpose()?;
+    let checked = store::check_folder(dir, stores.flatten(), &mut |_, len| {
         read += len as u64;
         progress.show(&format!("read {} MB", read / MB));
         Ok(())

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering;
 
 use ledger::{ArchiveBatch, ArchiveOffset, Record};
 
-use super::{Archive, sound_records};
+use super::{Archive, Remote, sound_records};
 
 /// Counts how often an archive has been truncated. Within one generation the archive only grows, so
 /// a comparison made in that generation still holds.
@@ -136,8 +136,12 @@ impl Archive {
     }
 
     /// A hash of some bytes, by which two archives are compared without copying them.
-    pub fn fingerprint(&self, range: std::ops::Range<ArchiveOffset>) -> Option<u128> {
-        let bytes = self.segments.read(range.start.0..range.end.0).ok()?;
+    pub fn fingerprint(
+        &self,
+        range: std::ops::Range<ArchiveOffset>,
+        remote: &Remote,
+    ) -> Option<u128> {
+        let bytes = self.read_bytes(range.start.0..range.end.0, Some(remote)).ok()?;
         Some(xxhash_rust::xxh3::xxh3_128(&bytes))
     }
 

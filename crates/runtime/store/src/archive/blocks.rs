@@ -3,29 +3,50 @@
 use foldhash::HashMap;
 use ledger::{ArchiveOffset, PartitionId, Record};
 
-use super::Archive;
+use super::{Archive, Remote};
 
 const BLOCK_LEN: u64 = 8 << 10;
-const BLOCKS_MAX: usize = 512;
+const HELD_BYTES_MAX: u64 = 4 << 20;
 
 /// The cached blocks. Each overlaps the next a little, so that it holds the whole of every record
 /// that begins in it.
-#[derive(Default)]
-pub struct Blocks(HashMap<(PartitionId, u64), Vec<u8>>);
+pub struct Blocks {
+    block_len: u64,
+    held: HashMap<(PartitionId, u64), Vec<u8>>,
+}
+
+impl Default for Blocks {
+    fn default() -> Self {
+        Self::of_len(BLOCK_LEN)
+    }
+}
 
 impl Blocks {
-    pub fn record(&mut self, archive: &Archive, at: ArchiveOffset) -> Option<Record> {
+    pub fn of_len(block_len: u64) -> Self {
+        Self { block_len, held: HashMap::default() }
+    }
+
+    pub fn record(
+        &mut self,
+        archive: &Archive,
+        at: ArchiveOffset,
+        remote: Option<&Remote>,
+    ) -> Option<Record> {
         let end = Some(archive.confirmed()).filter(|&end| at < end)?.0;
-        if self.0.len() == BLOCKS_MAX {
-            self.0.clear();
+        if self.held.len() as u64 * self.block_len >= HELD_BYTES_MAX {
+            self.held.clear();
         }
-        let start = at.0 - at.0 % BLOCK_LEN;
-        let range = start..end.min(start + BLOCK_LEN + Record::LEN_MAX as u64);
-        let block = self.0.entry((archive.partition, start)).or_default();
+        // A record that is local must not need a store because its block begins below the watermark.
+        let mut start = at.0 - at.0 % self.block_len;
+        if archive.is_remote(ArchiveOffset(start)) && !archive.is_remote(at) {
+            start = archive.watermark().offset().min(at).0;
+        }
+        let range = start..end.min(start + self.block_len + Record::LEN_MAX as u64);
+        let block = self.held.entry((archive.partition, start)).or_default();
         // The archive may have grown since the block was cached. A scan that has joined the round since
         // then would take the missing bytes for damage.
         if start + (block.len() as u64) < range.end.min(at.0 + Record::LEN_MAX as u64) {
-            *block = archive.segments.read(range).unwrap_or_default();
+            *block = archive.read_bytes(range, remote).unwrap_or_default();
         }
         let decoded = Record::decode(block.get((at.0 - start) as usize..).unwrap_or_default(), at);
         decoded.inspect_err(|_| archive.note_damage(at)).ok().map(|(record, _)| record)
@@ -53,7 +74,7 @@ mod tests {
             let (mut batch, record) = (ArchiveBatch::at(archive.end()), Record::Index([number; _]));
             let at = batch.push(&record);
             archive.append(&batch).unwrap();
-            assert_eq!(blocks.record(&archive, at), Some(record));
+            assert_eq!(blocks.record(&archive, at, None), Some(record));
         }
         assert!(!archive.has_noted_damage());
     }

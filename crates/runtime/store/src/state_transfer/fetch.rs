@@ -13,7 +13,7 @@ use node::disk::{Checkpoint, Done};
 use replication::NodeId;
 
 use super::{Offer, Request, receive_records};
-use crate::archive::Generation;
+use crate::archive::{Generation, Remote};
 use crate::checkpoint::{Author, Stack};
 use crate::control::{Control, Pacer};
 use crate::error::{is_damage, unknown_format};
@@ -37,7 +37,16 @@ pub fn fetch(storage: &Storage, partition: PartitionId, from: NodeId) -> io::Res
     let (generation, agreed) =
         (partition_files.archive.generation(), partition_files.archive.confirmed());
     let fetched = connected.and_then(|stream| {
-        Fetch { control, partition_files, stream, progress, generation, agreed }.run(storage)
+        Fetch {
+            control,
+            remote: &storage.remote,
+            partition_files,
+            stream,
+            progress,
+            generation,
+            agreed,
+        }
+        .run(storage)
     });
     control.done(match fetched {
         Ok(checkpoint) => Done::Fetched(Box::new(checkpoint)),
@@ -59,6 +68,7 @@ use Failure::{Disk, Peer};
 
 struct Fetch<'a> {
     control: &'a Control,
+    remote: &'a Remote,
     partition_files: &'a PartitionFiles,
     stream: Box<dyn Stream>,
     progress: Progress<'a>,
@@ -166,7 +176,7 @@ impl Fetch<'_> {
             &Request::Fingerprint { partition: archive.partition, from, to },
         )?;
         let theirs: Option<u128> = frame::read_value(&mut self.stream)?;
-        Ok(theirs.is_some() && theirs == archive.fingerprint(from..to))
+        Ok(theirs.is_some() && theirs == archive.fingerprint(from..to, self.remote))
     }
 
     /// Keeps the copy from outrunning the index, unless that is itself waiting for a repair.

@@ -11,11 +11,12 @@ mod serve;
 use std::io::{self, Read};
 
 use ledger::{ArchiveBatch, ArchiveOffset, PartitionId};
+use replication::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::sound_records;
 use crate::checkpoint::Header;
-use crate::frame;
+use crate::{Peers, frame};
 pub use fetch::fetch;
 pub use repair::repair;
 pub use serve::serve;
@@ -36,6 +37,8 @@ enum Request {
     Fingerprint { partition: PartitionId, from: ArchiveOffset, to: ArchiveOffset },
     /// Ends the connection.
     Close,
+    /// Answered with the SHA-256 of a segment, or `None` unless a checkpoint covers it.
+    Digest { partition: PartitionId, segment: u64 },
 }
 
 /// Describes the source's newest checkpoint.
@@ -43,6 +46,18 @@ enum Request {
 struct Offer {
     header: Header,
     len: u64,
+}
+
+pub fn ask_digest(
+    peers: &dyn Peers,
+    peer: NodeId,
+    partition: PartitionId,
+    segment: u64,
+) -> io::Result<Option<[u8; 32]>> {
+    let mut stream = peers.connect(peer)?;
+    frame::write_value(&mut stream, &Request::Digest { partition, segment })?;
+    let digest = frame::read_value(&mut stream)?;
+    frame::write_value(&mut stream, &Request::Close).map(|()| digest)
 }
 
 /// Reads one step of the answer to `Request::Archive`.

@@ -5,11 +5,12 @@ use std::io::{self, Read, Write};
 use ledger::{ArchiveOffset, Record};
 
 use super::{BYTES_PER_SECOND, Offer, Request};
-use crate::archive::Archive;
+use crate::archive::{Archive, Remote};
 use crate::checkpoint::{Header, Stack};
 use crate::control::Pacer;
 use crate::files::STEP_LEN;
 use crate::frame::{self, FrameWriter};
+use crate::offload::checkpointed_segment;
 use crate::partitions::Storage;
 
 pub fn serve(storage: &Storage, mut stream: impl Read + Write) -> io::Result<()> {
@@ -33,6 +34,7 @@ pub fn serve(storage: &Storage, mut stream: impl Read + Write) -> io::Result<()>
                 send_records(
                     &mut stream,
                     &partition_files(partition)?.archive,
+                    &storage.remote,
                     from..to,
                     &mut pacer,
                 )?;
@@ -47,8 +49,12 @@ pub fn serve(storage: &Storage, mut stream: impl Read + Write) -> io::Result<()>
                 }
                 frame::write_value(
                     &mut stream,
-                    &is_proper.then(|| archive.fingerprint(from..to)).flatten(),
+                    &is_proper.then(|| archive.fingerprint(from..to, &storage.remote)).flatten(),
                 )?;
+            }
+            Request::Digest { partition, segment } => {
+                let bytes = checkpointed_segment(storage, &*partition_files(partition)?, segment)?;
+                frame::write_value(&mut stream, &bytes.map(|it| objects::digest(&it)))?;
             }
             Request::Close => return Ok(()),
         }
@@ -79,11 +85,15 @@ fn send_images(stream: &mut impl Write, checkpoint: &Stack, pacer: &mut Pacer) -
 fn send_records(
     stream: &mut impl Write,
     archive: &Archive,
+    remote: &Remote,
     mut wanted: std::ops::Range<ArchiveOffset>,
     pacer: &mut Pacer,
 ) -> io::Result<()> {
     while !wanted.is_empty() {
-        let batch = archive.read_confirmed(wanted.start)?;
+        let mut batch = archive.read_confirmed(wanted.start)?;
+        if archive.is_remote(wanted.start) {
+            batch = archive.read_anywhere(wanted.start, archive.confirmed(), remote)?;
+        }
         frame::write_bytes(stream, &batch.bytes)?;
         if batch.bytes.is_empty() {
             break;

@@ -16,6 +16,7 @@ mod machine;
 mod migration;
 mod moving;
 mod offline;
+mod offloading;
 mod salvage;
 mod tears;
 mod unknown_formats;

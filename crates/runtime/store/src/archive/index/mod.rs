@@ -97,6 +97,11 @@ impl Index {
         self.memtable.lock().through
     }
 
+    /// How far the index reaches after a restart, unless a flush is under way.
+    pub fn stored_through(&self) -> ArchiveOffset {
+        self.memtable.lock().flushed_through
+    }
+
     pub fn is_full(&self) -> bool {
         self.memtable.lock().filling.len() >= MEMTABLE_IDS_MAX
     }

@@ -1,0 +1,79 @@
+//! Tests a lab whose oldest records have left the disks for its two object stores.
+
+use std::path::PathBuf;
+
+use config::Site;
+use serde_json::{Value, json};
+use service::Caller;
+
+use crate::harness::{TestDir, https, https_once, until};
+
+const NODES: [&str; 6] = ["a1", "a2", "a3", "b1", "b2", "b3"];
+
+fn transfer(number: u8) -> Value {
+    let id = format!("00000000-0000-0000-0000-{number:012}");
+    json!({ "id": id, "debit": number.to_string(), "credit": "9", "amount": "5" })
+}
+
+fn pay(dir: &TestDir, number: u8) -> Value {
+    https(&dir.cluster(), Caller::Operator, "b2", "POST /v1/transfers", &transfer(number))
+        .unwrap()
+        .1
+}
+
+/// A retry, a lookup and a statement of the first transfer.
+fn old_answers(dir: &TestDir) -> [Value; 3] {
+    let get = |path: &str| {
+        let request = format!("GET /v1/{path}");
+        let (status, body) =
+            https(&dir.cluster(), Caller::Operator, "a2", &request, &Value::Null).unwrap();
+        assert_eq!(status, 200, "{body}");
+        body
+    };
+    let lookup = format!("transfers/{}", transfer(1)["id"].as_str().unwrap());
+    [pay(dir, 1), get(&lookup), get("accounts/1/statement")]
+}
+
+fn first_segment(dir: &TestDir, node: &str) -> PathBuf {
+    dir.cluster().node(node).unwrap().data.join("archive/0/000000000000.segment")
+}
+
+#[test]
+fn old_records_give_the_same_answers_from_object_storage_whatever_happens_to_one_store() {
+    let dir = TestDir::new();
+    dir.succeed("lab up --dir . --sample 10 --partitions 1 --keep-local 1MB");
+    assert_eq!(pay(&dir, 1)["outcome"], "settled");
+    let answers = old_answers(&dir);
+    dir.spawn("bench --cluster lab.json --rate 40000 --batch 200 --seconds 22 --accounts 1000")
+        .keeps_the_promises();
+    until(|| NODES.iter().all(|node| !first_segment(&dir, node).exists()));
+    assert_eq!(old_answers(&dir), answers);
+
+    dir.succeed("lab wipe-store a --dir .");
+    let name = format!("v1/{}/000/000000000/000000000000", dir.cluster().id);
+    until(|| dir.lab().store_folder(Site::A).join(&name).exists());
+
+    dir.succeed("lab stop-store all --dir .");
+    dir.succeed("lab kill all --dir .");
+    dir.succeed("lab start all --dir .");
+    until(|| dir.spawn("status --cluster lab.json").finish().1["mode"] == "normal");
+    assert_eq!(pay(&dir, 2)["outcome"], "settled");
+    let retry = transfer(1).to_string();
+    let answer = https_once(&dir.cluster(), Caller::Operator, "a1", "POST /v1/transfers", &retry);
+    assert_eq!(answer.unwrap().0, 503);
+    until(|| dir.succeed("status --cluster lab.json").to_string().contains("is it mounted?"));
+    dir.succeed("lab start-store a --dir .");
+    assert_eq!(old_answers(&dir), answers);
+
+    dir.succeed("lab start-store b --dir .");
+    dir.succeed("lab slow-store a --delay-ms 30 --dir .");
+    dir.succeed("verify --mb-per-s 500 --cluster lab.json");
+    dir.succeed("backup take --to backups --cluster lab.json");
+    dir.succeed("lab kill a3 --dir .");
+    dir.succeed("verify --data nodes/a3/data --cluster lab.json");
+
+    dir.succeed("lab down --dir .");
+    dir.succeed("lab wipe-store all --dir .");
+    dir.succeed("lab restore --from backups --dir .");
+    assert_eq!(old_answers(&dir), answers);
+}

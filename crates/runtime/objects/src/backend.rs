@@ -1,0 +1,172 @@
+//! One store, and the requests that it is sent. It handles only sealed bytes.
+//!
+//! Invariant: each request returns by its deadline, and a store that hangs holds at most
+//! `REQUESTS_MAX` threads or connections, so it cannot starve the others.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use object_store::path::Path;
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
+use tokio::sync::Semaphore;
+
+use crate::{Error, Fault, Location, Name, OBJECT_LEN};
+
+pub(crate) const REQUESTS_MAX: usize = 64;
+const LABEL: &str = "label";
+const LABEL_LEN_MAX: u64 = 1024;
+
+pub struct Backend {
+    pub(crate) name: String,
+    store: Arc<dyn ObjectStore>,
+    folder: Option<PathBuf>,
+    requests: Arc<Semaphore>,
+}
+
+impl Backend {
+    pub fn open(name: &str, location: Location) -> Result<Self, Error> {
+        let store = location.open().map_err(|it| Error::Setup(format!("store {name}: {it}")))?;
+        let folder = if let Location::Folder(folder) = location { Some(folder) } else { None };
+        Ok(Self { folder, ..Self::new(name, store) })
+    }
+
+    pub fn new(name: &str, store: Arc<dyn ObjectStore>) -> Self {
+        let requests = Semaphore::new(REQUESTS_MAX).into();
+        Self { name: name.into(), store, folder: None, requests }
+    }
+
+    /// Reads part of an object. One of the wrong length counts as damaged, even if that part is intact.
+    pub(crate) async fn get_part(
+        &self,
+        name: Name,
+        part: Range<u64>,
+        deadline: Duration,
+    ) -> Result<Bytes, Fault> {
+        let (store, path) = (self.store.clone(), name.path());
+        self.request(deadline, async move {
+            let options = GetOptions { range: Some(part.into()), ..GetOptions::default() };
+            match store.get_opts(&path, options).await.map_err(Fault::from) {
+                Ok(found) if found.meta.size == OBJECT_LEN => Ok(found.bytes().await?),
+                Ok(_) => Err(Fault::Damaged),
+                Err(Fault::Missing) => Err(Fault::Missing),
+                // A range beyond the end of a truncated object has no error of its own.
+                Err(fault) => match store.head(&path).await {
+                    Ok(found) if found.size != OBJECT_LEN => Err(Fault::Damaged),
+                    _ => Err(fault),
+                },
+            }
+        })
+        .await
+    }
+
+    pub(crate) async fn get(
+        &self,
+        path: Path,
+        len_max: u64,
+        deadline: Duration,
+    ) -> Result<Bytes, Fault> {
+        let store = self.store.clone();
+        self.request(deadline, async move {
+            let found = store.get(&path).await?;
+            if found.meta.size > len_max { Err(Fault::Damaged) } else { Ok(found.bytes().await?) }
+        })
+        .await
+    }
+
+    /// Returns `false` if the object was only to be created, and exists.
+    pub(crate) async fn put(
+        &self,
+        path: Path,
+        bytes: Bytes,
+        mode: PutMode,
+        deadline: Duration,
+    ) -> Result<bool, Fault> {
+        let store = self.store.clone();
+        self.request(deadline, async move {
+            match store.put_opts(&path, bytes.into(), mode.into()).await {
+                Ok(_) => Ok(true),
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+                Err(error) => Err(Fault::Failed(error.to_string())),
+            }
+        })
+        .await
+    }
+
+    /// The objects in a directory that have the right length.
+    pub(crate) async fn list(
+        &self,
+        directory: Path,
+        deadline: Duration,
+    ) -> Result<BTreeSet<Path>, Fault> {
+        let store = self.store.clone();
+        self.request(deadline, async move {
+            let objects = store.list_with_delimiter(Some(&directory)).await?.objects.into_iter();
+            Ok(objects.filter(|it| it.size == OBJECT_LEN).map(|it| it.location).collect())
+        })
+        .await
+    }
+
+    /// Labels the store with its name and our key's fingerprint, and fails if it has another label.
+    /// Otherwise one place under two names would pass for two copies, and a node with the wrong key
+    /// would replace good objects as damaged.
+    pub(crate) async fn claim(&self, fingerprint: &str, deadline: Duration) -> Result<(), Fault> {
+        let label = self.label(fingerprint);
+        let create = || self.put(LABEL.into(), label.clone().into(), PutMode::Create, deadline);
+        match self.check_label(fingerprint, deadline).await {
+            Err(Fault::Missing) => {
+                create().await?;
+                self.check_label(fingerprint, deadline).await?;
+            }
+            checked => checked?,
+        }
+        if create().await? { Err(Fault::Overwrites) } else { Ok(()) }
+    }
+
+    pub(crate) async fn check_label(
+        &self,
+        fingerprint: &str,
+        deadline: Duration,
+    ) -> Result<(), Fault> {
+        let found = match self.get(LABEL.into(), LABEL_LEN_MAX, deadline).await {
+            Err(Fault::Damaged) => "(too long)".into(),
+            found => String::from_utf8_lossy(&found?).into_owned(),
+        };
+        let expected = self.label(fingerprint);
+        if found == expected { Ok(()) } else { Err(Fault::Mislabelled { found, expected }) }
+    }
+
+    fn label(&self, fingerprint: &str) -> String {
+        format!("Meridian store {}, key {fingerprint}", self.name)
+    }
+
+    async fn request<T: Send + 'static>(
+        &self,
+        deadline: Duration,
+        work: impl Future<Output = Result<T, Fault>> + Send + 'static,
+    ) -> Result<T, Fault> {
+        tokio::time::timeout(deadline, self.in_turn(work)).await.unwrap_or(Err(Fault::Slow))
+    }
+
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, Fault>> + Send + 'static,
+    ) -> Result<T, Fault> {
+        let turn = self.requests.clone().acquire_owned().await.expect("it is never closed");
+        let Some(folder) = self.folder.clone() else { return work.await };
+        // A system call on a dead mount cannot be cancelled, so it keeps its turn until it returns.
+        let task = tokio::spawn(async move {
+            let _turn = turn;
+            match tokio::fs::metadata(&folder).await {
+                Ok(_) => work.await,
+                Err(error) => {
+                    Err(Fault::Failed(format!("{}: {error}; is it mounted?", folder.display())))
+                }
+            }
+        });
+        task.await.unwrap_or_else(|error| Err(Fault::Failed(error.to_string())))
+    }
+}

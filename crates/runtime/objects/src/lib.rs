@@ -1,0 +1,33 @@
+//! Keeps whole archive segments, encrypted, in several independent object stores.
+//!
+//! [`Stores`] uploads a segment to every store, reads any part of it from whichever answers, and
+//! refills one store from another. Its calls block, and each request in them has a deadline.
+//! The caller decides what to upload, and when a local copy may go.
+//! See journal/decisions/163-old-history-in-object-storage.md.
+//!
+//! Invariant: a store is believed about nothing. A read returns bytes that were sealed under this key,
+//! for this name and this offset, or it fails.
+//!
+//! Invariant: no object is deleted, and one is replaced only if it fails authentication.
+//!
+//! | Module | Subject |
+//! |---|---|
+//! | `name`, `seal` | What an object is called, and its encrypted format |
+//! | `location`, `http` | Where a store is, and how it is reached |
+//! | `backend` | One store: its requests, their deadlines, and its label |
+//! | `stores` | All of them together: reads, uploads and repairs |
+
+mod backend;
+mod error;
+mod http;
+mod location;
+mod name;
+mod seal;
+mod stores;
+
+pub use backend::Backend;
+pub use error::{Error, Fault};
+pub use location::{Location, S3};
+pub use name::{GROUP_LEN, Name, Series};
+pub use seal::{Key, OBJECT_LEN, SEGMENT_LEN, digest};
+pub use stores::{Deadlines, Stores};

@@ -1,0 +1,94 @@
+//! Where a store is. Opening one does no I/O, so a node can start while its stores are down.
+
+use std::error::Error as StdError;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, RetryConfig};
+use rustls::RootCertStore;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use url::Url;
+
+use crate::http::Http;
+
+pub enum Location {
+    /// An absolute path. The folder is never created, so one that lies inside a mounted volume cannot
+    /// fill the root disk while that volume is absent.
+    Folder(PathBuf),
+    S3(S3),
+}
+
+/// Nothing here has a default. Without credentials, the library would ask a metadata service for some.
+pub struct S3 {
+    /// Such as `https://s3.eu-central-1.amazonaws.com`.
+    pub endpoint: String,
+    pub region: String,
+    pub bucket: String,
+    pub prefix: String,
+    pub access_key_id: String,
+    pub secret_access_key: String,
+    /// The authorities that may sign an `https` endpoint's certificate.
+    pub authorities_pem: String,
+}
+
+type Opened = Result<Arc<dyn ObjectStore>, Box<dyn StdError>>;
+
+impl Location {
+    pub(crate) fn open(&self) -> Opened {
+        match self {
+            Self::Folder(folder) if folder.is_relative() => {
+                Err(format!("the folder {} needs an absolute path", folder.display()).into())
+            }
+            Self::Folder(folder) => {
+                // Without the fsync, a power loss could take an object whose local copies are gone.
+                let files = LocalFileSystem::new().with_fsync(true);
+                Ok(Arc::new(PrefixStore::new(files, Path::from_absolute_path(folder)?)))
+            }
+            Self::S3(s3) => s3.open(),
+        }
+    }
+}
+
+impl S3 {
+    fn open(&self) -> Opened {
+        let endpoint = Url::parse(&self.endpoint).ok();
+        let endpoint = endpoint.filter(|it| ["http", "https"].contains(&it.scheme()));
+        let endpoint = endpoint.ok_or("the endpoint must be a URL with https:// or http://")?;
+        // These go into URLs and headers, where the library panics on other characters.
+        let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_.:@+=".contains(it);
+        for (field, text) in [
+            ("region", &self.region),
+            ("bucket", &self.bucket),
+            ("access key ID", &self.access_key_id),
+        ] {
+            if text.is_empty() || !text.chars().all(is_plain) {
+                return Err(
+                    format!("the {field} must consist of letters, digits and -_.:@+=").into()
+                );
+            }
+        }
+        let mut authorities = RootCertStore::empty();
+        for certificate in CertificateDer::pem_slice_iter(self.authorities_pem.as_bytes()) {
+            authorities.add(certificate?)?;
+        }
+        if endpoint.scheme() == "https" && authorities.is_empty() {
+            return Err("an https endpoint needs the certificate of its authority, as PEM".into());
+        }
+        let bucket = AmazonS3Builder::new()
+            .with_endpoint(endpoint.as_str().trim_end_matches('/'))
+            .with_region(&self.region)
+            .with_bucket_name(&self.bucket)
+            .with_access_key_id(&self.access_key_id)
+            .with_secret_access_key(&self.secret_access_key)
+            .with_http_connector(Http::trusting(authorities))
+            // One retry gets past a stale connection. After that, another store is the better hope.
+            .with_retry(RetryConfig { max_retries: 1, ..RetryConfig::default() })
+            .build()?;
+        Ok(Arc::new(PrefixStore::new(bucket, Path::parse(&self.prefix)?)))
+    }
+}

@@ -1,0 +1,94 @@
+//! Reading part of a segment from whichever store first gives authentic bytes.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::timeout;
+
+use crate::seal::sealed_range;
+use crate::{Backend, Deadlines, Error, Fault, Name, SEGMENT_LEN, Stores};
+
+/// A store that another has had to answer for is asked last for this long.
+const DEMOTION: Duration = Duration::from_secs(30);
+/// The most bad objects that are remembered. Others are found again once these have been mended.
+const SUSPECTS_MAX: usize = 64;
+/// No client waits for a longer read.
+const SHORT_READ_LEN_MAX: u64 = 1 << 20;
+
+impl Stores {
+    /// Reads part of a segment. If a store fails or is slow, the next is asked too.
+    pub fn read(&self, name: Name, range: Range<u64>) -> Result<Vec<u8>, Error> {
+        assert!(range.end <= SEGMENT_LEN, "a read stays within one segment");
+        if range.is_empty() { Ok(Vec::new()) } else { self.wait_for(self.hedge(name, &range)) }
+    }
+
+    /// Checks that this machine finds the object in every store, with the right length and an
+    /// authentic last block. It costs two small requests to each.
+    pub fn probe(&self, name: Name) -> Result<(), Error> {
+        let answers = self.ask_all(async |backend| {
+            self.read_from(backend, name, &(SEGMENT_LEN - 1..SEGMENT_LEN)).await?;
+            backend.check_label(&self.key.fingerprint(), self.deadlines.read).await
+        });
+        self.require_all(name, answers)
+    }
+
+    /// Takes the objects of which a read has found a copy missing or damaged, for [`Self::mend`].
+    pub fn take_suspects(&self) -> Vec<Name> {
+        std::mem::take(&mut *self.suspects.lock()).into_iter().collect()
+    }
+
+    async fn hedge(&self, name: Name, range: &Range<u64>) -> Result<Vec<u8>, Error> {
+        let order = self.order();
+        let ask =
+            async |store: usize| (store, self.read_from(&self.backends[store], name, range).await);
+        let (mut unasked, mut asked) = (order.iter(), FuturesUnordered::new());
+        let mut answers = vec![Ok(()); order.len()];
+        let Deadlines { hedge, read, .. } = self.deadlines;
+        let patience = if is_short(range) { hedge } else { read };
+        loop {
+            asked.extend(unasked.next().map(|&store| ask(store)));
+            match timeout(patience, asked.next()).await {
+                Ok(Some((store, Ok(bytes)))) => {
+                    for &earlier in order.iter().take_while(|&&it| it != store) {
+                        self.demoted_until.lock()[earlier] = Instant::now() + DEMOTION;
+                    }
+                    return Ok(bytes);
+                }
+                Ok(Some((store, Err(fault)))) => answers[store] = Err(fault),
+                Ok(None) => return Err(self.error(name, answers)),
+                Err(_still_waiting) => {}
+            }
+        }
+    }
+
+    fn order(&self) -> Vec<usize> {
+        let (demoted_until, now) = (self.demoted_until.lock(), Instant::now());
+        let mut order: Vec<_> = (0..self.backends.len()).collect();
+        order.sort_by_key(|&store| demoted_until[store].max(now));
+        order
+    }
+
+    async fn read_from(
+        &self,
+        backend: &Backend,
+        name: Name,
+        range: &Range<u64>,
+    ) -> Result<Vec<u8>, Fault> {
+        let deadline = if is_short(range) { self.deadlines.read } else { self.deadlines.bulk };
+        let sealed = backend.get_part(name, sealed_range(range), deadline).await;
+        let opened = sealed.and_then(|sealed| self.key.cipher(name).open(range, &sealed));
+        if let Err(Fault::Missing | Fault::Damaged) = opened
+            && let mut suspects = self.suspects.lock()
+            && suspects.len() < SUSPECTS_MAX
+        {
+            suspects.insert(name);
+        }
+        opened
+    }
+}
+
+fn is_short(range: &Range<u64>) -> bool {
+    range.end - range.start <= SHORT_READ_LEN_MAX
+}

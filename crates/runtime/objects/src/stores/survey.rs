@@ -1,0 +1,26 @@
+//! Finding out, without reading any object, whether the stores answer and what they lack.
+
+use std::ops::Range;
+
+use crate::{Fault, GROUP_LEN, Name, Series, Stores};
+
+impl Stores {
+    /// Each store's name, and why this machine cannot use it, if it cannot. An empty store is usable.
+    pub fn faults(&self) -> Vec<(String, Option<Fault>)> {
+        self.ask_all(async |backend| {
+            let label = backend.check_label(&self.key.fingerprint(), self.deadlines.read).await;
+            (backend.name.clone(), label.err().filter(|fault| *fault != Fault::Missing))
+        })
+    }
+
+    /// Those of these segments that a store lacks, or has with the wrong length. A store that cannot be
+    /// listed is not known to lack any. They must lie within one group of [`GROUP_LEN`].
+    pub fn lacking(&self, series: Series, segments: Range<u64>) -> Vec<Name> {
+        let group = segments.start / GROUP_LEN;
+        assert!(segments.end <= (group + 1) * GROUP_LEN, "a listing covers one group");
+        let lists =
+            self.ask_all(async |it| it.list(series.directory(group), self.deadlines.bulk).await);
+        let is_lacking = |name: &Name| lists.iter().flatten().any(|it| !it.contains(&name.path()));
+        segments.map(|segment| series.name(segment)).filter(is_lacking).collect()
+    }
+}

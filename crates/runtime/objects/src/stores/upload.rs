@@ -1,0 +1,78 @@
+//! Giving every store a copy of an object, from a segment or from another store.
+//!
+//! Both are idempotent, and several nodes may do them at once, because all write the same bytes.
+//!
+//! Invariant: a copy counts only once it has been read back whole, and found equal.
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use object_store::PutMode;
+
+use crate::{Backend, Error, Fault, Name, OBJECT_LEN, SEGMENT_LEN, Stores};
+
+/// What each store has under one name.
+type Copies = Vec<Result<Bytes, Fault>>;
+
+impl Stores {
+    /// Seals a whole segment, and succeeds once every store has been seen to hold it.
+    ///
+    /// No object is written unless every store answers. One that is silent may hold other bytes under
+    /// this name, and a read would then depend on which store it asked.
+    pub fn upload(&self, name: Name, segment: &[u8]) -> Result<(), Error> {
+        let copies = self.copies(name);
+        let answered = copies.iter().map(|copy| match copy {
+            Ok(_) | Err(Fault::Missing | Fault::Damaged) => Ok(()),
+            Err(fault) => Err(fault.clone()),
+        });
+        self.require_all(name, answered.collect())?;
+        self.spread(name, &self.key.cipher(name).seal(segment), copies).map(drop)
+    }
+
+    /// Reads every store's copy whole, and replaces those that are missing or damaged with an intact
+    /// one. Returns how many it replaced.
+    pub fn mend(&self, name: Name) -> Result<usize, Error> {
+        let (copies, cipher) = (self.copies(name), self.key.cipher(name));
+        let is_intact = |copy: &&Bytes| cipher.open(&(0..SEGMENT_LEN), copy).is_ok();
+        match copies.iter().flatten().find(is_intact).cloned() {
+            Some(object) => self.spread(name, &object, copies),
+            None => {
+                let faults = copies.into_iter().map(|copy| copy.and(Err::<(), _>(Fault::Damaged)));
+                Err(self.error(name, faults.collect()))
+            }
+        }
+    }
+
+    fn copies(&self, name: Name) -> Copies {
+        self.ask_all(async |backend| {
+            backend.claim(&self.key.fingerprint(), self.deadlines.bulk).await?;
+            backend.get(name.path(), OBJECT_LEN, self.deadlines.bulk).await
+        })
+    }
+
+    fn spread(&self, name: Name, object: &Bytes, copies: Copies) -> Result<usize, Error> {
+        let cipher = self.key.cipher(name);
+        let states: Vec<_> = copies.into_iter().map(|it| cipher.compare(&it?, object)).collect();
+        if states.contains(&Err(Fault::Conflict)) {
+            return Err(self.error(name, states));
+        }
+        let lacking = states.iter().filter(|state| state.is_err()).count();
+        let writes = self.backends.iter().zip(states).map(async |(backend, state)| match state {
+            Err(Fault::Missing) => self.write(backend, name, object, PutMode::Create).await,
+            Err(Fault::Damaged) => self.write(backend, name, object, PutMode::Overwrite).await,
+            other => other,
+        });
+        self.require_all(name, self.wait_for(join_all(writes))).map(|()| lacking)
+    }
+
+    async fn write(
+        &self,
+        backend: &Backend,
+        name: Name,
+        object: &Bytes,
+        mode: PutMode,
+    ) -> Result<(), Fault> {
+        backend.put(name.path(), object.clone(), mode, self.deadlines.bulk).await?;
+        let found = backend.get(name.path(), OBJECT_LEN, self.deadlines.bulk).await?;
+        self.key.cipher(name).compare(&found, object)
+    }
+}

@@ -1,0 +1,108 @@
+//! A store that is down, slow or untruthful costs time, and never changes what is read.
+
+use std::sync::Arc;
+
+use meridian_objects::Fault::{Damaged, Missing, Overwrites, Slow};
+use meridian_objects::{Backend, Deadlines, Name, Stores};
+
+use crate::faulty::{Faulty, Mode};
+use crate::{BRIEF, PATIENT, SERIES, assert_says, at, faults, segment, stores};
+
+const NAME: Name = Name { series: SERIES, segment: 0 };
+
+fn over(a: &Arc<Faulty>, b: &Arc<Faulty>, deadlines: Deadlines) -> Stores {
+    stores([Backend::new("a", a.clone()), Backend::new("b", b.clone())], deadlines)
+}
+
+fn filled() -> (Arc<Faulty>, Arc<Faulty>, Vec<u8>) {
+    let ((a, b), bytes) = (Default::default(), segment(0));
+    over(&a, &b, PATIENT).upload(NAME, &bytes).unwrap();
+    (a, b, bytes)
+}
+
+#[test]
+fn a_read_is_one_request_to_the_first_store() {
+    let (a, b, bytes) = filled();
+    [&a, &b].into_iter().for_each(|it| it.set(Mode::Sound));
+    assert_eq!(over(&a, &b, PATIENT).read(NAME, 8000..9000).unwrap(), bytes[8000..9000]);
+    assert_eq!((a.requests(), b.requests()), (1, 0));
+}
+
+#[test]
+fn a_read_passes_over_a_faulty_store_and_the_next_read_does_not_wait_for_it() {
+    use Mode::*;
+    let (a, b, bytes) = filled();
+    for mode in [DownFrom(0), Hangs, HangsInTheBody, EndsTheBodyEarly, IgnoresRanges] {
+        let stores = over(&a, &b, Deadlines { hedge: BRIEF, ..PATIENT });
+        for is_first in [true, false] {
+            a.set(mode);
+            assert_eq!(stores.read(NAME, 9000..9100).unwrap(), bytes[9000..9100], "{mode:?}");
+            assert_eq!(a.requests() > 0, is_first, "{mode:?}");
+        }
+        a.set(Sound);
+        b.set(mode);
+        assert_eq!(stores.read(NAME, 9000..9100).unwrap(), bytes[9000..9100], "{mode:?}");
+        b.set(Sound);
+    }
+}
+
+#[test]
+fn a_read_fails_while_both_stores_hang_and_works_once_one_is_back() {
+    let (a, b, bytes) = filled();
+    let stores = over(&a, &b, Deadlines { hedge: BRIEF / 4, read: BRIEF, ..PATIENT });
+    a.set(Mode::Hangs);
+    b.set(Mode::HangsInTheBody);
+    // This is more than a store may have outstanding, so each must give its turn back.
+    for _ in 0..70 {
+        assert_eq!(faults(stores.read(NAME, 0..8)), [at("a", Slow), at("b", Slow)]);
+    }
+    assert_eq!(stores.take_suspects(), []);
+    b.set(Mode::Sound);
+    assert_eq!(stores.read(NAME, 8..16).unwrap(), bytes[8..16]);
+    assert_eq!(stores.faults()[0].1, Some(Slow));
+}
+
+#[test]
+fn an_upload_does_not_take_a_stores_word_for_it() {
+    let bytes = segment(0);
+    for (mode, fault) in [
+        (Mode::DropsObjects, Missing),
+        (Mode::CorruptsObjects, Damaged),
+        (Mode::IgnoresCreateOnly, Overwrites),
+    ] {
+        let (a, b) = Default::default();
+        let stores = over(&a, &b, PATIENT);
+        b.set(mode);
+        for _ in 0..2 {
+            assert_eq!(faults(stores.upload(NAME, &bytes)), [at("b", fault.clone())]);
+        }
+        b.set(Mode::Sound);
+        stores.upload(NAME, &bytes).unwrap();
+        assert_eq!(stores.mend(NAME), Ok(0));
+    }
+}
+
+#[test]
+fn an_upload_that_is_cut_off_at_any_request_fails_and_another_node_finishes_it() {
+    let (_, counted, bytes) = filled();
+    let cuts =
+        (0..counted.requests()).flat_map(|it| [Mode::DownFrom(it), Mode::LosesRepliesFrom(it)]);
+    for mode in cuts {
+        let (a, b): (_, Arc<Faulty>) = Default::default();
+        b.set(mode);
+        assert_says(over(&a, &b, PATIENT).upload(NAME, &bytes), "store b failed");
+        b.set(Mode::Sound);
+        let other = over(&a, &b, PATIENT);
+        other.upload(NAME, &bytes).unwrap();
+        assert_eq!(other.mend(NAME), Ok(0), "{mode:?}");
+    }
+}
+
+#[test]
+fn a_store_that_is_down_counts_neither_as_full_nor_as_wiped() {
+    let (a, b, _) = filled();
+    [(&a, Mode::Sound), (&b, Mode::DownFrom(0))].into_iter().for_each(|(it, mode)| it.set(mode));
+    let stores = over(&a, &b, PATIENT);
+    assert_eq!((stores.lacking(SERIES, 0..1), a.requests()), (Vec::new(), 1));
+    assert!(matches!(stores.faults()[..], [(_, None), (_, Some(_))]));
+}

@@ -1,0 +1,47 @@
+//! Opens the object stores that the cluster file names. That sends them no request.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use config::{AccessKey, Bucket, Cluster, History, ObjectStore, Site, StorePlace};
+use node::offloading::Settings;
+use objects::{Backend, Deadlines, Key, Location, S3, SEGMENT_LEN, Stores};
+
+/// Reads prefer the stores in `site`.
+pub fn open_stores(cluster: &Cluster, site: Option<Site>) -> Result<Option<Arc<Stores>>> {
+    let Some(history) = cluster.history.as_ref().filter(|_| site != Some(Site::Witness)) else {
+        return Ok(None);
+    };
+    let mut stores: Vec<_> = history.stores.iter().collect();
+    stores.sort_by_key(|store| store.site != site);
+    let backends = stores.into_iter().map(backend).collect::<Result<_>>()?;
+    let key = Key::derive(&cluster.placement()?.key);
+    Ok(Some(Stores::new(backends, key, Deadlines::default())?.into()))
+}
+
+pub(crate) fn settings(history: &History) -> Settings {
+    let retry_after = Duration::from_millis(500);
+    Settings { keep_local: history.keep_local.0, segment_len: SEGMENT_LEN, retry_after }
+}
+
+fn backend(ObjectStore { name, place, .. }: &ObjectStore) -> Result<Backend> {
+    let location = match place {
+        StorePlace::Folder(folder) => Location::Folder(folder.clone()),
+        StorePlace::S3(settings) => {
+            let AccessKey { access_key_id, secret_access_key } = settings.access_key()?;
+            let authorities_pem = settings.authorities_pem()?;
+            let Bucket { endpoint, region, bucket, prefix, .. } = settings.clone();
+            Location::S3(S3 {
+                endpoint,
+                region,
+                bucket,
+                prefix,
+                access_key_id,
+                secret_access_key,
+                authorities_pem,
+            })
+        }
+    };
+    Ok(Backend::open(name, location)?)
+}

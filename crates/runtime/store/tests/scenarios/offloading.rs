@@ -1,0 +1,450 @@
+//! Old segments leave the disk for two object stores, and no answer changes.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::Command;
+
+use ledger::{
+    ArchiveOffset, CallRef, FeedCursor, FeedItem, FeedRequest, Line, Proof, Rest, Scan, ScanResult,
+    StatementCursor, StatementRequest, StepKey, Watermark,
+};
+use meridian_store::{Error, offline};
+use node::disk::{ArchiveRead, Done, Job, Lookup, LookupResult};
+use node::offloading::{Outcome, Step};
+use objects::{Backend, Deadlines, Key, Location, SEGMENT_LEN, Stores};
+use replication::NodeId;
+use replication::disk::Fallbacks;
+use service::{Caller, ReplicaCheck};
+use tempfile::TempDir;
+
+use crate::books::{Books, PLACEMENT, Settled};
+use crate::fetching::newcomer_at;
+use crate::machine::{
+    Machine, PARTITION, PATIENCE, entries, files_in, flip, identity, open_books, wait_until,
+};
+
+const LEDGER: u128 = 1;
+const WATERMARK: &str = "archive/0/watermark";
+
+/// Two replicas whose checkpoint 10 covers two whole segments and a little more, and two empty stores.
+struct Sites {
+    machine: Machine,
+    peer: Machine,
+    books: Books,
+    /// Some of the decisions, oldest first, with all that are near a segment's edge.
+    decisions: Vec<Settled>,
+    stores: TempDir,
+}
+
+/// A replica with a little over this many segments, and no checkpoint.
+fn replica(segments: u64, counting_ids: bool) -> (Machine, Books, Vec<Settled>) {
+    let (machine, (mut books, opened)) = (Machine::founder(&[PARTITION]), open_books());
+    books.counting_ids = counting_ids;
+    machine.submit(Job::Archive(PARTITION, opened));
+    let mut decisions = Vec::new();
+    while books.ledger.archive_end().0 < segments * SEGMENT_LEN + (1 << 20) {
+        let settled = machine.settle(&mut books, 1_000).into_iter().enumerate();
+        let kept =
+            settled.filter(|(place, (_, at))| *place == 0 || (at.0 + 9_000) % SEGMENT_LEN < 18_000);
+        decisions.extend(kept.map(|(_, it)| it));
+    }
+    (machine, books, decisions)
+}
+
+fn segment(machine: &Machine, number: u64) -> PathBuf {
+    machine.path(&format!("archive/0/{number:012}.segment"))
+}
+
+impl Sites {
+    fn new() -> Self {
+        let ((machine, books, decisions), (peer, ..)) = (replica(2, false), replica(2, false));
+        [&machine, &peer].into_iter().for_each(|it| it.checkpoint(&books, 10));
+        let mut sites = Self { machine, peer, books, decisions, stores: TempDir::new().unwrap() };
+        ["a", "b"].into_iter().for_each(|it| fs::create_dir(sites.folder(it)).unwrap());
+        sites.give_stores();
+        sites
+    }
+
+    /// Both segments have been uploaded, and the first has been deleted.
+    fn offloaded() -> Self {
+        let sites = Self::new();
+        sites.offload(&sites.upload_both()).unwrap();
+        assert!(!segment(&sites.machine, 0).exists());
+        sites.machine.expect_archive_end(sites.books.ledger.archive_end());
+        sites
+    }
+
+    fn folder(&self, name: &str) -> PathBuf {
+        self.stores.path().join(name)
+    }
+
+    fn objects(&self, store: &str) -> Vec<PathBuf> {
+        files_in(&self.folder(store)).into_iter().filter(|it| !it.ends_with("label")).collect()
+    }
+
+    fn give_stores(&mut self) {
+        let backends =
+            ["a", "b"].map(|it| Backend::open(it, Location::Folder(self.folder(it))).unwrap());
+        let deadlines = Deadlines { hedge: PATIENCE, read: PATIENCE, bulk: PATIENCE };
+        let stores = Stores::new(backends.into(), Key::derive(&PLACEMENT.key), deadlines);
+        self.machine.stores = Some(stores.unwrap().into());
+        self.machine.crash();
+        self.start();
+    }
+
+    /// Starts the machine, and returns whether it has kept its checkpoint.
+    fn start(&mut self) -> bool {
+        let stored = self.machine.start();
+        self.machine.connect_to(&self.peer);
+        !stored.checkpoints.is_empty()
+    }
+
+    fn while_unmounted(&mut self, work: impl FnOnce(&mut Self)) {
+        let away = self.stores.path().with_extension("away");
+        fs::rename(self.stores.path(), &away).unwrap();
+        work(self);
+        fs::rename(away, self.stores.path()).unwrap();
+    }
+
+    fn upload(&self, logged: &Watermark, ledger: u128) -> Result<Watermark, String> {
+        let (after, mut raised) = (logged.clone(), logged.clone());
+        match self.take(Step::Upload { partition: PARTITION, after, ledger, peer: NodeId(2) }) {
+            Outcome::Uploaded(_, uploaded) => raised.raise(uploaded?),
+            other => panic!("{other:?}"),
+        }
+        Ok(raised)
+    }
+
+    fn take(&self, step: Step) -> Outcome {
+        let Done::Offloaded(outcome) = self.machine.run(Job::Offload(step)) else {
+            panic!("another job was done")
+        };
+        outcome
+    }
+
+    /// The second is uploaded as after a recovery, by another ledger.
+    fn upload_both(&self) -> Watermark {
+        let first = self.upload(&Watermark::default(), LEDGER).unwrap();
+        self.upload(&first, 2).unwrap()
+    }
+
+    fn offload(&self, logged: &Watermark) -> Result<(), String> {
+        match self.take(Step::Delete(PARTITION, logged.clone())) {
+            Outcome::Deleted(.., deleted) => deleted,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn first_page_of_feed(&self) -> Job {
+        self.page_of_feed(FeedCursor::default(), 1)
+    }
+
+    fn page_of_feed(&self, after: FeedCursor, share: u16) -> Job {
+        let (member, completed) = (1.try_into().unwrap(), Default::default());
+        let request = FeedRequest { member, after, completed, room: share, share };
+        scan_job(Scan::Feed(self.books.ledger.plan_feed(request).unwrap()))
+    }
+
+    fn statement(&self, from: Option<StatementCursor>, limit: u16) -> Job {
+        let (account, (period, span)) = (self.decisions[0].0.transfer.debit, Default::default());
+        let request = StatementRequest { account, period, span, from, limit };
+        scan_job(Scan::Statement(self.books.ledger.plan_statement(request).unwrap()))
+    }
+
+    fn scan(&self, job: Job) -> Option<ScanResult> {
+        let Done::ArchiveRead(done) = self.machine.run(job) else { panic!("another job was done") };
+        done[0].1.clone()
+    }
+
+    /// Reads as many pages as it takes, because those of old records may be cut short.
+    fn read_feed(&self, len: u16) -> Vec<FeedItem> {
+        let (mut items, mut cursor) = (Vec::new(), FeedCursor::default());
+        while items.len() < len.into() {
+            let job = self.page_of_feed(cursor, len - items.len() as u16);
+            let Some(ScanResult::Feed(page)) = self.scan(job) else { panic!("there is no page") };
+            assert!(!page.items.is_empty() && page.complete_through.is_none());
+            page.items.iter().for_each(|item| cursor.pass(item));
+            items.extend(page.items);
+        }
+        items
+    }
+
+    fn read_statement(&self, len: u16) -> Vec<Line> {
+        let (mut lines, mut from) = (Vec::new(), None);
+        while lines.len() < len.into() {
+            let job = self.statement(from, len - lines.len() as u16);
+            let Some(ScanResult::Statement(page)) = self.scan(job) else {
+                panic!("there is no page")
+            };
+            lines.extend(page.lines);
+            let Rest::From(next) = page.rest else { break };
+            from = Some(next);
+        }
+        lines
+    }
+
+    fn look_up_oldest(&self) -> LookupResult {
+        self.machine.look_up([self.decisions[0].0.transfer.id]).remove(0)
+    }
+
+    fn decisions_from(&self, offset: ArchiveOffset) -> &[Settled] {
+        &self.decisions[self.decisions.partition_point(|(_, at)| *at < offset)..]
+    }
+
+    fn verify(&self) -> ReplicaCheck {
+        let proof = Proof::begin(self.books.ledger.image(), || {});
+        self.machine.store().check(proof, u64::MAX, &mut |_, _| Ok(()))
+    }
+
+    /// The whole archive, read as a backup reads it.
+    fn back_up(&self) -> Option<Vec<u8>> {
+        let (mut bytes, end) = (Vec::new(), self.books.ledger.archive_end());
+        while let from = ArchiveOffset(bytes.len() as u64)
+            && from < end
+        {
+            let records = self.machine.store().records(PARTITION, from..end)?;
+            assert!(!records.is_empty(), "a backup would report damage at {from:?}");
+            bytes.extend(records);
+        }
+        Some(bytes)
+    }
+}
+
+#[track_caller]
+fn assert_deferred<T>(result: Result<T, String>, words: &str) {
+    let reason = result.err().expect("the step should have been put off");
+    assert!(reason.contains(words), "{reason}");
+}
+
+fn scan_job(scan: Scan) -> Job {
+    let read = ArchiveRead {
+        partition: PARTITION,
+        origin: CallRef(0),
+        member: scan.member(),
+        live: false,
+    };
+    Job::ReadArchive(vec![(read, scan)])
+}
+
+#[test]
+fn lookups_scans_verify_and_backups_give_the_same_results_from_the_stores() {
+    let mut sites = Sites::new();
+    let results = |sites: &Sites| {
+        sites.machine.expect_to_recall(&sites.decisions);
+        let evidence = format!("{:?}", sites.verify().evidence.unwrap());
+        (sites.read_feed(1_000), sites.read_statement(4_000), evidence, sites.back_up().unwrap())
+    };
+    let before = results(&sites);
+    sites.offload(&sites.upload_both()).unwrap();
+    assert!(!segment(&sites.machine, 0).exists());
+    assert!(results(&sites) == before);
+
+    sites.machine.crash();
+    offline::verify_checkpoints(&sites.machine.path("")).unwrap();
+    flip(&sites.objects("a")[0], 5_000);
+    fs::remove_file(&sites.objects("b")[1]).unwrap();
+    assert!(sites.start());
+    assert!(results(&sites) == before);
+}
+
+#[test]
+fn without_the_stores_a_node_starts_and_old_records_are_unreadable_but_not_damaged() {
+    let mut sites = Sites::offloaded();
+    let connections = sites.machine.wire.connections();
+    sites.while_unmounted(|sites| {
+        sites.machine.crash();
+        assert!(sites.start());
+        sites.machine.expect_archive_end(sites.books.ledger.archive_end());
+        assert_eq!(sites.look_up_oldest(), LookupResult::Unreachable);
+        assert!(sites.scan(sites.first_page_of_feed()).is_none());
+        assert!(sites.back_up().is_none());
+        let check = sites.verify();
+        assert!(check.damage.is_empty() && check.evidence.is_none());
+        assert!(check.error.unwrap().contains("is it mounted?"));
+        drop(fs::remove_file(sites.machine.path("scrub")));
+        for _ in 0..2 {
+            wait_until("the scrub takes a step", || {
+                fs::remove_file(sites.machine.path("scrub")).is_ok()
+            });
+        }
+    });
+    assert_eq!(sites.machine.wire.connections(), connections, "it asked a peer for a repair");
+    sites.machine.expect_to_recall(&sites.decisions);
+}
+
+/// Opening a pipe that has no writer blocks in the kernel, as a dead NFS mount does.
+#[test]
+fn stores_that_hang_delay_only_the_reads_of_old_records() {
+    const CALLS: u64 = 100;
+    let mut sites = Sites::new();
+    let watermark = sites.upload_both();
+    sites.offload(&watermark).unwrap();
+    sites.machine.expect_archive_end(sites.books.ledger.archive_end());
+    let pipes = [sites.objects("a"), sites.objects("b")].concat();
+    pipes.iter().for_each(|pipe| fs::remove_file(pipe).unwrap());
+    assert!(Command::new("mkfifo").args(&pipes).status().unwrap().success());
+    for token in 0..CALLS {
+        let (key, caller) = (StepKey::first(sites.decisions[0].0.transfer.id), Caller::Operator);
+        sites.machine.submit(Job::LookUp(vec![Lookup {
+            partition: PARTITION,
+            key,
+            caller,
+            token,
+        }]));
+        sites.machine.submit(sites.first_page_of_feed());
+    }
+
+    sites.machine.expect_to_recall(sites.decisions_from(watermark.offset()));
+    let later = sites.machine.settle(&mut sites.books, 1_000);
+    sites.machine.checkpoint(&sites.books, 20);
+    sites.machine.expect_to_recall(&later);
+    sites.machine.expect_archive_end(sites.books.ledger.archive_end());
+    assert!(sites.scan(sites.statement(None, 10)).is_some());
+
+    let open = |pipe| File::options().read(true).write(true).open(pipe).unwrap();
+    let _writers: Vec<_> = pipes.iter().map(open).collect();
+    for _ in 0..2 * CALLS {
+        match sites.machine.next().unwrap() {
+            Done::LookedUp(done) => assert_eq!(done[0].1, LookupResult::Unreachable),
+            Done::ArchiveRead(done) => assert!(done[0].1.is_none()),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_lost_index_calls_no_id_new_until_it_has_been_rebuilt_from_the_stores() {
+    let mut sites = Sites::offloaded();
+    sites.machine.crash();
+    fs::remove_dir_all(sites.machine.path("index")).unwrap();
+    sites.while_unmounted(|sites| {
+        assert!(sites.start());
+        assert_eq!(sites.look_up_oldest(), LookupResult::Unreadable);
+    });
+    sites.machine.expect_to_recall(&sites.decisions);
+    sites.machine.expect_archive_end(sites.books.ledger.archive_end());
+}
+
+#[test]
+fn only_a_segment_that_is_intact_and_that_both_sites_have_checkpointed_is_uploaded() {
+    let (sites, none) = (Sites::new(), Watermark::default());
+    let (stranger, other_books, _) = replica(1, true);
+    stranger.expect_archive_end(other_books.ledger.archive_end());
+    sites.machine.connect_to(&stranger);
+    assert_deferred(sites.upload(&none, LEDGER), "checkpoint of the peer");
+    stranger.checkpoint(&other_books, 10);
+    assert_deferred(sites.upload(&none, LEDGER), "differs");
+
+    // That peer cannot repair this. The byte belongs to a record that runs on into the next segment.
+    flip(&segment(&sites.machine, 0), SEGMENT_LEN - 1);
+    assert_deferred(sites.upload(&none, LEDGER), "repaired");
+    assert!(sites.objects("a").is_empty());
+
+    sites.machine.connect_to(&sites.peer);
+    wait_until("the segment is repaired", || sites.upload(&none, LEDGER).is_ok());
+    assert_deferred(sites.upload(&sites.upload_both(), LEDGER), "no checkpoint here");
+}
+
+#[test]
+fn a_segment_stays_while_a_store_lacks_it() {
+    let sites = Sites::new();
+    let watermark = sites.upload_both();
+    fs::remove_file(&sites.objects("b")[0]).unwrap();
+    assert_deferred(sites.offload(&watermark), "store b lacks");
+    assert!(segment(&sites.machine, 0).exists() && !sites.machine.path(WATERMARK).exists());
+}
+
+#[test]
+fn a_segment_stays_while_the_disk_could_go_back_to_an_earlier_checkpoint() {
+    let mut sites = Sites::new();
+    let watermark = sites.upload_both();
+    let (machine, mut books, _) = Machine::with_history(1_000);
+    while books.ledger.archive_end() < sites.books.ledger.archive_end() {
+        machine.settle(&mut books, 1_000);
+    }
+    machine.checkpoint(&books, 20);
+    assert!(machine.path("checkpoints/0.1").exists());
+    sites.machine = machine;
+    sites.give_stores();
+    assert_deferred(sites.offload(&watermark), "no checkpoint here");
+
+    sites.machine = Machine::with_history(1_000).0;
+    sites.give_stores();
+    let keep = |outage, are_needed| Job::KeepFallbacks(Fallbacks { outage, are_needed }.into());
+    sites.machine.log([entries(0, 2..30, 1)]);
+    sites.machine.submit(keep(5, true));
+    sites.peer.checkpoint(&sites.books, 5_000);
+    assert!(sites.machine.fetch().is_some());
+    assert_deferred(sites.offload(&watermark), "fallback");
+    assert!(segment(&sites.machine, 0).exists());
+    sites.machine.submit(keep(6, false));
+    wait_until("the fallback is gone", || sites.offload(&watermark).is_ok());
+}
+
+#[test]
+fn a_start_finishes_a_deletion_that_a_crash_interrupted() {
+    let mut sites = Sites::offloaded();
+    sites.machine.crash();
+    fs::copy(segment(&sites.peer, 0), segment(&sites.machine, 0)).unwrap();
+    fs::write(sites.machine.path(WATERMARK).with_extension("draft"), "torn").unwrap();
+    assert!(sites.start());
+    assert!(!segment(&sites.machine, 0).exists());
+    sites.machine.expect_to_recall(&sites.decisions);
+}
+
+#[test]
+fn a_replica_that_loses_its_watermark_or_its_checkpoint_copies_the_partition_again() {
+    let mut sites = Sites::new();
+    let watermark = sites.upload_both();
+    let mishaps: [fn(&Machine); 4] = [
+        |it| flip(&it.path(WATERMARK), 12),
+        |it| fs::remove_file(it.path(WATERMARK)).unwrap(),
+        |it| fs::remove_file(segment(it, 1)).unwrap(),
+        |it| flip(&it.path("checkpoints/0"), 200),
+    ];
+    for mishap in mishaps {
+        sites.offload(&watermark).unwrap();
+        sites.machine.crash();
+        mishap(&sites.machine);
+        assert!(offline::verify_checkpoints(&sites.machine.path("")).is_err());
+        assert!(!sites.start());
+        assert_eq!(sites.look_up_oldest(), LookupResult::AbsentBelow(ArchiveOffset(0)));
+        assert!(sites.machine.fetch().is_some());
+        sites.machine.expect_to_recall(&sites.decisions);
+    }
+}
+
+#[test]
+fn an_empty_disk_gets_the_whole_archive_from_a_peer_that_has_offloaded() {
+    let sites = Sites::offloaded();
+    let newcomer = newcomer_at(&sites.machine);
+    assert!(newcomer.fetch().is_some());
+    assert!(newcomer.archive_bytes() == sites.peer.archive_bytes());
+}
+
+#[test]
+fn a_node_that_has_offloaded_does_not_start_without_its_stores() {
+    let Sites { mut machine, stores: _kept, .. } = Sites::offloaded();
+    machine.crash();
+    machine.stores = None;
+    assert!(matches!(machine.try_start(&identity("ours", "a1")), Err(Error::NoStores(_))));
+}
+
+#[test]
+fn the_leader_refills_a_store_and_reports_an_object_that_none_has() {
+    let sites = Sites::new();
+    let led = vec![(PARTITION, sites.upload_both())];
+    let inspect = || match sites.take(Step::Inspect(led.clone())) {
+        Outcome::Inspected(status) => (status.short, status.lost),
+        other => panic!("{other:?}"),
+    };
+    let (last_copy, aside) = (sites.objects("b").remove(0), sites.folder("aside"));
+    sites.objects("a").iter().for_each(|it| fs::remove_file(it).unwrap());
+    fs::rename(&last_copy, &aside).unwrap();
+    wait_until("one is refilled, and one is lost", || {
+        inspect() == (1, 1) && sites.objects("a").len() == 1
+    });
+    fs::rename(aside, last_copy).unwrap();
+    wait_until("the other is refilled", || inspect() == (0, 0));
+    assert_eq!(sites.objects("a").len(), 2);
+}
