@@ -9,6 +9,7 @@ README.md says what the archives hold.
 import argparse
 import contextlib
 import http.client
+import itertools
 import json
 import random
 import shutil
@@ -27,6 +28,8 @@ Json = dict[str, Any]
 ACCOUNTS, MEMBERS = range(1, 13), range(1, 5)
 EMPTY, FULL, UNKNOWN = 13, 2**64 - 1, 99
 REVOKED_MEMBER = 3
+# A fifth member's accounts have open holds. Nothing is asked about them, as the holds will expire.
+HOLDING = [20, 21]
 NODES = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"]
 CLUSTER_FILES = ["lab.json", "state.json", "ca.pem", "authority", "issued", "members", "operator", "sites"]
 # The longest life that a certificate can have, so that no test expires.
@@ -48,6 +51,7 @@ class Lab:
         self.random = random.Random(1)
         self.transfers: list[Json] = []
         self.changes: list[Json] = []
+        self.steps: list[tuple[str, Json]] = []
         self.cutoffs = 0
 
     def run(self, *words: object) -> None:
@@ -100,6 +104,7 @@ class Lab:
     def create(self) -> None:
         rows = [f"{number},{MEMBERS[number % 4]},{1000 * number},500" for number in ACCOUNTS]
         rows += [f"{EMPTY},1,0,0", f"{FULL},2,{2**63 - 50},0"]
+        rows += [f"{number},5,1000,0" for number in HOLDING]
         accounts = self.dir.with_name("accounts.csv")
         accounts.write_text("\n".join(["account,member,opening_balance,overdraft_limit", *rows]))
         self.run("lab", "up", "--accounts", accounts, "--partitions", 3)
@@ -118,14 +123,45 @@ class Lab:
         self.prolong(*(f"--node={name}" for name in NODES))
         self.run("lab", "up")
 
+    def make_payments(self) -> None:
+        """Ends a hold in each way and leaves one open, and has a member open and block an account."""
+
+        def hold(seconds: int, *steps: tuple[str, Json], **terms: object) -> str:
+            leg = {"debit": "8", "credit": "9", "amount": "40"}
+            self.transfers.append({"id": self.new_id(), **leg, "hold_seconds": seconds, **terms})
+            self.post("/v1/transfers", self.transfers[-1])
+            path = f"/v1/transfers/{self.transfers[-1]['id']}"
+            for step, body in steps:
+                self.steps.append((f"{path}/{step}", body))
+                self.post(*self.steps[-1])
+            return path
+
+        self.change("fund", account="8", amount="1000")
+        a_return = ("returns", {"return_id": self.new_id(), "amount": "7", "code": "AC04"})
+        fee = {"debit": "8", "credit": "5", "amount": "2"}
+        hold(600, ("post", {"amount": "40"}), a_return, linked=[fee], reference="INV 7")
+        hold(600, ("post", {"amount": "15"}))
+        hold(600, ("void", {"code": "AM04"}))
+        hold(600, deadline="2020-01-01T00:00:00Z")
+        brief = hold(1)
+        wait_for("an expiry", lambda: self.call(brief)[1]["state"] == "expired")
+        leg = {"debit": str(HOLDING[0]), "credit": str(HOLDING[1]), "amount": "3"}
+        self.post("/v1/transfers", {"id": self.new_id(), **leg, "hold_seconds": 604_800})
+        self.change("withdraw", account="8", amount="11")
+        self.change("set_quota", member=1, quota=self.cutoffs + 1)
+        own = str(100 + self.cutoffs)
+        self.post("/v1/members/1/accounts", {"account": own})
+        self.run("accounts", "block", own, "--member", 1)
+
     def do_business(self) -> None:
         """Makes transfers with every outcome, changes of every kind, and a cut-off."""
         account = str(self.random.choice(ACCOUNTS))
+        self.change("reinstate", member=4)
+        self.make_payments()
         self.change("fund", account=account, amount="777")
         self.change("set_limit", account=account, overdraft_limit="2500")
         self.change("close", account=account)
         self.change("block", account=account)
-        self.change("reinstate", member=4)
         self.send_batch(ordered=False)
         self.post("/v1/cutoffs", {"id": self.new_id()})
         self.cutoffs += 1
@@ -179,6 +215,8 @@ class Lab:
             if ask(f"/v1/transfers/{transfer['id']}").get("outcome") in ("settled", "declined"):
                 ask("/v1/transfers", transfer)
         ask("/v1/transfers", self.transfers[0] | {"amount": "2"})
+        for step in self.steps:
+            ask(*step)
         for change in self.changes:
             ask("/v1/changes", change)
         for account in [*ACCOUNTS, EMPTY, FULL, UNKNOWN]:
@@ -189,6 +227,10 @@ class Lab:
             cursor = ""
             while (page := ask(f"/v1/members/{member}/feed?limit=5&after={cursor}"))["postings"]:
                 cursor = page["next"]
+        for member, what in itertools.product(MEMBERS, ["position", "accounts", "declines"]):
+            # A position's time is that of the question.
+            ask(f"/v1/members/{member}/{what}").pop("time", None)
+        ask("/v1/cutoffs")
         for cutoff in range(1, self.cutoffs + 1):
             ask(f"/v1/cutoffs/{cutoff}")
         ask("/v1/audit")
