@@ -55,7 +55,7 @@ impl Replicator {
                 if lead > LEAD_MAX {
                     return None;
                 }
-                let believed = |(group, status): (GroupId, &Option<ReplicaStatus>)| {
+                let believed = |(group, status): (GroupId, &Option<Box<ReplicaStatus>>)| {
                     let ReplicaStatus {
                         rejoined,
                         term,
@@ -65,8 +65,8 @@ impl Replicator {
                         lost_end,
                         heard_commit,
                         ..
-                    } = (*status)?;
-                    is_plausible(group, term).then(|| ReplicaStatus {
+                    } = *status.as_deref()?;
+                    let believed = ReplicaStatus {
                         rejoined,
                         term,
                         term_known_outside,
@@ -76,7 +76,8 @@ impl Replicator {
                         lost_end: lost_end.map(|_| UNKNOWN_END),
                         heard_commit,
                         ..ReplicaStatus::default()
-                    })
+                    };
+                    is_plausible(group, term).then(|| believed.into())
                 };
                 let statuses = self.cluster.topology().groups().zip(heartbeat.statuses.iter());
                 heartbeat.statuses = statuses.map(believed).collect();
