@@ -6,6 +6,7 @@
 # root. It never skips a test. It builds once, and then runs every part, even if one fails.
 #
 #   PARTS_AT_ONCE=N   run so many parts side by side (default: one for every five cores)
+#   RELEASE=1         add the part `release`, which packages the program and needs Debian's tools
 #   MERIDIAN=FILE     test this program in the parts outside `rust`, and do not build one
 #   PROMTOOL=FILE     use this promtool, and do not build one
 #   CHROMIUM=FILE     use this browser, and do not download one
@@ -14,7 +15,7 @@ cd "$(dirname "$0")"
 
 # The parts start in this order, so the longest come first. `rust` stands for all of RUST_PARTS.
 RUST_PARTS=(processes scripts seeds crates core)
-PARTS=(java "${RUST_PARTS[@]}" promises audit python faultdisk console guide alerts)
+PARTS=(java "${RUST_PARTS[@]}" promises audit python faultdisk ${RELEASE:+release} console guide alerts)
 PARTS_AT_ONCE=${PARTS_AT_ONCE:-$(($(nproc) < 5 ? 1 : $(nproc) / 5))}
 TOOLS=$PWD/target/tools
 LOGS=$PWD/target/test-logs
@@ -79,6 +80,22 @@ prepare_java() {
 test_java() {
   mvn --batch-mode --no-transfer-progress -Dmaven.repo.local="$TOOLS/maven" -f clients/java clean install
   python -m pytest testing/e2e/test_examples.py -k java
+}
+
+needs_release() {
+  needs_java
+  need "objcopy (Debian: binutils)" objcopy --version
+  need "dpkg-shlibdeps (Debian: dpkg-dev)" dpkg-shlibdeps --version
+}
+
+prepare_release() {
+  prepare_lab
+}
+
+# Maven does not lock its repository, so this part does not share the `java` part's.
+test_release() {
+  MAVEN_OPTS="${MAVEN_OPTS:-} -Dmaven.repo.local=target/tools/maven-release" \
+    python -m pytest testing/e2e/test_release.py
 }
 
 needs_guide() {

@@ -75,11 +75,10 @@ impl AdminHost {
                 .trim_matches('"')
                 .to_owned()
         };
-        let words =
-            setting("etc/systemd/system/meridian.service", "ExecStart=/usr/local/bin/meridian ")
-                .replace("$ROLE", &setting("etc/meridian/node.env", "ROLE="))
-                .replace(" $OPTIONS", "")
-                .replace(" /", " ");
+        let words = setting("etc/systemd/system/meridian.service", "ExecStart=meridian ")
+            .replace("$ROLE", &setting("etc/meridian/node.env", "ROLE="))
+            .replace(" $OPTIONS", "")
+            .replace(" /", " ");
         self.processes
             .push(meridian(&self.path(name), &words).stderr(Stdio::null()).spawn().unwrap());
     }

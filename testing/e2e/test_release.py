@@ -1,0 +1,97 @@
+"""deploy/release.sh makes files that work outside the checkout."""
+
+import subprocess
+import sys
+import zipfile
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+
+
+def run(*words: object, cwd: Path) -> str:
+    return subprocess.run(
+        list(map(str, words)), cwd=cwd, check=True, text=True, stdout=subprocess.PIPE
+    ).stdout
+
+
+def only(folder: Path, pattern: str) -> Path:
+    (found,) = folder.glob(pattern)
+    return found
+
+
+@pytest.fixture(scope="module")
+def release(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("release") / "a release"
+    run("deploy/release.sh", folder, cwd=ROOT)
+    return folder
+
+
+def install(release: Path, root: Path) -> subprocess.CompletedProcess[str]:
+    """Installs into an empty tree, which lacks the C library and a shell."""
+    (root / "var/lib/dpkg").mkdir(parents=True, exist_ok=True)
+    forced = "--force-not-root,depends,script-chrootless,bad-path"
+    words = ["dpkg", f"--root={root}", "--log=/dev/null", forced, "--install", str(only(release, "*.deb"))]
+    return subprocess.run(words, check=False, text=True, capture_output=True)
+
+
+def test_every_file_has_its_checksum(release: Path) -> None:
+    checked = run("sha256sum", "--check", "SHA256SUMS", cwd=release).splitlines()
+    assert set(checked) == {f"{file.name}: OK" for file in release.iterdir()} - {"SHA256SUMS: OK"}
+
+
+def test_the_installed_program_creates_a_cluster_and_sets_a_machine_up(release: Path, tmp_path: Path) -> None:
+    result = install(release, tmp_path)
+    assert result.returncode == 0, result.stderr
+    program = tmp_path / "usr/bin/meridian"
+    site_a, site_b = (",".join(f"127.0.{site}.{host}" for host in (1, 2, 3)) for site in (1, 2))
+    run(
+        program,
+        "init",
+        "--dir=prod",
+        "--site-a",
+        site_a,
+        "--site-b",
+        site_b,
+        "--witness=127.0.3.1",
+        cwd=tmp_path,
+    )
+    run(program, "pack", "--cluster=prod/cluster.json", cwd=tmp_path)
+    run(program, "install", "prod/bundles/a1.tar", "--root=.", cwd=tmp_path)
+    for name in ["etc/systemd/system/meridian.service", "usr/share/meridian/monitoring/alerts.yml"]:
+        assert (tmp_path / name).exists()
+
+
+def test_the_package_is_refused_while_another_program_would_hide_it(release: Path, tmp_path: Path) -> None:
+    hiding = tmp_path / "usr/local/bin/meridian"
+    hiding.parent.mkdir(parents=True)
+    hiding.touch()
+    assert "would hide" in install(release, tmp_path).stderr
+    assert not (tmp_path / "usr/bin/meridian").exists()
+    hiding.unlink()
+    hiding.symlink_to("/usr/bin/meridian")
+    assert install(release, tmp_path).returncode == 0
+
+
+def test_the_symbols_are_apart_from_the_program(release: Path) -> None:
+    symbols = only(release, "*.debug")
+    assert ".symtab" in run("readelf", "--sections", symbols, cwd=release)
+    sections = run("readelf", "--sections", symbols.with_suffix(""), cwd=release)
+    assert ".symtab" not in sections
+    assert ".gnu_debuglink" in sections
+
+
+def test_the_clients_packages_are_whole(release: Path, tmp_path: Path) -> None:
+    run(sys.executable, "-m", "pip", "install", "--quiet", "--target=.", only(release, "*.whl"), cwd=tmp_path)
+    imported = run(sys.executable, "-c", "import meridian; print(meridian.__file__)", cwd=tmp_path)
+    assert imported.startswith(str(tmp_path))
+
+    with zipfile.ZipFile(only(release, "*.jar")) as jar:
+        assert {"Client.class", "LedgerGrpc.class"} <= {Path(name).name for name in jar.namelist()}
+
+    run("tar", "-xf", only(release, "*-rust-*.tar.gz"), cwd=tmp_path)
+    manifest = f"--manifest-path={tmp_path}/bank/Cargo.toml"
+    run("cargo", "new", "--vcs=none", tmp_path / "bank", cwd=ROOT)
+    run("cargo", "add", manifest, "--path", only(tmp_path, "*-rust-*") / "clients/rust", cwd=ROOT)
+    assert "meridian-wire" in run("cargo", "tree", manifest, cwd=ROOT)
