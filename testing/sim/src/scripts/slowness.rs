@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledger::Period;
 use replication::Site;
-use service::{Call, Caller, Cursor, FeedQuery, Reply, StatementQuery};
+use service::{Call, Caller, Cursor, FeedQuery, Reply, RetryReason, StatementQuery};
 
 use super::helpers::P0;
 use super::scripts;
@@ -26,6 +26,7 @@ scripts![
     stall_of_every_disk_causes_no_grant,
     site_dies_during_a_stall_of_every_disk,
     disk_that_is_short_of_reads_is_reported,
+    lookups_go_to_disks_that_have_time_or_are_refused,
     disk_that_cannot_read_stops_no_feed_or_statement: SixMachines,
     leadership_leaves_a_node_that_hears_no_second_clock,
 ];
@@ -196,6 +197,25 @@ fn disk_that_is_short_of_reads_is_reported(world: &mut World) {
     check!(reports(world), "the status says nothing of b3's disk");
     world.heal();
     world.expect("the status no longer names b3", |world| !reports(world));
+}
+
+fn lookups_go_to_disks_that_have_time_or_are_refused(world: &mut World) {
+    world.quiesce();
+    let replies = |world: &mut World| {
+        let calls: Vec<_> = (0..10).map(|_| world.pay(B3)).collect();
+        world.run(ms(1_000));
+        Vec::from_iter(calls.into_iter().map(|call| world.clients.reply(call).cloned()))
+    };
+    world.overload_disk(B3.id(), 100);
+    for reply in replies(world) {
+        check!(matches!(reply, Some(Reply::Decided { .. })), "one busy disk caused {reply:?}");
+    }
+    (DATA & world.setup.nodes).iter().for_each(|node| world.overload_disk(node, 100));
+    for reply in replies(world) {
+        check!(reply == Some(Reply::Retry(RetryReason::Overloaded)), "a call got {reply:?}");
+    }
+    world.heal();
+    world.resume();
 }
 
 /// a3 executes on time, so it remains the nearest replica for itself and for another machine.

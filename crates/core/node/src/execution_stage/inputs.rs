@@ -1,6 +1,6 @@
 //! Dispatches each call, message and disk result to the part of the node that handles it.
 
-use ledger::{AuditLog, Command, Executor, Partition, PartitionId, Step};
+use ledger::{AuditLog, CallRef, Command, Executor, Partition, PartitionId, Step};
 use replication::{Location, LogId, NodeId};
 use service::{Call, Caller, Reply, RetryReason};
 
@@ -210,9 +210,10 @@ impl ExecutionStage {
                     let (me, partition) = (outbox.me, lookup.partition);
                     let choose = match result {
                         LookupResult::Unreachable => replica_in_other_site,
+                        LookupResult::Expired => relief,
                         _ => next_replica,
                     };
-                    let next = |origin| choose(replicator, partition, gateway_of(origin), me);
+                    let next = |origin| choose(replicator, partition, origin, me);
                     hosted(replicas, partition).looked_up(lookup, result, next, outbox);
                 }
             }
@@ -253,10 +254,10 @@ impl ExecutionStage {
 fn next_replica(
     replicator: &ReplicatorProxy,
     partition: PartitionId,
-    gateway: NodeId,
+    origin: CallRef,
     me: NodeId,
 ) -> Option<NodeId> {
-    let replicas = replicator.topology().replicas_by_distance(gateway, group(partition));
+    let replicas = replicator.topology().replicas_by_distance(gateway_of(origin), group(partition));
     let mut further = replicas.into_iter().skip_while(|&node| node != me).skip(1);
     further.find(|&node| replicator.is_caught_up(node, group(partition)))
 }
@@ -265,10 +266,25 @@ fn next_replica(
 fn replica_in_other_site(
     replicator: &ReplicatorProxy,
     partition: PartitionId,
-    gateway: NodeId,
+    origin: CallRef,
     me: NodeId,
 ) -> Option<NodeId> {
     let topology = replicator.topology();
-    let is_first = topology.location(me) == topology.location(gateway);
+    let is_first = topology.location(me) == topology.location(gateway_of(origin));
     replicator.caught_up_elsewhere(group(partition), me).next().filter(|_| is_first)
+}
+
+/// The replica that takes a lookup for which the disk of `me` has no time. The others take turns, so
+/// every disk is used wherever the members connect. Only the gateway's nearest replica passes a lookup
+/// on, so one that no disk has time for is refused promptly.
+fn relief(
+    replicator: &ReplicatorProxy,
+    partition: PartitionId,
+    origin: CallRef,
+    me: NodeId,
+) -> Option<NodeId> {
+    let replicas = replicator.topology().replicas_by_distance(gateway_of(origin), group(partition));
+    let mut others = (replicas.strip_prefix(&[me])?.iter().copied())
+        .filter(|&it| replicator.is_alive(it) && replicator.is_caught_up(it, group(partition)));
+    others.nth((origin.0 as usize).checked_rem(others.clone().count())?)
 }

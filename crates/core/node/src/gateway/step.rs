@@ -109,6 +109,9 @@ impl StepTask {
                 self.is_permitted = true
             }
             Response::Owner(_) | Response::Account(..) => return Some(Reply::Forbidden),
+            Response::Busy(_) if !self.has_logged => {
+                return Some(self.give_up(RetryReason::Overloaded));
+            }
             // The step was logged after the call arrived, so its epoch serves as a barrier's would.
             Response::Undecided(_, epoch) if Some(epoch) > self.fresh_after => {
                 (self.goal, self.fresh_after) = (self.asked, Some(epoch));

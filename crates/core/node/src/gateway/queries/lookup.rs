@@ -7,7 +7,7 @@ use ledger::{
     AccountId, CallRef, Epoch, PartitionId, Placement, StepDecision, StepKey, StepOutcome,
     TransferId,
 };
-use service::{Caller, PaymentHistory, PaymentReply, Reply};
+use service::{Caller, PaymentHistory, PaymentReply, Reply, RetryReason};
 
 use super::HistoryQuery;
 use crate::message::{Finding, Query, Request, Response, StepFinding};
@@ -114,6 +114,8 @@ impl HistoryQuery for Lookup {
         if let Response::Account(id, account) = response {
             self.unread.retain(|&it| it != id);
             self.own.extend(account.filter(|it| self.caller.acts_for(it.member)).map(|it| it.id));
+        } else if let Response::Busy(_) = response {
+            return Some(Reply::Retry(RetryReason::Overloaded));
         } else {
             self.take_finding(*response.into_finding()?, origin, outbox);
         }
