@@ -49,6 +49,7 @@ pub async fn discover(
         acting_operator: None,
         history: None,
         topology_version: 0,
+        filter_memory_mib: None,
         nodes: Vec::new(),
         members: BTreeMap::new(),
     };

@@ -64,7 +64,7 @@ impl Shape {
             site_delay,
             keep_local,
             members: Population::members().collect(),
-            older: None,
+            ..Plan::default()
         }
     }
 }

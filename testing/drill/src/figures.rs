@@ -7,6 +7,7 @@ use lab::{HostSample, Usage};
 use load::{Latencies, Protocol, Timeline};
 use serde::{Serialize, Serializer};
 
+use crate::cold_history::ColdFigures;
 use crate::overload::SurgeFigures;
 use crate::plot::Plot;
 use crate::recover::RecoverFigures;
@@ -96,6 +97,8 @@ pub struct Figures {
     pub payrolls: Option<crate::PayrollFigures>,
     #[serde(flatten)]
     pub surge: Option<SurgeFigures>,
+    #[serde(flatten)]
+    pub cold: Option<ColdFigures>,
     #[serde(flatten)]
     pub restore: Option<RestoreFigures>,
     #[serde(flatten)]
@@ -248,6 +251,7 @@ impl Figures {
             cutoffs: seen.cutoffs,
             flood: None,
             payrolls: None,
+            cold: None,
             restore: None,
             upgrade: None,
             recover: None,

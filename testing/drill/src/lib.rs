@@ -6,6 +6,7 @@
 //! and no target was missed.
 
 mod chaos;
+mod cold_history;
 mod cutoffs;
 mod disk_full;
 mod drills;

@@ -10,6 +10,7 @@
 #include <fcntl.h>
 #include <limits.h>
 #include <stdarg.h>
+#include <stdatomic.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -22,8 +23,8 @@
 #include <unistd.h>
 
 enum { BILLION = 1000000000 };
-// The least time of a sync, whether the disk has been filled, and if so its free bytes.
-struct settings { int64_t sync_ns, is_full, free; };
+// The least time of a sync, whether the disk has been filled, if so its free bytes, and a read's time.
+struct settings { int64_t sync_ns, is_full, free, read_ns; };
 static struct settings healthy;
 static volatile struct settings *disk = &healthy;
 
@@ -40,6 +41,30 @@ static int64_t now(void) {
     struct timespec time;
     clock_gettime(CLOCK_MONOTONIC, &time);
     return (int64_t)time.tv_sec * BILLION + time.tv_nsec;
+}
+
+// When the disk will have made the reads that it has been given.
+static _Atomic int64_t reads_end;
+// The reads that this thread has begun lately, which are all that the cache holds.
+enum { CACHED_READS = 1021, CACHED_NS = BILLION / 50 };
+static _Thread_local struct read { int64_t place, ready; } cached[CACHED_READS];
+
+// Queues a read, and returns when its bytes are there. Advice is never served from the cache, because
+// two lookups share a page only in a lab's small files.
+static int64_t begin_read(int fd, off64_t at, int is_advice) {
+    int64_t place = at * 65521 + fd, time = now(), end = reads_end;
+    struct read *read = &cached[(uint64_t)place % CACHED_READS];
+    if (!is_advice && read->place == place && time < read->ready + CACHED_NS) return read->ready;
+    read->place = place;
+    do read->ready = (end > time ? end : time) + disk->read_ns;
+    while (!atomic_compare_exchange_weak(&reads_end, &end, read->ready));
+    return read->ready;
+}
+
+// A sync waits for the reads before it, but takes no read's turn.
+static int64_t begin_sync(void) {
+    int64_t time = now(), end = reads_end;
+    return end > time ? end : time;
 }
 
 // Waits in short steps, so that a repair also ends the syncs that are under way.
@@ -78,7 +103,7 @@ static size_t total(const struct iovec *parts, int count) {
 #define SYNC(name) \
     int name(int fd) { \
         NEXT(name); \
-        int64_t began = now(); \
+        int64_t began = begin_sync(); \
         int result = next(fd); \
         finish_sync(began); \
         return result; \
@@ -87,8 +112,8 @@ static size_t total(const struct iovec *parts, int count) {
 #define WRITE(name, at, len, ...) \
     NEXT(name); \
     if (overflows(fd, at, len)) return errno = ENOSPC, -1; \
-    if (!disk->sync_ns || !syncs_each_write(fd)) return next(fd, __VA_ARGS__); \
-    int64_t began = now(); \
+    if (!(disk->sync_ns || disk->read_ns) || !syncs_each_write(fd)) return next(fd, __VA_ARGS__); \
+    int64_t began = begin_sync(); \
     ssize_t written = next(fd, __VA_ARGS__); \
     finish_sync(began); \
     return written
@@ -136,4 +161,17 @@ int open64(const char *path, int flags, ...) {
     va_end(rest);
     wait_for_store(path);
     return next(path, flags, mode);
+}
+
+int posix_fadvise(int fd, off_t at, off_t len, int advice) {
+    NEXT(posix_fadvise);
+    if (disk->read_ns && advice == POSIX_FADV_WILLNEED) begin_read(fd, at, 1);
+    return next(fd, at, len, advice);
+}
+
+ssize_t pread64(int fd, void *bytes, size_t len, off64_t at) {
+    NEXT(pread64);
+    int64_t left = disk->read_ns ? begin_read(fd, at, 0) - now() : 0;
+    if (left > 0) nanosleep(&(struct timespec){left / BILLION, left % BILLION}, 0);
+    return next(fd, bytes, len, at);
 }

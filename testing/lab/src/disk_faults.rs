@@ -14,7 +14,7 @@ use crate::Machine;
 const FOLDER: &str = "disk-faults";
 /// Relative to the lab, where machines run, because `LD_PRELOAD` cannot hold a path with a space.
 const LIBRARY: &str = "./disk-faults/disk.so";
-const SETTINGS_LEN: u64 = 24;
+const SETTINGS_LEN: u64 = 32;
 
 /// Makes `command`, which must run in the lab's `directory`, obey the settings of `machine`.
 pub(crate) fn preload(command: &mut Command, directory: &Path, machine: Machine) -> io::Result<()> {
@@ -42,9 +42,17 @@ pub(crate) fn set(
     machine: Machine,
     sync: Duration,
     free: Option<u64>,
+    reads_per_s: Option<u32>,
 ) -> io::Result<()> {
-    let settings = [sync.as_nanos() as u64, free.is_some().into(), free.unwrap_or(i64::MAX as u64)]
-        .map(u64::to_ne_bytes);
+    let read =
+        reads_per_s.and_then(|it| Duration::from_secs(1).checked_div(it)).unwrap_or_default();
+    let settings = [
+        sync.as_nanos() as u64,
+        free.is_some().into(),
+        free.unwrap_or(i64::MAX as u64),
+        read.as_nanos() as u64,
+    ]
+    .map(u64::to_ne_bytes);
     settings_file(directory, machine)?.write_all_at(settings.as_flattened(), 0)
 }
 

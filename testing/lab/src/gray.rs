@@ -71,6 +71,9 @@ pub(crate) struct GrayFaults {
     /// The least time that a sync takes.
     pub slow_disks: BTreeMap<Machine, Duration>,
     pub small_disks: BTreeMap<Machine, SmallDisk>,
+    /// The most reads a second.
+    #[serde(default)]
+    pub cold_disks: BTreeMap<Machine, u32>,
     pub stutters: BTreeMap<Machine, (Rhythm, SystemTime)>,
 }
 
@@ -113,6 +116,15 @@ impl Lab {
         })
     }
 
+    /// Makes every read at an offset miss the cache, and wait its turn among so many a second. A sync
+    /// waits for the reads before it.
+    pub fn limit_reads(&self, target: Target, per_s: u32) -> Result<()> {
+        self.ensure_disks_obey(target)?;
+        self.rewire(|state| {
+            state.gray.cold_disks.extend(state.roster.of(target).map(|machine| (machine, per_s)));
+        })
+    }
+
     /// Fills each disk, as another program would, until only `free` bytes are left. The machine's own writes then use those
     /// up, and its deletions add to them.
     pub fn fill_disk(&self, target: Target, free: u64) -> Result<()> {
@@ -139,6 +151,7 @@ impl Lab {
         self.rewire(|State { gray, .. }| {
             gray.slow_disks.retain(|&machine, _| !target.includes(machine));
             gray.small_disks.retain(|&machine, _| !target.includes(machine));
+            gray.cold_disks.retain(|&machine, _| !target.includes(machine));
             gray.stutters.retain(|&machine, _| !target.includes(machine));
         })
     }

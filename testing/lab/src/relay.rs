@@ -168,7 +168,8 @@ impl Relay {
             let sync = gray.slow_disks.get(&machine).copied().unwrap_or_default();
             let space = (gray.small_disks.get(&machine))
                 .map(|disk| disk.size.saturating_sub(bytes_held(&disk.data)));
-            disk_faults::set(&self.directory, machine, sync, space)?;
+            let reads = gray.cold_disks.get(&machine).copied();
+            disk_faults::set(&self.directory, machine, sync, space, reads)?;
         }
         self.disks_set = Instant::now();
         Ok(())

@@ -27,6 +27,8 @@ pub struct Plan {
     pub members: Vec<MemberId>,
     /// The program of an earlier release, which creates the lab and runs its nodes at first.
     pub older: Option<PathBuf>,
+    /// See [`Cluster::filter_memory_mib`]. It counts only for a new lab.
+    pub filter_memory_mib: Option<u32>,
 }
 
 impl Lab {
@@ -94,6 +96,8 @@ impl Lab {
         let partitions = plan.partitions.map_or_else(one_each, Ok)?;
         let state = State::new(roster, ports);
         let cluster = Cluster::create(&self.cluster_file(), partitions, node_plans(&state))?;
+        let cluster = Cluster { filter_memory_mib: plan.filter_memory_mib, ..cluster };
+        cluster.save()?;
         server::bootstrap(&cluster)?;
         state.save(&self.directory)
     }

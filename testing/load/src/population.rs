@@ -4,7 +4,8 @@
 //! each compute an account when they need it.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::SystemTime;
 
 use ledger::{AccountId, Balance, MemberId, Opening, OverdraftLimit};
 
@@ -36,6 +37,8 @@ pub struct Population {
     /// Each bank, with the cumulative share of the accounts that it and the banks before it hold,
     /// out of 2^64.
     banks: Arc<[(MemberId, u64)]>,
+    /// When the first time-ordered ID was drawn. Every copy of a workload stamps its IDs from this.
+    pub(crate) first_stamped: Arc<OnceLock<SystemTime>>,
 }
 
 impl Population {
@@ -50,7 +53,15 @@ impl Population {
     pub fn new(seed: u64, len: u64) -> Self {
         let banks = Self::banks(Shape::CONTRACT.banks);
         let first_number = 1 << 62 | scramble(seed, u64::MAX) >> 2;
-        Self { seed, shape: Shape::CONTRACT, first_number, stride: 1, len, banks }
+        Self {
+            seed,
+            shape: Shape::CONTRACT,
+            first_number,
+            stride: 1,
+            len,
+            banks,
+            first_stamped: Arc::default(),
+        }
     }
 
     /// Returns the same population with another shape, which also applies to any workload on it.

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use ledger::{Transfer, TransferId};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -44,6 +44,7 @@ pub struct Workload {
     rate: f64,
     /// A span of time with a different rate, and that rate.
     surge: (Range<Duration>, f64),
+    random_ids_from: Duration,
     random: SmallRng,
     /// When the latest draw would be due if the rate were constant, and when it is due.
     steady_now: Duration,
@@ -99,6 +100,7 @@ impl Workload {
             own_seed: seed,
             rate: rate as f64,
             surge: Default::default(),
+            random_ids_from: Duration::MAX,
             random: SmallRng::seed_from_u64(seed),
             steady_now: Duration::ZERO,
             now: Duration::ZERO,
@@ -126,6 +128,11 @@ impl Workload {
 
     pub fn with_surge(self, span: Range<Duration>, rate: u64) -> Self {
         Self { surge: (span, rate as f64), ..self }
+    }
+
+    /// Ends the shape's time-ordered IDs at this time.
+    pub fn with_random_ids_from(self, random_ids_from: Duration) -> Self {
+        Self { random_ids_from, ..self }
     }
 
     /// Advances the time, and draws what happens then: a group of new transfers, or a request
@@ -213,8 +220,13 @@ impl Workload {
     /// twice on one cluster does not repeat an ID.
     fn id(&mut self, debit: u64) -> TransferId {
         let accounts = self.population.account(0).get();
-        if self.population.shape.ordered_ids {
-            return client::new_id();
+        if self.population.shape.ordered_ids && self.now < self.random_ids_from {
+            let time = *self.population.first_stamped.get_or_init(SystemTime::now) + self.now;
+            let stamp = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
+            let random = (self.random.random::<u128>() ^ u128::from(accounts)).to_le_bytes();
+            let random = random.first_chunk().expect("there are enough bytes");
+            let id = uuid::Builder::from_unix_timestamp_millis(stamp as u64, random);
+            return TransferId(id.as_uuid().as_u128());
         } else if !self.population.shape.structured {
             return TransferId(self.random.random::<u128>() ^ u128::from(accounts));
         }

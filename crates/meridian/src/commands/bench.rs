@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use config::Cluster;
-use drill::{Figures, Settings, Testbed};
+use drill::{Drill, Figures, Settings, Testbed};
 use lab::Lab;
 use load::{Group, NAMED_SHAPE_ACCOUNTS_MIN, NAMED_SHAPES, NamedShape, Protocol, Relation};
 use serde_json::json;
@@ -126,6 +126,8 @@ pub struct Run {
     /// See [`lab::Plan::older`].
     #[arg(skip)]
     pub older: Option<PathBuf>,
+    #[arg(skip)]
+    pub drill: Option<Drill>,
     #[command(flatten)]
     shape: Shape,
     #[command(flatten)]
@@ -277,12 +279,9 @@ impl Run {
                     "that directory already holds a lab; use it with --cluster, or choose another \
                      directory"
                 );
-                let watchdog = bring_up(
-                    self.keep.as_deref(),
-                    &lab::Plan { older: self.older.clone(), ..self.shape.plan() },
-                    &progress,
-                    lab::interrupted,
-                )?;
+                let mut plan = lab::Plan { older: self.older.clone(), ..self.shape.plan() };
+                self.drill.inspect(|drill| drill.adapt(&mut plan));
+                let watchdog = bring_up(self.keep.as_deref(), &plan, &progress, lab::interrupted)?;
                 (watchdog.lab().cluster()?, Some(watchdog.lab().clone()), Some(watchdog))
             }
         };
@@ -301,8 +300,10 @@ impl Run {
     }
 
     fn settings(&self) -> Settings {
+        let mut shape = self.traffic.shape();
+        shape.ordered_ids |= self.drill.is_some_and(Drill::needs_ordered_ids);
         Settings {
-            shape: self.traffic.shape(),
+            shape,
             shape_name: self.traffic.named.map(|it| it.name),
             protocol: self.traffic.protocol,
             feeds: self.feeds,

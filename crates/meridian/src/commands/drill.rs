@@ -65,7 +65,7 @@ pub fn run(
         older.is_none() || name == Some(Drill::Upgrade),
         "only `upgrade` takes --older"
     );
-    run.older = older;
+    (run.older, run.drill) = (older, name);
     match name {
         Some(drill) => run.perform(drill.needs_lab(), |testbed| {
             drill.run(testbed, DrillOptions { site, behind, highest, disaster })

@@ -78,8 +78,9 @@ impl Node {
         let identity =
             Identity { cluster: "load".into(), node: number.to_string(), layout: "even".into() };
         let (dir, partitions) = (dir.join(&identity.node), Vec::from_iter(PLACEMENT.all()));
+        let settings = meridian_store::Settings { filter_bytes: 512 << 20, stores: None };
         let opened =
-            Store::open(&dir, &identity, &partitions, Source(source), None, on_done, |error| {
+            Store::open(&dir, &identity, &partitions, Source(source), settings, on_done, |error| {
                 panic!("{error}")
             });
         let (written, looked_up, stored) = (written.1.into(), looked_up.1.into(), stored.1.into());

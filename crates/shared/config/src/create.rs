@@ -90,6 +90,7 @@ impl Cluster {
             acting_operator: None,
             history: None,
             topology_version: 0,
+            filter_memory_mib: None,
             nodes: nodes.into_iter().map(|plan| plan.lay_out(file)).collect(),
             members: Default::default(),
         }

@@ -33,6 +33,9 @@ pub struct Cluster {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<Origin>,
     pub partitions: NonZeroU16,
+    /// Each node's memory for the ID index's Bloom filters: see [`Self::filter_bytes`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub filter_memory_mib: Option<u32>,
     /// The certificate authority's certificate, which has signed all the others.
     pub ca: PathBuf,
     /// The certificate authority's private key, which is needed only to issue certificates.
@@ -111,6 +114,11 @@ impl Cluster {
     /// `topology_version` if the file lists a witness that was installed for a disaster recovery.
     pub fn latest_version(&self) -> u64 {
         self.nodes.iter().map(|node| node.since).fold(self.topology_version, u64::max)
+    }
+
+    /// The default is enough for 270 million IDs. The filters of older ones are read from the disk.
+    pub fn filter_bytes(&self) -> u64 {
+        u64::from(self.filter_memory_mib.unwrap_or(512)) << 20
     }
 
     pub fn node(&self, name: &str) -> Result<&Node, Error> {

@@ -78,7 +78,7 @@ fn a_folder_in_use_is_refused() {
         &identity("ours", "a1"),
         &[],
         machine.wire.clone(),
-        None,
+        Default::default(),
         drop,
         drop,
     );

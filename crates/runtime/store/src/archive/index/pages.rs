@@ -7,11 +7,12 @@
 //! Invariant: no byte is returned unchecked. A flipped bit could otherwise hide a used ID.
 
 use std::io;
-use std::num::NonZeroU64;
+use std::os::fd::AsRawFd;
 
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
-use rustix::fs::{Advice, fadvise};
+use nix::fcntl::PosixFadviseAdvice::{POSIX_FADV_RANDOM, POSIX_FADV_WILLNEED};
+use nix::fcntl::posix_fadvise;
 
 use crate::error::damage;
 use crate::files::STEP_LEN;
@@ -29,22 +30,19 @@ pub struct PageFile {
     pub salt: u64,
 }
 
-/// Advice to the kernel changes only speed, so its errors are passed over.
+/// Advice to the kernel changes only speed, so its errors are passed over. It goes through the C
+/// library, where a lab can count the reads that it begins.
 impl PageFile {
     /// Otherwise a merge would read megabytes at a time, and the log's sync would queue behind
     /// them.
     pub fn forbid_reading_ahead(&self) {
-        let _ = fadvise(&self.file, 0, None, Advice::Random);
+        let _ = posix_fadvise(self.file.as_raw_fd(), 0, 0, POSIX_FADV_RANDOM);
     }
 
     /// Has the kernel start to read a page, so that one thread can keep many reads under way.
     pub fn prefetch(&self, number: u64) {
-        let _ = fadvise(
-            &self.file,
-            number * PAGE_LEN as u64,
-            NonZeroU64::new(PAGE_LEN as u64),
-            Advice::WillNeed,
-        );
+        let (len, file) = (PAGE_LEN as i64, self.file.as_raw_fd());
+        let _ = posix_fadvise(file, number as i64 * len, len, POSIX_FADV_WILLNEED);
     }
 
     pub fn read(&self, number: u64) -> io::Result<Page> {
