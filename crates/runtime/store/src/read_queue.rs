@@ -4,6 +4,10 @@
 //! while it waits. A plain queue would then grow until every read served a call that had gone. So the
 //! callers take turns, and a read that has waited for too long is handed out as expired.
 //!
+//! Lookups are also *shed*, in the manner of CoDel. A queue that has not been worked off for a while is
+//! no burst, and waiting in it gains nothing. Whatever misses its turn is then handed out as expired at
+//! once, so that its call can go to another disk, or be refused.
+//!
 //! Invariant: every read is handed out exactly once, unless the queue is closed first.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -12,6 +16,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use service::Caller;
+
+/// A queue stands after this part of a read's patience, and then sheds it after that part: 83 and 2 ms.
+const STANDING_PARTS: u32 = 3;
+const SHEDDING_PARTS: u32 = 125;
 
 /// When a read was submitted, and how long it may wait.
 #[derive(Clone, Copy)]
@@ -46,6 +54,8 @@ struct State<T> {
     /// The caller who had the last turn. The turns follow the callers' order, so one whose reads have
     /// expired does not lose its place.
     served: Caller,
+    /// Since when every round has left reads behind.
+    behind_since: Option<Instant>,
     is_closed: bool,
 }
 
@@ -57,7 +67,12 @@ pub struct Round<T> {
 
 impl<T> Default for ReadQueue<T> {
     fn default() -> Self {
-        let state = State { waiting: BTreeMap::new(), served: Caller::Operator, is_closed: false };
+        let state = State {
+            waiting: BTreeMap::new(),
+            served: Caller::Operator,
+            behind_since: None,
+            is_closed: false,
+        };
         Self { state: Mutex::new(state), has_work: Condvar::new() }
     }
 }
@@ -74,9 +89,22 @@ impl<T> ReadQueue<T> {
     /// Waits for work, and takes up to `len` fresh reads and all the expired ones. Returns `None` once
     /// the queue is closed.
     pub fn take(&self, len: usize) -> Option<Round<T>> {
+        self.take_by(len, State::take)
+    }
+
+    /// Like [`Self::take`], but it also sheds.
+    pub fn take_or_shed(&self, len: usize) -> Option<Round<T>> {
+        self.take_by(len, State::take_or_shed)
+    }
+
+    fn take_by(
+        &self,
+        len: usize,
+        take: fn(&mut State<T>, usize, Instant) -> Round<T>,
+    ) -> Option<Round<T>> {
         let mut state = self.state.lock();
         self.has_work.wait_while(&mut state, |it| it.waiting.is_empty() && !it.is_closed);
-        let round = (!state.is_closed).then(|| state.take(len, Instant::now()));
+        let round = (!state.is_closed).then(|| take(&mut state, len, Instant::now()));
         self.wake_one(&state);
         round
     }
@@ -105,14 +133,30 @@ impl<T> ReadQueue<T> {
 }
 
 impl<T> State<T> {
-    fn take(&mut self, len: usize, now: Instant) -> Round<T> {
-        let (mut fresh, mut expired) = (Vec::new(), Vec::new());
+    fn take_or_shed(&mut self, len: usize, now: Instant) -> Round<T> {
+        let mut round = self.take(len, now);
+        self.behind_since = self.behind_since.or(Some(now)).filter(|_| !self.waiting.is_empty());
+        if let Some(behind_since) = self.behind_since {
+            self.expire(&mut round.expired, |Patience { since, limit }| {
+                now - behind_since >= limit / STANDING_PARTS
+                    && now - since >= limit / SHEDDING_PARTS
+            });
+        }
+        round
+    }
+
+    fn expire(&mut self, expired: &mut Vec<T>, is_over: impl Fn(Patience) -> bool) {
         self.waiting.retain(|_, reads| {
-            while let Some((_, read)) = reads.pop_front_if(|(patience, _)| patience.is_over(now)) {
+            while let Some((_, read)) = reads.pop_front_if(|(patience, _)| is_over(*patience)) {
                 expired.push(read);
             }
             !reads.is_empty()
         });
+    }
+
+    fn take(&mut self, len: usize, now: Instant) -> Round<T> {
+        let (mut fresh, mut expired) = (Vec::new(), Vec::new());
+        self.expire(&mut expired, |patience| patience.is_over(now));
         while fresh.len() < len {
             let later = self.waiting.range((Excluded(self.served), Unbounded));
             let Some((&caller, _)) = later.chain(&self.waiting).next() else { break };
@@ -161,6 +205,36 @@ mod tests {
         let (served, longest) = serve(&[600]);
         assert_eq!(served, [10_000]);
         assert!(longest < PATIENCE, "a read was made after {longest:?}");
+    }
+
+    /// The disk does two lookups a millisecond for a second. Returns how many of each member's it made,
+    /// and for how many milliseconds each of the others waited.
+    fn serve_or_shed(demands: impl Fn(u64) -> [usize; 2]) -> ([usize; 2], Vec<u64>) {
+        let (queue, start, mut served, mut shed) =
+            (ReadQueue::default(), Instant::now(), [0; 2], vec![]);
+        for ms in 0..1_000 {
+            let patience = Patience { since: start + Duration::from_millis(ms), limit: PATIENCE };
+            for (index, demand) in demands(ms).into_iter().enumerate() {
+                queue.push(vec![(member(index as u64 + 1), patience, (index, ms)); demand]);
+            }
+            let Round { fresh, expired } = queue.state.lock().take_or_shed(2, patience.since);
+            fresh.into_iter().for_each(|(_, (index, _))| served[index] += 1);
+            shed.extend(expired.into_iter().map(|(_, sent)| ms - sent));
+        }
+        (served, shed)
+    }
+
+    #[test]
+    fn a_lasting_flood_is_shed_at_once_and_a_modest_member_is_served() {
+        let (served, shed) = serve_or_shed(|ms| [20, ms as usize % 2]);
+        assert_eq!(served, [1_500, 500]);
+        assert!(shed[shed.len() / 10..].iter().all(|&waited| waited <= 2));
+    }
+
+    #[test]
+    fn a_burst_that_the_disk_works_off_is_not_shed() {
+        let bursts = |ms| [if ms % 100 == 0 { 150 } else { 0 }, 0];
+        assert_eq!(serve_or_shed(bursts), ([1_500, 0], vec![]));
     }
 
     #[test]
