@@ -21,7 +21,7 @@ pub struct LogCut {
 }
 
 /// The leaders log receipts once a tick.
-const EPOCHS_PER_TICK: u64 = 20;
+const EPOCHS_PER_TICK: u64 = 6;
 
 fn account(index: u64) -> AccountId {
     (0x5123_4567_89ab_cdef + index).try_into().unwrap()
@@ -110,7 +110,7 @@ fn replay(executor: &mut Executor, log: &[Bytes]) {
 fn main() {
     let arguments: Vec<u64> = std::env::args().skip(1).map(|it| it.parse().unwrap()).collect();
     let [accounts, epochs, per_epoch] = arguments[..] else { panic!("three numbers") };
-    let rules = std::env::var("RULES").map_or(2, |it| it.parse::<u8>().unwrap()).try_into().unwrap();
+    let rules = std::env::var("RULES").map_or(3, |it| it.parse::<u8>().unwrap()).try_into().unwrap();
     let placement = Placement { key: [1; 16], partitions: 6.try_into().unwrap() };
     let new = |id| Executor::new(Partition::new(id, placement));
     let mut executors: Vec<_> = placement.all().map(new).collect();
@@ -142,10 +142,15 @@ fn main() {
         execute(&mut executors, epoch, &payloads, &mut events);
         events.clear();
     }
-    let checkpoint = executors[1].partition().image();
+    let checkpoint = executors[1].partition_mut().image();
     let mut stored = Vec::new();
     checkpoint.write_to(&mut stored).unwrap();
 
+    // An account's share of the traffic falls with its rank, and the ranks are scattered over the table.
+    let pick = |random: u64| {
+        let rank = (accounts as f64).powf((random >> 11) as f64 / (1_u64 << 53) as f64) as u64;
+        2 + rank * 2_654_435_761 % (accounts - 2)
+    };
     let (mut leading, mut following) = (Duration::ZERO, Duration::ZERO);
     let (mut log, mut bytes, mut bodies, mut decided, mut calls) = (Vec::new(), 0, 0, 0, [0_u64; 6]);
     for epoch in epoch + 1..=epoch + epochs {
@@ -153,8 +158,8 @@ fn main() {
         for _ in 0..per_epoch {
             let id = TransferId(u128::from(random()) << 64 | u128::from(random()));
             // As in the contract: one account has 15% of the debits, and another 25% of the credits.
-            let debit = if random() % 100 < 15 { 0 } else { 2 + random() % (accounts - 2) };
-            let credit = if random() % 100 < 25 { 1 } else { 2 + random() % (accounts - 2) };
+            let debit = if random() % 100 < 15 { 0 } else { pick(random()) };
+            let credit = if random() % 100 < 25 { 1 } else { pick(random()) };
             let credit = if credit == debit { 1 } else { credit };
             let amount = (1 + random() % if debit == 0 { 20 } else { 100_000 }).try_into().unwrap();
             let transfer = Transfer::new(id, account(debit), account(credit), amount).unwrap();
