@@ -12,6 +12,25 @@ pub(crate) trait Sink {
     /// Takes the lowest `len` bytes of `word`, at most eight, and the lowest first. The others are zero.
     fn word(&mut self, word: u64, len: usize);
 
+    /// Takes a number in postcard's form, of seven bits a byte.
+    #[inline(always)]
+    fn number(&mut self, number: u64) {
+        if number < 0x4000 {
+            // Members and amounts fall on both sides of 128, so a branch there would be mispredicted.
+            let is_long = u64::from(number >= 0x80);
+            self.word(number & 0x7f | is_long << 7 | number >> 7 << 8, 1 + is_long as usize);
+        } else if number >> 56 == 0 {
+            let word = spread(number);
+            let last = word.ilog2() / 8;
+            self.word(word | MORE & ((1 << (8 * last)) - 1), last as usize + 1);
+        } else {
+            // The 64th bit is both the ninth byte's `MORE`, and the whole of the tenth.
+            let tenth = number >> 63;
+            self.word(spread(number) | MORE, 8);
+            self.word(number >> 56 | tenth << 8, 1 + tenth as usize);
+        }
+    }
+
     /// Takes the bytes as words of eight, and then the rest.
     #[inline]
     fn bytes(&mut self, bytes: &[u8]) {
@@ -76,18 +95,7 @@ fn spread(bits: u64) -> u64 {
 impl<S: Sink> Encoder<'_, S> {
     #[inline]
     fn number(&mut self, number: u64) -> Written {
-        if number < 0x80 {
-            self.0.byte(number as u8);
-        } else if number >> 56 == 0 {
-            let word = spread(number);
-            let last = word.ilog2() / 8;
-            self.0.word(word | MORE & ((1 << (8 * last)) - 1), last as usize + 1);
-        } else {
-            // The 64th bit is both the ninth byte's `MORE`, and the whole of the tenth.
-            let tenth = number >> 63;
-            self.0.word(spread(number) | MORE, 8);
-            self.0.word(number >> 56 | tenth << 8, 1 + tenth as usize);
-        }
+        self.0.number(number);
         Ok(())
     }
 

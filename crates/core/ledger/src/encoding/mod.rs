@@ -4,6 +4,7 @@
 //! variants to an enum, and give a struct new fields only under a new version.
 
 mod encoder;
+mod frame;
 mod rows;
 
 use std::io;
@@ -11,6 +12,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::encoder::{Sink, encode};
+pub(crate) use self::frame::{FRAME_ROOM, Frame};
 pub(crate) use self::rows::Rows;
 
 /// Bytes that are intact, and that this release cannot read. They are not damage: another release

@@ -7,10 +7,11 @@
 //! step. Otherwise a cut-off could disagree with the postings in the member's feed.
 
 use crate::model::account_table::{Row, RowMut};
+use crate::model::new_records::NewRecords;
 use crate::partition::State;
 use crate::{
-    AccountId, AdminOpId, ArchiveBatch, Balance, FeedChecksum, Opening, OpeningResult, Partition,
-    Posting, PostingDetail, Record, TransferId,
+    AccountId, AdminOpId, Balance, FeedChecksum, Opening, OpeningResult, Partition, Posting,
+    PostingDetail, Record, TransferId,
 };
 
 impl Partition {
@@ -60,7 +61,7 @@ pub(crate) fn book(
     source: PostingSource,
     (change, balance): (i64, Balance),
     State { positions, row_checksum, feeds, skip_links, time, payments, .. }: &mut State,
-    records: &mut ArchiveBatch,
+    records: &mut NewRecords,
 ) {
     let Row { id, member, last_record: previous, .. } = **account;
     let cutoff = positions.open_cutoff();

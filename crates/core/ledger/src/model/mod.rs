@@ -5,6 +5,7 @@ mod account_index;
 pub(crate) mod account_table;
 pub(crate) mod booking;
 pub(crate) mod money;
+pub(crate) mod new_records;
 pub(crate) mod placement;
 pub(crate) mod record;
 pub(crate) mod timestamp;

@@ -74,7 +74,7 @@ pub struct Posting {
 #[error("the archive's record at byte {} is cut short or damaged", .0.0)]
 pub struct DamagedRecord(pub ArchiveOffset);
 
-const CHECKSUM_LEN: usize = 4;
+pub(super) const CHECKSUM_LEN: usize = 4;
 
 impl Record {
     /// No framed record is longer.
@@ -126,7 +126,8 @@ fn intact_body(bytes: &[u8], at: ArchiveOffset) -> Option<&[u8]> {
     (framed.len() > 1 && *rest.first_chunk()? == checksum(framed, at)).then_some(&framed[1..])
 }
 
-fn checksum(framed: &[u8], at: ArchiveOffset) -> [u8; CHECKSUM_LEN] {
+#[inline]
+pub(super) fn checksum(framed: &[u8], at: ArchiveOffset) -> [u8; CHECKSUM_LEN] {
     (crc32fast::hash(framed) ^ at.0 as u32 ^ (at.0 >> 32) as u32).to_le_bytes()
 }
 
@@ -138,17 +139,20 @@ impl ArchiveDigest {
     /// Adds whole, valid records by mixing in their checksums. A CRC over their bytes would not
     /// work, because the CRC of data followed by its own CRC does not depend on the data.
     pub fn after(self, mut records: &[u8]) -> Self {
-        let mut digest = self.0;
+        let mut digest = self;
         while let Some(&len) = records.first()
             && let Some((checksum, rest)) =
                 records.get(1 + usize::from(len)..).and_then(<[u8]>::split_first_chunk)
         {
-            digest = (digest ^ u64::from(u32::from_le_bytes(*checksum)))
-                .wrapping_mul(0x9e37_79b9_7f4a_7c15)
-                .rotate_left(29);
+            digest = digest.with(*checksum);
             records = rest;
         }
-        Self(digest)
+        digest
+    }
+
+    pub(super) fn with(self, checksum: [u8; CHECKSUM_LEN]) -> Self {
+        let mixed = self.0 ^ u64::from(u32::from_le_bytes(checksum));
+        Self(mixed.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29))
     }
 }
 

@@ -12,9 +12,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::commit::message::Checksum;
+use crate::model::new_records::NewRecords;
 use crate::{
-    ArchiveBatch, ArchiveOffset, CutoffNumber, Line, Map, MemberId, Movement, Notice, Partition,
-    PartitionId, Posting, PostingDetail, Record, ScanResult,
+    ArchiveOffset, CutoffNumber, Line, Map, MemberId, Movement, Notice, Partition, PartitionId,
+    Posting, PostingDetail, Record, ScanResult,
 };
 
 pub(crate) const FAN_OUT: usize = 16;
@@ -86,7 +87,7 @@ impl FeedCursor {
 /// hide that, and the reader would silently miss the replacements. Comparing only the last posting
 /// is not enough either, because the same posting can be made again.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct FeedChecksum([u8; 4]);
+pub struct FeedChecksum(pub(crate) [u8; 4]);
 
 impl FeedChecksum {
     fn after_posting(self, Movement { transfer, balance, cutoff, time, .. }: &Movement) -> Self {
@@ -145,22 +146,23 @@ impl Feeds {
 
     /// Writes the posting with its feed checksum, and any index records that it completes. Returns
     /// the posting's offset.
+    #[inline(always)]
     pub fn write_posting(
         &mut self,
         posting: Posting,
         detail: Option<&PostingDetail>,
-        records: &mut ArchiveBatch,
+        records: &mut NewRecords,
     ) -> ArchiveOffset {
         let index = self.0.entry(posting.member).or_default();
         index.mark = index.mark.after_posting(&posting.into());
         let posting = Posting { mark: index.mark, ..posting };
         match detail {
-            None => index.write(&Record::Posted(posting), records),
+            None => index.add(records.push_posting(&posting), records),
             Some(&detail) => index.write(&Record::StepPosted(posting, detail), records),
         }
     }
 
-    pub fn write_notice(&mut self, member: MemberId, notice: Notice, records: &mut ArchiveBatch) {
+    pub fn write_notice(&mut self, member: MemberId, notice: Notice, records: &mut NewRecords) {
         let index = self.0.entry(member).or_default();
         index.mark = index.mark.after_notice(&notice);
         index.write(&Record::Notified(member, notice, index.mark), records);
@@ -187,8 +189,14 @@ impl Index {
         record_at(root)
     }
 
-    pub fn write(&mut self, item: &Record, records: &mut ArchiveBatch) -> ArchiveOffset {
-        let (Self { count, roots, .. }, position) = (self, records.push(item));
+    pub fn write(&mut self, item: &Record, records: &mut NewRecords) -> ArchiveOffset {
+        self.add(records.push(item), records)
+    }
+
+    /// Lists the item that has just been written at `position`, and returns that.
+    #[inline]
+    fn add(&mut self, position: ArchiveOffset, records: &mut NewRecords) -> ArchiveOffset {
+        let Self { count, roots, .. } = self;
         roots.push(position);
         *count += 1;
         for _ in 0..count.trailing_zeros() / FAN_OUT.ilog2() {
