@@ -242,7 +242,8 @@ impl Replica {
         {
             let applied = applied.clone();
             self.take_records();
-            self.storage.checkpoint = Checkpoint::AwaitsStability(applied, self.ledger().image());
+            let image = self.executor.partition_mut().image_without_copying();
+            self.storage.checkpoint = Checkpoint::AwaitsStability(applied, image);
         }
         if self.storage.is_flush_due {
             self.take_records();
