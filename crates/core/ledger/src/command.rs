@@ -58,6 +58,7 @@ impl Entry {
         let (epoch, time) = decoder.take()?;
         let commands = decoder.list(|decoder| match decoder.word(1)? as u8 {
             OTHER_COMMAND => decoder.take().ok(),
+            0 => rows.read_request(decoder).map(Command::Transfer),
             kind => Some(PACKED_COMMANDS.get(usize::from(kind))?(rows.read_request(decoder)?)),
         });
         let commands = commands.ok_or_else(|| UnknownFormat("an entry's command".into()))?;

@@ -4,11 +4,14 @@
 //!
 //! A row begins with three bits for each field, which say how many of its lowest bytes follow.
 
-use super::{Decoder, Sink};
+use super::Decoder;
 use crate::{ArchiveOffset, CallRef, Request, Transfer, TransferId};
 
 /// The number of bytes that each value of the three bits stands for.
 const LENS: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, 8];
+const MASKS: [u64; 8] = [0, !0 >> 56, !0 >> 48, !0 >> 40, !0 >> 32, !0 >> 24, !0 >> 16, !0];
+/// Every field begins within 64 bytes, so with this room a row needs only one test for its bounds.
+const ROW_ROOM: usize = 64 + 8;
 
 /// The fields of the last row that was written or read. The first row is compared with zeros.
 #[derive(Default)]
@@ -25,11 +28,13 @@ impl Rows {
         self.write([low, high, debit, credit, amount, call, offset], bytes);
     }
 
+    #[inline(always)]
     pub fn read_transfer(&mut self, decoder: &mut Decoder) -> Option<Transfer> {
         self.read::<5>(decoder)?;
         self.transfer()
     }
 
+    #[inline(always)]
     pub fn read_request(&mut self, decoder: &mut Decoder) -> Option<Request> {
         self.read::<7>(decoder)?;
         let (origin, absent_below) = (CallRef(self.0[5]), ArchiveOffset(self.0[6]));
@@ -53,16 +58,37 @@ impl Rows {
         self.0[..N].copy_from_slice(&fields);
         let codes = changes.map(|change| (8 - change.leading_zeros() as usize / 8).min(7));
         let header = codes.iter().rfold(0, |header, &code| header << 3 | code as u64);
-        bytes.word(header, header_len(N));
-        (0..N).for_each(|place| bytes.word(changes[place], LENS[codes[place]]));
+        let (start, mut len) = (bytes.len(), header_len(N));
+        bytes.extend_from_slice(&[0; ROW_ROOM]);
+        let row = &mut bytes[start..][..ROW_ROOM];
+        row[..8].copy_from_slice(&header.to_le_bytes());
+        for place in 0..N {
+            row[len % 64..][..8].copy_from_slice(&changes[place].to_le_bytes());
+            len = len.wrapping_add(LENS[codes[place]]);
+        }
+        bytes.truncate(start + len);
     }
 
-    #[inline]
+    #[inline(always)]
     fn read<const N: usize>(&mut self, decoder: &mut Decoder) -> Option<()> {
-        let header = decoder.word(header_len(N))?;
+        let mut padded;
+        let row = match decoder.0.first_chunk::<ROW_ROOM>() {
+            Some(row) => row,
+            None => {
+                padded = [0; ROW_ROOM];
+                padded[..decoder.0.len()].copy_from_slice(decoder.0);
+                &padded
+            }
+        };
+        let word_at =
+            |at: usize| u64::from_le_bytes(*row[at % 64..].first_chunk().expect("it fits"));
+        let (header, mut len) = (word_at(0) as usize, header_len(N));
         for place in 0..N {
-            self.0[place] ^= decoder.word(LENS[header as usize >> (3 * place) & 7])?;
+            let code = header >> (3 * place) & 7;
+            self.0[place] ^= word_at(len) & MASKS[code];
+            len = len.wrapping_add(LENS[code]);
         }
+        decoder.0 = decoder.0.get(len..)?;
         Some(())
     }
 }

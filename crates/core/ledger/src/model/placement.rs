@@ -3,6 +3,7 @@
 //! The hash is keyed with a secret of the cluster. Otherwise regular account numbers, or IDs that a
 //! hostile member has chosen, could all fall into one partition.
 
+use std::hash::Hasher;
 use std::num::NonZeroU16;
 
 use serde::{Deserialize, Serialize};
@@ -27,12 +28,14 @@ pub struct Placement {
 }
 
 impl Placement {
+    #[inline]
     pub fn of_account(&self, account: AccountId) -> PartitionId {
-        self.place(&account.get().to_le_bytes())
+        self.place([account.get()])
     }
 
+    #[inline]
     pub fn of_id(&self, id: TransferId) -> PartitionId {
-        self.place(&id.0.to_le_bytes())
+        self.place([id.0 as u64, (id.0 >> 64) as u64])
     }
 
     pub fn all(&self) -> impl Iterator<Item = PartitionId> + use<> {
@@ -65,7 +68,11 @@ impl Placement {
         self.hash(&bytes)
     }
 
-    fn place(&self, bytes: &[u8]) -> PartitionId {
-        PartitionId((self.hash(bytes) % u64::from(self.partitions.get())) as u16)
+    /// It hashes the words' bytes, the lowest first.
+    #[inline]
+    fn place<const N: usize>(&self, words: [u64; N]) -> PartitionId {
+        let mut hasher = SipHasher13::new_with_key(&self.key);
+        words.into_iter().for_each(|word| hasher.write_u64(word.to_le()));
+        PartitionId((hasher.finish() % u64::from(self.partitions.get())) as u16)
     }
 }
