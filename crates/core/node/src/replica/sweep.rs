@@ -12,7 +12,6 @@ use ledger::{Divergence, Executor, PartitionId};
 use super::{Replica, Replicas};
 use crate::outbox::Outbox;
 use crate::proxy::ReplicatorProxy;
-use crate::tuning::Chore;
 use crate::{Tuning, group};
 
 /// The replica that is corrupt, and the proof of that.
@@ -26,6 +25,23 @@ pub(super) struct Work {
     pub weight: usize,
     /// How many commands have been decided.
     pub answers: usize,
+}
+
+/// One replica's share of a sweep. It owns all that it needs, so any thread may run it.
+pub struct Chore {
+    replica: Replica,
+    replicator: ReplicatorProxy,
+    outbox: Outbox,
+    work: Work,
+    result: Result<(), Divergence>,
+}
+
+impl Chore {
+    pub fn run(mut self) -> Self {
+        let Self { replica, replicator, outbox, work, result } = &mut self;
+        *result = replica.execute_share(work, replicator, outbox);
+        self
+    }
 }
 
 /// Executes until no replica can go on, or until the rest of the node should have a turn. Returns
@@ -46,7 +62,7 @@ pub(crate) fn execute(
         let mut busy = Vec::new();
         for replica in replicas.values_mut() {
             if is_shared_out && replica.has_much_to_do() {
-                busy.push(replica);
+                busy.push(replica.id);
             } else if replica
                 .execute(&mut work, replicator, outbox)
                 .map_err(|it| (replica.id, it))?
@@ -55,7 +71,7 @@ pub(crate) fn execute(
             }
         }
         if is_shared_out {
-            execute_side_by_side(busy, &mut work, replicator, tuning, outbox)?;
+            execute_side_by_side(&busy, replicas, &mut work, replicator, tuning, outbox)?;
         }
         let mut executors: Vec<_> = replicas.values_mut().map(Replica::executor_mut).collect();
         let has_messages = Executor::share_messages(&mut executors);
@@ -73,26 +89,31 @@ pub(crate) fn execute(
 }
 
 fn execute_side_by_side(
-    mut replicas: Vec<&mut Replica>,
+    busy: &[PartitionId],
+    replicas: &mut Replicas,
     work: &mut Work,
     replicator: &mut ReplicatorProxy,
     tuning: &Tuning,
     outbox: &mut Outbox,
 ) -> Result<(), Halt> {
-    let share = |replica: &&mut Replica| {
-        (replicator.lend(group(replica.id)), outbox.branch(), Work::default(), Ok(()))
+    let chore = |&id: &PartitionId| Chore {
+        replica: replicas.remove(&id).expect("each busy replica is listed once"),
+        replicator: replicator.lend(group(id)),
+        outbox: outbox.branch(),
+        work: Work::default(),
+        result: Ok(()),
     };
-    let mut shares: Vec<_> = replicas.iter().map(share).collect();
-    let chores = replicas.iter_mut().zip(&mut shares).map(|(replica, share)| -> Chore {
-        let (replicator, outbox, work, result) = share;
-        Box::new(move || *result = replica.execute_share(work, replicator, outbox))
-    });
-    (tuning.run_side_by_side)(chores.collect());
+    let mut chores = (tuning.run_side_by_side)(busy.iter().map(chore).collect());
+    chores.sort_unstable_by_key(|it| it.replica.id);
 
-    let before = work.weight;
-    for (replica, (lent, branch, done, result)) in replicas.into_iter().zip(shares) {
-        result.map_err(|why| (replica.id, why))?;
+    let (before, mut outcome) = (work.weight, Ok(()));
+    for Chore { replica, replicator: lent, outbox: branch, work: done, result } in chores {
+        let replica = replicas.entry(replica.id).or_insert(replica);
         replicator.take_back(group(replica.id), lent);
+        outcome = outcome.and(result.map_err(|why| (replica.id, why)));
+        if outcome.is_err() {
+            continue;
+        }
         outbox.join(branch);
         replica.serve_waiting_requests(outbox);
         work.has_advanced |= done.has_advanced;
@@ -100,7 +121,7 @@ fn execute_side_by_side(
         // The poll has lasted as long as the longest share.
         work.weight = work.weight.max(before + done.weight);
     }
-    Ok(())
+    outcome
 }
 
 impl Replica {
