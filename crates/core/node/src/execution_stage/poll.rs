@@ -4,6 +4,7 @@ use std::mem;
 
 use ledger::Timestamp;
 use replication::{Location, NodeSet};
+use smallvec::SmallVec;
 
 use super::ExecutionStage;
 use crate::disk::Job;
@@ -216,6 +217,21 @@ impl ExecutionStage {
         }
     }
 
+    /// Lets the cache misses of this node's requests to its own replicas overlap.
+    fn prefetch(&self) {
+        let requests = self.outbox.local.iter().filter_map(|message| match message {
+            Message::Request(partition, request) => Some((*partition, &request.query)),
+            _ => None,
+        });
+        let mut requests: SmallVec<[_; 64]> = requests.collect();
+        requests.sort_unstable_by_key(|&(partition, _)| partition);
+        for of_one in requests.chunk_by(|one, other| one.0 == other.0).filter(|it| it.len() > 1) {
+            if let Some(replica) = self.replicas.get(&of_one[0].0) {
+                replica.prefetch(of_one.iter().map(|&(_, query)| query));
+            }
+        }
+    }
+
     /// Starts queued calls and delivers this node's messages to itself, until neither is left to
     /// do.
     fn deliver_local(&mut self) {
@@ -224,7 +240,7 @@ impl ExecutionStage {
             if self.outbox.local.is_empty() {
                 return;
             }
-            self.replicas.values().for_each(|replica| replica.prefetch(&self.outbox.local));
+            self.prefetch();
             for _ in 0..self.outbox.local.len() {
                 let message =
                     self.outbox.local.pop_front().expect("only this loop removes local messages");
