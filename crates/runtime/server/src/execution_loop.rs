@@ -9,7 +9,7 @@ use api::Responder;
 use config::Policy;
 use ledger::Timestamp;
 use node::disk::{Done, Job, Lookup, LookupResult};
-use node::{CallId, CheckValue, Effect, ExecutionStage, Input, Scope, Time};
+use node::{CallId, CheckValue, Effect, ExecutionStage, FullQueues, Input, Scope, Time};
 use service::{Call, Caller, Reply, RetryReason};
 use slab::Slab;
 use store::Store;
@@ -33,6 +33,8 @@ pub(crate) struct ExecutionLoop {
     superseded: Option<Superseded>,
     /// The policy against which the pending calls were last checked.
     enforced: Arc<Policy>,
+    /// What the API was last told.
+    full_queues: FullQueues,
     /// These two are empty between turns, and are kept for their memory.
     work: Vec<Work>,
     effects: Vec<Effect>,
@@ -59,6 +61,7 @@ impl ExecutionLoop {
             peers,
             superseded: None,
             enforced: Arc::default(),
+            full_queues: FullQueues::default(),
             work: Vec::new(),
             effects: Vec::new(),
         }
@@ -91,9 +94,18 @@ impl ExecutionLoop {
             self.iterate(Scope::Intake)?;
         }
         self.iterate(Scope::Full)?;
+        self.publish_full_queues();
         self.peers.0.releases.require(self.stage.rules());
         self.stage.note_turn(self.started.elapsed() - now);
         Ok(())
+    }
+
+    fn publish_full_queues(&mut self) {
+        let full = self.stage.full_queues();
+        if full != self.full_queues {
+            self.inboxes.full_queues.write().expect("a panic ends the process").clone_from(&full);
+            self.full_queues = full;
+        }
     }
 
     fn take(&mut self, work: Work, now: Time) {
@@ -176,6 +188,7 @@ impl ExecutionLoop {
         replies: &mut Vec<(Responder, Reply)>,
     ) -> Result<Vec<(Lookup, LookupResult)>> {
         let (mut findings, patience) = (Vec::new(), self.stage.tuning().disk_patience());
+        replies.reserve(self.effects.iter().filter(|it| matches!(it, Effect::Reply(..))).count());
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Reply(id, mut reply) => {
@@ -190,6 +203,7 @@ impl ExecutionLoop {
                 }
                 Effect::Send(..) => unreachable!("execution sends by way of replication"),
                 Effect::Disk(Job::LookUp(mut lookups)) => {
+                    findings.reserve(lookups.len());
                     lookups.retain(|&lookup| {
                         self.store
                             .look_up_at_once(&lookup)

@@ -18,7 +18,7 @@ use self::utilisation::Utilisation;
 use crate::clocks::Clocks;
 use crate::disk::Checkpoint;
 use crate::exchange::Exchange;
-use crate::gateway::Gateway;
+use crate::gateway::{FullQueues, Gateway};
 use crate::offloading::Offloading;
 use crate::outbox::Outbox;
 use crate::proxy::ReplicatorProxy;
@@ -129,6 +129,11 @@ impl ExecutionStage {
     /// Reports how long the caller has just spent in this stage, which has no clock to tell.
     pub fn note_turn(&mut self, took: Time) {
         self.utilisation.note_turn(took);
+    }
+
+    /// The calls that should be refused before they reach this stage, as of the last poll.
+    pub fn full_queues(&mut self) -> FullQueues {
+        self.gateway.full_queues(&self.config, self.outbox.now)
     }
 
     pub fn tuning(&self) -> &Tuning {

@@ -14,7 +14,7 @@
 use std::collections::VecDeque;
 
 use ledger::CallRef;
-use service::Caller;
+use service::{Call, Caller, Handling};
 
 use crate::Map;
 
@@ -24,10 +24,31 @@ use crate::Map;
 const READ_PARTS: usize = 4;
 const READ_PARTS_WHILE_OTHERS_PAY: usize = 16;
 
-#[derive(Clone, Copy, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(super) enum Kind {
     Transfers,
     Reads,
+}
+
+impl Kind {
+    pub fn of(call: &Call) -> Self {
+        let is_transfer = matches!(call.operation().spec().handling, Handling::AsTransfer(_));
+        if is_transfer { Self::Transfers } else { Self::Reads }
+    }
+}
+
+/// The queues that are about to stand. The API refuses their new calls, which then cost execution nothing
+/// and need not wait for its turn.
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
+pub struct FullQueues(pub(super) Vec<(Caller, Kind)>);
+
+impl FullQueues {
+    /// An operator's calls are few, and its question for the status joins no queue.
+    pub fn refuse(&self, caller: Caller, call: &Call) -> bool {
+        !self.0.is_empty()
+            && matches!(caller, Caller::Member(_))
+            && self.0.contains(&(caller, Kind::of(call)))
+    }
 }
 
 /// Identifies a queue by its caller's index and its kind.
@@ -78,6 +99,14 @@ impl FairQueue {
         let waiting = &mut self.get(queue).waiting;
         while waiting.len() > 1 && waiting.pop_front_if(|call| !is_pending(*call)).is_some() {}
         waiting.front().copied()
+    }
+
+    /// The first call of each queue that has any. It may have ended.
+    pub fn fronts(&self) -> impl Iterator<Item = ((Caller, Kind), CallRef)> {
+        self.round_robin.iter().filter_map(|&QueueId(index, kind)| {
+            let (&caller, queues) = self.queues.get_index(index)?;
+            Some(((caller, kind), *queues[kind as usize].waiting.front()?))
+        })
     }
 
     /// Removes and returns the next call to start, if the limit has room for one.

@@ -77,6 +77,26 @@ fn a_caller_whose_queue_stands_is_refused_at_once_and_another_is_not() {
 }
 
 #[test]
+fn the_api_is_told_to_refuse_only_the_calls_of_a_full_queue_and_only_while_it_is_full() {
+    let mut fixture = Fixture::with_calls(0, LEADER);
+    let [flood, other] = [7, 8].map(|it: u64| Caller::Member(it.try_into().unwrap()));
+    let (read, pay) = (Call::Balance(1.try_into().unwrap()), Call::Transfer(transfer(1, 5)));
+    for id in (0..10).map(CallId) {
+        let Fixture { gateway, config, outbox } = &mut fixture;
+        gateway.call(id, flood, read.clone(), Round::default, config, outbox);
+    }
+    let mut refused_after = |wait| {
+        fixture.run_until(wait);
+        let full = fixture.gateway.full_queues(&fixture.config, fixture.outbox.now);
+        [(flood, &read), (flood, &pay), (other, &read)].map(|(who, call)| full.refuse(who, call))
+    };
+    let tuning = Tuning::default();
+    assert_eq!(refused_after(tuning.queue_full() / 2), [false; 3]);
+    assert_eq!(refused_after(tuning.queue_full()), [true, false, false]);
+    assert_eq!(refused_after(tuning.call_deadline / 2), [false; 3]);
+}
+
+#[test]
 fn the_wait_for_a_leader_is_not_held_against_a_call() {
     let mut fixture = Fixture::with_calls(10, Route::Pending);
     let Tuning { call_deadline, .. } = fixture.config.tuning;
