@@ -29,5 +29,5 @@ pub use backend::Backend;
 pub use error::{Error, Fault};
 pub use location::{Location, S3};
 pub use name::{GROUP_LEN, Name, Series};
-pub use seal::{Key, OBJECT_LEN, SEGMENT_LEN, digest};
+pub use seal::{CONTENT_LEN, Key, OBJECT_LEN, SEGMENT_LEN, TABLE_LEN, digest};
 pub use stores::{Deadlines, Stores};

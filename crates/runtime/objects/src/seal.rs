@@ -18,7 +18,10 @@ use bytes::Bytes;
 use crate::{Fault, Name};
 
 pub const SEGMENT_LEN: u64 = 32 << 20;
-pub const OBJECT_LEN: u64 = SEGMENT_LEN / BLOCK_LEN * SEALED_BLOCK_LEN;
+/// An object holds a segment, and then a table of that segment's IDs.
+pub const TABLE_LEN: u64 = 2 << 20;
+pub const CONTENT_LEN: u64 = SEGMENT_LEN + TABLE_LEN;
+pub const OBJECT_LEN: u64 = CONTENT_LEN / BLOCK_LEN * SEALED_BLOCK_LEN;
 const BLOCK_LEN: u64 = 8 << 10;
 const SEALED_BLOCK_LEN: u64 = BLOCK_LEN + 16;
 
@@ -37,10 +40,19 @@ impl Key {
 
     /// Tells keys apart without revealing them.
     pub(crate) fn fingerprint(&self) -> String {
-        let mut bytes = [0; 32];
-        let derived = self.0.expand(&[b"fingerprint"], HKDF_SHA256);
+        self.bytes_for(b"fingerprint")[..8].iter().map(|byte| format!("{byte:02x}")).collect()
+    }
+
+    pub(crate) fn of_tables(&self) -> [u64; 2] {
+        let bytes = self.bytes_for(b"tables");
+        [0, 1].map(|word| u64::from_le_bytes(bytes.as_chunks().0[word]))
+    }
+
+    fn bytes_for(&self, purpose: &[u8]) -> [u8; 32] {
+        let (mut bytes, info) = ([0; 32], [purpose]);
+        let derived = self.0.expand(&info, HKDF_SHA256);
         derived.and_then(|it| it.fill(&mut bytes)).expect("the length is the hash's");
-        bytes[..8].iter().map(|byte| format!("{byte:02x}")).collect()
+        bytes
     }
 
     pub(crate) fn cipher(&self, name: Name) -> Cipher {
@@ -61,7 +73,11 @@ pub(crate) struct Cipher(LessSafeKey);
 
 impl Cipher {
     pub fn seal(&self, segment: &[u8]) -> Bytes {
-        assert_eq!(segment.len() as u64, SEGMENT_LEN, "only a whole segment is sealed");
+        assert_eq!(
+            segment.len() as u64,
+            CONTENT_LEN,
+            "only a whole segment with its table is sealed"
+        );
         let mut object = Vec::with_capacity(OBJECT_LEN as usize);
         for (number, block) in (0..).zip(segment.chunks(BLOCK_LEN as usize)) {
             let start = object.len();

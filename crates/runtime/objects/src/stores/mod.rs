@@ -68,6 +68,11 @@ impl Stores {
         })
     }
 
+    /// The key of the hash in the objects' tables. Members choose their IDs, and must not know it.
+    pub fn table_key(&self) -> [u64; 2] {
+        self.key.of_tables()
+    }
+
     fn wait_for<T>(&self, work: impl Future<Output = T>) -> T {
         self.runtime.as_ref().expect("it is there until the drop").block_on(work)
     }

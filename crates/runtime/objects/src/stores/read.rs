@@ -8,7 +8,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::timeout;
 
 use crate::seal::sealed_range;
-use crate::{Backend, Deadlines, Error, Fault, Name, SEGMENT_LEN, Stores};
+use crate::{Backend, CONTENT_LEN, Deadlines, Error, Fault, Name, Stores};
 
 /// A store that another has had to answer for is asked last for this long.
 const DEMOTION: Duration = Duration::from_secs(30);
@@ -20,7 +20,7 @@ const SHORT_READ_LEN_MAX: u64 = 1 << 20;
 impl Stores {
     /// Reads part of a segment. If a store fails or is slow, the next is asked too.
     pub fn read(&self, name: Name, range: Range<u64>) -> Result<Vec<u8>, Error> {
-        assert!(range.end <= SEGMENT_LEN, "a read stays within one segment");
+        assert!(range.end <= CONTENT_LEN, "a read stays within one object");
         if range.is_empty() { Ok(Vec::new()) } else { self.wait_for(self.hedge(name, &range)) }
     }
 
@@ -28,7 +28,7 @@ impl Stores {
     /// authentic last block. It costs two small requests to each.
     pub fn probe(&self, name: Name) -> Result<(), Error> {
         let answers = self.ask_all(async |backend| {
-            self.read_from(backend, name, &(SEGMENT_LEN - 1..SEGMENT_LEN)).await?;
+            self.read_from(backend, name, &(CONTENT_LEN - 1..CONTENT_LEN)).await?;
             backend.check_label(&self.key.fingerprint(), self.deadlines.read).await
         });
         self.require_all(name, answers)

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use object_store::PutMode;
 
-use crate::{Backend, Error, Fault, Name, OBJECT_LEN, SEGMENT_LEN, Stores};
+use crate::{Backend, CONTENT_LEN, Error, Fault, Name, OBJECT_LEN, Stores};
 
 /// What each store has under one name.
 type Copies = Vec<Result<Bytes, Fault>>;
@@ -32,7 +32,7 @@ impl Stores {
     /// one. Returns how many it replaced.
     pub fn mend(&self, name: Name) -> Result<usize, Error> {
         let (copies, cipher) = (self.copies(name), self.key.cipher(name));
-        let is_intact = |copy: &&Bytes| cipher.open(&(0..SEGMENT_LEN), copy).is_ok();
+        let is_intact = |copy: &&Bytes| cipher.open(&(0..CONTENT_LEN), copy).is_ok();
         match copies.iter().flatten().find(is_intact).cloned() {
             Some(object) => self.spread(name, &object, copies),
             None => {

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use meridian_objects::Fault::{Conflict, Damaged, Missing};
-use meridian_objects::{Name, SEGMENT_LEN, Series, Stores};
+use meridian_objects::{CONTENT_LEN, Name, Series, Stores};
 use uuid::Uuid;
 
 use crate::{SERIES, at, faults, segment};
@@ -48,7 +48,7 @@ pub fn any_part_reads_as_it_was_uploaded(pair @ Pair { stores, .. }: &Pair) {
     stores.upload(name, &bytes).unwrap();
     assert_eq!(written(), first, "a repeated upload wrote again");
     stores.probe(name).unwrap();
-    let end = SEGMENT_LEN;
+    let end = CONTENT_LEN;
     for range in [0..0, 0..1, 0..8192, 8191..8193, 8192..8193, 5000..300_000, end - 1..end, 0..end]
     {
         let expected = &bytes[range.start as usize..range.end as usize];
@@ -123,7 +123,7 @@ pub fn a_wiped_store_is_refilled(pair @ Pair { stores, folders }: &Pair) {
         }
     }
     for it in segments() {
-        assert!(stores.read(SERIES.name(it), 0..SEGMENT_LEN).unwrap() == segment(it));
+        assert!(stores.read(SERIES.name(it), 0..CONTENT_LEN).unwrap() == segment(it));
     }
 
     let [lost, cut] = [999, 1001].map(|it| SERIES.name(it));

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use meridian_objects::{Backend, Deadlines, Key, Location, SEGMENT_LEN, Stores, digest};
+use meridian_objects::{Backend, CONTENT_LEN, Deadlines, Key, Location, Stores, digest};
 use tempfile::TempDir;
 
 use crate::contract::Pair;
@@ -28,11 +28,11 @@ crate::contract::tests!(two_folders);
 #[test]
 fn an_objects_name_and_bytes_never_change() {
     let (_dir, Pair { stores, folders: [a, _] }) = two_folders();
-    let bytes: Vec<_> = (0..SEGMENT_LEN).map(|at| (at % 251) as u8).collect();
+    let bytes: Vec<_> = (0..CONTENT_LEN).map(|at| (at % 251) as u8).collect();
     stores.upload(SERIES.name(1234), &bytes).unwrap();
     let file = a.join("v1/00000000-0000-0000-0000-000000000001/003/000000001/000000001234");
     let hash = digest(&fs::read(file).unwrap()).map(|byte| format!("{byte:02x}")).concat();
-    assert_eq!(hash, "120ca62fc3667b4f0e0fb332c81030e21f3475abef3bd8a083488c191760b312");
+    assert_eq!(hash, "c322835964714e42b32fffeb0ba9da2bc9d23aaa82064c9f4ceeacde89e14ded");
 }
 
 #[test]

@@ -8,7 +8,7 @@ mod s3;
 
 use std::time::Duration;
 
-use meridian_objects::{Backend, Deadlines, Error, Fault, Key, SEGMENT_LEN, Series, Stores};
+use meridian_objects::{Backend, CONTENT_LEN, Deadlines, Error, Fault, Key, Series, Stores};
 use uuid::Uuid;
 
 const SERIES: Series = Series { ledger: Uuid::from_u128(1), partition: 3 };
@@ -23,7 +23,7 @@ fn stores(backends: impl Into<Vec<Backend>>, deadlines: Deadlines) -> Stores {
 
 /// No eight bytes of it are like any others, here or under another seed.
 fn segment(seed: u64) -> Vec<u8> {
-    (0..SEGMENT_LEN / 8).flat_map(|word| (seed << 32 | word).to_le_bytes()).collect()
+    (0..CONTENT_LEN / 8).flat_map(|word| (seed << 32 | word).to_le_bytes()).collect()
 }
 
 #[track_caller]

@@ -64,7 +64,12 @@ impl Remote {
         })
     }
 
-    fn read_object(&self, name: Name, range: Range<u64>, access: Access) -> io::Result<Vec<u8>> {
+    pub(super) fn read_object(
+        &self,
+        name: Name,
+        range: Range<u64>,
+        access: Access,
+    ) -> io::Result<Vec<u8>> {
         let stores = self.stores()?;
         let read = |range: &Range<u64>| {
             stores.read(name, range.clone()).map(Arc::from).map_err(io::Error::other)

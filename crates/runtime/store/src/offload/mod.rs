@@ -17,14 +17,14 @@ use node::offloading::{Outcome, Step};
 
 use crate::partitions::Storage;
 pub use upkeep::{Upkeep, keep_objects_up};
-pub use upload::checkpointed_segment;
+pub use upload::digest;
 
 /// Why a step was not taken. Nothing is lost, and it may be tried again.
 #[derive(Debug, thiserror::Error)]
 enum Deferred {
     #[error("no checkpoint here covers the segment yet")]
     NoCheckpoint,
-    #[error("no checkpoint of the peer covers the segment yet")]
+    #[error("no checkpoint of the peer covers the segment yet, or its copy is damaged")]
     PeerIsBehind,
     #[error("the peer's copy of the segment differs; run `meridian verify`")]
     PeerDiffers,

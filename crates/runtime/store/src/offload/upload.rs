@@ -3,14 +3,12 @@
 //! Invariant: what is uploaded is under a durable checkpoint here and at a peer in the other site, and
 //! is the same in both. An object is never replaced, so one replica's wrong bytes must not get there.
 
-use std::io;
-
-use ledger::{ArchiveOffset, PartitionId, Record, Uploaded, Watermark};
-use objects::SEGMENT_LEN;
+use ledger::{ArchiveBatch, ArchiveOffset, PartitionId, Record, Uploaded, Watermark};
+use objects::{CONTENT_LEN, SEGMENT_LEN};
 use replication::NodeId;
 
 use super::Deferred;
-use crate::archive::{Archive, Remote, series};
+use crate::archive::{Archive, Remote, id_table, series, sound_records};
 use crate::control::Pacer;
 use crate::partitions::{PartitionFiles, Storage};
 use crate::state_transfer;
@@ -34,10 +32,9 @@ pub(super) fn upload(
     if let Some((name, Some(fault))) = stores.faults().into_iter().find(|(_, it)| it.is_some()) {
         return Err(Deferred::Store(name, fault));
     }
-    let theirs = state_transfer::ask_digest(&*storage.peers, peer, partition, segment)?;
+    let theirs = state_transfer::ask_digest(&*storage.peers, peer, partition, after)?;
     let theirs = theirs.ok_or(Deferred::PeerIsBehind)?;
-    let bytes = checkpointed_segment(storage, &files, segment)?.ok_or(Deferred::NoCheckpoint)?;
-    let end = last_record_end(&files.archive, &storage.remote, after, &bytes)?;
+    let (bytes, end) = content(storage, &files, after)?;
     // A partition cannot leave while its files are held.
     drop(files);
     if theirs != objects::digest(&bytes) {
@@ -51,45 +48,52 @@ fn is_checkpointed(files: &PartitionFiles, segment: u64) -> bool {
     segment < files.checkpoints.newest().map_or(0, |it| it.header().archive_end.0) / SEGMENT_LEN
 }
 
-pub fn checkpointed_segment(
+/// The hash of what this replica would upload, if it has all of that intact under a checkpoint.
+pub fn digest(storage: &Storage, files: &PartitionFiles, after: &Watermark) -> Option<[u8; 32]> {
+    content(storage, files, after).ok().map(|(bytes, _)| objects::digest(&bytes))
+}
+
+/// The segment after the watermark with its table, and where its last whole record ends.
+fn content(
     storage: &Storage,
     files: &PartitionFiles,
-    segment: u64,
-) -> io::Result<Option<Vec<u8>>> {
+    after: &Watermark,
+) -> Result<(Vec<u8>, ArchiveOffset), Deferred> {
+    let (key, segment) = (storage.remote.stores()?.table_key(), after.segments());
     if !is_checkpointed(files, segment) {
-        return Ok(None);
+        return Err(Deferred::NoCheckpoint);
     }
     let mut pacer = Pacer::new(&storage.control, READ_BYTES_PER_SECOND);
-    let mut bytes = Vec::with_capacity(SEGMENT_LEN as usize);
+    let mut bytes = Vec::with_capacity(CONTENT_LEN as usize);
     for at in (segment * SEGMENT_LEN..(segment + 1) * SEGMENT_LEN).step_by(READ_STEP_LEN as usize) {
         bytes.extend(files.archive.read_bytes(at..at + READ_STEP_LEN, Some(&storage.remote))?);
         pacer.spend(READ_STEP_LEN as usize)?;
     }
-    Ok(Some(bytes))
+    let records = records_ending_in(&files.archive, &storage.remote, after, &bytes)?;
+    bytes.extend(id_table::build(key, segment, &records.decisions));
+    Ok((bytes, records.end()))
 }
 
-/// Checks every record that has a byte in the segment after the watermark, and returns where the last one
-/// ends that does not run on into the next.
-fn last_record_end(
+/// Checks every record that has a byte in the segment after the watermark, and returns those that do not
+/// run on into the next.
+fn records_ending_in(
     archive: &Archive,
     remote: &Remote,
     after: &Watermark,
     segment: &[u8],
-) -> Result<ArchiveOffset, Deferred> {
-    let (from, start) = (after.offset().0, after.segments() * SEGMENT_LEN);
-    let (end, read) = (start + SEGMENT_LEN, |range| archive.read_bytes(range, Some(remote)));
-    let beyond = read(end..archive.confirmed().0.min(end + Record::LEN_MAX as u64))?;
-    let bytes = [&read(from..start)?, segment, &beyond].concat();
-    let mut at = ArchiveOffset(from);
-    while at.0 < end {
-        let Ok((_, len)) = Record::decode(&bytes[(at.0 - from) as usize..], at) else {
-            archive.note_damage(at);
-            return Err(Deferred::Damaged);
-        };
-        if at.0 + len as u64 > end {
-            break;
-        }
-        at.0 += len as u64;
+) -> Result<ArchiveBatch, Deferred> {
+    let (from, start) = (after.offset(), after.segments() * SEGMENT_LEN);
+    if start.checked_sub(from.0).is_none_or(|before| before > Record::LEN_MAX as u64) {
+        return Err(Deferred::Damaged);
     }
-    Ok(at)
+    let (end, read) = (start + SEGMENT_LEN, |range| archive.read_bytes(range, Some(remote)));
+    let whole = sound_records(from, [&read(from.0..start)?, segment].concat());
+    let last = whole.end();
+    let straddling = read(last.0..archive.confirmed().0.min(last.0 + Record::LEN_MAX as u64))?;
+    if last.0 < end && !Record::decode(&straddling, last).is_ok_and(|it| last.0 + it.1 as u64 > end)
+    {
+        archive.note_damage(last);
+        return Err(Deferred::Damaged);
+    }
+    Ok(whole)
 }

@@ -10,7 +10,7 @@ mod serve;
 
 use std::io::{self, Read};
 
-use ledger::{ArchiveBatch, ArchiveOffset, PartitionId};
+use ledger::{ArchiveBatch, ArchiveOffset, PartitionId, Watermark};
 use replication::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -37,8 +37,8 @@ enum Request {
     Fingerprint { partition: PartitionId, from: ArchiveOffset, to: ArchiveOffset },
     /// Ends the connection.
     Close,
-    /// Answered with the SHA-256 of a segment, or `None` unless a checkpoint covers it.
-    Digest { partition: PartitionId, segment: u64 },
+    /// Answered with the SHA-256 of the next object, or `None` unless it is intact under a checkpoint.
+    Digest { partition: PartitionId, after: Watermark },
 }
 
 /// Describes the source's newest checkpoint.
@@ -52,10 +52,10 @@ pub fn ask_digest(
     peers: &dyn Peers,
     peer: NodeId,
     partition: PartitionId,
-    segment: u64,
+    after: &Watermark,
 ) -> io::Result<Option<[u8; 32]>> {
     let mut stream = peers.connect(peer)?;
-    frame::write_value(&mut stream, &Request::Digest { partition, segment })?;
+    frame::write_value(&mut stream, &Request::Digest { partition, after: after.clone() })?;
     let digest = frame::read_value(&mut stream)?;
     frame::write_value(&mut stream, &Request::Close).map(|()| digest)
 }

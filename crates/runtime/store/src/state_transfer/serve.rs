@@ -10,7 +10,7 @@ use crate::checkpoint::{Header, Stack};
 use crate::control::Pacer;
 use crate::files::STEP_LEN;
 use crate::frame::{self, FrameWriter};
-use crate::offload::checkpointed_segment;
+use crate::offload::digest;
 use crate::partitions::Storage;
 
 pub fn serve(storage: &Storage, mut stream: impl Read + Write) -> io::Result<()> {
@@ -52,9 +52,9 @@ pub fn serve(storage: &Storage, mut stream: impl Read + Write) -> io::Result<()>
                     &is_proper.then(|| archive.fingerprint(from..to, &storage.remote)).flatten(),
                 )?;
             }
-            Request::Digest { partition, segment } => {
-                let bytes = checkpointed_segment(storage, &*partition_files(partition)?, segment)?;
-                frame::write_value(&mut stream, &bytes.map(|it| objects::digest(&it)))?;
+            Request::Digest { partition, after } => {
+                let digest = digest(storage, &*partition_files(partition)?, &after);
+                frame::write_value(&mut stream, &digest)?;
             }
             Request::Close => return Ok(()),
         }

@@ -55,6 +55,12 @@ fn segment(machine: &Machine, number: u64) -> PathBuf {
     machine.path(&format!("archive/0/{number:012}.segment"))
 }
 
+fn share_stores(machine: &Machine, peer: &mut Machine) {
+    peer.stores = machine.stores.clone();
+    peer.crash();
+    peer.start();
+}
+
 impl Sites {
     fn new() -> Self {
         let ((machine, books, decisions), (peer, ..)) = (replica(2, false), replica(2, false));
@@ -88,6 +94,7 @@ impl Sites {
         let deadlines = Deadlines { hedge: PATIENCE, read: PATIENCE, bulk: PATIENCE };
         let stores = Stores::new(backends.into(), Key::derive(&PLACEMENT.key), deadlines);
         self.machine.stores = Some(stores.unwrap().into());
+        share_stores(&self.machine, &mut self.peer);
         self.machine.crash();
         self.start();
     }
@@ -328,8 +335,10 @@ fn a_lost_index_calls_no_id_new_until_it_has_been_rebuilt_from_the_stores() {
 #[test]
 fn only_a_segment_that_is_intact_and_that_both_sites_have_checkpointed_is_uploaded() {
     let (sites, none) = (Sites::new(), Watermark::default());
-    let (stranger, other_books, _) = replica(1, true);
+    let (mut stranger, mut other_books, _) = replica(1, true);
     stranger.expect_archive_end(other_books.ledger.archive_end());
+    share_stores(&sites.machine, &mut stranger);
+    stranger.settle(&mut other_books, 1);
     sites.machine.connect_to(&stranger);
     assert_deferred(sites.upload(&none, LEDGER), "checkpoint of the peer");
     stranger.checkpoint(&other_books, 10);

@@ -4,13 +4,18 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 
-use super::run::{Draft, Entry, Header, Run};
+use ledger::ArchiveOffset;
+
+use super::marks::hull;
+use super::run::{Draft, Entry, Header, Run, TIMELY};
 
 pub struct Merge {
     pub draft: Draft,
-    /// For each input, the cursors of its entries and of its early IDs.
+    /// For each input, the cursors of its entries, its early IDs and its marks.
     entries: Vec<Cursor>,
     early: Vec<Cursor>,
+    marks: Vec<Cursor>,
+    drops_below: ArchiveOffset,
 }
 
 struct Cursor {
@@ -19,30 +24,48 @@ struct Cursor {
 }
 
 impl Merge {
-    pub fn begin(dir: &Path, inputs: &[&Run]) -> io::Result<Self> {
-        let (first, last) = (&inputs[0].header, &inputs[inputs.len() - 1].header);
+    /// It drops the timely IDs of the inputs that lie wholly below the `watermark`.
+    pub fn begin(dir: &Path, inputs: &[&Run], watermark: ArchiveOffset) -> io::Result<Self> {
+        let all: Vec<_> = inputs.iter().map(|run| &run.header).collect();
+        let (remote, local) = all.split_at(all.partition_point(|it| it.span.end <= watermark));
+        let drops_below = remote.last().map(|it| it.span.end).unwrap_or_default();
+        let dropped: u64 = remote.iter().map(|it| it.timely).sum();
+        let newly_dropped = remote.iter().map(|it| it.timely_stamps.clone());
         let header = Header {
-            key: first.key,
-            span: first.span.start..last.span.end,
-            ids: inputs.iter().map(|run| run.header.ids).sum(),
-            level: first.level + 1,
-            bound: inputs.iter().map(|run| run.header.bound).fold(0, u64::max),
+            key: all[0].key,
+            span: all[0].span.start..all[all.len() - 1].span.end,
+            ids: all.iter().map(|it| it.ids).sum::<u64>() - dropped,
+            level: all[0].level + 1,
+            bound: all.iter().map(|it| it.bound).fold(0, u64::max),
+            marks: all.iter().map(|it| it.marks).sum(),
+            timely: local.iter().map(|it| it.timely).sum(),
+            timely_stamps: hull(local.iter().map(|it| it.timely_stamps.clone())),
+            dropped_stamps: hull(
+                all.iter().map(|it| it.dropped_stamps.clone()).chain(newly_dropped),
+            ),
+            dropped_below: all.iter().map(|it| it.dropped_below).fold(drops_below, Ord::max),
+            lineage: [all[0].lineage[0], all[all.len() - 1].lineage[1]],
         };
         let cursors = |pages: fn(&Run) -> Range<u64>| {
             let cursor = |run: &&Run| Cursor { unread_pages: pages(run), read: Default::default() };
             inputs.iter().map(cursor).collect()
         };
-        let (entries, early) = (cursors(Run::entry_pages), cursors(Run::early_pages));
-        Ok(Self { draft: Draft::begin(dir, header)?, entries, early })
+        let [entries, early, marks] =
+            [Run::entry_pages, Run::early_pages, Run::mark_pages].map(cursors);
+        Ok(Self { draft: Draft::begin(dir, header)?, entries, early, marks, drops_below })
     }
 
     /// Moves this many entries, and returns whether the draft has them all.
     pub fn advance(&mut self, inputs: &[&Run], count: u64) -> io::Result<bool> {
         for _ in 0..count {
             if let Some(entry) = take_least(&mut self.entries, inputs)? {
-                self.draft.push(entry)?;
+                if !(TIMELY..TIMELY | self.drops_below.0).contains(&entry[1]) {
+                    self.draft.push(entry)?;
+                }
             } else if let Some(early) = take_least(&mut self.early, inputs)? {
                 self.draft.push_early(early)?;
+            } else if let Some(mark) = take_least(&mut self.marks, inputs)? {
+                self.draft.push_mark(mark)?;
             } else {
                 return Ok(true);
             }

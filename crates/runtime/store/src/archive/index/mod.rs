@@ -13,6 +13,7 @@
 //! thread reads the rest back from the segments.
 
 mod filter;
+mod marks;
 mod merge;
 mod pages;
 mod plan;
@@ -24,14 +25,17 @@ mod tests;
 
 use std::io;
 use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use foldhash::{HashMap, HashMapExt};
-use ledger::{ArchiveBatch, ArchiveOffset, StepKey};
+use ledger::{ArchiveBatch, ArchiveOffset, Record, StepKey, Timestamp};
 use parking_lot::{Mutex, RwLock};
 
-pub use runs::Runs;
+pub use runs::{Runs, keyed_hash};
+pub use stamps::of as stamp_of;
 
 /// A flush is due at a count drawn at random from this range, so that replicas do not all flush at
 /// the same moment.
@@ -39,10 +43,14 @@ const FLUSH_AT_IDS: std::ops::Range<usize> = 64_000..96_000;
 /// A flush is also due after this many bytes of archive, which bounds what a start must read back.
 const FLUSH_AT_BYTES: u64 = 64 << 20;
 const MEMTABLE_IDS_MAX: usize = 200_000;
+/// Adding a batch takes less. A lookup that gave up at once would join those that wait for the disk.
+const MEMTABLE_WAIT_MAX: Duration = Duration::from_micros(20);
 
-/// If the ID has a decision below `through`, it is at one of these offsets.
+/// If the ID has a decision below `through`, it is at one of these offsets, or is listed in the table
+/// of one of these segments.
 pub struct Candidates {
     pub positions: Vec<ArchiveOffset>,
+    pub tables: Range<u64>,
     pub through: ArchiveOffset,
 }
 
@@ -56,6 +64,8 @@ struct Memtable {
     flushing: Arc<Positions>,
     /// How many IDs have come since the runs were last merged.
     unmerged: u64,
+    /// The time of the last decision in `filling`.
+    time: Timestamp,
 }
 
 impl Memtable {
@@ -66,9 +76,9 @@ impl Memtable {
     }
 
     fn after(through: ArchiveOffset, filling: Positions) -> Self {
-        let (flushing, unmerged) = Default::default();
+        let (flushing, unmerged, time) = Default::default();
         let flush_at_ids = rand::random_range(FLUSH_AT_IDS);
-        Self { through, flushed_through: through, flush_at_ids, filling, flushing, unmerged }
+        Self { through, flushed_through: through, flush_at_ids, filling, flushing, unmerged, time }
     }
 
     fn get(&self, id: StepKey) -> Option<ArchiveOffset> {
@@ -116,11 +126,9 @@ impl Index {
         let memtable = self.memtable.lock();
         let (position, through) = (memtable.get(id), memtable.through);
         drop(memtable);
-        let positions = position.map_or_else(|| runs.search(id), |position| Ok(vec![position]));
-        Some(Candidates {
-            positions: positions.inspect_err(|error| self.mark_corrupt(error)).ok()?,
-            through,
-        })
+        let found = position.map_or_else(|| runs.search(id), |it| Ok((vec![it], 0..0)));
+        let (positions, tables) = found.inspect_err(|error| self.mark_corrupt(error)).ok()?;
+        Some(Candidates { positions, tables, through })
     }
 
     /// Whether two IDs have the same hash, so that a search for one rightly leads to the other.
@@ -137,12 +145,19 @@ impl Index {
         is_not_stored: fn(&Runs, StepKey) -> bool,
     ) -> Option<ArchiveOffset> {
         let runs = self.runs.try_read()?;
-        let through =
-            self.memtable.try_lock().filter(|memtable| memtable.get(id).is_none())?.through;
+        let through = self
+            .memtable
+            .try_lock_for(MEMTABLE_WAIT_MAX)
+            .filter(|memtable| memtable.get(id).is_none())?
+            .through;
         is_not_stored(&runs, id).then_some(through)
     }
 
     pub fn add(&self, batch: &ArchiveBatch) {
+        let time = batch.decisions.last().and_then(|&(_, at)| {
+            let bytes = batch.bytes.get((at.0 - batch.start.0) as usize..)?;
+            Some(Record::decode(bytes, at).ok()?.0.decision()?.time)
+        });
         let mut memtable = self.memtable.lock();
         let through = memtable.through;
         if (batch.start..batch.end()).contains(&through)
@@ -153,6 +168,7 @@ impl Index {
             memtable.filling.extend(new.iter().copied());
             memtable.unmerged += new.len() as u64;
             memtable.through = batch.end();
+            memtable.time = time.unwrap_or(memtable.time);
         }
     }
 
@@ -166,26 +182,30 @@ impl Index {
     /// memtable reaches.
     pub fn flush(&self, sync: impl FnOnce(ArchiveOffset) -> io::Result<()>) -> io::Result<()> {
         let filling = Memtable::room();
-        let (flushing, through) = {
+        let (flushing, through, time) = {
             let mut memtable = self.memtable.lock();
-            let (flushing, unmerged) =
-                (Arc::new(mem::take(&mut memtable.filling)), memtable.unmerged);
+            let Memtable { unmerged, time, .. } = *memtable;
+            let flushing = Arc::new(mem::take(&mut memtable.filling));
             *memtable = Memtable {
                 flushing: flushing.clone(),
                 unmerged,
                 ..Memtable::after(memtable.through, filling)
             };
-            (flushing, memtable.through)
+            (flushing, memtable.through, time)
         };
         sync(through)?;
-        self.runs.read().add(flushing.iter().map(|(&id, &position)| (id, position)), through)?;
+        self.runs.read().add(
+            flushing.iter().map(|(&id, &position)| (id, position)),
+            through,
+            time,
+        )?;
         self.memtable.lock().flushing = Arc::default();
         Ok(())
     }
 
-    pub fn merge(&self) -> io::Result<()> {
+    pub fn merge(&self, watermark: ArchiveOffset) -> io::Result<()> {
         let new_ids = mem::take(&mut self.memtable.lock().unmerged);
-        self.runs.read().merge(new_ids)
+        self.runs.read().merge(new_ids, watermark)
     }
 
     /// Asks the maintenance thread to discard the index and rebuild it. An error that is not

@@ -18,7 +18,7 @@ use uuid::{Uuid, Version};
 
 use super::run::{Entry, Run};
 
-/// A new run's bound is this far ahead, so that few IDs are early.
+/// A stamp that is further ahead of the clock has no say in a bound or a mark.
 const BOUND_AHEAD_MS: u64 = 5_000;
 /// The stamps that memory should cover, before the present and after it.
 const COVERED_MS: u64 = 60_000;
@@ -35,8 +35,9 @@ pub fn now() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
-pub fn bound_at(now: u64) -> u64 {
-    now + BOUND_AHEAD_MS
+/// The stamp after the latest of these that is not from the future.
+pub fn bound_at(now: u64, stamps: impl Iterator<Item = u64>) -> u64 {
+    stamps.filter(|&it| it < now + BOUND_AHEAD_MS).max().map_or(0, |latest| latest + 1)
 }
 
 /// All of one run's early IDs within a range of stamps, each as its stamp and its hash.

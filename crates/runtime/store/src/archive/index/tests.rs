@@ -4,7 +4,8 @@
 use std::cell::Cell;
 use std::os::unix::fs::FileExt;
 
-use ledger::{ArchiveOffset, StepKey, TransferId};
+use ledger::{ArchiveOffset, StepKey, Timestamp, TransferId};
+use objects::SEGMENT_LEN;
 use tempfile::TempDir;
 
 use super::Runs;
@@ -12,6 +13,7 @@ use super::run::{Draft, Header, Run};
 use crate::files::Reaper;
 
 const RUN_IDS: u64 = 700;
+const ALL_LOCAL: ArchiveOffset = ArchiveOffset(0);
 
 fn open(dir: &TempDir, filter_bytes_max: u64) -> Runs {
     Runs::open(dir.path().into(), filter_bytes_max, Reaper::start().unwrap()).unwrap()
@@ -21,15 +23,20 @@ fn open(dir: &TempDir, filter_bytes_max: u64) -> Runs {
 fn grow(runs: &Runs) {
     let numbers = runs.through().0..runs.through().0 + RUN_IDS;
     let through = ArchiveOffset(numbers.end);
-    runs.add(numbers.map(|number| (key(number.into()), ArchiveOffset(number))), through).unwrap();
-    runs.merge(RUN_IDS).unwrap();
+    runs.add(
+        numbers.map(|number| (key(number.into()), ArchiveOffset(number))),
+        through,
+        Timestamp(0),
+    )
+    .unwrap();
+    runs.merge(RUN_IDS, ALL_LOCAL).unwrap();
 }
 
 fn expect_exactly(runs: &Runs, ids: u64) {
     assert_eq!(runs.through().0, ids);
     for number in (0..ids + RUN_IDS).step_by(31) {
         let (id, position) = (key(number.into()), (number < ids).then_some(ArchiveOffset(number)));
-        assert_eq!(runs.search(id).unwrap(), position.as_slice());
+        assert_eq!(runs.search(id).unwrap().0, position.as_slice());
         assert!(position.is_none() || !runs.rules_out(id));
         assert!(position.is_none() || !runs.rules_out_reading_filters(id));
     }
@@ -121,8 +128,7 @@ fn hashes_that_are_equal_or_crowd_one_page_are_all_found() {
             key: [0; 2],
             span: ArchiveOffset(0)..ArchiveOffset(1),
             ids: 1_020,
-            level: 0,
-            bound: 0,
+            ..Header::default()
         };
         let mut draft = Draft::begin(dir.path(), header).unwrap();
         (0..1_020).for_each(|number| draft.push([first + number / 170, number]).unwrap());
@@ -159,8 +165,8 @@ fn stamped_history(
         let numbers = runs.through().0..runs.through().0 + RUN_IDS;
         ids.extend(numbers.clone().map(|number| stamped(stamp(CLOCK.get()), number)));
         let decisions = numbers.clone().map(|it| (ids[it as usize], ArchiveOffset(it)));
-        runs.add(decisions, ArchiveOffset(numbers.end)).unwrap();
-        runs.merge(RUN_IDS).unwrap();
+        runs.add(decisions, ArchiveOffset(numbers.end), Timestamp(CLOCK.get())).unwrap();
+        runs.merge(RUN_IDS, ALL_LOCAL).unwrap();
     }
     (runs, ids)
 }
@@ -174,10 +180,10 @@ fn a_stamped_id_is_found_whatever_the_stamps_and_the_clock() {
     let start = CLOCK.get();
     for now in (0..12).map(|it| start - 90_000 + it * 30_000) {
         CLOCK.set(now);
-        runs.merge(0).unwrap();
+        runs.merge(0, ALL_LOCAL).unwrap();
         for (position, &id) in (0..).zip(&ids).step_by(7) {
             assert!(!runs.rules_out(id) && !runs.rules_out_reading_filters(id));
-            assert_eq!(runs.search(id).unwrap(), [ArchiveOffset(position)]);
+            assert_eq!(runs.search(id).unwrap().0, [ArchiveOffset(position)]);
         }
     }
 }
@@ -189,8 +195,74 @@ fn a_new_time_ordered_id_needs_no_read_although_others_have_sent_stamps_of_its_t
     let (runs, _) = stamped_history(&dir, || 1_000, half_are_early);
     for _ in 0..100 {
         CLOCK.set(CLOCK.get() + 10_000);
-        runs.merge(0).unwrap();
+        runs.merge(0, ALL_LOCAL).unwrap();
         assert!((0..2_000).all(|age| runs.rules_out(stamped(CLOCK.get() - age, 1 << 50))));
+    }
+}
+
+/// Adds runs of a third of a segment and ten seconds each, while the watermark follows 20 runs behind.
+/// Returns each ID with its position, and the most bytes and files that the index had in each 100 runs.
+fn offloaded_history(
+    runs: &mut Runs,
+    dir: &TempDir,
+    id: fn(u64, u64) -> StepKey,
+) -> (Vec<(StepKey, ArchiveOffset)>, [[u64; 2]; 4]) {
+    const RUN_LEN: u64 = SEGMENT_LEN / 3;
+    let (mut ids, mut peaks) = (Vec::new(), [[0; 2]; 4]);
+    runs.clock = || CLOCK.get();
+    for count in 0..400 {
+        CLOCK.set(CLOCK.get() + 10_000);
+        let positions = (0..RUN_IDS).map(|it| count * RUN_LEN + it * (RUN_LEN / RUN_IDS));
+        let new: Vec<_> = positions.map(|at| (id(CLOCK.get(), at), ArchiveOffset(at))).collect();
+        let through = ArchiveOffset((count + 1) * RUN_LEN);
+        runs.add(new.iter().copied(), through, Timestamp(CLOCK.get())).unwrap();
+        runs.merge(RUN_IDS, ArchiveOffset(count.saturating_sub(20) * RUN_LEN)).unwrap();
+        ids.extend(new);
+        let lens: Vec<_> = files(dir).iter().map(|it| it.metadata().unwrap().len()).collect();
+        let [bytes, count] = &mut peaks[count as usize / 100];
+        (*bytes, *count) = (lens.iter().sum::<u64>().max(*bytes), (lens.len() as u64).max(*count));
+    }
+    (ids, peaks)
+}
+
+#[test]
+fn an_id_is_listed_here_or_sought_in_its_segments_table_whatever_its_stamp() {
+    let dir = TempDir::new().unwrap();
+    let any = |now: u64, number| match rand::random_range(0..10) {
+        0 => key(rand::random()),
+        1 => stamped(now + rand::random_range(0..400_000), number),
+        2..5 => stamped(now - rand::random_range(0..400_000), number),
+        _ => stamped(now - rand::random_range(0..10) * 1_000, number),
+    };
+    let (ids, _) = offloaded_history(&mut open(&dir, 30_000), &dir, any);
+    let (runs, mut dropped) = (open(&dir, u64::MAX), 0);
+    runs.merge(0, ALL_LOCAL).unwrap();
+    let local_from = ids[ids.len() - 21 * RUN_IDS as usize].1;
+    for &(id, at) in ids.iter().step_by(7) {
+        assert!(!runs.rules_out(id) && !runs.rules_out_reading_filters(id));
+        let (positions, tables) = runs.search(id).unwrap();
+        if !positions.contains(&at) {
+            assert!(at < local_from && tables.contains(&(at.0 / SEGMENT_LEN)), "{at:?} is lost");
+            dropped += 7;
+        }
+    }
+    assert!(dropped > ids.len() / 3, "only {dropped} IDs have left");
+}
+
+#[test]
+fn the_index_of_time_ordered_ids_levels_off_and_new_ones_need_no_table() {
+    for filter_bytes_max in [0, u64::MAX] {
+        let dir = TempDir::new().unwrap();
+        let on_time = |now: u64, number| stamped(now - rand::random_range(0..60_000), number);
+        let mut runs = open(&dir, filter_bytes_max);
+        let (ids, peaks) = offloaded_history(&mut runs, &dir, on_time);
+        let [_, [earlier_bytes, _], _, [bytes, files]] = peaks;
+        assert!(bytes < earlier_bytes * 5 / 4 && bytes < 5 * ids.len() as u64, "{peaks:?}");
+        assert!(files <= 20, "{peaks:?}");
+        for id in [stamped(CLOCK.get() - 100_000, 1), stamped(5, 1), key(1 << 100)] {
+            assert!(runs.search(id).unwrap().1.is_empty());
+        }
+        assert!(runs.rules_out(stamped(CLOCK.get() + 1, 1)));
     }
 }
 
