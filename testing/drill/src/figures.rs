@@ -8,6 +8,7 @@ use load::{Latencies, Protocol, Timeline};
 use serde::{Serialize, Serializer};
 
 use crate::cold_history::ColdFigures;
+use crate::long_history::GrowthFigures;
 use crate::overload::SurgeFigures;
 use crate::plot::Plot;
 use crate::recover::RecoverFigures;
@@ -99,6 +100,8 @@ pub struct Figures {
     pub surge: Option<SurgeFigures>,
     #[serde(flatten)]
     pub cold: Option<ColdFigures>,
+    #[serde(flatten)]
+    pub growth: Option<GrowthFigures>,
     #[serde(flatten)]
     pub restore: Option<RestoreFigures>,
     #[serde(flatten)]
@@ -252,6 +255,7 @@ impl Figures {
             flood: None,
             payrolls: None,
             cold: None,
+            growth: None,
             restore: None,
             upgrade: None,
             recover: None,

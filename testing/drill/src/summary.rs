@@ -134,6 +134,7 @@ impl Figures {
         rows.extend(self.cutoffs.as_ref().map(|cutoffs| ("Cut-offs", cutoffs.to_string())));
         rows.extend(self.upgrade.as_ref().map(|upgrade| ("Upgrade", upgrade.to_string())));
         rows.extend(self.cold.as_ref().map(|cold| ("Cold disks", cold.to_string())));
+        rows.extend(self.growth.as_ref().map(|growth| ("Growth", growth.to_string())));
         rows.extend(self.restore.as_ref().map(|restore| ("Backups", restore.to_string())));
         let recoveries = self.recover.iter().flat_map(|recover| &recover.recoveries);
         rows.extend(recoveries.map(|recovery| ("Disaster", recovery.to_string())));

@@ -20,6 +20,7 @@ mod disk_faults;
 mod disks;
 mod earlier_release;
 mod floor;
+mod footprint;
 mod forwarder;
 mod gray;
 mod host;
@@ -39,6 +40,7 @@ mod watchdog;
 
 pub use control::Lab;
 pub use floor::{FLOOR_INTERVAL, probe_floor};
+pub use footprint::Footprint;
 pub use gray::{LinkFault, Rhythm};
 pub use host::{HostSample, sample_host};
 pub use machine::{BadTarget, Link, Machine, Roster, Target};

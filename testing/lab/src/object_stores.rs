@@ -6,6 +6,7 @@
 //! object-stores/a.delay     its length is the time that opening an object takes, in ms: see `disk.c`
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::symlink;
@@ -23,6 +24,21 @@ impl Lab {
     /// Where a site's store keeps its objects.
     pub fn store_folder(&self, site: Site) -> PathBuf {
         self.store_link(site).with_extension("objects")
+    }
+
+    /// The files of a store's whole objects.
+    pub fn objects_in(&self, site: Site) -> Result<BTreeSet<PathBuf>> {
+        let (mut folders, mut objects) = (vec![self.store_folder(site)], BTreeSet::new());
+        while let Some(folder) = folders.pop() {
+            for entry in fs::read_dir(folder)?.flatten() {
+                if entry.path().is_dir() {
+                    folders.push(entry.path());
+                } else if entry.file_name().as_encoded_bytes().iter().all(u8::is_ascii_digit) {
+                    objects.insert(entry.path());
+                }
+            }
+        }
+        Ok(objects)
     }
 
     /// Makes the stores fail at once, as a volume that is not mounted does.

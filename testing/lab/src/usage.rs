@@ -100,21 +100,6 @@ impl Meter {
     }
 }
 
-impl Lab {
-    /// The mean number of runs in the data nodes' ID indexes.
-    pub fn runs_per_index(&self) -> anyhow::Result<f64> {
-        let (mut runs, mut indexes) = (0, 0);
-        for node in self.cluster()?.data_nodes() {
-            for index in fs::read_dir(node.data.join("index"))? {
-                let files = fs::read_dir(index?.path())?.flatten();
-                runs += files.filter(|it| it.path().extension() == Some("run".as_ref())).count();
-                indexes += 1;
-            }
-        }
-        Ok(runs as f64 / f64::from(indexes))
-    }
-}
-
 /// Returns the disk space that a directory uses. Files that are deleted during the scan are
 /// skipped.
 pub(crate) fn bytes_held(directory: &Path) -> u64 {

@@ -80,8 +80,9 @@ pub struct Run {
     #[arg(long, value_name = "N", default_value_t = 40_000, value_parser = value_parser!(u64).range(1..=10_000_000))]
     rate: u64,
     /// How long to send load. A drill continues past this until the cluster is back to normal
-    #[arg(long, value_name = "N", default_value_t = 60, value_parser = value_parser!(u64).range(1..=86_400))]
-    seconds: u64,
+    /// [default: 60, or more for the drills of a long history]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=86_400))]
+    seconds: Option<u64>,
     /// How many accounts to open for this run
     #[arg(long, value_name = "N", default_value_t = 30_000_000)]
     #[arg(value_parser = value_parser!(u64).range(load::ACCOUNTS_MIN..=10_000_000_000))]
@@ -308,7 +309,9 @@ impl Run {
             protocol: self.traffic.protocol,
             feeds: self.feeds,
             rate: self.rate,
-            span: Duration::from_secs(self.seconds),
+            span: Duration::from_secs(
+                self.seconds.or(self.drill.and_then(Drill::seconds)).unwrap_or(60),
+            ),
             accounts: self.accounts,
             // A 32-bit seed is exact even in JSON readers that hold numbers as doubles.
             seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
