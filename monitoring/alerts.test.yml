@@ -175,6 +175,22 @@ tests:
               summary: a1 turns calls away because its queues are full.
               runbook: docs/runbook.md#meridianoverloaded
 
+  - name: only shed lookups show a shortage of reads
+    interval: 30s
+    input_series:
+      - series: 'meridian_disk_lookups_total{node="a1", outcome="shed"}'
+        values: 0+3000x20
+      - series: 'meridian_disk_lookups_total{node="b1", outcome="answered"}'
+        values: 0+3000x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeridianShortOfReads
+        exp_alerts:
+          - exp_labels: {severity: ticket, node: a1}
+            exp_annotations:
+              summary: The disk of a1 cannot keep up with the lookups of transfer IDs.
+              runbook: docs/runbook.md#meridianshortofreads
+
   - name: a slow disk is named
     interval: 1m
     input_series:

@@ -86,6 +86,14 @@ groups:
           summary: "{{ $labels.node }} turns calls away because its queues are full."
           runbook: docs/runbook.md#meridianoverloaded
 
+      - alert: MeridianShortOfReads
+        expr: sum by (node) (rate(meridian_disk_lookups_total{outcome="shed"}[2m])) > 10
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The disk of {{ $labels.node }} cannot keep up with the lookups of transfer IDs.
+          runbook: docs/runbook.md#meridianshortofreads
+
       - alert: MeridianSlowDisk
         expr: max by (peer) (avg_over_time(meridian_peer_disk_sync_seconds{peer_site!="witness"}[2m])) > 0.005
         for: 10m

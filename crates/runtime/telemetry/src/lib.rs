@@ -11,12 +11,14 @@ mod calls;
 mod hottest;
 mod log;
 mod log_queue;
+mod lookups;
 mod metrics;
 mod recent;
 
 pub use calls::Timer;
 pub use log::{LOG_FILTER_VARIABLE, OPERATOR_TARGET, log_to_stderr};
 pub use log_queue::log_has_room;
+pub use lookups::DiskLookup;
 pub use metrics::metrics;
 pub use recent::{Recent, recent, record_every_second};
 

@@ -17,9 +17,10 @@ const MODES: [(&str, Mode); 4] = [
 ];
 
 pub fn metrics(status: Option<&Status>) -> String {
-    // Create this counter at zero. If it first appeared with a nonzero value, Prometheus's `rate`
+    // Create these counters at zero. If one first appeared with a nonzero value, Prometheus's `rate`
     // would miss that increase.
     COUNTS.retries(RetryReason::Overloaded);
+    std::sync::LazyLock::force(&crate::lookups::COUNTS);
     let gauges = Gauges::default();
     if let Some(status) = status {
         gauges.of_cluster(status);
