@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fs_err::File;
 use ledger::{ArchiveOffset, PartitionId};
@@ -17,8 +17,10 @@ use crate::partitions::Storage;
 use crate::state_transfer;
 
 const INDEX_GAP: Duration = Duration::from_millis(50);
-/// The scrub reads one step in this time: 2.6 MB/s, or 226 GB a day.
-const SCRUB_GAP: Duration = Duration::from_millis(100);
+/// The scrub reads at least one step in this time: 2.6 MB/s, or 226 GB a day.
+const SCRUB_GAP_MAX: Duration = Duration::from_millis(100);
+/// It reads faster if a pass would otherwise take longer than this.
+const PASS_TIME_MAX: Duration = Duration::from_hours(14 * 24);
 const REPAIR_RETRY_GAP: Duration = Duration::from_secs(1);
 
 /// One thread serves every partition in turn, so a node writes to only one run at a time.
@@ -56,7 +58,7 @@ pub fn index_remote_records(storage: &Storage) -> io::Result<()> {
 pub fn scrub_and_repair(storage: &Storage) -> io::Result<()> {
     let (mut bookmarks, mut passes) = (read_bookmarks(storage), BTreeMap::new());
     for turn in 0_usize.. {
-        let (held, mut checkpoint) = (storage.all(), None);
+        let (began, held, mut checkpoint) = (Instant::now(), storage.all(), None);
         // A partition that has left and come back has its records where they were.
         if let Some(files) = turn.checked_rem(held.len()).map(|place| &held[place]) {
             let (archive, partition) = (&files.archive, files.archive.partition);
@@ -78,7 +80,7 @@ pub fn scrub_and_repair(storage: &Storage) -> io::Result<()> {
         for file in checkpoint.iter().flat_map(Stack::files) {
             scrub_checkpoint_file(storage, file)?;
         }
-        repair_and_pause(storage)?;
+        repair_and_pause(storage, began)?;
     }
     Ok(())
 }
@@ -96,7 +98,7 @@ fn scrub_checkpoint_file(storage: &Storage, file: &CheckpointFile) -> io::Result
         };
         match step {
             Ok(len) if len < STEP_LEN as u64 => return Ok(()),
-            Ok(_) => repair_and_pause(storage)?,
+            Ok(_) => repair_and_pause(storage, Instant::now())?,
             Err(error) => break error.to_string(),
         }
     };
@@ -106,8 +108,11 @@ fn scrub_checkpoint_file(storage: &Storage, file: &CheckpointFile) -> io::Result
     Ok(())
 }
 
-fn repair_and_pause(storage: &Storage) -> io::Result<()> {
-    let mut gap = SCRUB_GAP;
+fn repair_and_pause(storage: &Storage, step_began: Instant) -> io::Result<()> {
+    let lens = Vec::from_iter(storage.all().iter().map(|files| {
+        files.archive.confirmed().0.saturating_sub(files.archive.watermark().offset().0)
+    }));
+    let mut gap = scrub_gap(&lens).saturating_sub(step_began.elapsed());
     for partition_files in storage.all() {
         let archive = &partition_files.archive;
         archive.check_noted_damage()?;
@@ -119,6 +124,12 @@ fn repair_and_pause(storage: &Storage) -> io::Result<()> {
         }
     }
     storage.control.pause(gap)
+}
+
+/// The time for one step, with archives of these lengths on the disk. They take turns, so the longest decides.
+fn scrub_gap(lens: &[u64]) -> Duration {
+    let steps = lens.iter().max().map_or(0, |it| it.div_ceil(STEP_LEN as u64)) * lens.len() as u64;
+    PASS_TIME_MAX.div_f64(steps.max(1) as f64).min(SCRUB_GAP_MAX)
 }
 
 /// For each archive, where the last step began that found an intact record.
@@ -148,16 +159,23 @@ fn write_bookmarks(storage: &Storage, bookmarks: &Bookmarks) {
 }
 
 #[cfg(test)]
-mod known_issues {
+mod tests {
     use super::*;
 
-    /// The pace is fixed, so this compares it with the archives' growth that decision 22 gives for
-    /// 40,000 transfers a second. A fix that adapts the pace must compute it here for that growth.
+    /// Six archives grow as at 40,000 transfers a second for two years, and nothing leaves the disk.
     #[test]
-    #[should_panic(expected = "the scrub falls behind")]
     fn the_scrub_keeps_up_with_the_archives_at_full_load() {
-        const WRITTEN_PER_S: f64 = 4.5e6;
-        let read_per_s = STEP_LEN as f64 / SCRUB_GAP.as_secs_f64();
-        assert!(read_per_s > WRITTEN_PER_S, "the scrub falls behind");
+        const HOUR: Duration = Duration::from_hours(1);
+        const GROWTH: u64 = 1_100_000 * HOUR.as_secs();
+        let (mut pass, mut began) = (0..0, 0);
+        for hour in 0..2 * 365 * 24 {
+            let len = GROWTH * u64::from(hour);
+            pass.start +=
+                (HOUR.div_duration_f64(scrub_gap(&[len; 6]) * 6) * STEP_LEN as f64) as u64;
+            assert!(HOUR * (hour - began) <= PASS_TIME_MAX, "the scrub falls behind");
+            if pass.is_empty() {
+                (pass, began) = (0..len, hour);
+            }
+        }
     }
 }
