@@ -57,11 +57,13 @@ pub fn index_remote_records(storage: &Storage) -> io::Result<()> {
 /// what it or anyone else has found.
 pub fn scrub_and_repair(storage: &Storage) -> io::Result<()> {
     let (mut bookmarks, mut passes) = (read_bookmarks(storage), BTreeMap::new());
+    let mut inventories = BTreeMap::new();
     for turn in 0_usize.. {
         let (began, held, mut checkpoint) = (Instant::now(), storage.all(), None);
         // A partition that has left and come back has its records where they were.
         if let Some(files) = turn.checked_rem(held.len()).map(|place| &held[place]) {
             let (archive, partition) = (&files.archive, files.archive.partition);
+            archive.take_inventory(inventories.entry(partition).or_default());
             // A pass ends where the archive ended when it began. It would never catch up with a busy one.
             let (end, bookmark) = (archive.confirmed(), bookmarks.get(&partition).copied());
             let pass = passes.entry(partition).or_insert_with(|| resume(archive, bookmark)..end);

@@ -1,0 +1,65 @@
+//! Finds old segments that are missing or short, once after each start.
+//!
+//! The start itself looks only at the newest, so its time does not grow with the history. An old one that
+//! is missing is damage like any other: nobody is shown its records until a peer has supplied them.
+
+use ledger::ArchiveOffset;
+use objects::SEGMENT_LEN;
+
+use super::Archive;
+
+/// At the scrub's slowest pace, a month of full load takes three minutes.
+const STEP_SEGMENTS: u64 = 256;
+
+impl Archive {
+    /// Looks at some segments from this one on, and moves it past them.
+    pub fn take_inventory(&self, next: &mut u64) {
+        let local = self.watermark().offset();
+        let first = (*next).max(local.0 / SEGMENT_LEN);
+        *next = (first + STEP_SEGMENTS).min(self.confirmed().0 / SEGMENT_LEN);
+        // Another error is left to the scrub.
+        let len_of = |segment| self.segments.len_of(segment).unwrap_or(SEGMENT_LEN);
+        for segment in (first..*next).filter(|&it| len_of(it) < SEGMENT_LEN) {
+            let hole = ArchiveOffset(segment * SEGMENT_LEN + len_of(segment));
+            if hole <= local {
+                self.note_damage(local);
+            } else if segment == local.0 / SEGMENT_LEN || len_of(segment - 1) == SEGMENT_LEN {
+                // A repair goes on through any that are missing after this one.
+                self.scrub_around(hole..ArchiveOffset(hole.0 + 1));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{ArchiveBatch, PartitionId, Record, Timestamp};
+
+    use super::*;
+    use crate::archive::{Runs, Segments};
+    use crate::data_dir::DataDir;
+    use crate::files::{Reaper, create_dir};
+
+    /// The first segment has lost all but a few records, and the other 99 are files with holes.
+    #[test]
+    fn a_short_old_segment_is_left_out_of_the_start_and_then_noted_for_repair() {
+        let (dir, end) = (tempfile::tempdir().unwrap(), ArchiveOffset(100 * SEGMENT_LEN));
+        let (data_dir, partition) = (DataDir::unlocked(dir.path()), PartitionId(0));
+        let (segments, mut batch) =
+            (Segments::at(data_dir.archive(partition)), ArchiveBatch::at(ArchiveOffset(0)));
+        create_dir(&data_dir.archive(partition)).unwrap();
+        let starts: Vec<_> = (0..1_000).map(|it| batch.push(&Record::Index([it; _]))).collect();
+        segments.write(0, &batch.bytes).unwrap();
+        for (path, _) in (1..100).map(|it| segments.place_of(it * SEGMENT_LEN)) {
+            fs_err::File::create(path).unwrap().set_len(SEGMENT_LEN).unwrap();
+        }
+        let runs = Runs::open(data_dir.index(partition), 0, Reaper::start().unwrap()).unwrap();
+        runs.add([].into_iter(), end, Timestamp(0)).unwrap();
+
+        assert!(Archive::verify_len(&data_dir, partition, end).is_err());
+        let archive = Archive::open(&data_dir, partition, end, runs).unwrap();
+        assert!(archive.end() == end && !archive.has_noted_damage());
+        archive.take_inventory(&mut 0);
+        assert!(matches!(archive.damage_to_repair()[..], [at] if starts.contains(&at)));
+    }
+}
