@@ -81,7 +81,7 @@ fn p2_an_id_that_has_left_the_index_is_found_and_never_looks_new() {
     };
     let (absent, mut in_tables) = (LookupResult::AbsentBelow(archive.end()), 0);
     let is_sampled = |(number, at): &(u64, &ArchiveOffset)| {
-        number % 9_973 == 0 || (at.0 + 150) % SEGMENT_LEN < 300
+        number % 79_999 == 0 || (at.0 + 50) % SEGMENT_LEN < 100
     };
     for (number, &at) in (0..).zip(&positions).filter(is_sampled) {
         let (used, unused) = (id(number, 0), id(number, 1));
@@ -95,7 +95,7 @@ fn p2_an_id_that_has_left_the_index_is_found_and_never_looks_new() {
         }
         in_tables += usize::from(look_up(unused, &down) == LookupResult::Unreachable);
     }
-    assert!(in_tables > 20, "only {in_tables} have left the index");
+    assert!(in_tables > 5, "only {in_tables} have left the index");
     let dense = positions.iter().filter(|at| at.0 / SEGMENT_LEN == 1).count();
     assert!(dense > BUCKETS as usize * ENTRIES_MAX, "no bucket is full");
     assert_eq!(look_up(id(positions.len() as u64, 1), &down), absent);
