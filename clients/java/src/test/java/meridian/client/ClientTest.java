@@ -29,8 +29,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -296,16 +295,12 @@ class ClientTest {
   @Test
   void anOutageDoesNotDelayTheNextLargeBatchsFailover() {
     pay();
-    home.script = other.script = ClientTest::orderedNode;
-    home.setPaused(true);
-    other.setPaused(true);
-    CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS).execute(() -> home.setPaused(false));
+    var toLose = new AtomicInteger(2); // Each attempt that is lost takes a second.
+    home.script = other.script = call -> toLose.getAndDecrement() > 0 ? null : orderedNode(call);
     var payroll = debitsOf(LongStream.generate(() -> 1).limit(100));
     client.transferBatch(payroll, false);
 
-    other.setPaused(false);
-    var isLost = new AtomicBoolean(true);
-    home.script = other.script = call -> isLost.getAndSet(false) ? null : orderedNode(call);
+    toLose.set(1);
     long began = System.nanoTime();
     client.withTimeout(Duration.ofSeconds(60)).transferBatch(payroll, false);
     assertTrue(Duration.ofNanos(System.nanoTime() - began).toMillis() < 3900);
