@@ -1,6 +1,7 @@
 """Converts the generated protobuf messages to the library's own types."""
 
 from datetime import UTC, datetime, timedelta
+from functools import lru_cache
 from uuid import UUID
 
 from meridian import _model as model
@@ -179,7 +180,13 @@ def _time(unix_ms: int) -> datetime:
 
 
 def _settled(message: wire.Settled) -> model.Settled:
-    return model.Settled(message.replayed, _time(message.time_unix_ms))
+    return _settled_at(message.replayed, message.time_unix_ms)
+
+
+@lru_cache(maxsize=64)
+def _settled_at(replayed: bool, unix_ms: int) -> model.Settled:
+    """Most transfers of a batch settle in the same millisecond, and can share one outcome."""
+    return model.Settled(replayed, _time(unix_ms))
 
 
 def _declined(message: wire.Declined) -> model.Declined:

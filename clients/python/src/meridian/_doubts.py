@@ -26,10 +26,11 @@ class Doubts:
         transfers = transfers_of(call)
         replies = reply.batch.replies if reply.HasField("batch") else [reply] * len(transfers)
         for transfer, answer in zip(transfers, replies, strict=False):
-            counts, content = self._attempts.get(transfer.id, {}), _content(transfer)
             if answer.WhichOneof("kind") in ("settled", "declined", "held", "conflict"):
-                counts.clear()
-            elif answer.HasField("invalid") and answer.invalid.reason != "not_enabled":
+                self._attempts.pop(transfer.id, None)
+                continue
+            counts, content = self._attempts.get(transfer.id, {}), _content(transfer)
+            if answer.HasField("invalid") and answer.invalid.reason != "not_enabled":
                 counts.pop(content, None)  # Every attempt with this content is as malformed.
             elif answer.retry.reason != wire.Retry.REASON_OUTCOME_UNKNOWN and content in counts:
                 counts[content] -= 1
