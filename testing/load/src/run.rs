@@ -81,6 +81,9 @@ impl Load {
         // Hundreds of connections are more than the usual soft limit allows.
         let maximum = getrlimit(Resource::Nofile).maximum;
         let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+        // This grows the table of files. Later, that would stop a worker for 10 ms or more.
+        let last_file = maximum.unwrap_or(u64::MAX).min(1 << 15) as i32 - 1;
+        drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), last_file));
         let for_first_generator =
             matches!(recording, Recording::ForFirstGenerator).then(Arc::default);
         let history = match recording {
