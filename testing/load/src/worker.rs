@@ -28,7 +28,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Added to the retry budget at each tick, so that a few retries continue when no answer refills
 /// it.
 const RETRIES_PER_TICK: usize = 10;
-/// A worker that is behind sends at most this many requests before it handles replies.
+/// A worker that is behind sends or skips at most this many jobs before its connections get a turn.
 const BURST_MAX: usize = 256;
 const EVENTS_MAX: usize = 1024;
 
@@ -120,16 +120,14 @@ impl Worker {
         Ok(())
     }
 
-    /// This worker's next job and its line, unless the stream has ended.
-    fn next_job(&self, jobs: &mut Peekable<impl Iterator<Item = Job>>) -> Option<(Job, Line)> {
-        loop {
-            let job = *jobs.peek().filter(|job| job.due < self.shared.end())?;
-            let bank = self.shared.population.bank(self.shared.population.index(job.owner()));
-            if let Some(line) = self.connections.line_for(&job, bank) {
-                return Some((job, line));
-            }
-            jobs.next();
-        }
+    /// The next job unless the stream has ended, with its line if it is this worker's.
+    fn next_job(
+        &self,
+        jobs: &mut Peekable<impl Iterator<Item = Job>>,
+    ) -> Option<(Job, Option<Line>)> {
+        let job = *jobs.peek().filter(|job| job.due < self.shared.end())?;
+        let bank = self.shared.population.bank(self.shared.population.index(job.owner()));
+        Some((job, self.connections.line_for(&job, bank)))
     }
 
     /// Sends the jobs that are due. Returns when to call it again, or `None` if the window is full
@@ -145,6 +143,10 @@ impl Worker {
                 // The stream may end in the middle of a batch.
                 self.send_batch(now);
                 return None;
+            };
+            let Some(line) = line else {
+                jobs.next();
+                continue;
             };
             if self.pending_count >= self.shared.pace.window {
                 return None;
@@ -429,9 +431,9 @@ impl Worker {
         while let Some(pending) = self.retries.pop().or_else(|| self.batch.pop()) {
             self.notes.push(Note::Ended(pending.job, now, None));
         }
-        while let Some((job, _)) = self.next_job(&mut jobs) {
+        while let Some((job, line)) = self.next_job(&mut jobs) {
             jobs.next();
-            self.notes.push(Note::Ended(job, now, None));
+            self.notes.extend(line.map(|_| Note::Ended(job, now, None)));
         }
         self.flush_notes();
     }
