@@ -3,8 +3,6 @@
 //! An unknown or repeated field is refused. The sender meant something by it, and ignoring it could
 //! move money in a way that the sender did not intend.
 
-use std::borrow::Cow;
-
 use axum::extract::Request;
 use axum::http::Uri;
 use axum::http::header::{CONTENT_TYPE, ORIGIN};
@@ -227,10 +225,12 @@ pub(super) fn string<T>(
 ) -> Result<T, Problem> {
     let field =
         field.ok_or_else(|| Problem::invalid("missing_field", format!("{name} is missing")))?;
-    /// It borrows the text, unless that has an escape.
-    #[derive(Deserialize)]
-    struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
-    let Text(text) = serde_json::from_str(field.get()).map_err(|_| {
+    // The parser has checked the field already, so only an escape needs it again.
+    let quoted = field.get().strip_prefix('"').and_then(|it| it.strip_suffix('"'));
+    if let Some(text) = quoted.filter(|it| !it.bytes().any(|byte| byte == b'\\')) {
+        return read(text).map_err(|problem| problem.within(name));
+    }
+    let text: String = serde_json::from_str(field.get()).map_err(|_| {
         Problem::invalid(
             "not_a_string",
             format!("{name} must be a string, since JSON numbers lose digits"),
