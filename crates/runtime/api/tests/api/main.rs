@@ -5,6 +5,7 @@ mod cancelled;
 mod console;
 mod fairness;
 mod fake;
+mod framing;
 mod grpc;
 mod http;
 mod ledger_id;

@@ -1,0 +1,79 @@
+//! Our own HTTP/2 and HTTP/1.1, as clients that share no code with them see them.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use hyper::client::conn::http1;
+use serde_json::json;
+use tokio::io::AsyncWriteExt;
+use tokio::time::timeout;
+
+use crate::fake::{Behaviour, World, member};
+use crate::{Connection, order, request, secure};
+
+/// An empty query keeps a request off the shortcuts.
+#[tokio::test]
+async fn a_shortcut_answers_as_the_router_does() {
+    let world = World::start();
+    let bank = Connection::open(&world, member(7)).await;
+    bank.post("/v1/transfers", order(1, 1, 2, 5)).await;
+    for order in [order(1, 1, 2, 5), order(1, 1, 2, 6), order(2, 2, 1, 5)] {
+        assert_eq!(
+            bank.post("/v1/transfers", &order).await,
+            bank.post("/v1/transfers?", &order).await
+        );
+    }
+    let lookups = [1, 2].map(|id| format!("/v1/transfers/{}", uuid::Uuid::from_u128(id)));
+    for path in [1, 2, 404].map(|it| format!("/v1/accounts/{it}")).into_iter().chain(lookups) {
+        assert_eq!(bank.get(&path).await, bank.get(&format!("{path}?")).await);
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_a_stuck_node_never_answers_gets_retry() {
+    let world = World::start();
+    world.nodes[0].behave(Behaviour::Hold);
+    let bank = Connection::open(&world, member(7)).await;
+    let (status, result) = bank.post("/v1/transfers", order(1, 1, 2, 5)).await;
+    assert_eq!((status, &result["reason"]), (503, &json!("outcome_unknown")));
+}
+
+#[tokio::test]
+async fn compressed_headers_of_every_byte_and_length_are_understood() {
+    let world = World::start();
+    let bank = Connection::open(&world, member(7)).await;
+    for len in (1..20_000).step_by(331) {
+        let value = Vec::from_iter((b'!'..=b'~').chain(128..=255).cycle().take(len));
+        let read = request("GET", "/v1/accounts/1").header("x-long", value).header("x-same", "1");
+        assert_eq!(bank.send(read.body(Body::empty()).unwrap()).await.0, 200);
+    }
+}
+
+#[tokio::test]
+async fn the_response_to_head_has_a_length_and_no_body() {
+    let world = World::start();
+    let (mut requests, connection) =
+        http1::handshake(secure(&world, member(7), b"http/1.1").await).await.unwrap();
+    tokio::spawn(connection);
+    for (path, status) in [("/openapi.json", 200), ("/nowhere", 404), ("/v1/accounts/1", 200)] {
+        requests.ready().await.unwrap();
+        let head = request("HEAD", path).body(Body::empty()).unwrap();
+        let response = requests.send_request(head).await.unwrap();
+        assert_eq!(response.status(), status);
+        assert_ne!(response.headers()["content-length"], "0");
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_pings_and_never_reads_is_held_back() {
+    let world = World::start();
+    let mut stream = secure(&world, member(7), b"h2").await.into_inner();
+    stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
+    let (pings, mut sent) = (b"\0\0\x08\x06\0\0\0\0\0anything".repeat(1_000), 0);
+    while let Ok(written) = timeout(Duration::from_secs(1), stream.write_all(&pings)).await {
+        written.unwrap();
+        sent += pings.len();
+        assert!(sent < 200 << 20, "the node holds any number of answers to pings");
+    }
+    assert_eq!(Connection::open(&world, member(7)).await.get("/v1/accounts/1").await.0, 200);
+}
