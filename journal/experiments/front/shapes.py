@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""shapes.py PROGRAM SHAPE:PROTOCOL:SECONDS[:RATE]...   Prints one short line for each run. See README.md."""
+"""shapes.py PROGRAM SHAPE:PROTOCOL:SECONDS[:RATE]...   Prints one line for each run. See README.md."""
 
 import json
 import statistics
@@ -29,7 +29,8 @@ def stolen() -> float:
 
 
 def run(shape: str, protocol: str, seconds: str, rate: str = "40000") -> str:
-    words = f"bench --json --accounts 1000000 --shape {shape} --protocol {protocol} --seconds {seconds} --rate {rate}"
+    words = f"bench --json --accounts 1000000 --shape {shape} --protocol {protocol}"
+    words += f" --seconds {seconds} --rate {rate}"
     steal, cores = stolen(), []
     with tempfile.TemporaryFile() as output:
         bench = subprocess.Popen([sys.argv[1], *words.split()], stdout=output, stderr=subprocess.DEVNULL)
@@ -46,7 +47,9 @@ def run(shape: str, protocol: str, seconds: str, rate: str = "40000") -> str:
         return str(figures)[:200]
     api, load = (statistics.median(it) for it in zip(*cores, strict=True))
     line = " ".join(f"{figures[it] or 0:.1f}" for it in FIELDS)
-    line += f" {figures['cpu_us_per_transfer']:.0f}us api={api:.2f} load={load:.2f} stolen={stolen() - steal:.0f}"
+    line += (
+        f" {figures['cpu_us_per_transfer']:.0f}us api={api:.2f} load={load:.2f} stolen={stolen() - steal:.0f}"
+    )
     line += "".join(f" ({it['at_s']}s {it['over_20ms']}x {it['cause']})" for it in figures["stalls"][:1])
     alarms = ("elections", "retries", "unanswered", "violations")
     return line + "".join(f" {it}={figures[it]}" for it in alarms if figures[it])

@@ -14,23 +14,33 @@ from meridian import FIRST_CONTACT, Client, Settled, Transfer, new_id
 
 
 def rows(count: int) -> list[Transfer]:
-    return [Transfer(id=new_id(), debit=1 + it % 20_000 * 8, credit=2 + it % 19_999 * 8, amount=5) for it in range(count)]
+    return [
+        Transfer(id=new_id(), debit=1 + it % 20_000 * 8, credit=2 + it % 19_999 * 8, amount=5)
+        for it in range(count)
+    ]
 
 
-async def report(name: str, count: int, rounds: int, send: Callable[[list[Transfer]], Awaitable[None]]) -> None:
+async def report(
+    name: str, count: int, rounds: int, send: Callable[[list[Transfer]], Awaitable[None]]
+) -> None:
     walls, cpus = [], []
     for transfers in [rows(count) for _ in range(rounds)]:
         wall, cpu = time.perf_counter(), time.process_time()
         await send(transfers)
         walls.append(time.perf_counter() - wall)
         cpus.append(time.process_time() - cpu)
-    print(f"{name} {statistics.median(walls) * 1e3:.1f} ms {statistics.median(cpus) / count * 1e6:.0f} us;", end=" ")
+    print(
+        f"{name} {statistics.median(walls) * 1e3:.1f} ms {statistics.median(cpus) / count * 1e6:.0f} us;",
+        end=" ",
+    )
 
 
 async def library() -> None:
     lab = json.loads(Path("lab.json").read_text())
     home, other = ([it["api"] for it in lab["nodes"] if it["site"] == site] for site in "ab")
-    async with Client(home=home, other=other, ca=lab["ca"], ledger=FIRST_CONTACT, **lab["members"]["1"]) as client:
+    async with Client(
+        home=home, other=other, ca=lab["ca"], ledger=FIRST_CONTACT, **lab["members"]["1"]
+    ) as client:
 
         async def single(transfers: list[Transfer]) -> None:
             assert isinstance(await client.transfer(transfers[0]), Settled)
@@ -55,7 +65,9 @@ async def library() -> None:
 def command_line(program: str) -> None:
     def run(*words: str) -> float:
         began = time.perf_counter()
-        subprocess.run([program, *words, "--cluster", "lab.json", "--member", "1"], check=True, capture_output=True)
+        subprocess.run(
+            [program, *words, "--cluster", "lab.json", "--member", "1"], check=True, capture_output=True
+        )
         return (time.perf_counter() - began) * 1e3
 
     def batch(count: int) -> float:
