@@ -294,10 +294,6 @@ impl Protocol for Http1 {
         &mut self.output
     }
 
-    fn bytes_decompressed(&self) -> u64 {
-        0
-    }
-
     fn has_unsent(&self) -> bool {
         !self.output.is_empty()
     }

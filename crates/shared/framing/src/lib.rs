@@ -98,9 +98,6 @@ pub trait Protocol {
     /// How much memory is held for that, and for a head that has come in part.
     fn held_bytes(&self) -> usize;
 
-    /// How many bytes of heads it has decompressed in all, which may be far more than were read.
-    fn bytes_decompressed(&self) -> u64;
-
     /// How many pieces of bodies have gone to the output whole.
     fn pieces_sent(&self) -> u64;
 

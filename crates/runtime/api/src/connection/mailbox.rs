@@ -47,6 +47,10 @@ impl Mailbox {
         contents.job.get_or_insert_with(|| job.clone()).clone_from(job);
     }
 
+    pub(super) fn wake_all(&self, streams: &[StreamId]) {
+        self.post(|mail| mail.woken.extend(streams));
+    }
+
     fn post(&self, add: impl FnOnce(&mut Mail)) {
         let Contents { mail, job } = &mut *self.lock();
         if mail.answers.is_empty() && mail.woken.is_empty() {

@@ -38,10 +38,9 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Nothing is read while this much is waiting for the socket. Otherwise pings and refused requests
 /// could make the output grow without end.
 const OUTPUT_BYTES_MAX: usize = 256 << 10;
-/// A turn reads no more once it has decoded this much, so that other connections get theirs. Each
-/// event counts as some bytes too.
-const TURN_BYTES: usize = 32 << 10;
-const EVENT_BYTES: usize = 128;
+/// A turn answers for about this long, and then reads for about this long, so that other connections
+/// get theirs. No count would do, because a few bytes can set off much work.
+const HALF_TURN: Duration = Duration::from_micros(250);
 /// No request has this ID. It is woken for what concerns the whole connection.
 const WHOLE: StreamId = 0;
 
@@ -154,21 +153,17 @@ impl<P: Protocol> Connection<P> {
 
     fn turn(&mut self, context: &mut Context, now: Instant) -> Result<(), End> {
         let Self { socket, protocol, requests, mail, watchdog, buffers } = self;
-        requests.deliver(mail, protocol);
-        let (mut work, mut wants_more) = (0, true);
+        requests.deliver(mail, protocol, half_turn());
+        let (has_time, mut wants_more) = (half_turn(), true);
         let read = socket.read(context, |input| {
-            work += EVENT_BYTES;
-            loop {
-                wants_more = work < TURN_BYTES && protocol.output().len() < OUTPUT_BYTES_MAX;
-                let (unread, decompressed) = (input.len(), protocol.bytes_decompressed());
-                let Some(event) = wants_more.then(|| protocol.next_event(input)).flatten() else {
-                    return wants_more;
-                };
-                work += EVENT_BYTES + unread - input.len();
-                work += (protocol.bytes_decompressed() - decompressed) as usize;
+            wants_more = protocol.output().len() < OUTPUT_BYTES_MAX;
+            while wants_more && let Some(event) = protocol.next_event(input) {
                 watchdog.note_activity(now);
                 requests.handle(event, protocol, now);
+                wants_more = protocol.output().len() < OUTPUT_BYTES_MAX && has_time();
             }
+            wants_more &= input.is_empty() || has_time();
+            wants_more
         });
         if let Err(error) = socket.write(context, protocol.output()).and(read) {
             debug!(%error, "a connection has ended");
@@ -196,6 +191,12 @@ impl<P: Protocol> Connection<P> {
     }
 }
 
+/// Begins half a turn, and returns what tells whether it still lasts.
+fn half_turn() -> impl Fn() -> bool {
+    let began = std::time::Instant::now();
+    move || began.elapsed() < HALF_TURN
+}
+
 /// Sends `response`, and then reads until the client closes the connection. Closing with unread
 /// data would send a TCP reset, and the client might never see why it was refused.
 pub(crate) async fn close_gracefully(
@@ -205,7 +206,7 @@ pub(crate) async fn close_gracefully(
     socket.write_all(response).await?;
     socket.shutdown().await?;
     let discard = async {
-        let mut unwanted = vec![0; TURN_BYTES];
+        let mut unwanted = vec![0; 32 << 10];
         while socket.read(&mut unwanted).await? > 0 {
             tokio::task::yield_now().await;
         }

@@ -46,6 +46,8 @@ pub(super) struct Requests {
     pub memory: Arc<Memory>,
     pub mailbox: Arc<Mailbox>,
     open: BTreeMap<StreamId, Request>,
+    /// The first of the woken requests for which the last turn had no time.
+    next_due: StreamId,
 }
 
 enum Request {
@@ -66,7 +68,14 @@ struct Arriving {
 
 impl Requests {
     pub fn new(service: Service, ledger: ServedLedger, memory: Arc<Memory>) -> Self {
-        Self { service, ledger, memory, mailbox: Arc::default(), open: BTreeMap::new() }
+        Self {
+            service,
+            ledger,
+            memory,
+            mailbox: Arc::default(),
+            open: BTreeMap::new(),
+            next_due: 0,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -90,7 +99,12 @@ impl Requests {
     }
 
     /// Empties `mail`. What is for a request that has ended is dropped.
-    pub fn deliver(&mut self, Mail { answers, woken }: &mut Mail, protocol: &mut impl Protocol) {
+    pub fn deliver(
+        &mut self,
+        Mail { answers, woken }: &mut Mail,
+        protocol: &mut impl Protocol,
+        has_time: impl Fn() -> bool,
+    ) {
         for (stream, answer) in answers.drain(..) {
             match self.open.get_mut(&stream) {
                 Some(Request::Called(..)) => self.answer(stream, answer.reply, protocol),
@@ -101,9 +115,20 @@ impl Requests {
                 _ => {}
             }
         }
-        woken.sort_unstable();
+        woken.sort_unstable_by_key(|stream| stream.wrapping_sub(self.next_due));
         woken.dedup();
-        woken.drain(..).for_each(|stream| self.advance(stream, protocol));
+        for (place, &stream) in woken.iter().enumerate() {
+            if place > 0 && !has_time() {
+                self.next_due = stream;
+                self.mailbox.wake_all(&woken[place..]);
+                break;
+            }
+            if let Some(Request::Exchange(exchange)) = self.open.get_mut(&stream) {
+                exchange.note_delivery();
+            }
+            self.advance(stream, protocol);
+        }
+        woken.clear();
     }
 
     /// Gives up what is overdue, and returns the next deadline.

@@ -60,6 +60,9 @@ pub(crate) struct Exchange {
     _request_charge: Charge,
     /// How many calls have been started, apart from batches, whose answers have not come.
     unanswered: usize,
+    /// How many calls it has read since the last delivery. Refusals come by the mailbox and need no
+    /// permit, so only a limit on this bounds them.
+    taken: usize,
     answers: VecDeque<Answer>,
     batches: FuturesUnordered<BoxFuture<'static, proto::Reply>>,
 }
@@ -91,6 +94,7 @@ impl Exchange {
             buffer_charge: session.memory.charge(0),
             _request_charge: charge,
             unanswered: 0,
+            taken: 0,
             answers: VecDeque::new(),
             batches: FuturesUnordered::new(),
             session,
@@ -111,10 +115,15 @@ impl Exchange {
         self.answers.push_back(answer);
     }
 
+    /// Notes that it has been given all the answers that were in the mailbox.
+    pub fn note_delivery(&mut self) {
+        self.taken = 0;
+    }
+
     /// Sends the replies that are ready, and starts the calls that have come. It is ready once the
     /// stream has ended.
     pub fn advance(&mut self, protocol: &mut impl Protocol) -> Poll<()> {
-        let (stream, mut taken) = (self.address.stream, 0);
+        let stream = self.address.stream;
         while !protocol.is_held_back(stream) {
             if let Some(replies) = self.ready_replies() {
                 protocol.send(stream, &encode(&proto::Replies { replies }), false);
@@ -127,13 +136,13 @@ impl Exchange {
                 status.add_header(&mut trailers).expect("a status's text is escaped");
                 protocol.send_trailers(stream, headers_of(&trailers));
                 return Poll::Ready(());
-            } else if taken >= BATCH_MAX {
+            } else if self.taken >= BATCH_MAX {
                 self.waker.wake_by_ref();
                 break;
             } else {
                 match self.next_calls() {
                     Ok(Some(calls)) => {
-                        taken += calls.iter().map(size).sum::<usize>().max(1);
+                        self.taken += calls.iter().map(size).sum::<usize>().max(1);
                         let (is_ping, replies) = (calls.is_empty(), self.start(calls));
                         if is_ping || !replies.is_empty() {
                             protocol.send(stream, &encode(&proto::Replies { replies }), false);

@@ -14,8 +14,9 @@ const CANCEL: [u8; 4] = [0, 0, 0, 8];
 /// `GET https://a1/livez`, in HPACK.
 const REQUEST: &[u8] = b"\x82\x87\x04\x06/livez\x01\x02a1";
 
-fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
-    [&[0, 0, payload.len() as u8, kind, flags], &stream.to_be_bytes()[..], payload].concat()
+pub fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes()[..], payload]
+        .concat()
 }
 
 /// The frames arrive all at once, as they do at a node that wakes from a stall.

@@ -8,7 +8,9 @@ use serde_json::json;
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
-use crate::fake::{Behaviour, World, member};
+use crate::cancelled::frame;
+use crate::fake::{Behaviour, World, member, until};
+use crate::grpc::reads;
 use crate::{Connection, order, request, secure};
 
 /// An empty query keeps a request off the shortcuts.
@@ -76,4 +78,26 @@ async fn a_client_that_pings_and_never_reads_is_held_back() {
         assert!(sent < 200 << 20, "the node holds any number of answers to pings");
     }
     assert_eq!(Connection::open(&world, member(7)).await.get("/v1/accounts/1").await.0, 200);
+}
+
+/// Refusals count against no limit, so a stream could otherwise fill the node's memory with them.
+#[tokio::test]
+async fn a_stream_with_a_backlog_takes_no_more_calls_until_it_has_sent_their_replies() {
+    const DATA: u8 = 0;
+    let world = World::start();
+    let mut stream = secure(&world, member(7), b"h2").await.into_inner();
+    let message =
+        |calls| frame(DATA, 0, 1, &::framing::grpc::encode(&wire::proto::Calls { calls }));
+    let no_window = frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]);
+    let head =
+        frame(1, 4, 1, b"\x83\x87\x04\x1c/meridian.v1.Ledger/Exchange\x0f\x10\x10application/grpc");
+    let (ping, backlog) = (message(Vec::new()), message(reads(1_000)).repeat(12));
+    let (room_for_ping, nudges) =
+        (frame(8, 0, 1, &[0, 0, 0, 5]), frame(DATA, 0, 1, &[]).repeat(20));
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    let bytes = [preface, no_window, head, ping, backlog, room_for_ping, nudges].concat();
+    stream.write_all(&bytes).await.and(stream.flush().await).unwrap();
+    until(async || world.nodes[0].received() > 0).await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert_eq!(world.nodes[0].received(), 1_000);
 }

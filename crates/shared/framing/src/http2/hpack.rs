@@ -42,8 +42,6 @@ pub(super) struct Decoder {
     table: VecDeque<Entry>,
     size: usize,
     size_max: usize,
-    /// The size of all the heads so far.
-    pub decoded: u64,
 }
 
 struct Entry {
@@ -53,7 +51,7 @@ struct Entry {
 
 impl Decoder {
     pub fn new() -> Self {
-        Self { table: VecDeque::new(), size: 0, size_max: TABLE_BYTES_MAX, decoded: 0 }
+        Self { table: VecDeque::new(), size: 0, size_max: TABLE_BYTES_MAX }
     }
 
     /// Returns the fields that fit the limit on a head, and whether those are all. After `None` the
@@ -94,7 +92,6 @@ impl Decoder {
                 self.evict();
             }
         }
-        self.decoded += size as u64;
         Some((fields, size <= HEAD_BYTES_MAX))
     }
 

@@ -289,10 +289,6 @@ impl Protocol for Http2 {
         &mut self.output
     }
 
-    fn bytes_decompressed(&self) -> u64 {
-        self.decoder.decoded
-    }
-
     fn has_unsent(&self) -> bool {
         self.unsent_bytes > 0 || !self.output.is_empty()
     }
