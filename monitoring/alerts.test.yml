@@ -282,3 +282,52 @@ tests:
             exp_annotations:
               summary: "a1 keeps being slow: disk."
               runbook: docs/runbook.md#meridianslowpart
+
+  - name: trouble with old history is reported unless it passes by itself
+    interval: 1m
+    input_series:
+      - series: 'meridian_objects_lost{node="a1"}'
+        values: 1x70
+      - series: 'meridian_objects_lost{node="a2"}'
+        values: 0x66 1x3
+      - series: 'meridian_object_stores_unusable{node="a1"}'
+        values: 1x70
+      - series: 'meridian_object_stores_unusable{node="a2"}'
+        values: 0x66 1x3
+      - series: 'meridian_objects_short{node="a1"}'
+        values: 1x70
+      - series: 'meridian_objects_short{node="a2"}'
+        values: 0x66 1x3
+      - series: 'meridian_history_behind{node="a1"}'
+        values: 1x70
+      - series: 'meridian_history_behind{node="a2"}'
+        values: 0x66 1x3
+    alert_rule_test:
+      - eval_time: 70m
+        alertname: MeridianObjectLost
+        exp_alerts:
+          - exp_labels: {severity: page, node: a1}
+            exp_annotations:
+              summary: No object store has some old records that a1 needs.
+              runbook: docs/runbook.md#meridianobjectlost
+      - eval_time: 70m
+        alertname: MeridianObjectStoreDown
+        exp_alerts:
+          - exp_labels: {severity: ticket, node: a1}
+            exp_annotations:
+              summary: An object store does not work for a1.
+              runbook: docs/runbook.md#meridianobjectstoredown
+      - eval_time: 70m
+        alertname: MeridianObjectsShort
+        exp_alerts:
+          - exp_labels: {severity: ticket, node: a1}
+            exp_annotations:
+              summary: Some of the objects that a1 looks after lack a copy.
+              runbook: docs/runbook.md#meridianobjectsshort
+      - eval_time: 70m
+        alertname: MeridianHistoryBehind
+        exp_alerts:
+          - exp_labels: {severity: ticket, node: a1}
+            exp_annotations:
+              summary: Old history does not leave the disk of a1.
+              runbook: docs/runbook.md#meridianhistorybehind

@@ -62,6 +62,38 @@ groups:
           summary: The disk of {{ $labels.node }} is nearly full, or will be within six hours.
           runbook: docs/runbook.md#meridiandiskfilling
 
+      - alert: MeridianObjectLost
+        expr: meridian_objects_lost > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: No object store has some old records that {{ $labels.node }} needs.
+          runbook: docs/runbook.md#meridianobjectlost
+
+      - alert: MeridianObjectStoreDown
+        expr: meridian_object_stores_unusable > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: An object store does not work for {{ $labels.node }}.
+          runbook: docs/runbook.md#meridianobjectstoredown
+
+      - alert: MeridianObjectsShort
+        expr: meridian_objects_short > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: Some of the objects that {{ $labels.node }} looks after lack a copy.
+          runbook: docs/runbook.md#meridianobjectsshort
+
+      - alert: MeridianHistoryBehind
+        expr: meridian_history_behind > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: Old history does not leave the disk of {{ $labels.node }}.
+          runbook: docs/runbook.md#meridianhistorybehind
+
       - alert: MeridianNodeDown
         expr: up{job="meridian"} == 0
         for: 2m

@@ -26,6 +26,7 @@ pub fn metrics(status: Option<&Status>) -> String {
         gauges.of_cluster(status);
         gauges.of_peers(status);
         gauges.of_partitions(status);
+        gauges.of_history(status);
     }
     let families = [gauges.0.gather(), prometheus::gather()].concat();
     TextEncoder::new().encode_to_string(&families).expect("a registry yields no empty family")
@@ -130,6 +131,43 @@ impl Gauges {
             "How far the peer's wall clock is ahead of the median of the data nodes' clocks.",
             |node| Some(node.clock_offset_ms? as f64 / 1e3),
         );
+    }
+
+    /// These are zero on a node without object stores.
+    fn of_history(&self, status: &Status) {
+        let me = status.nodes.iter().find(|node| node.name == status.seen_by);
+        let history = me.and_then(|it| it.history.clone()).unwrap_or_default();
+        let unusable = history.objects.stores.iter().filter(|it| it.fault.is_some()).count();
+        for (name, help, value) in [
+            (
+                "history_local_bytes",
+                "The archives on this disk, if there are object stores.",
+                history.local_bytes,
+            ),
+            (
+                "history_uploaded_bytes",
+                "The part of its archives that is in them.",
+                history.uploaded_bytes,
+            ),
+            (
+                "history_behind",
+                "1 if the disk has far more of them than it should keep.",
+                history.is_behind().into(),
+            ),
+            (
+                "object_stores_unusable",
+                "The object stores that this node cannot use.",
+                unusable as u64,
+            ),
+            (
+                "objects_short",
+                "The objects that this node knows a store to lack.",
+                history.objects.short,
+            ),
+            ("objects_lost", "Those of them that no store has.", history.objects.lost),
+        ] {
+            self.one(name, help, value as f64);
+        }
     }
 
     fn of_partitions(&self, status: &Status) {
