@@ -2,13 +2,14 @@
 //! the results.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 use std::time::Duration;
 
 use config::Cluster;
 use futures_util::future::join_all;
 use hyper::{Method, StatusCode};
-use ledger::VerifyId;
+use ledger::{PartitionId, VerifyId};
 use service::{Caller, Verification, VerifyRequest};
 use tokio::time::{Instant, sleep};
 
@@ -22,12 +23,14 @@ const GAP_MIN: Duration = Duration::from_millis(100);
 const GAP_MAX: Duration = Duration::from_secs(1);
 
 /// The settings of [`verify`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct VerifyOptions {
     /// The most megabytes a second that each node may read from its disk.
     pub mb_per_s: NonZeroU16,
     /// How long to wait for a replica that is behind, or for a node that has stopped answering.
     pub timeout: Duration,
+    /// For each node, the partitions whose records in object storage it need not read.
+    pub skip_old: BTreeMap<String, Vec<PartitionId>>,
 }
 
 /// The reason why a verification could not start.
@@ -51,8 +54,11 @@ pub async fn verify(
     let endpoints = Endpoint::all(cluster, Caller::Operator)?;
     // An ID below 2^53 is exact even in JSON readers that hold numbers as doubles.
     let id = VerifyId(rand::random_range(1..1 << 53));
-    let request = VerifyRequest { id, begin: false, mb_per_s: options.mb_per_s };
-    let firsts = join_all(endpoints.iter().map(|endpoint| ask(endpoint, request))).await;
+    let request = |endpoint: &Endpoint| {
+        let skip_old = options.skip_old.get(&endpoint.name).cloned().unwrap_or_default();
+        VerifyRequest { id, begin: false, mb_per_s: options.mb_per_s, skip_old }
+    };
+    let firsts = join_all(endpoints.iter().map(|endpoint| ask(endpoint, request(endpoint)))).await;
     endpoints[0].ledger.check(cluster.id).map_err(config::Error::from)?;
     for (endpoint, first) in endpoints.iter().zip(&firsts) {
         if let Err(Failure { status: Some(StatusCode::CONFLICT), why, .. }) = first {
@@ -67,7 +73,7 @@ pub async fn verify(
             progress(bytes.iter().map(|it| it.0).sum(), bytes.iter().map(|it| it.1).sum());
         };
         let last = match first {
-            Ok(_) => follow(&endpoint, request, options.timeout, on_answer).await,
+            Ok(_) => follow(&endpoint, request(&endpoint), options.timeout, on_answer).await,
             Err(failure) => Err(failure.why),
         };
         (endpoint.name, last)
@@ -84,7 +90,7 @@ async fn follow(
     let (began, mut answered_at) = (Instant::now(), Instant::now());
     loop {
         let is_within_timeout = began.elapsed() < timeout;
-        match ask(endpoint, VerifyRequest { begin: is_within_timeout, ..request }).await {
+        match ask(endpoint, VerifyRequest { begin: is_within_timeout, ..request.clone() }).await {
             Ok(answer)
                 if answer.under_way == 0 && (answer.awaited.is_empty() || !is_within_timeout) =>
             {

@@ -8,7 +8,7 @@ use std::num::NonZeroU16;
 use ledger::{Evidence, PartitionId, VerifyId};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct VerifyRequest {
     pub id: VerifyId,
@@ -17,6 +17,9 @@ pub struct VerifyRequest {
     pub begin: bool,
     /// How fast the node may read its disk, in megabytes a second.
     pub mb_per_s: NonZeroU16,
+    /// The partitions whose records in object storage this node need not read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skip_old: Vec<PartitionId>,
 }
 
 /// The error that a node returns while it is busy with a different verification.

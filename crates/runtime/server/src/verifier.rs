@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use ledger::{PartitionId, Proof, VerifyId, VerifyImage};
+use ledger::{CheckpointImage, PartitionId, Proof, VerifyId, VerifyImage};
 use service::{OtherVerification, StoredPart, Verification, VerifyRequest};
 use store::Store;
 
@@ -42,6 +42,12 @@ struct Job {
     delivered: bool,
     sampled: BTreeSet<PartitionId>,
     progress: Verification,
+}
+
+impl Job {
+    fn skips_old(&self, image: &CheckpointImage) -> bool {
+        self.order.skip_old.contains(&image.partition())
+    }
 }
 
 impl Verifier {
@@ -74,7 +80,13 @@ impl Verifier {
         });
         let job = slot.get_or_insert_with(|| {
             let (sampled, progress) = Default::default();
-            Job { order, asked_at: Instant::now(), delivered: false, sampled, progress }
+            Job {
+                order: order.clone(),
+                asked_at: Instant::now(),
+                delivered: false,
+                sampled,
+                progress,
+            }
         });
         if job.order.id != order.id {
             return Err(OtherVerification);
@@ -88,15 +100,18 @@ impl Verifier {
 
     fn visit(&self, sample: VerifyImage) -> Option<(VerifyId, Proof)> {
         let id = sample.id;
-        let is_new = self.with_job(id, |job| {
+        let skips_old = self.with_job(id, |job| {
             let is_new = job.sampled.insert(sample.image.partition());
             if is_new {
                 job.progress.under_way += 1;
-                job.progress.archive_bytes += sample.image.archive_end().0;
+                let skipped =
+                    job.skips_old(&sample.image).then(|| sample.image.watermark().offset().0);
+                job.progress.archive_bytes += sample.image.archive_end().0 - skipped.unwrap_or(0);
             }
-            is_new
+            is_new.then(|| job.skips_old(&sample.image))
         });
-        is_new?.then(|| (id, Proof::begin(sample.image, || thread::sleep(REST))))
+        let begin = if skips_old?? { Proof::begin_at_watermark } else { Proof::begin };
+        Some((id, begin(sample.image, || thread::sleep(REST))))
     }
 
     fn read(&self, id: VerifyId, proof: Proof) {

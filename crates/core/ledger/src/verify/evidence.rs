@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
 use crate::{
-    AccountId, ArchiveOffset, CheckpointImage, MemberId, PartitionId, Placement, Sketch, Suspects,
+    AccountId, ArchiveDigest, ArchiveOffset, CheckpointImage, MemberId, PartitionId, Placement,
+    Sketch, Suspects,
 };
 
 const MILESTONES_MAX: usize = 512;
@@ -33,9 +34,28 @@ pub struct Evidence {
     pub state: u64,
     pub archive: Milestones,
     pub legs: Legs,
+    /// A digest of the records from the watermark on.
+    pub recent: ArchiveDigest,
+    /// Whether the records below the watermark were left out.
+    pub is_partial: bool,
 }
 
 impl Evidence {
+    /// Fills in what only the old records show, from a replica that has read them. If the recent records
+    /// differ, so do the results' archives.
+    pub fn completed_by(self, whole: &Self) -> Self {
+        let Self { postings, mut discrepancies, archive, legs, .. } = whole.clone();
+        discrepancies.retain(|it| !self.discrepancies.contains(it));
+        Self {
+            postings,
+            discrepancies: [self.discrepancies, discrepancies].concat(),
+            archive: if self.recent == whole.recent { archive } else { self.archive },
+            legs: Legs { net: self.legs.net, ..legs },
+            is_partial: false,
+            ..self
+        }
+    }
+
     pub(super) fn of(image: &CheckpointImage, rest: impl FnMut()) -> Self {
         let (state, partition, archive_end) =
             (image.state(), image.partition(), image.archive_end());
@@ -44,7 +64,7 @@ impl Evidence {
         let digest =
             postcard::to_io(state, digest).expect("a digest takes any state").hasher.finish();
         let round = image.epoch().0;
-        let (discrepancies, rows, archive, legs) = Default::default();
+        let (discrepancies, rows, archive, legs, recent) = Default::default();
         Self {
             partition,
             round,
@@ -56,6 +76,8 @@ impl Evidence {
             state: digest,
             archive,
             legs,
+            recent,
+            is_partial: false,
         }
     }
 }

@@ -4,6 +4,7 @@ mod finding;
 mod text;
 mod verdict;
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -11,6 +12,8 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use clap::value_parser;
 use client::VerifyOptions;
+use ledger::PartitionId;
+use service::{NodeStatus, Status};
 
 use self::verdict::{Conclusion, Verdict};
 use super::require_status;
@@ -49,11 +52,46 @@ pub struct Args {
     /// How long to wait for a replica that is behind, or for a node that stops answering
     #[arg(long, value_name = "SECONDS", default_value_t = 20, value_parser = value_parser!(u16).range(1..))]
     wait: u16,
+    /// Which replicas read the records in object storage. The others are compared with those
+    #[arg(long, value_name = "WHO", default_value = "each-site")]
+    old_records: OldRecords,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum OldRecords {
+    None,
+    EachSite,
+    All,
+}
+
+impl OldRecords {
+    /// For each node, the partitions whose old records it does not read.
+    fn skipped(self, status: &Status) -> BTreeMap<String, Vec<PartitionId>> {
+        let mut skipped = BTreeMap::<_, Vec<_>>::new();
+        for (partition, site) in status.partitions.iter().flat_map(|it| [(it, "a"), (it, "b")]) {
+            let holds = |it: &&NodeStatus| it.site == site && partition.replicas.contains(&it.name);
+            let replicas = || status.nodes.iter().filter(holds);
+            // The site's nodes take turns, so that they share the work.
+            let reader = replicas().filter(|it| it.ready).cycle().nth(partition.id.into());
+            let skips = |&node: &&NodeStatus| match self {
+                Self::None => true,
+                Self::EachSite => Some(node) != reader,
+                Self::All => false,
+            };
+            for node in replicas().filter(skips) {
+                skipped.entry(node.name.clone()).or_default().push(PartitionId(partition.id));
+            }
+        }
+        skipped
+    }
 }
 
 pub fn run(args: Args) -> Result<Report> {
-    let options =
-        VerifyOptions { mb_per_s: args.mb_per_s, timeout: Duration::from_secs(args.wait.into()) };
+    let options = |status: &Status| VerifyOptions {
+        mb_per_s: args.mb_per_s,
+        timeout: Duration::from_secs(args.wait.into()),
+        skip_old: args.old_records.skipped(status),
+    };
     let verdict = match (args.data, args.cluster) {
         (Some(dir), cluster) => verify_directory(&dir, cluster)?,
         (None, Some(cluster)) => verify_cluster(&cluster.load()?, options)?,
@@ -67,7 +105,10 @@ pub fn run(args: Args) -> Result<Report> {
     })
 }
 
-fn verify_cluster(cluster: &config::Cluster, options: VerifyOptions) -> Result<Verdict> {
+fn verify_cluster(
+    cluster: &config::Cluster,
+    options: impl Fn(&Status) -> VerifyOptions,
+) -> Result<Verdict> {
     let progress = Progress::start();
     let show = |read: u64, all: u64| match (read, all) {
         (_, 0) => progress.show("waiting for the replicas to reach the same point in their logs"),
@@ -79,7 +120,7 @@ fn verify_cluster(cluster: &config::Cluster, options: VerifyOptions) -> Result<V
         )),
     };
     let status = require_status(cluster)?;
-    let answers = block_on(client::verify(cluster, options, show))??;
+    let answers = block_on(client::verify(cluster, options(&status), show))??;
     let answers =
         answers.into_iter().map(|(name, answer)| (name, answer.map_err(|why| why.to_string())));
     Ok(Verdict::of_cluster(&status.partitions, answers.collect()))

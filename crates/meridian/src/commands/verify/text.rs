@@ -10,6 +10,10 @@ use super::verdict::{Conclusion, Verdict};
 impl Display for Verdict {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         out.write_str(match (self.verdict, &self.total) {
+            (Conclusion::Sound, _) if self.skipped_old_records => {
+                "Sound, as far as the disks show. The replicas agree, and every checksum is valid. The \
+                 records in object storage were not read, so no balance was recomputed.\n"
+            }
             (Conclusion::Sound, Some(_)) => {
                 "Sound. The replicas agree, every checksum is valid, and every balance follows \
                  from its postings.\n"

@@ -1,6 +1,6 @@
 //! Combines the nodes' results into one verdict.
 //!
-//! Invariant: the verdict is `sound` only if every replica was checked completely. An operator is
+//! Invariant: the verdict is `sound` only if every replica was checked as far as was asked. An operator is
 //! told to discard a replica only if a majority of the checked replicas agree with each other and
 //! have no discrepancy, because otherwise the discarded replica might be the only correct one.
 
@@ -22,6 +22,8 @@ pub struct Verdict {
     /// The sum of every balance, including the issuer's. It is `None` unless a replica of every
     /// partition was checked.
     pub total: Option<String>,
+    /// Whether no replica of some partition has read its records in object storage.
+    pub skipped_old_records: bool,
     /// The verification round to which all evidence must belong. It is `None` when a single data
     /// directory is checked.
     #[serde(skip)]
@@ -61,6 +63,15 @@ struct AgreeingReplicas {
     nodes: Vec<String>,
 }
 
+impl AgreeingReplicas {
+    fn join(self, sets: &mut Vec<Self>) {
+        match sets.iter_mut().find(|set| set.evidence == self.evidence) {
+            Some(set) => set.nodes.extend(self.nodes),
+            None => sets.push(self),
+        }
+    }
+}
+
 pub type Answer = (String, Result<Verification, String>);
 type ReplicaSets = BTreeMap<PartitionId, Vec<AgreeingReplicas>>;
 
@@ -82,6 +93,7 @@ impl Verdict {
         let mut whole = Some(Legs::default());
         for id in partitions.iter().map(|it| PartitionId(it.id)) {
             if let Some(sets) = sets.remove(&id) {
+                let sets = verdict.complete(id, sets);
                 let legs = verdict.compare(id, sets, ESCALATE);
                 whole.iter_mut().for_each(|whole| whole.merge(&legs));
             } else {
@@ -157,11 +169,34 @@ impl Verdict {
                 "another verification ran at the same time; try again",
             );
         }
-        let sets = sets.entry(partition).or_default();
-        match sets.iter_mut().find(|set| set.evidence == evidence) {
-            Some(set) => set.nodes.extend(name),
-            None => sets.push(AgreeingReplicas { evidence, nodes: name.into() }),
+        AgreeingReplicas { evidence, nodes: name.into() }.join(sets.entry(partition).or_default());
+    }
+
+    /// Gives the replicas that have skipped the old records the result of those that have read them.
+    fn complete(&mut self, id: PartitionId, sets: Vec<AgreeingReplicas>) -> Vec<AgreeingReplicas> {
+        let (partial, mut whole): (Vec<_>, _) =
+            sets.into_iter().partition(|it| it.evidence.is_partial);
+        match &whole[..] {
+            [] => {
+                self.skipped_old_records = true;
+                return partial;
+            }
+            [readers] => {
+                let read = readers.evidence.clone();
+                for AgreeingReplicas { evidence, nodes } in partial {
+                    AgreeingReplicas { evidence: evidence.completed_by(&read), nodes }
+                        .join(&mut whole);
+                }
+            }
+            _ => {
+                let why = "the replicas that read the old records disagree; use --old-records all";
+                partial
+                    .iter()
+                    .flat_map(|it| &it.nodes)
+                    .for_each(|it| self.gap(Some(it), Some(id), why));
+            }
         }
+        whole
     }
 
     /// Compares one partition's replicas and records the findings. Returns the legs of the largest

@@ -114,3 +114,18 @@ fn a_partition_that_nobody_speaks_for_leaves_the_ledger_unproved() {
     let verdict = judge(2, vec![replica(0); 2]);
     assert_eq!((verdict.verdict, verdict.total), (Conclusion::Incomplete, None));
 }
+
+#[test]
+fn a_replica_that_skips_the_old_records_is_still_compared_and_breaks_no_tie() {
+    let partial =
+        |limit| Evidence { is_partial: true, archive: Default::default(), ..replica(limit) };
+    let sound = judge(1, vec![replica(0), partial(0), partial(0)]);
+    assert!(sound.verdict == Conclusion::Sound && !sound.skipped_old_records);
+    let other_records = Evidence { recent: Default::default(), ..partial(0) };
+    for odd in [partial(9), other_records] {
+        let verdict = judge(1, vec![replica(0), partial(0), odd]);
+        assert_eq!((advice(&verdict), &*verdict.findings[0].nodes[0]), (vec![REBUILD], "n3"));
+    }
+    assert_eq!(advice(&judge(1, vec![replica(0), replica(9), partial(0)])), [ESCALATE]);
+    assert!(judge(1, vec![partial(0), partial(0)]).to_string().contains("were not read"));
+}
