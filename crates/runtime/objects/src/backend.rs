@@ -96,6 +96,21 @@ impl Backend {
         .await
     }
 
+    /// Makes an object durable that is there already. In a folder, its writer may have been killed before
+    /// the fsync.
+    pub(crate) async fn sync(&self, name: Name, deadline: Duration) -> Result<(), Fault> {
+        let Some(folder) = self.folder.clone() else { return Ok(()) };
+        self.request(deadline, async move {
+            let file = folder.join(name.to_string());
+            for path in file.ancestors().take_while(|it| it.starts_with(&folder)) {
+                let synced = async { tokio::fs::File::open(path).await?.sync_all().await }.await;
+                synced.map_err(|error| Fault::Failed(format!("{}: {error}", path.display())))?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
     /// The objects in a directory that have the right length.
     pub(crate) async fn list(
         &self,

@@ -59,6 +59,7 @@ impl Stores {
         let writes = self.backends.iter().zip(states).map(async |(backend, state)| match state {
             Err(Fault::Missing) => self.write(backend, name, object, PutMode::Create).await,
             Err(Fault::Damaged) => self.write(backend, name, object, PutMode::Overwrite).await,
+            Ok(()) => backend.sync(name, self.deadlines.bulk).await,
             other => other,
         });
         self.require_all(name, self.wait_for(join_all(writes))).map(|()| lacking)
