@@ -18,10 +18,10 @@ const CLUSTER_FILES: [&str; 8] =
 
 impl Lab {
     /// Restores the backup, and starts nothing. If the directory already has a lab, it must be the
-    /// one that was backed up. That lab keeps its addresses and its members' certificates, and its
+    /// one that was backed up. That lab keeps its addresses, its stores and its members' certificates, and its
     /// old cluster is stopped and moved to `former/N`.
     pub fn restore_backup(&self, backup: Checked, progress: Progress) -> Result<()> {
-        let mut predecessor = None;
+        let (mut predecessor, stores_of) = (None, self.cluster().ok());
         if State::exists(&self.directory) {
             backup
                 .manifest
@@ -43,6 +43,7 @@ impl Lab {
                 file: &file,
                 nodes,
                 predecessor: predecessor.as_ref(),
+                stores_of: stores_of.as_ref(),
                 fill: Vec::new(),
                 origin,
             },

@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use ledger::{ArchiveBatch, ArchiveOffset, PartitionId};
 
 use crate::hash::Sha256;
+use crate::parallel::WorkerPool;
 use crate::{BackupDirectory, Defect, Manifest};
 
 const BATCH_LEN: u64 = 256 << 10;
@@ -50,6 +51,16 @@ impl Archive {
         Self { files: vec![(range, path)], hashes: Vec::new() }
     }
 
+    /// Keeps only the files that have some of these bytes.
+    pub fn files_with(self, wanted: &Range<u64>) -> Self {
+        let first = self.files.partition_point(|(held, _)| held.end <= wanted.start);
+        let end = self.files.partition_point(|(held, _)| held.start < wanted.end);
+        Self {
+            files: self.files.into_iter().take(end).skip(first).collect(),
+            hashes: self.hashes.into_iter().take(end).skip(first).collect(),
+        }
+    }
+
     pub fn read(&self, wanted: Range<u64>) -> Result<Vec<u8>, Defect> {
         let mut bytes = Vec::new();
         let first = self.files.partition_point(|(held, _)| held.end <= wanted.start);
@@ -81,6 +92,16 @@ impl Archive {
             let batch = batch.and_then(|it| self.hash(at.0, &it.bytes, &mut hash).map(|()| it));
             next = batch.as_ref().ok().map(ArchiveBatch::end);
             Some(batch)
+        })
+    }
+
+    pub fn batches_counted_by(
+        &self,
+        pool: &WorkerPool,
+    ) -> impl Iterator<Item = anyhow::Result<ArchiveBatch>> {
+        self.batches().map(|batch| {
+            let batch = batch?;
+            pool.advance(batch.bytes.len()).map(|()| batch)
         })
     }
 

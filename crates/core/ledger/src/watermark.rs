@@ -33,6 +33,10 @@ impl Uploaded {
     pub fn new(ledger: u128, from: ArchiveOffset, to: ArchiveOffset) -> Self {
         Self { ledger, from, to, checksum: Checksum::of(&(ledger, from, to)) }
     }
+
+    pub fn end(&self) -> ArchiveOffset {
+        self.to
+    }
 }
 
 impl Watermark {

@@ -58,6 +58,22 @@ enum Action {
         #[arg(long, env = "MERIDIAN_CLUSTER", value_name = "FILE")]
         cluster: Option<PathBuf>,
     },
+    /// Make an object that every object store has lost, and upload it
+    #[command(
+        after_help = "Example:\n  meridian backup upload /backups/prod --object v1/LEDGER/003/000000001/000000001234"
+    )]
+    Upload {
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+        /// The object's name, as `meridian status` gives it
+        #[arg(long, value_name = "NAME")]
+        object: String,
+        #[command(flatten)]
+        which: BackupChoice,
+        /// The cluster file, which names the stores
+        #[arg(long, env = "MERIDIAN_CLUSTER", value_name = "FILE")]
+        cluster: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
@@ -194,6 +210,13 @@ pub fn run(Args { action }: Args) -> Result<Report> {
     match action {
         Action::Take(args) => take(args),
         Action::List { directory } => list(&BackupDirectory::new(&directory)),
+        Action::Upload { directory, object, which, cluster } => {
+            let directory = BackupDirectory::new(&directory);
+            let number = directory.choose(which.backup)?;
+            let trust = which.trust(&directory, number, Some(&cluster))?;
+            directory.upload_object(number, &trust, &Cluster::load(&cluster)?, &object)?;
+            Ok(Report::new(&json!({ "uploaded": object }), format!("Every store has {object}.")))
+        }
         Action::Check { directory, which, cluster } => {
             which.if_sound(&BackupDirectory::new(&directory), cluster.as_deref(), |checked, _| {
                 let (json, text) = describe(&checked);

@@ -53,6 +53,10 @@ pub struct Args {
     /// certificate authority of its own, even with --succeeds
     #[arg(long)]
     rehearsal: bool,
+    /// Put the old records into the object stores of this cluster file [default: those of --succeeds, and
+    /// none in a rehearsal]
+    #[arg(long, value_name = "FILE")]
+    stores_of: Option<PathBuf>,
     /// The directory to write to
     #[arg(long)]
     dir: PathBuf,
@@ -65,9 +69,10 @@ pub struct Args {
 }
 
 pub fn run(
-    Args { from, which, succeeds, rehearsal, dir, machines, fill, .. }: Args,
+    Args { from, which, succeeds, rehearsal, stores_of, dir, machines, fill, .. }: Args,
 ) -> Result<Report> {
     let predecessor = succeeds.as_deref().map(Cluster::load).transpose()?;
+    let stores_of = stores_of.as_deref().map(Cluster::load).transpose()?;
     let file = dir.join("cluster.json");
     anyhow::ensure!(!file.exists(), "{} exists; restore into a new directory", file.display());
     which.if_sound(&BackupDirectory::new(&from), succeeds.as_deref(), |checked, progress| {
@@ -79,6 +84,7 @@ pub fn run(
             file: &file,
             nodes: machines.plans(),
             predecessor: predecessor.as_ref(),
+            stores_of: stores_of.as_ref().or(predecessor.as_ref().filter(|_| !rehearsal)),
             fill,
             origin: if rehearsal { Origin::Rehearsal } else { Origin::Restore },
         };

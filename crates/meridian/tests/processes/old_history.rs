@@ -67,13 +67,33 @@ fn old_records_give_the_same_answers_from_object_storage_whatever_happens_to_one
 
     dir.succeed("lab start-store b --dir .");
     dir.succeed("lab slow-store a --delay-ms 30 --dir .");
-    dir.succeed("verify --mb-per-s 500 --cluster lab.json");
-    dir.succeed("backup take --to backups --cluster lab.json");
+    for who in ["each-site", "all", "none"] {
+        let verdict =
+            dir.succeed(&format!("verify --old-records {who} --mb-per-s 500 --cluster lab.json"));
+        assert_eq!(verdict["skipped_old_records"], who == "none");
+    }
+    dir.succeed("backup take --to backups --mb-per-s 500 --cluster lab.json");
     dir.succeed("lab kill a3 --dir .");
     dir.succeed("verify --data nodes/a3/data --cluster lab.json");
 
-    dir.succeed("lab down --dir .");
+    let name = format!("v1/{}/000/000000000/000000000001", dir.cluster().id);
+    let object = || std::fs::read(dir.lab().store_folder(Site::B).join(&name)).unwrap();
+    let original = object();
     dir.succeed("lab wipe-store all --dir .");
+    until(|| {
+        let status = dir.succeed("status --cluster lab.json");
+        let mut nodes = status["nodes"].as_array().unwrap().iter();
+        nodes.any(|it| it["history"]["objects"]["lost"].as_u64() > Some(0))
+    });
+    dir.succeed(&format!("backup upload backups --object {name} --cluster lab.json"));
+    assert!(object() == original);
+    let later = format!("{}9", &name[..name.len() - 1]);
+    dir.refuse(
+        &format!("backup upload backups --object {later} --cluster lab.json"),
+        "a later one",
+    );
+
     dir.succeed("lab restore --from backups --dir .");
+    assert!(NODES.iter().all(|node| !first_segment(&dir, node).exists()));
     assert_eq!(old_answers(&dir), answers);
 }

@@ -3,6 +3,7 @@
 //! It follows from the segment's position, so a reader needs no catalogue. `v1` is the format.
 
 use std::fmt;
+use std::str::FromStr;
 
 use object_store::path::Path;
 use uuid::Uuid;
@@ -44,5 +45,23 @@ impl fmt::Display for Name {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let directory = self.series.directory(self.segment / GROUP_LEN);
         write!(formatter, "{directory}/{:012}", self.segment)
+    }
+}
+
+impl FromStr for Name {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let [_, ledger, partition, _, segment] = text.split('/').collect::<Vec<_>>()[..] else {
+                return None;
+            };
+            let series =
+                Series { ledger: ledger.parse().ok()?, partition: partition.parse().ok()? };
+            Some(series.name(segment.parse::<u32>().ok()?.into()))
+        };
+        parse()
+            .filter(|it| it.to_string() == text)
+            .ok_or("an object's name is v1/LEDGER/PARTITION/GROUP/SEGMENT")
     }
 }

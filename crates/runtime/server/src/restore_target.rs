@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use config::Cluster;
-use ledger::{ArchiveBatch, Partition, PartitionId};
+use ledger::{ArchiveBatch, Partition, PartitionId, Uploaded};
 use replication::{Applied, GroupId, Topology};
 
 use crate::setup::{self, ClusterIdentity};
@@ -30,9 +30,10 @@ impl RestoreTarget {
     pub fn plant(
         &self,
         ledger: &Partition,
+        uploads: &[Uploaded],
         batches: impl Iterator<Item = Result<ArchiveBatch>>,
     ) -> Result<()> {
         let applied = Applied::restored(&self.topology, GroupId(ledger.id().0));
-        self.folder.plant(applied, ledger.image(), batches)
+        self.folder.plant(applied, ledger.image(), uploads, batches)
     }
 }

@@ -11,7 +11,8 @@ use crate::authority::Authority;
 use crate::error::OfFile;
 use crate::files::{PUBLIC, SECRET, replace};
 use crate::{
-    Cluster, Credentials, Error, Identity, NodePlan, Origin, Policy, Predecessor, new_ledger_id,
+    Cluster, Credentials, Error, Identity, NodePlan, Origin, Policy, Predecessor, StorePlace,
+    new_ledger_id,
 };
 
 impl Cluster {
@@ -58,6 +59,25 @@ impl Cluster {
             None => cluster.create_authority()?,
         }
         cluster.write_key_and_save(placement.key)
+    }
+
+    /// Names another cluster's object stores in this one's file, and copies the credentials that lie beside
+    /// that cluster's file.
+    pub fn adopt_stores_of(&mut self, other: &Self) -> Result<(), Error> {
+        let mut history = other.history.clone();
+        for store in history.iter_mut().flat_map(|it| &mut it.stores) {
+            let StorePlace::S3(bucket) = &mut store.place else { continue };
+            let authorities = bucket.ca.as_mut().map(|it| (it, PUBLIC));
+            for (path, mode) in [(&mut bucket.credentials, SECRET)].into_iter().chain(authorities) {
+                if let Ok(relative) = path.strip_prefix(other.directory()) {
+                    let ours = self.directory().join(relative);
+                    copy(path, &ours, mode)?;
+                    *path = ours;
+                }
+            }
+        }
+        self.history = history;
+        self.save()
     }
 
     /// Puts all the new nodes in one generation, so that one range revokes every former node.

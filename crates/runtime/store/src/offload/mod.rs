@@ -4,9 +4,11 @@
 //! |---|---|
 //! | `upload` | Copying a segment to every object store |
 //! | `delete` | Deleting the local segments below a watermark that the log has committed |
+//! | `from_backup` | Making objects from a backup's records |
 //! | `upkeep` | Finding the objects that a store has lost or damaged, and copying them from another |
 
 mod delete;
+mod from_backup;
 mod upkeep;
 mod upload;
 
@@ -16,6 +18,7 @@ use node::disk::Done;
 use node::offloading::{Outcome, Step};
 
 use crate::partitions::Storage;
+pub use from_backup::upload_segments;
 pub use upkeep::{Upkeep, keep_objects_up};
 pub use upload::digest;
 
