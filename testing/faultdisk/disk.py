@@ -27,8 +27,8 @@ class Disk:
     def inject(self, op, path, action, skip=0, count=1, slot=0):
         """After `skip` matching calls, the next `count` get `action`.
 
-        `op` (open, stat, read, write, fsync, large-fsync, truncate, rename, unlink, mkdir, thread) and
-        `path`, such as /log/*.wal, are shell patterns.
+        `op` (open, stat, read, write, fsync, large-fsync, truncate, rename, link, unlink, mkdir, thread)
+        and `path`, such as /log/*.wal, are shell patterns.
         """
         RULE.pack_into(self.rules, slot * RULE.size, op.encode(), path.encode(), skip, 0, action, 0)
         # The count goes last, because the node may be running, and the count puts the rule in force.
@@ -53,6 +53,7 @@ class Disk:
         """Drops or tears what is not durable. Each piece is kept with the probability `keep`."""
         undone: Counter[str] = Counter()
         paths = [*self.data.rglob("*"), *self.state.glob("kept-*")]
+        paths += self.data.parents[2].glob("object-stores/*.objects/**/*")
         by_inode = {path.stat().st_ino: path for path in paths if path.is_file()}
         for map_file in self.state.glob("*.map"):
             if path := by_inode.get(int(map_file.stem)):
