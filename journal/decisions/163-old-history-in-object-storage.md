@@ -1,7 +1,7 @@
 # 163 Old history moves to object storage
 
-**Status:** Designed, and not in the product. The storage layer exists as [patches](../experiments/object-storage/README.md), which nobody has reviewed.
-Parts that they contain are marked *(built)*. The rest is reasoning, and [the last section](#what-remains-in-order) lists the work.
+**Status:** In the product. It was designed first, with its storage layer as two patches. [What building it changed](#what-building-it-changed) lists where
+that design was wrong. [The manual](../../docs/history.md) describes its use.
 
 ## The problem
 
@@ -19,14 +19,14 @@ Three rules must hold:
 
 | Step | Who | What | After a crash here |
 |---|---|---|---|
-| 1 *(built)* | The partition's leader | Checks every record of the next segment, and compares its SHA-256 with that of a replica in the other site | Nothing has changed |
-| 2 *(built)* | The leader | Encrypts it, creates the object in every store, and reads each back whole | Any leader repeats it, and finds the same bytes there |
+| 1 | The partition's leader | Checks every record of the next segment, and compares its SHA-256 with that of a replica in the other site | Nothing has changed |
+| 2 | The leader | Encrypts it, creates the object in every store, and reads each back whole | Any leader repeats it, and finds the same bytes there |
 | 3 | The leader | Logs the new *watermark* | Raft decides. If the entry is lost, steps 1 and 2 are repeated |
-| 4 *(built)* | Every replica | Checks that it finds the object in every store, and that its disk cannot go back below the watermark | Nothing has changed |
-| 5 *(built)* | Every replica | Stores the watermark in `archive/PARTITION/watermark`, with an fsync and a rename | The start finds the old file or the new one |
-| 6 *(built)* | Every replica | Deletes the segments that lie wholly below it | The start deletes them |
+| 4 | Every replica | Checks that it finds the object in every store, and that its disk cannot go back below the watermark | Nothing has changed |
+| 5 | Every replica | Stores the watermark in `archive/PARTITION/watermark`, with an fsync and a rename | The start finds the old file or the new one |
+| 6 | Every replica | Deletes the segments that lie wholly below it | The start deletes them |
 
-## Names *(built)*
+## Names
 
 An object is one whole segment, named `v1/LEDGER/PARTITION/GROUP/SEGMENT`. `v1` is the format, and `LEDGER` is the ID of the ledger that uploaded it.
 A group has 1,000 segments, which bounds a listing and a folder.
@@ -40,13 +40,13 @@ A group has 1,000 segments, which bounds a listing and a folder.
 One ledger ID can have two histories only outside the fault model, such as after all disks are rolled back. An upload therefore reads every store before it writes
 to any. If some block there is authentic and differs from ours, it reports a *conflict*, and writes nothing. The way out is `meridian recover`, which gives a new ID.
 
-## The format *(built)*
+## The format
 
 The segment is cut into blocks of 8 KiB, the size that scans read. Each is encrypted with AES-256-GCM-SIV, and followed by its 16-byte tag, which adds 0.2%.
 The nonce is the block's number, in 12 big-endian bytes, and there is no associated data. The object's key is HKDF-SHA256 of the cluster's secret, with the salt
 `meridian archive objects` and the object's name as the info.
 
-So a block opens only at its own place in its own object, and a ranged read is one request. An object of any length but 33,619,968 bytes is damaged.
+So a block opens only at its own place in its own object, and a ranged read is one request. A table of the segment's time-ordered IDs follows it, in the same blocks. Every object has the same length, and any other is damage.
 
 Plain GCM needs a random salt, in a header that costs a second request, or in every block. Two uploads of a segment would then differ. With GCM-SIV they
 are equal, so uploaders may race, and stores can be compared with `cmp`. A conflict reveals only which blocks are equal. We did not try compression, which would need a table of offsets.
@@ -62,29 +62,28 @@ what the key then protects.
 
 ## Who uploads, and what
 
-The partition's leader does, on one thread for the whole node, paced to 64 MB/s. Nothing depends on there being only one uploader. A segment is due once over `keep_local`
-of the node's archives are above their watermarks, taking the partition with the most. The leader begins only while `do_both_sites_keep_up`.
+The partition's leader does, on one thread for the whole node, which reads in steps of 1 MiB. Nothing depends on there being only one uploader. A segment is due once its partition's
+share of `keep_local` lies after it. The leader begins only without a grant, and while a replica in the other site is caught up.
 
-That view may be stale, so **"both sites have committed it" is proved for each segment** *(built)*. A durable checkpoint must cover it here and at a replica in the other site,
+That view may be stale, so **"both sites have committed it" is proved for each segment**. A durable checkpoint must cover it here and at a replica in the other site,
 and the two hashes must be equal. Only stable epochs reach a checkpoint. The comparison also keeps one replica's wrong bytes out of an object that will never be replaced.
 
 While a site serves alone or a store is down, nothing leaves, and the disks fill at their usual rate. They must have room for the longest such outage.
 
 ## The watermark
 
-A watermark *(built)* is an archive offset at which a record begins, and a list of `(first segment, ledger ID)`. It says that every store holds each segment that has a byte below the offset.
+A watermark is an archive offset at which a record begins, and a list of `(first segment, ledger ID)`. It says that every store holds each segment that has a byte below the offset.
 A record below the offset is read from the stores, and any other from the disk. The segment that holds the offset is in both places. A watermark at a segment's edge would have
 cut a record in two, and left the scrub with no place to begin.
 
-It gets into the log as `Command::Offloaded { ledger, from, to }`, in the partition's own log:
+It gets into the log as `Command::Uploaded`, with a ledger ID, `from`, `to` and a checksum, in the partition's own log:
 
-- It takes effect only if `from` is the present offset, and `to` lies in the next segment and within the archive. Otherwise it does nothing, so it may be repeated.
+- It takes effect only if `from` is the present offset, and `to` lies after it and within the archive. Otherwise it does nothing, so it may be repeated.
 - It names the ledger, because a recovery may execute an old entry under a new ID.
-- It writes no archive record, and sends no message to other partitions. The watermark is a field appended to the partition's state, so checkpoints carry it and `verify` compares it. The type moves to the `ledger` crate.
-- It belongs to a new version of the rules. No leader uploads before `meridian upgrade` has switched to that, since an earlier release would take the missing segments for damage.
-  The data format must rise too, unless no release has had the present one.
+- It writes no archive record, and sends no message to other partitions. The watermark is a field appended to the partition's state, so checkpoints carry it and `verify` compares it.
+- It belongs to rules 4. No leader uploads before `meridian upgrade` has switched to that, since an earlier release would take the missing segments for damage.
 
-## Deletion *(built)*
+## Deletion
 
 A replica acts on a watermark from a stable epoch, once all of these hold. It keeps trying the same one until it succeeds, or a rising watermark would outrun its checkpoints.
 
@@ -92,6 +91,7 @@ A replica acts on a watermark from a stable epoch, once all of these hold. It ke
 |---|---|
 | The lowest file of its checkpoint reaches the watermark | A start that sets damaged increments aside would replay records that it can no longer compare |
 | The partition has no fallback | The same, after a recovery puts one back |
+| The stored ID index reaches the watermark | A start would need the stores before it could call any ID new |
 | This machine reads the label and an authentic last block from every store | A store has been wiped since the upload, or its folder is on a disk that only the uploader sees |
 
 So everything below a stored watermark is confirmed, and the append path never meets it. A start may still find a watermark that is damaged, missing or beyond the checkpoint.
@@ -99,7 +99,7 @@ It treats that as it does a missing segment: it sets the checkpoint and the arch
 
 Meridian never deletes an object, so its credentials need no such right. It overwrites only one that fails authentication, and only with authentic bytes.
 
-## Two stores *(built, but for the thread that calls it)*
+## Two stores
 
 Every store holds every object. A read asks the nearest, and the next too after a failure or 100 ms. Each has 1 s. A store that was passed over is asked last for 30 s.
 Each may have 64 requests outstanding, so a dead mount cannot take the threads of the other.
@@ -110,66 +110,53 @@ and a server that ignores create-only. A folder is never created, so a volume th
 The leader looks after its partition's objects on the upload thread, in this order:
 
 1. It mends those that a read on this node has found bad (`take_suspects`, `mend`). Other nodes do this too.
-2. It lists one group a second, round and round, and copies what a store lacks from another (`refill`). It does not pause between groups that lack something. A round over ten years takes 17 hours.
-3. It reads whole objects to find silent damage (`mend`), at a configured rate, with a bookmark like the scrub's.
+2. It lists one group a second, round and round, and copies what a store lacks from another. A round over ten years takes 17 hours.
+3. It reads one random object whole every ten minutes, to find silent damage.
 
 At 64 MB/s, a node refills ten days of full load in a day. For years of history, copy the objects with the provider's own tool, without `label`. A new store is added as an empty one.
 
-## A slow store delays only old calls *(built, but for the last two items)*
+## A slow store delays only old calls
 
 Only a function that is given a `Remote` can wait for a store. The threads of the log, the appender, the index, lookups and live feeds never pass one.
 
 - The index is local, so a new ID needs no store. The exception is one whose 64-bit hash equals an old ID's: one in 9 million, after ten years in six partitions. That transfer waits as an old retry does.
-- A lookup whose candidate is below the watermark goes to a queue of its own, with 16 threads. A scan that meets such a record begins again in another, with 8. Members take turns in both.
-- A failed read is `Unreadable`, which ends as `retry`. It is never "absent", damage to repair, or a failing disk.
-- **A page of old records must be cut short.** A statement may visit 4,096 records, one after another, which is two minutes at 30 ms each. A call has 1.5 s. Give `Scan::run` a
-  budget, so that after 500 ms it returns what it has, with a cursor. Keep the blocks in a cache that outlives a scan, for a feed's index records.
-- A gateway resends after 200 ms. A resend must join the read that is running, and `Unreadable` from a store should try one replica in the other site, and not all six.
+- A lookup whose candidate is below the watermark goes to a queue of its own, with 16 threads. A scan that meets such a record begins again in another, with 24. Members take turns in both.
+- A failed read is `Unreachable`, which ends as `retry`. It is never "absent", damage to repair, or a failing disk.
+- A statement may visit 4,096 records, one after another, which is two minutes at 30 ms each. So a page ends after 400 ms, with a cursor that has always moved.
+- Reads go through a cache of 64 MB, in which a resend joins the read that is running. `Unreachable` is passed to one replica in the other site, and not to all six.
 
 ## Everything else that reads the archive
 
 | What | With a watermark |
 |---|---|
-| The scrub | Begins at the watermark *(built)* |
-| A lost index | Is rebuilt from the stores, on a thread of its own. Lookups are `Unreadable` meanwhile, and go to another replica *(built)*. It needs larger and parallel reads |
-| State transfer | The source reads old records from the stores, and sends the whole archive *(built)*. That is right, but needs a disk for all of it. See below |
-| Fallbacks | Hold deletion up, and are otherwise unchanged *(built)* |
-| `verify` | Reads through to the stores. If they fail, the replica is unchecked, and not damaged *(built)*. Six replicas would each read everything, so by default one in each site should, and the others compare only their states and local records. A stopped node's check needs the stores from the cluster file |
-| `backup take` | Gets plain records from a node, which reads through *(built)*. A backup stays whole by itself: it needs no store, and no key but the one inside it |
-| `restore` | Clears the snapshots' watermarks, and trusts no old object. Given stores, it uploads all but the newest `keep_local` under the new ledger ID, builds the index as it goes, and plants that watermark. A rehearsal never inherits stores |
-| `recover` | Needs no store. Its check of a survivor reads the local watermark *(built)*. The new ledger keeps the list, and uploads under its own ID. If a watermark is cut off the log, those segments are uploaded again |
+| A lost index, `verify`, `backup take` | Read through to the stores, 8 MiB in each request. At 256 KiB, a delay of 30 ms would allow 8 MB/s |
+| `verify` | One replica in each site reads the old records. The others are compared with those by their states and a digest of their local records. If the readers disagree, the others break no tie |
+| A backup | Its cut has no watermark, so it is whole by itself. `backup upload` makes a lost object from it |
+| `restore` | Trusts no old object. It uploads each partition once under the new ID, and deletes each node's segments as soon as they are indexed |
+| `recover` | Needs no store. The new ledger keeps the list of uploaders. If a watermark is cut off the log, those segments are uploaded again |
 
-**State transfer should skip old segments.** The offer gains the source's stored watermark. A destination whose archive ends below that probes the stores, and copies only from the watermark's segment on,
-with the source's index files. It builds these in a draft directory, and swaps that in just before it installs the checkpoint. A crash in between leaves a watermark beyond the checkpoint, which a start already handles.
-A replica that needs a fallback must not skip. It rarely could, because nothing is uploaded while its site is away.
+## What building it changed
 
-## Configuration and status
+| The design or the patches had | What was wrong | Now |
+|---|---|---|
+| No condition on the index | Its newest part is only in memory. After a restart with the stores down, every new transfer waited | Deletion flushes the index first |
+| An old lookup that waited too long was `Expired` | That means a disk short of reads, so dead stores would have cost healthy nodes their roles | `Unreachable` |
+| A failed read was `Unreadable` | The last replica repeats those in every tick | It is not repeated |
+| A failed write of the watermark was tried again | A failed fsync must stop the node | It does |
+| An object that was there already counted | In a folder, its writer may have died before the directory's fsync | It is fsynced |
+| The segment was read before the stores and the peer were asked | An outage cost 32 MiB of reads for each attempt | They are asked first, and attempts back off to 8 s |
+| Checkpoints came at their own pace | In the first lab, 200 MB of one partition had none, and nothing left | One is due after `keep_local` of records |
+| Deletion waited for the next whole image | That can be twelve checkpoints away. The first test on the faulty disk timed out, because its ledger was idle | It asks for one, if that writes at most half of what the archive has gained |
+| A scrub of every object | Ten years once a month is 800 MB/s, and billed | A sample, and the listing |
 
-```json
-"history": {
-  "keep_local": "200 GB",
-  "stores": [
-    {"name": "north", "site": "a", "folder": "/mnt/north/meridian"},
-    {"name": "south", "site": "b", "s3": {"endpoint": "https://s3.example", "region": "eu-1", "bucket": "ledger",
-      "prefix": "prod", "credentials": "sites/south.json", "ca": "/etc/ssl/certs/ca-certificates.crt"}}
-  ]
-}
-```
+We also considered deleting by the newest checkpoint file, which needs no whole image. One damaged increment would then cost the replica its whole archive.
 
-- This is part of the cluster file, and takes effect at a restart. `site` says where a store is, so that reads prefer it. Leave it out for one that is in neither site.
-- Fewer than two stores, or all in one site, are refused unless `"accept_one_location": true`. `pack` gives the credentials to data nodes only, and the service's unit must allow the folders.
-- Credentials are static, and there is no default endpoint. A node that has a watermark and no stores refuses to start. One whose stores are down starts.
-- `status` gives each partition's watermark, each node's local bytes and what its upload or deletion waits for (`Deferred`), and each store's last fault and how many objects it lacks.
-  Alerts, each with a runbook entry: a store is down, an object has one copy, an object has none, a conflict, and the local part is over twice `keep_local`.
-- An object that is lost from every store can come only from a backup. The way out is a command that uploads that segment from one.
+## Tests
 
-## The simulator's part
-
-The core decides, through `Job::Upload` and `Job::Offload`. The simulated disk gets a watermark, and the world gets two maps from names to bytes, with no encryption. Segments there are a few KiB, so their length is a setting of the core.
-
-- **Faults:** a store is down, slow or wiped; an object is damaged; a reply is lost; a crash or a power loss follows each of the six steps. They mix with grants, fallbacks, moves, recoveries and the switch of rules.
-- **Invariants:** a name only ever has one content. No stored watermark passes a checkpoint or a fallback on its disk. Each record below a logged watermark is in a store, unless the run has destroyed both copies. With both stores down, new transfers are answered.
-- **Planted bugs:** delete before the commit; skip the read-back; skip the other site; leave the ledger ID out of the name; call an unreadable ID absent.
+- The simulator has two stores with segments of 336 bytes, in 3 of 13 random runs, so uploads meet every other fault. Its stores fail, but are never wiped or damaged.
+  It models the disk's conditions for an upload and a deletion, so only the store's own tests check those.
+- `testing/faultdisk/test_old_history.py` cuts the power of the nodes and the folders before seven calls, and then recovers one site with one store.
+- `./test.sh s3` runs the stores' contract against versitygw. No test has used a cloud provider.
 
 ## What was measured, and what failed
 
@@ -186,15 +173,8 @@ Medians of 5 uploads and 300 reads, to one store, from one run of the test profi
 - Its folder store does not fsync unless it is told to. Even so, a folder's read-back may come from the page cache, so only the other machines' probes and the later scrub see the server's disk.
 - A range beyond the end of a truncated object has no error of its own, so a failed read asks for the length.
 
-## What remains, in order
+## What remains
 
-1. Review the patches, above all `offload.rs` and `Archive::open`. Apply them together with steps 2 to 4, so that no unused code lands.
-2. The ledger: the command, the state and the rules. The node: the two jobs. The simulator's part.
-3. The cluster file, `pack`, the lab's stores, and the server's thread for uploads, deletions and refills. `Store::open` takes the stores in place of `attach`, and starts the 25 threads for old records only if there are any.
-   Raise the peers' protocol for `Request::Digest`.
-4. `restore` clears the watermark, and a stopped node's `verify` gets the stores. Short pages, the block cache and joined resends. From here on a client can use it.
-5. `status`, metrics, alerts, the runbook and the manual. Run the S3 tests from `test.sh`.
-6. State transfer that skips old segments, and `restore` into stores. Until then a new disk must hold the whole history, so do not claim that disks stay bounded.
-   `check_history` must also tell an unreadable store from another history, which today get the same message.
-7. `verify` that reads the stores once for each site, a faster rebuild of the index, and the upload of a lost object from a backup.
-8. The drills `object-store-down` and `long-history`, and kills and power losses at each step on the faulty disk, with a recovery after them. Then the independent check of the promises.
+- A listing finds an object that is missing, and only a read or the sample finds one that has rotted in one store.
+- Nothing says that a new store is complete, short of a round of listings that finds nothing.
+- The placement key, and so the objects' key, cannot be changed.
