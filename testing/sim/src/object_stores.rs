@@ -88,6 +88,10 @@ impl World<'_> {
                 Outcome::Uploaded(partition, uploaded.ok_or_else(deferred))
             }
             Step::Delete(partition, watermark) => {
+                if (self.checkpointed(node, partition).len() as u64) < watermark.offset().0 {
+                    let (now, wish) = (self.now, Outcome::NeedsCheckpoint(partition));
+                    self.machine_mut(node).disk.report(now, Done::Offloaded(wish));
+                }
                 let deleted = self.delete(node, partition, watermark).ok_or_else(deferred);
                 Outcome::Deleted(partition, self.local_from(node, partition), deleted)
             }
@@ -174,10 +178,7 @@ impl World<'_> {
                 let next_end = (watermark.segments() + 1) * SEGMENT_LEN as u64;
                 let is_due = next_end + keep_local <= ledger.archive_end().0
                     && replicas.iter().all(|node| next_end <= covered(node));
-                let has_deleted = |node| {
-                    covered(node) < watermark.offset().0
-                        || world.local_from(node, partition) >= watermark.offset()
-                };
+                let has_deleted = |node| world.local_from(node, partition) >= watermark.offset();
                 !is_due && replicas.iter().all(has_deleted)
             })
         });

@@ -55,6 +55,8 @@ pub enum Outcome {
     /// The offset is where the records on the disk now begin.
     Deleted(PartitionId, ArchiveOffset, Result<(), String>),
     Inspected(ObjectsStatus),
+    /// Comes before the result of a deletion that only a new checkpoint can let through.
+    NeedsCheckpoint(PartitionId),
 }
 
 #[derive(Default)]
@@ -192,7 +194,7 @@ impl Offloading {
         self.local_from.get(&partition).copied().unwrap_or_default()
     }
 
-    pub fn finished(&mut self, outcome: Outcome, outbox: &mut Outbox) {
+    pub fn finished(&mut self, outcome: Outcome, replicas: &mut Replicas, outbox: &mut Outbox) {
         match outcome {
             Outcome::Uploaded(partition, result) => {
                 if let Ok(uploaded) = result {
@@ -206,6 +208,9 @@ impl Offloading {
                 }
                 self.local_from.insert(partition, local_from);
                 self.deletions.end(partition, result.err(), outbox.now);
+            }
+            Outcome::NeedsCheckpoint(partition) => {
+                replicas.get_mut(&partition).into_iter().for_each(Replica::want_checkpoint)
             }
             Outcome::Inspected(objects) => {
                 (self.objects, self.inspect_at) = (objects, Some(outbox.now + INSPECT_EVERY));

@@ -228,7 +228,7 @@ impl ExecutionStage {
             Done::Fetching { partition, bytes_done, bytes_total } => {
                 self.state_transfers.progress(partition, bytes_done, bytes_total)
             }
-            Done::Offloaded(outcome) => self.offloading.finished(outcome, outbox),
+            Done::Offloaded(outcome) => self.offloading.finished(outcome, replicas, outbox),
             Done::FetchFailed(partition) => self.state_transfers.end(partition),
             other => unreachable!("replication keeps {other:?} for itself"),
         }

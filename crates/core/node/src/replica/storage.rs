@@ -52,6 +52,8 @@ pub(super) struct Storage {
     checkpoint: Checkpoint,
     /// When the last checkpoint was asked for, if it has not been written.
     checkpoint_asked_at: Option<Time>,
+    /// Whether the disk has asked for a checkpoint.
+    is_checkpoint_wanted: bool,
     log_bytes: LogBytes,
     /// The number of accounts in the last checkpoint, and the end of its records.
     accounts_checkpointed: u64,
@@ -121,6 +123,7 @@ impl Storage {
             stored_epochs: StoredEpochs { after: ledger.epoch(), ..StoredEpochs::default() },
             checkpoint: Checkpoint::None,
             checkpoint_asked_at: None,
+            is_checkpoint_wanted: false,
             log_bytes: LogBytes::default(),
             accounts_checkpointed: ledger.account_count() as u64,
             archive_checkpointed: ledger.archive_end(),
@@ -312,7 +315,7 @@ impl Replica {
         storage.checkpoint = match mem::take(&mut storage.checkpoint) {
             Checkpoint::AwaitsLog(index, applied, image) if index <= durable => {
                 storage.log_bytes.checkpointed = storage.log_bytes.attempted;
-                storage.checkpoint_asked_at = None;
+                (storage.checkpoint_asked_at, storage.is_checkpoint_wanted) = (None, false);
                 storage.accounts_checkpointed = image.account_count() as u64;
                 storage.archive_checkpointed = image.archive_end();
                 outbox.disk(Job::Checkpoint { partition: self.id, applied, image });
@@ -336,7 +339,7 @@ impl Replica {
         {
             return 0;
         }
-        if replicator.wants_checkpoint(group(self.id)) {
+        if replicator.wants_checkpoint(group(self.id)) || self.storage.is_checkpoint_wanted {
             return u64::MAX;
         }
         let opened = self.ledger().account_count() as u64 - accounts_checkpointed;
@@ -347,6 +350,10 @@ impl Replica {
         let uncovered = self.ledger().archive_end().0 - self.storage.archive_checkpointed.0;
         let allowed = tuning.offloading.map_or(u64::MAX, |it| it.keep_local.max(it.segment_len));
         (100 * (logged + opened * ACCOUNT_BYTES) / worth).max(100 * uncovered / allowed)
+    }
+
+    pub fn want_checkpoint(&mut self) {
+        self.storage.is_checkpoint_wanted = true;
     }
 
     pub fn is_checkpointing(&self) -> bool {

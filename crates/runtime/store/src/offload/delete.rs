@@ -9,6 +9,8 @@
 use std::io;
 
 use ledger::{PartitionId, Watermark};
+use node::disk::Done;
+use node::offloading::Outcome;
 use objects::SEGMENT_LEN;
 
 use super::Deferred;
@@ -40,6 +42,7 @@ fn check(storage: &Storage, files: &PartitionFiles, logged: &Watermark) -> Resul
     // A start goes back as far as the lowest file, if those above it are damaged.
     let lowest = files.checkpoints.newest().map(|it| it.files()[0].header.archive_end);
     if lowest < Some(logged.offset()) {
+        ask_for_checkpoint(storage, files, logged)?;
         return Err(Deferred::NoCheckpoint);
     }
     // This comes second, so that a fallback made meanwhile is of a checkpoint that has passed above.
@@ -57,5 +60,23 @@ fn check(storage: &Storage, files: &PartitionFiles, logged: &Watermark) -> Resul
         let name = object_name(logged, partition, segment).ok_or(Deferred::Damaged)?;
         storage.remote.stores()?.probe(name)?;
     }
+    Ok(())
+}
+
+/// Asks for a whole image, unless that would write over half as much as the archive has gained since the
+/// last. Otherwise the deletion could wait for a dozen checkpoints, and in an idle ledger for ever.
+fn ask_for_checkpoint(
+    storage: &Storage,
+    files: &PartitionFiles,
+    logged: &Watermark,
+) -> io::Result<()> {
+    if let Some(stack) = files.checkpoints.newest()
+        && let lowest = &stack.files()[0]
+        && files.archive.confirmed().0 < lowest.header.archive_end.0 + 2 * lowest.len()?
+    {
+        return Ok(());
+    }
+    files.checkpoints.want_whole_from(logged.offset());
+    storage.control.done(Done::Offloaded(Outcome::NeedsCheckpoint(files.archive.partition)));
     Ok(())
 }

@@ -123,10 +123,14 @@ impl Sites {
     }
 
     fn take(&self, step: Step) -> Outcome {
-        let Done::Offloaded(outcome) = self.machine.run(Job::Offload(step)) else {
-            panic!("another job was done")
-        };
-        outcome
+        self.machine.submit(Job::Offload(step));
+        loop {
+            match self.machine.next().unwrap() {
+                Done::Offloaded(Outcome::NeedsCheckpoint(_)) => {}
+                Done::Offloaded(outcome) => return outcome,
+                other => panic!("{other:?}"),
+            }
+        }
     }
 
     /// The second is uploaded as after a recovery, by another ledger.
@@ -376,6 +380,8 @@ fn a_segment_stays_while_the_disk_could_go_back_to_an_earlier_checkpoint() {
     sites.machine = machine;
     sites.give_stores();
     assert_deferred(sites.offload(&watermark), "no checkpoint here");
+    sites.machine.checkpoint(&books, 21);
+    wait_until("a whole image lets the deletion through", || sites.offload(&watermark).is_ok());
 
     sites.machine = Machine::with_history(1_000).0;
     sites.give_stores();
