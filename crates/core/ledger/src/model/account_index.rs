@@ -10,7 +10,7 @@
 //! that is written is searched for again.
 
 use std::hash::BuildHasher;
-use std::hint::black_box;
+use std::hint::{black_box, select_unpredictable};
 
 use foldhash::quality::RandomState;
 
@@ -85,14 +85,18 @@ impl AccountIndex {
 
     /// Brings the account's first bucket into the CPU's cache. Nothing depends on what is read, so
     /// the misses of successive calls overlap.
+    #[inline]
     pub fn prefetch(&self, id: AccountId) {
         black_box(self.first_bucket(self.place_of(id)).map(|bucket| bucket.check));
     }
 
     /// The row that the account probably has. Nothing is checked.
+    #[inline]
     pub fn guess(&self, id: AccountId) -> Option<u32> {
         let place = self.place_of(id);
-        self.first_bucket(place)?.rows_with(place.tag).next()
+        let keep = |found, &slot| select_unpredictable(tag_of(slot) == place.tag, slot, found);
+        let slot = self.first_bucket(place)?.slots.iter().fold(0, keep);
+        (slot != 0).then(|| row_of(slot))
     }
 
     /// The account must not be in the index already.
