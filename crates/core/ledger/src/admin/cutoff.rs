@@ -10,7 +10,8 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CutoffTotals, Map, MemberId, Placement};
+use crate::model::by_member::ByMember;
+use crate::{CutoffTotals, MemberId, Placement};
 
 /// The most positions that all partitions together may report for one cut-off.
 ///
@@ -62,7 +63,7 @@ impl Cutoff {
             cutoff.number = share.closed;
             add(&mut cutoff.total, share.issuer);
             add(cutoff.issuer.get_or_insert(0), share.issuer);
-            for (&member, part) in &share.members {
+            for (&member, part) in share.members.iter() {
                 add(&mut cutoff.total, part.balance);
                 let position = cutoff.positions.entry(member).or_default();
                 add(&mut position.balance, part.balance);
@@ -102,7 +103,7 @@ impl Deref for CutoffReport {
 pub(crate) struct Positions {
     /// The latest cut-off that has been taken, or 0.
     pub closed: CutoffNumber,
-    pub members: Map<MemberId, Position>,
+    pub members: ByMember<Position>,
     pub issuer: i128,
 }
 
@@ -122,8 +123,9 @@ impl Positions {
         (POSITIONS_MAX / usize::from(placement.partitions.get())).saturating_sub(self.members.len())
     }
 
+    #[inline]
     pub fn post(&mut self, member: MemberId, change: i64) {
-        self.members.entry(member).or_default().balance += i128::from(change);
+        self.members.of(member).balance += i128::from(change);
     }
 
     /// Moves money from the issuer to a member.
@@ -134,7 +136,7 @@ impl Positions {
 
     pub fn open(&mut self, member: MemberId, balance: i64) {
         self.issue(member, balance);
-        self.members[&member].opening_balance += i128::from(balance);
+        self.members.of(member).opening_balance += i128::from(balance);
     }
 
     /// Takes the next cut-off, and returns this partition's share of it.

@@ -10,7 +10,8 @@ use std::mem;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CutoffNumber, CutoffReport, Map, MemberId, Partition};
+use crate::model::by_member::ByMember;
+use crate::{CutoffNumber, CutoffReport, MemberId, Partition};
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct MemberTotals {
@@ -68,7 +69,7 @@ impl CutoffTotals {
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct RunningTotals {
     is_partial: bool,
-    members: Map<MemberId, MemberTotals>,
+    members: ByMember<MemberTotals>,
 }
 
 impl RunningTotals {
@@ -76,8 +77,9 @@ impl RunningTotals {
         Self { is_partial, ..Self::default() }
     }
 
+    #[inline]
     pub fn post(&mut self, member: MemberId, change: i64, is_issued: bool) {
-        let totals = self.members.entry(member).or_default();
+        let totals = self.members.of(member);
         let one = Turnover { sum: change.unsigned_abs().into(), count: 1 };
         match change {
             _ if is_issued => totals.issued += i128::from(change),
@@ -112,8 +114,11 @@ impl Partition {
         let payments = Some(&mut self.state.payments).filter(|it| !it.is_off())?;
         let RunningTotals { is_partial, mut members } = mem::take(&mut payments.running_totals);
         for member in payments.holds.payers() {
-            members.entry(member).or_default().held = payments.holds.held_by(member);
+            members.of(member).held = payments.holds.held_by(member);
         }
-        Some(CutoffTotals { is_partial, members: members.into_iter().collect() })
+        Some(CutoffTotals {
+            is_partial,
+            members: members.iter().map(|(&id, &it)| (id, it)).collect(),
+        })
     }
 }

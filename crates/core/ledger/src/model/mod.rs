@@ -4,6 +4,7 @@ pub(crate) mod account;
 mod account_index;
 pub(crate) mod account_table;
 pub(crate) mod booking;
+pub(crate) mod by_member;
 pub(crate) mod money;
 pub(crate) mod new_records;
 pub(crate) mod placement;

@@ -12,16 +12,17 @@
 use serde::{Deserialize, Serialize};
 
 use crate::commit::message::Checksum;
+use crate::model::by_member::ByMember;
 use crate::model::new_records::NewRecords;
 use crate::{
-    ArchiveOffset, CutoffNumber, Line, Map, MemberId, Movement, Notice, Partition, PartitionId,
-    Posting, PostingDetail, Record, ScanResult,
+    ArchiveOffset, CutoffNumber, Line, MemberId, Movement, Notice, Partition, PartitionId, Posting,
+    PostingDetail, Record, ScanResult,
 };
 
 pub(crate) const FAN_OUT: usize = 16;
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
-pub(crate) struct Feeds(Map<MemberId, Index>);
+pub(crate) struct Feeds(ByMember<Index>);
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Index {
@@ -153,7 +154,7 @@ impl Feeds {
         detail: Option<&PostingDetail>,
         records: &mut NewRecords,
     ) -> ArchiveOffset {
-        let index = self.0.entry(posting.member).or_default();
+        let index = self.0.of(posting.member);
         index.mark = index.mark.after_posting(&posting.into());
         let posting = Posting { mark: index.mark, ..posting };
         match detail {
@@ -163,7 +164,7 @@ impl Feeds {
     }
 
     pub fn write_notice(&mut self, member: MemberId, notice: Notice, records: &mut NewRecords) {
-        let index = self.0.entry(member).or_default();
+        let index = self.0.of(member);
         index.mark = index.mark.after_notice(&notice);
         index.write(&Record::Notified(member, notice, index.mark), records);
     }
