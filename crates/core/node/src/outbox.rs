@@ -12,7 +12,7 @@ use replication::{NodeId, Route};
 
 use crate::barriers::Barriers;
 use crate::disk::{ArchiveRead, Job, Lookup};
-use crate::message::{Message, Query, Request, Response, first_origin, gateway_of};
+use crate::message::{Message, Query, QueryMessage, Request, Response, first_origin, gateway_of};
 use crate::{CheckValue, Effect, Time};
 
 /// Which replica of a partition is asked.
@@ -46,6 +46,8 @@ pub(crate) struct Outbox {
     pub is_out_of_space: bool,
     /// The messages that this node has sent to itself.
     pub local: VecDeque<Message>,
+    /// For each peer, the requests and responses that go to it as one message in this poll.
+    queries: Vec<(NodeId, Vec<QueryMessage>)>,
     /// For each partition, the commands that go to its leader as one batch in this poll.
     batches: Vec<(Vec<Command>, CheckValue)>,
     /// These two describe the call whose task is running: see [`Self::log_once`].
@@ -70,6 +72,7 @@ impl Outbox {
             second_nearest: vec![None; partitions],
             is_out_of_space: false,
             local: VecDeque::new(),
+            queries: Vec::new(),
             batches: vec![Default::default(); partitions],
             drops_commands: false,
             has_commands: false,
@@ -87,6 +90,7 @@ impl Outbox {
     }
 
     pub fn join(&mut self, mut branch: Self) {
+        branch.send_queries();
         self.local.append(&mut branch.local);
         self.scans.append(&mut branch.scans);
         self.effects.append(&mut branch.effects);
@@ -183,13 +187,29 @@ impl Outbox {
             self.second_nearest[partition.index()].filter(|_| matches!(source, Source::Second));
         if let Some(replica) = second.or(self.nearest[partition.index()]).or(self.leader(partition))
         {
-            self.send(replica, Message::Request(partition, request));
+            self.send_query(replica, QueryMessage::Request(partition, request));
         }
     }
 
     /// Sends the response to the gateway that `origin` names.
     pub fn respond(&mut self, origin: CallRef, response: Response) {
-        self.send(gateway_of(origin), Message::Response(origin, response));
+        self.send_query(gateway_of(origin), QueryMessage::Response(origin, response));
+    }
+
+    #[inline]
+    fn send_query(&mut self, to: NodeId, message: QueryMessage) {
+        if to == self.me {
+            self.local.push_back(message.into());
+        } else if let Some((_, messages)) = self.queries.iter_mut().find(|it| it.0 == to) {
+            messages.push(message);
+        } else {
+            self.queries.push((to, vec![message]));
+        }
+    }
+
+    pub fn send_queries(&mut self) {
+        let send = |(to, messages)| Effect::Send(to, Message::Queries(messages));
+        self.effects.extend(self.queries.drain(..).map(send));
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {

@@ -146,6 +146,8 @@ impl ExecutionStage {
                 Some(replica) => replica.receive_commands(batch, check, outbox),
                 None => outbox.dropped(&batch),
             },
+            // They are taken in the poll, where their cache misses overlap.
+            Message::Queries(messages) => outbox.local.extend(messages.into_iter().map(Into::into)),
             Message::Request(partition, request) => {
                 if let Some(replica) = replicas.get_mut(&partition) {
                     replica.receive_request(request, outbox);

@@ -40,6 +40,7 @@ impl ExecutionStage {
                 effects.push(Effect::Halt(partition, divergence));
                 return None;
             }
+            self.outbox.send_queries();
             for effect in self.outbox.effects.drain(..) {
                 match effect {
                     Effect::Send(to, message) => self.replicator.order(Order::Send(to, message)),
