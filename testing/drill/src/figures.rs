@@ -180,9 +180,7 @@ impl Figures {
             ..
         } = seen;
         let around = Surroundings { floor: &floor, host: &seen.host };
-        // A drill's stalls are those of its faults.
-        let stalls =
-            marks.is_empty().then(|| StallFigures::new(&timeline, span, &around)).flatten();
+        let stalls = StallFigures::new(&timeline, span, &around);
         let mut floor: Latencies = floor.into_iter().collect();
         let all = Duration::ZERO..Duration::MAX;
         let [mut transfers, mut reads, mut repeats] =

@@ -99,7 +99,8 @@ impl Watch {
 fn problem(view: &Status) -> Option<String> {
     let unready: Vec<_> =
         view.nodes.iter().filter(|node| !node.ready).map(|node| &*node.name).collect();
-    if view.do_both_sites_serve() && unready.is_empty() && !view.moving {
+    let is_copying = view.moving || view.nodes.iter().any(|node| node.missing_history_bytes > 0);
+    if view.do_both_sites_serve() && unready.is_empty() && !is_copying {
         None
     } else if !view.waiting_for.is_empty() {
         Some(view.waiting_for.join("; "))
@@ -111,12 +112,11 @@ fn problem(view: &Status) -> Option<String> {
 }
 
 /// Summarises a status so coarsely that a cluster which is going in circles soon repeats a value.
-fn progress(status: &Status) -> (Mode, u64, Vec<(bool, Option<u8>)>) {
-    let nodes = status
-        .nodes
-        .iter()
-        .map(|node| (node.ready, node.catch_up.map(|catch_up| catch_up.percent)));
-    (status.mode, status.topology_version, nodes.collect())
+fn progress(status: &Status) -> impl PartialEq + use<> {
+    let nodes = status.nodes.iter().map(|node| {
+        (node.ready, node.catch_up.map(|catch_up| catch_up.percent), node.missing_history_bytes)
+    });
+    (status.mode, status.topology_version, nodes.collect::<Vec<_>>())
 }
 
 async fn follow(endpoint: Endpoint, view: View) {

@@ -127,6 +127,7 @@ impl World<'_> {
             (Some(Process::new(node, first_iteration)), Clock::new(now, reading));
         machine.disk.contents.metadata.ledger = Some(machine.ledger);
         machine.give(Input::Maintenance(machine.maintenance.clone()), now);
+        self.plan_backfill(id);
     }
 
     pub fn restart(&mut self, nodes: Nodes) {

@@ -47,6 +47,8 @@ pub enum Purpose {
     ObjectStores,
     /// The delay, loss and duplication of what the first node sends to the second.
     Link(NodeId, NodeId),
+    /// The steps in which a node fills the gaps in its archives.
+    Backfill(NodeId),
     /// How long a node's writes to its log take.
     LogWrites(NodeId),
     /// The times and failures of its other disk jobs.

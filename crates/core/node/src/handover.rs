@@ -47,7 +47,11 @@ pub(crate) enum News {
     /// A peer's checkpoint is on the disk. If a position is given, the log goes on from there.
     Fetched(Box<ledger::Partition>, Option<LogId>),
     /// These three go to the disk by way of execution, behind what that has to say to it.
-    Fetch(PartitionId, NodeId),
+    Fetch {
+        partition: PartitionId,
+        from: NodeId,
+        may_defer_history: bool,
+    },
     Hold(PartitionId),
     Release(PartitionId),
     Reply(CallId, Reply),
@@ -140,6 +144,7 @@ pub(crate) struct GroupView {
     pub leading: Option<u64>,
     pub takes_proposals: bool,
     pub wants_checkpoint: bool,
+    pub lacks_history: bool,
     /// Whether the site that lacks the grant is behind.
     pub is_other_site_behind: bool,
 }
@@ -153,6 +158,7 @@ impl View {
             leading: replicator.leading(group),
             takes_proposals: replicator.takes_proposals(group),
             wants_checkpoint: replicator.wants_checkpoint(group),
+            lacks_history: replicator.lacks_history(group),
             is_other_site_behind: grant_holder
                 .is_some_and(|site| replicator.is_behind(site.other(), group)),
         };

@@ -85,6 +85,9 @@ impl Node {
         let tuning = config.tuning.replication.clone();
         let mut replicator =
             Replicator::start(config.me, topology, tuning, start, stored.log, applied, now);
+        for (partition, bytes) in stored.missing_history {
+            replicator.set_missing_history(group(partition), bytes);
+        }
         let key = SitesKey(config.placement.sites_key());
         replicator.sign_with(Signer { key, ledger: config.ledger_id });
         let (replication, view) = ReplicationStage::new(replicator, config.tuning.clone(), now);

@@ -248,6 +248,10 @@ impl ReplicatorProxy {
         self.group(group).is_held
     }
 
+    pub fn lacks_history(&self, group: GroupId) -> bool {
+        self.view.groups[usize::from(group.0)].lacks_history
+    }
+
     pub fn wants_checkpoint(&self, group: GroupId) -> bool {
         self.group(group).wants_checkpoint
     }

@@ -127,6 +127,7 @@ pub(crate) fn status(
         newest_rules: None,
         entries_behind: node.entries_behind,
         catch_up: state_transfers.of(node.node, now).filter(|_| !node.ready),
+        missing_history_bytes: node.missing_history,
         round_trip_us: node.round_trip.map(|time| time.as_micros() as u64),
         disk_sync_us: node.disk_sync.map(|time| time.as_micros() as u64),
         disk_space: None,

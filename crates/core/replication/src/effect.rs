@@ -18,6 +18,8 @@ pub enum Effect {
     FetchCheckpoint {
         group: GroupId,
         from: NodeId,
+        /// Whether the old history may be left for later. Report it with `set_missing_history` first.
+        may_defer_history: bool,
     },
     /// This node has been given a replica of the group, and needs a place for it on its disk.
     /// Answer with `held`.

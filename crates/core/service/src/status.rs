@@ -118,6 +118,9 @@ pub struct NodeStatus {
     pub entries_behind: u64,
     /// The progress of the node's state transfers, while it has any and is not ready.
     pub catch_up: Option<CatchUp>,
+    /// How much old history the node has yet to copy. It may be ready meanwhile, but is no whole copy.
+    #[serde(default)]
+    pub missing_history_bytes: u64,
     /// The round-trip time from the reporting node, while the two are in contact.
     pub round_trip_us: Option<u64>,
     /// How long the node's recent log syncs took, while it is up.

@@ -162,6 +162,9 @@ pub(super) fn state(node: &NodeStatus) -> String {
 fn health(node: &NodeStatus) -> String {
     match (node.up, node.ready, node.catch_up) {
         (false, ..) => "down".into(),
+        (true, true, _) if node.missing_history_bytes > 0 => {
+            format!("ready, lacks {} MB of history", node.missing_history_bytes.div_ceil(1_000_000))
+        }
         (true, true, _) => "ready".into(),
         (true, false, None) => "joining".into(),
         (true, false, Some(CatchUp { percent, seconds_left })) => {

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use service::Caller;
 
 use crate::certificates::{assert_revokes_one_certificate_of, rotate_elsewhere};
-use crate::harness::{TestDir, https, https_once, member, until};
+use crate::harness::{LIGHT_LOAD, TestDir, https, https_once, member, until};
 
 fn ask(dir: &TestDir, words: &str) -> Value {
     dir.succeed(&format!("{words} --cluster lab.json"))
@@ -672,4 +672,23 @@ mod known_issues {
         let policy: config::Policy = serde_json::from_value(answer.unwrap().1).unwrap();
         assert!(!policy.is_revoked(installed), "the new machine is locked out");
     }
+}
+
+/// So many openings make a checkpoint due, and fill a run of the index.
+#[test]
+fn a_wiped_machine_copies_the_old_history_after_its_checkpoint_under_load() {
+    let dir = TestDir::new();
+    dir.succeed("lab up --dir . --partitions 1 --sample 3700000");
+    let load = format!("bench --seconds 10 --feeds --cluster lab.json {LIGHT_LOAD}");
+    let load = dir.spawn(&load).under_way();
+    let nodes = ["a1", "a2", "a3", "b1", "b2", "b3"];
+    until(|| {
+        nodes.iter().all(|it| dir.path().join(format!("nodes/{it}/data/checkpoints/0")).exists())
+    });
+    dir.succeed("lab wipe a1 --dir .");
+    dir.succeed("lab up --dir .");
+    let log = || fs::read_to_string(dir.path().join("logs/a1.log")).unwrap();
+    until(|| log().contains("the old history has been copied"));
+    load.keeps_the_promises();
+    ask(&dir, "verify");
 }

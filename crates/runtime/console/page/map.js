@@ -139,7 +139,8 @@ function machine(cluster, node) {
   const [tone, state] = condition(cluster, node);
   // A node that cannot reach the leaders does not know how far behind it is.
   const knowsLag = cluster.status.mode !== "unavailable";
-  const lag = node.ready ? "caught up" : knowsLag && `${count(node.entries_behind)} entries behind`;
+  const caughtUp = node.missing_history_bytes ? "copying old history" : "caught up";
+  const lag = node.ready ? caughtUp : knowsLag && `${count(node.entries_behind)} entries behind`;
   const sync = node.disk_sync_us != null && `sync ${duration(node.disk_sync_us / 1000)}`;
   const details = [lag, sync, spaceNotice(node.disk_space)].filter(Boolean).join(" · ");
   return html(

@@ -155,6 +155,7 @@ impl Survivor<'_> {
             up_to_date,
             log,
             checkpoints,
+            archive_gaps,
         } = contents;
         let ledger = identity.as_ref().map(|it| it.cluster.parse()).transpose()?;
         if let Some((found, ledger)) = identity.zip(ledger) {
@@ -189,6 +190,7 @@ impl Survivor<'_> {
             up_to_date,
             superseded_by,
             key,
+            archive_gaps,
             ..logs
         })
     }

@@ -16,7 +16,7 @@ use replication::disk::{LogWrite, StoredLog};
 use replication::offline::{UpToDate, clearing};
 use replication::{Applied, GroupId};
 
-use crate::archive::Archive;
+use crate::archive::{Archive, Segments};
 use crate::checkpoint::{self, Stack};
 use crate::data_dir::DataDir;
 use crate::error::{damage, is_damage};
@@ -46,6 +46,8 @@ pub struct Contents {
     pub up_to_date: Option<UpToDate>,
     pub log: StoredLog,
     pub checkpoints: Vec<(GroupId, Applied, Epoch)>,
+    /// The archives that have a gap, each with the index of a checkpoint that reaches the gap's end.
+    pub archive_gaps: BTreeMap<GroupId, u64>,
 }
 
 /// Changes nothing, and works while a node is using the directory.
@@ -109,11 +111,17 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
         // This comes before the log, so that it never speaks for entries that the reading lacks.
         let up_to_date = read_note(data_dir)?;
         let (mut indexes, mut checkpoints) = (BTreeMap::new(), Vec::new());
+        let mut archive_gaps = BTreeMap::new();
         for partition in data_dir.partitions()? {
             let stack = Stack::open(&data_dir.checkpoints(), partition, None)?;
             let (group, header) = (GroupId(partition.0), stack.as_ref().map(Stack::header));
             indexes.insert(group, header.map(|header| header.applied.index));
             checkpoints.extend(header.map(|header| (group, header.applied.clone(), header.epoch)));
+            let gap = match Segments::open(data_dir.archive(partition)) {
+                Err(error) if is_damage(&error) && stack.is_none() => None,
+                segments => segments?.gap(),
+            };
+            archive_gaps.extend(gap.and_then(|gap| Some((group, gap.checkpoint?))));
         }
         if data_dir.salvaged_log().try_exists()? {
             return Err(damage("a start has not finished the salvage of its log"));
@@ -139,6 +147,7 @@ fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
             up_to_date,
             log,
             checkpoints,
+            archive_gaps,
         })
     };
     read().map_err(|cause| reading_error(data_dir, cause))

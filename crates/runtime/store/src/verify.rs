@@ -123,6 +123,9 @@ impl<'a, 'b> Reader<'a, 'b> {
     ) -> io::Result<Option<ArchiveOffset>> {
         let partition = self.check.partition;
         let dir = self.data_dir.archive(partition);
+        if Segments::open(dir.clone())?.gap().is_some() {
+            return Err(io::Error::other("it has yet to copy the old history"));
+        }
         while let Some(range) = proof.wanted() {
             // The watermark is read after the segments, because it may rise meanwhile.
             let mut bytes = Segments::at(dir.clone()).read_what_exists(range.clone());

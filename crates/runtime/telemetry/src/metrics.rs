@@ -107,6 +107,9 @@ impl Gauges {
             "Log entries that the peer lacks, over all its partitions.",
             |node| Some(node.entries_behind as f64),
         );
+        each("peer_missing_history_bytes", "Old history that the peer has yet to copy.", |node| {
+            Some(node.missing_history_bytes as f64)
+        });
         each(
             "peer_round_trip_seconds",
             "The round-trip time from this node to the peer.",

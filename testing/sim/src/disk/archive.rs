@@ -5,10 +5,14 @@
 //! interrupted state transfer. No reader sees those, and they are truncated when different bytes
 //! arrive.
 //!
+//! A *gap* is a range that a state transfer has left for later. Its bytes are kept here all along, and are
+//! shown to no reader until a peer that has them has been reached.
+//!
 //! Nothing here consults the reference archive. If two nodes' histories diverge, their answers
 //! diverge too, and the checks can see that.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::rc::Rc;
 
 use ledger::{ArchiveBatch, ArchiveOffset, Record, StepKey};
@@ -22,6 +26,16 @@ pub struct Archive {
     /// Lookups see only the bytes below this offset. It lags behind `confirmed`, as it does in the
     /// real store.
     searchable: ArchiveOffset,
+    pub gap: Option<Gap>,
+}
+
+#[derive(Clone)]
+pub struct Gap {
+    pub bytes: Range<ArchiveOffset>,
+    /// The index of the checkpoint that came with it.
+    pub checkpoint: u64,
+    /// Whether the index of its IDs has been copied.
+    pub is_indexed: bool,
 }
 
 #[derive(Clone, Default)]
@@ -46,6 +60,25 @@ impl Archive {
 
     pub fn searchable(&self) -> ArchiveOffset {
         self.searchable
+    }
+
+    /// The length of the gap, once a checkpoint beyond it has been confirmed.
+    pub fn missing(&self) -> u64 {
+        let gap = self.gap.as_ref().filter(|gap| gap.bytes.end <= self.confirmed);
+        gap.map_or(0, |gap| gap.bytes.end.0 - gap.bytes.start.0)
+    }
+
+    /// Whether a peer could copy these bytes from here.
+    pub fn has(&self, bytes: Range<ArchiveOffset>) -> bool {
+        let is_apart = |gap: &Gap| bytes.end <= gap.bytes.start || gap.bytes.end <= bytes.start;
+        bytes.is_empty() || bytes.end <= self.confirmed && self.gap.as_ref().is_none_or(is_apart)
+    }
+
+    /// The store cuts an archive back to a gap that no checkpoint has confirmed, as it writes there.
+    pub fn drop_unconfirmed_gap(&mut self) {
+        if self.gap.take_if(|gap| gap.bytes.end > self.confirmed).is_some() {
+            self.truncate(self.confirmed);
+        }
     }
 
     /// Appends a batch that this node has produced. The batch must start within the confirmed bytes
@@ -90,6 +123,8 @@ impl Archive {
     pub fn reopen(&mut self, checkpointed: ArchiveOffset, kept: ArchiveOffset) {
         (self.confirmed, self.searchable) = (checkpointed, checkpointed);
         if kept < self.end() {
+            let gap = self.gap.as_ref().filter(|gap| gap.bytes.end > checkpointed);
+            let kept = if gap.is_some() { checkpointed } else { kept };
             let tail = self.records.bytes[checkpointed.0 as usize..kept.0 as usize].to_vec();
             self.truncate(checkpointed);
             self.put_after_confirmed(&tail);
@@ -99,6 +134,15 @@ impl Archive {
     pub fn find(&self, id: StepKey) -> LookupResult {
         let position =
             self.records.decisions.get(&id).filter(|&&position| position < self.searchable);
+        match &self.gap {
+            Some(gap) if !gap.is_indexed && position.is_none_or(|&it| it >= gap.bytes.start) => {
+                return LookupResult::AbsentBelow(gap.bytes.start.min(self.searchable));
+            }
+            Some(gap) if position.is_some_and(|it| gap.bytes.contains(it)) => {
+                return LookupResult::Unreadable;
+            }
+            _ => {}
+        }
         match position.map(|&at| (self.record(at).and_then(|it| it.decision()), at)) {
             Some((Some(decision), at)) => LookupResult::Decided(decision.into(), at),
             Some(other) => panic!("the index has {id:?} at {other:?}"),
@@ -108,12 +152,18 @@ impl Archive {
 
     /// Returns `None` unless a confirmed record starts there.
     pub fn record(&self, at: ArchiveOffset) -> Option<Record> {
+        if self.gap.as_ref().is_some_and(|gap| gap.bytes.contains(&at)) {
+            return None;
+        }
         Record::decode(self.confirmed().get(at.0 as usize..)?, at).ok().map(|(record, _)| record)
     }
 
     /// Writes bytes after the confirmed ones. Unconfirmed bytes are kept if they agree with the new
     /// ones. An incomplete record at the end is dropped.
     fn put_after_confirmed(&mut self, bytes: &[u8]) {
+        if !bytes.is_empty() {
+            self.drop_unconfirmed_gap();
+        }
         let start = self.confirmed.0 as usize;
         let unconfirmed = &self.records.bytes[start..];
         if unconfirmed.starts_with(bytes) {
@@ -135,6 +185,7 @@ impl Archive {
     }
 
     fn truncate(&mut self, to: ArchiveOffset) {
+        self.gap.take_if(|gap| gap.bytes.end > to);
         let records = Rc::make_mut(&mut self.records);
         records.bytes.truncate(to.0 as usize);
         records.decisions.retain(|_, &mut position| position < to);

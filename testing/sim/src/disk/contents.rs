@@ -92,6 +92,10 @@ impl Contents {
                 .values()
                 .filter_map(|it| Some(it.checkpoint.as_ref()?.load()))
                 .collect(),
+            missing_history: (self.partitions.iter())
+                .map(|(&partition, files)| (partition, files.archive.missing()))
+                .filter(|&(_, bytes)| bytes > 0)
+                .collect(),
         }
     }
 

@@ -26,6 +26,9 @@ impl World<'_> {
         self.check_image(node, "verifies", &image.image);
         let mut proof = Proof::begin(image.image, || {});
         let files = self.machine(node).disk.contents.partitions.get(&proof.partition());
+        if files.is_some_and(|files| files.archive.missing() > 0) {
+            return;
+        }
         let archive = files.map_or(&[][..], |files| files.archive.confirmed());
         while let Some(wanted) = proof.wanted() {
             proof

@@ -169,6 +169,9 @@ impl World<'_> {
             plan: metadata.plan.as_deref().cloned().map(Box::new),
             up_to_date: metadata.up_to_date.clone(),
             key: (!W.has(node)).then(|| SitesKey(self.setup.placement.sites_key())),
+            archive_gaps: (disk.contents.partitions.iter())
+                .filter_map(|(id, it)| Some((GroupId(id.0), it.archive.gap.as_ref()?.checkpoint)))
+                .collect(),
             ..Folder::of_logs(stored.log, &checkpoints, W.has(node), initial_topology)
         };
         // The store passes over a fallback whose archive has been cut short.

@@ -45,9 +45,9 @@ impl ExecutionStage {
                     self.outbox.now = now;
                 }
                 News::Fetched(ledger, position) => self.fetched(*ledger, position),
-                News::Fetch(partition, from) => {
+                News::Fetch { partition, from, may_defer_history } => {
                     self.state_transfers.begin(partition, now);
-                    self.outbox.disk(Job::Fetch { partition, from });
+                    self.outbox.disk(Job::Fetch { partition, from, may_defer_history });
                 }
                 News::Hold(partition) => self.outbox.disk(Job::Hold(partition)),
                 News::Release(partition) => self.leaving.push(partition),
@@ -149,9 +149,16 @@ impl ExecutionStage {
             // They are taken in the poll, where their cache misses overlap.
             Message::Queries(messages) => outbox.local.extend(messages.into_iter().map(Into::into)),
             Message::Request(partition, request) => {
-                if let Some(replica) = replicas.get_mut(&partition) {
-                    replica.receive_request(request, outbox);
+                let Some(replica) = replicas.get_mut(&partition) else { return };
+                // A scan that met the archive's gap would fail, and cost its call a resend.
+                if request.query.is_scan()
+                    && replicator.lacks_history(group(partition))
+                    && let Some(next) =
+                        next_replica(replicator, partition, request.origin, outbox.me)
+                {
+                    return outbox.send(next, Message::Request(partition, request));
                 }
+                replica.receive_request(request, outbox);
             }
             Message::EpochStarted(epoch) => {
                 self.exchange.goals.raise(EpochGoals { logged: epoch, ..EpochGoals::default() });

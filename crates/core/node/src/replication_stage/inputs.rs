@@ -75,6 +75,9 @@ impl ReplicationStage {
                 replicator.checkpointed(group(partition), index)
             }
             Done::FetchFailed(partition) => replicator.fetch_failed(now, group(partition)),
+            Done::MissingHistory(partition, bytes) => {
+                return replicator.set_missing_history(group(partition), bytes);
+            }
             Done::Fetched(checkpoint) => return self.fetched(*checkpoint),
             _ => {}
         }

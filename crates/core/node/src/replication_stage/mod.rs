@@ -170,8 +170,9 @@ impl ReplicationStage {
                 }
                 replication::Effect::WriteLog(it) => effects.push(Effect::Disk(Job::WriteLog(it))),
                 replication::Effect::ReadLog(it) => effects.push(Effect::Disk(Job::ReadLog(it))),
-                replication::Effect::FetchCheckpoint { group, from } => {
-                    news.push(News::Fetch(PartitionId(group.0), from))
+                replication::Effect::FetchCheckpoint { group, from, may_defer_history } => {
+                    let partition = PartitionId(group.0);
+                    news.push(News::Fetch { partition, from, may_defer_history })
                 }
                 replication::Effect::Hold(group) => news.push(News::Hold(PartitionId(group.0))),
                 replication::Effect::Release(it) => news.push(News::Release(PartitionId(it.0))),

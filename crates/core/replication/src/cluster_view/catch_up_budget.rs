@@ -17,7 +17,7 @@ use super::ClusterView;
 use crate::liveness::clock::Time;
 use crate::packet::Heartbeat;
 use crate::topology::voters::NodeSet;
-use crate::topology::{Location, NodeId};
+use crate::topology::{GroupId, Location, NodeId};
 
 /// The queue on the link at which the budget neither grows nor shrinks.
 const QUEUE_TARGET: Duration = Duration::from_millis(3);
@@ -172,6 +172,12 @@ impl ClusterView {
             let mut statuses = self.topology.groups().filter_map(|group| self.status(node, group));
             statuses.any(|status| status.fetches_across)
         })
+    }
+
+    /// The group's replicas that are in contact, and have yet to copy some of its old history.
+    pub fn lacking_history(&self, group: GroupId) -> NodeSet {
+        let statuses = self.live_statuses(self.group_config(group).data(), group);
+        statuses.filter(|(_, status)| status.missing_history > 0).map(|(node, _)| node).collect()
     }
 
     /// Credits the time since the last call.

@@ -35,6 +35,11 @@ pub enum ChangeRefused {
          and bring the partition back first"
     )]
     StillNeeded { name: String, group: u16 },
+    #[error(
+        "{name} may have its site's only whole copy of partition {group}'s history: start it again, or wait \
+         until {copying} has copied that history. See `meridian status`"
+    )]
+    OnlyWholeCopy { name: String, group: u16, copying: String },
     #[error("there is already a machine named {0}")]
     NameTaken(String),
     #[error("{0} has that address already")]
@@ -129,10 +134,22 @@ fn identify(
 
 /// Checks that a machine can be replaced, which gives up its disk. Each of its groups must have a
 /// serving leader, which shows that the machine does not hold the last copy of a committed entry.
+///
+/// Neighbours that vote without the old history must not be all that its site has left.
 fn check_dispensable(cluster: &ClusterView, node: NodeId) -> Result<(), ChangeRefused> {
     let (topology, name) = (cluster.topology(), cluster.topology().name(node).to_owned());
     if cluster.peers.alive().has(node) {
         return Err(ChangeRefused::StillAnswering(name));
+    }
+    for group in topology.groups().filter(|&it| topology.group_config(it).data().has(node)) {
+        let beside = topology.group_config(group).beside(node);
+        let partial = beside & cluster.lacking_history(group);
+        let has_whole_copy =
+            cluster.live_statuses(beside - partial, group).any(|(_, it)| it.has_cluster_data);
+        if let Some(copying) = partial.iter().next().filter(|_| !has_whole_copy) {
+            let copying = topology.name(copying).to_owned();
+            return Err(ChangeRefused::OnlyWholeCopy { name, group: group.0, copying });
+        }
     }
     let waits = |&group: &_| {
         topology.group_config(group).all().has(node) && cluster.serving_leader(group).is_none()

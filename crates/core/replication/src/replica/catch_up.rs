@@ -19,6 +19,7 @@ use crate::effect::Effect;
 use crate::liveness::clock::Time;
 use crate::log::Log;
 use crate::log::config::Applied;
+use crate::log_id::LogId;
 use crate::topology::NodeId;
 use crate::topology::voters::NodeSet;
 
@@ -35,6 +36,8 @@ pub struct CatchUp {
     /// The index of the checkpoint that is being fetched, as far as is known.
     pub fetching: Option<u64>,
     pub is_source_far: bool,
+    /// See `ReplicaStatus::missing_history`.
+    pub missing_history: u64,
     /// Since when only the other site has had the checkpoint that is needed.
     far_since: Option<Time>,
     /// The index of the newest entry that could not be read from the disk.
@@ -62,6 +65,14 @@ impl CatchUp {
 impl Replica {
     pub fn checkpointed(&mut self, index: u64) {
         self.catch_up.checkpoint = self.catch_up.checkpoint.max(index);
+    }
+
+    pub fn set_missing_history(&mut self, bytes: u64) {
+        self.catch_up.missing_history = bytes;
+    }
+
+    pub fn lacks_history(&self) -> bool {
+        self.catch_up.missing_history > 0
     }
 
     pub fn wants_checkpoint(&self) -> bool {
@@ -104,6 +115,15 @@ impl Replica {
         self.catch_up.fetching.is_some()
     }
 
+    pub(super) fn copies_across_the_link(&self, cluster: &ClusterView) -> bool {
+        let has_near_source = || {
+            let mut near = cluster.live_statuses(self.group_config.beside(self.me), self.group);
+            near.any(|(_, status)| status.has_cluster_data && status.missing_history == 0)
+        };
+        self.is_fetching() && self.catch_up.is_source_far
+            || self.lacks_history() && !has_near_source()
+    }
+
     /// Starts a fetch if one is needed and there is a source. Returns whether it did.
     pub fn start_fetch(&mut self, cluster: &mut ClusterView) -> bool {
         if self.is_closing_gap() {
@@ -131,8 +151,16 @@ impl Replica {
         let tried = self.catch_up.tried;
         self.catch_up.tried = if tried.has(from) { NodeSet::EMPTY } else { tried }.with(from);
         (self.catch_up.fetching, self.catch_up.is_source_far) = (Some(index), is_far);
-        cluster.emit(Effect::FetchCheckpoint { group: self.group, from });
+        // A site that votes must have the whole history, or the loss of the other would lose it. And a
+        // replica that has a checkpoint stays a whole copy, from which alone a recovery could start.
+        let may_defer_history =
+            !is_far && !cluster.lacking_history(self.group).has(from) && self.has_no_checkpoint();
+        cluster.emit(Effect::FetchCheckpoint { group: self.group, from, may_defer_history });
         true
+    }
+
+    fn has_no_checkpoint(&self) -> bool {
+        self.catch_up.checkpoint <= LogId::ORIGIN.index && self.storage.stranded.is_none()
     }
 
     /// Whether a replica of this site, which has less to copy, is about to bring the checkpoint across the link.
@@ -158,8 +186,8 @@ impl Replica {
         self.choose_source(cluster, needs).is_some_and(|(node, _)| !self.catch_up.tried.has(node))
     }
 
-    /// Chooses the peer to fetch from. It prefers one that has not been tried, then one in this
-    /// site, and then one that does not lead.
+    /// Chooses the peer to fetch from. It prefers one that has not been tried, then one that has the whole
+    /// history, then one in this site, and then one that does not lead.
     fn choose_source(&self, cluster: &ClusterView, needs: u64) -> Option<(NodeId, u64)> {
         // A stranded log may be what keeps its peers from finishing restart recovery.
         let peers = match self.storage.stranded {
@@ -171,7 +199,9 @@ impl Replica {
             .filter(|(_, status)| status.checkpoint >= needs)
             .min_by_key(|&(node, status)| {
                 let far = !self.group_config.site(self.site).has(node);
-                (self.catch_up.tried.has(node), far, status.leads, Reverse(status.checkpoint))
+                let (tried, is_partial) =
+                    (self.catch_up.tried.has(node), status.missing_history > 0);
+                (tried, is_partial, far, status.leads, Reverse(status.checkpoint))
             })?;
         Some((source, status.checkpoint))
     }

@@ -455,7 +455,7 @@ impl World {
             }
             Effect::WriteLog(write) => (me, STEP, Event::Write(self.now, write)),
             Effect::ReadLog(read) => (me, MS, Event::Read(read)),
-            Effect::FetchCheckpoint { group, from } => {
+            Effect::FetchCheckpoint { group, from, .. } => {
                 (me, self.fetch_time, Event::Fetch(group, from))
             }
             Effect::Hold(group) => (me, MS, Event::Hold(group)),

@@ -68,9 +68,10 @@ impl Archive {
         let unconfirmed = batch.start.max(self.confirmed())..batch.end().min(self.end());
         if !unconfirmed.is_empty() {
             let held = self.segments.read(unconfirmed.start.0..unconfirmed.end.0);
-            if !held.is_ok_and(|held| bytes_from(batch, unconfirmed.start).starts_with(&held)) {
-                generation.0 += 1;
-                self.truncate(unconfirmed.start)?;
+            if !held.is_ok_and(|held| bytes_from(batch, unconfirmed.start).starts_with(&held))
+                || self.meets_gap(unconfirmed.start.0..unconfirmed.end.0)
+            {
+                self.truncate(unconfirmed.start, generation)?;
             }
         }
         let end = self.end();
@@ -84,7 +85,12 @@ impl Archive {
 
     /// Truncates the index first, so that a crash cannot leave it describing bytes that have been
     /// replaced.
-    fn truncate(&self, to: ArchiveOffset) -> io::Result<()> {
+    pub(super) fn truncate(
+        &self,
+        to: ArchiveOffset,
+        generation: &mut Generation,
+    ) -> io::Result<()> {
+        generation.0 += 1;
         let (partition, bytes) = (self.partition.0, self.end().0 - to.0);
         tracing::warn!(
             partition,
@@ -141,6 +147,9 @@ impl Archive {
         range: std::ops::Range<ArchiveOffset>,
         remote: &Remote,
     ) -> Option<u128> {
+        if self.meets_gap(range.start.0..range.end.0) {
+            return None;
+        }
         let bytes = self.read_bytes(range.start.0..range.end.0, Some(remote)).ok()?;
         Some(xxhash_rust::xxh3::xxh3_128(&bytes))
     }

@@ -19,7 +19,7 @@ use crate::fallback;
 use crate::partitions::{PartitionFiles, Storage};
 
 /// The outer error means that a write to this disk has failed.
-pub(super) fn delete(
+pub fn delete(
     storage: &Storage,
     partition: PartitionId,
     logged: &Watermark,
@@ -55,7 +55,11 @@ fn check(storage: &Storage, files: &PartitionFiles, logged: &Watermark) -> Resul
         segment >= stored.offset().0 / SEGMENT_LEN
             || stored.uploader_of(segment) != logged.uploader_of(segment)
     };
-    for segment in (0..logged.offset().0.div_ceil(SEGMENT_LEN)).rev().take_while(is_new) {
+    // The gap may have years of segments, and no copy of those is deleted here.
+    let (gap, count) =
+        (files.archive.gap().unwrap_or_default(), logged.offset().0.div_ceil(SEGMENT_LEN));
+    let absent = gap.start.0.div_ceil(SEGMENT_LEN)..(gap.end.0 / SEGMENT_LEN).min(count - 1);
+    for segment in (0..count).rev().take_while(is_new).filter(|it| !absent.contains(it)) {
         storage.control.check()?;
         let name = object_name(logged, partition, segment).ok_or(Deferred::Damaged)?;
         storage.remote.stores()?.probe(name)?;

@@ -7,7 +7,7 @@
 //! | `from_backup` | Making objects from a backup's records |
 //! | `upkeep` | Finding the objects that a store has lost or damaged, and copying them from another |
 
-mod delete;
+pub mod delete;
 mod from_backup;
 mod upkeep;
 mod upload;
@@ -24,7 +24,7 @@ pub use upload::digest;
 
 /// Why a step was not taken. Nothing is lost, and it may be tried again.
 #[derive(Debug, thiserror::Error)]
-enum Deferred {
+pub enum Deferred {
     #[error("no checkpoint here covers the segment yet")]
     NoCheckpoint,
     #[error("no checkpoint of the peer covers the segment yet, or its copy is damaged")]

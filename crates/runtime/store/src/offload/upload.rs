@@ -60,7 +60,11 @@ fn content(
     after: &Watermark,
 ) -> Result<(Vec<u8>, ArchiveOffset), Deferred> {
     let (key, segment) = (storage.remote.stores()?.table_key(), after.segments());
-    if !is_checkpointed(files, segment) {
+    if !is_checkpointed(files, segment)
+        || files
+            .archive
+            .meets_gap(after.offset().0..(segment + 1) * SEGMENT_LEN + Record::LEN_MAX as u64)
+    {
         return Err(Deferred::NoCheckpoint);
     }
     let mut pacer = Pacer::new(&storage.control, READ_BYTES_PER_SECOND);

@@ -4,6 +4,8 @@
 //! checkpoint chosen before that could by then be older than the start of the peer's log. The
 //! archive is appended to in the ordinary way, so whatever a crash leaves of it need only be
 //! compared, and not copied again.
+//!
+//! Old records are left out if the object stores have them, or if the node lets them wait for `backfill`.
 
 use std::io::{self, Read, Write};
 use std::time::{Duration, Instant};
@@ -12,9 +14,10 @@ use ledger::{ArchiveOffset, PartitionId, Record};
 use node::disk::{Checkpoint, Done};
 use replication::NodeId;
 
-use super::{Offer, Request, receive_records};
-use crate::archive::{Generation, Remote};
-use crate::checkpoint::{Author, Stack};
+use super::Failure::{self, Disk, Peer};
+use super::{Holdings, Offer, Request, ask, receive_records, report_gaps};
+use crate::archive::{Gap, Generation, Remote};
+use crate::checkpoint::{Author, Header, Stack};
 use crate::control::{Control, Pacer};
 use crate::error::{is_damage, unknown_format};
 use crate::files::STEP_LEN;
@@ -26,10 +29,17 @@ const PROGRESS_GAP: Duration = Duration::from_millis(250);
 const INDEX_POLL_GAP: Duration = Duration::from_millis(10);
 /// A source that grows as fast as it can be copied would be chased for ever.
 const ROUNDS_MAX: usize = 4;
+/// Less than this is copied in a moment.
+const DEFERRED_LEN_MIN: u64 = 8 << 20;
 
 /// Fetches a partition from a peer. An `Err` means that this node's own disk failed. Trouble with
 /// the peer is reported as `Done::FetchFailed`.
-pub fn fetch(storage: &Storage, partition: PartitionId, from: NodeId) -> io::Result<()> {
+pub fn fetch(
+    storage: &Storage,
+    partition: PartitionId,
+    from: NodeId,
+    may_defer_history: bool,
+) -> io::Result<()> {
     let (control, partition_files) = (&*storage.control, &*storage.of(partition));
     let progress =
         Progress { control, partition, bytes_done: 0, bytes_total: 0, report_at: Instant::now() };
@@ -46,8 +56,9 @@ pub fn fetch(storage: &Storage, partition: PartitionId, from: NodeId) -> io::Res
             generation,
             agreed,
         }
-        .run(storage)
+        .run(storage, may_defer_history)
     });
+    report_gaps(storage)?;
     control.done(match fetched {
         Ok(checkpoint) => Done::Fetched(Box::new(checkpoint)),
         Err(Disk(error)) => return Err(error),
@@ -59,12 +70,6 @@ pub fn fetch(storage: &Storage, partition: PartitionId, from: NodeId) -> io::Res
     });
     Ok(())
 }
-
-enum Failure {
-    Peer(io::Error),
-    Disk(io::Error),
-}
-use Failure::{Disk, Peer};
 
 struct Fetch<'a> {
     control: &'a Control,
@@ -78,13 +83,22 @@ struct Fetch<'a> {
 }
 
 impl Fetch<'_> {
-    fn run(mut self, storage: &Storage) -> Result<Checkpoint, Failure> {
-        let PartitionFiles { archive, checkpoints } = self.partition_files;
-        for _ in 0..ROUNDS_MAX {
+    fn run(mut self, storage: &Storage, may_defer: bool) -> Result<Checkpoint, Failure> {
+        let PartitionFiles { archive, checkpoints, .. } = self.partition_files;
+        let theirs: Holdings =
+            ask(&mut self.stream, &Request::Holdings(archive.partition)).map_err(Peer)?;
+        if theirs.gap.as_ref().is_some_and(|gap| self.agreed.0 < gap.end.0 + Record::LEN_MAX as u64)
+        {
+            return Err(Peer(io::Error::other("the peer has yet to copy those records itself")));
+        }
+        for round in 0..ROUNDS_MAX {
             let offer = self.ask(Request::Offer(archive.partition)).map_err(Peer)?;
-            self.check_history(offer.header.archive_end).map_err(Peer)?;
+            self.check_history(&theirs, offer.header.archive_end).map_err(Peer)?;
             if offer.header.archive_end <= self.agreed {
                 break;
+            }
+            if round == 0 && archive.gap().is_none() {
+                self.leave_gap(&theirs, &offer.header, may_defer)?;
             }
             self.copy_archive(offer.header.archive_end)?;
         }
@@ -122,6 +136,32 @@ impl Fetch<'_> {
         Ok(offer)
     }
 
+    /// A deferred gap ends within the source's runs, so that copying those makes the index whole. It also
+    /// ends before the source's archive does, so that `backfill` has records by which to compare histories.
+    fn leave_gap(
+        &mut self,
+        theirs: &Holdings,
+        offered: &Header,
+        may_defer: bool,
+    ) -> Result<(), Failure> {
+        self.skip_matching_prefix(offered.archive_end)?;
+        let indexed = theirs.runs.iter().map(|run| run.span.end.min(offered.archive_end));
+        let deferred = (indexed.filter(|&end| end < theirs.confirmed).max())
+            .filter(|end| may_defer && end.0 >= self.agreed.0 + DEFERRED_LEN_MIN);
+        let remote = theirs.watermark.offset().min(offered.archive_end);
+        let end = remote.max(deferred.unwrap_or_default());
+        if end > self.agreed {
+            let checkpoint = (end > remote).then_some(offered.applied.index);
+            let gap = Gap { bytes: self.agreed..end, checkpoint };
+            let appended = self.partition_files.archive.append_gap(gap, self.generation);
+            self.generation = appended.map_err(Disk)?.ok_or_else(|| Peer(overtaken()))?;
+            self.progress.bytes_total =
+                self.progress.bytes_total.saturating_sub(end.0 - self.agreed.0);
+            self.agreed = end;
+        }
+        Ok(())
+    }
+
     fn copy_archive(&mut self, to: ArchiveOffset) -> Result<(), Failure> {
         self.skip_matching_prefix(to)?;
         let archive = &self.partition_files.archive;
@@ -155,13 +195,18 @@ impl Fetch<'_> {
     /// Fails if the source disagrees with the end of our confirmed records, which must never be
     /// replaced. A corrupt record on either side has the same effect, so each side looks for one, and
     /// has it repaired for a later fetch.
-    fn check_history(&mut self, offered: ArchiveOffset) -> io::Result<()> {
+    fn check_history(&mut self, theirs: &Holdings, offered: ArchiveOffset) -> io::Result<()> {
         let to = self.agreed.min(offered);
-        let from = ArchiveOffset(to.0.saturating_sub(Record::LEN_MAX as u64));
+        let archive = &self.partition_files.archive;
+        let from = archive.last_bytes_before(to).start;
         if self.is_same(from, to)? {
             return Ok(());
         }
-        let archive = &self.partition_files.archive;
+        if archive.is_remote(from) || from < theirs.watermark.offset() {
+            return Err(io::Error::other(
+                "an object store cannot be read, or the histories differ",
+            ));
+        }
         archive.scrub_around(from..to);
         if archive.has_noted_damage() {
             return Err(io::Error::other("the archive here must be repaired first"));
@@ -179,10 +224,13 @@ impl Fetch<'_> {
         Ok(theirs.is_some() && theirs == archive.fingerprint(from..to, self.remote))
     }
 
-    /// Keeps the copy from outrunning the index, unless that is itself waiting for a repair.
+    /// Keeps the copy from outrunning the index, unless that is itself waiting for a peer.
     fn wait_for_index(&mut self) -> io::Result<()> {
         let archive = &self.partition_files.archive;
-        while !archive.is_index_caught_up() && !archive.has_noted_damage() {
+        while !archive.is_index_caught_up()
+            && !archive.has_noted_damage()
+            && !archive.needs_peers_runs()
+        {
             self.control.pause(INDEX_POLL_GAP)?;
             self.progress.advance(0);
         }

@@ -1,22 +1,26 @@
 //! State transfer, which is this system's form of Raft's InstallSnapshot: how one store copies from
-//! another. `serve` runs at the source, and `fetch` and `repair` at the destination.
+//! another. `serve` runs at the source, and `fetch`, `backfill` and `repair` at the destination.
 //!
 //! A connection carries one request at a time, each followed by its answer, all as `frame` streams.
 //! Both ends verify checksums, so corruption does not spread. The source limits the rate.
 
+mod backfill;
 mod fetch;
 mod repair;
 mod serve;
 
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
+use std::ops::Range;
 
 use ledger::{ArchiveBatch, ArchiveOffset, PartitionId, Watermark};
 use replication::NodeId;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::archive::sound_records;
+use crate::archive::{RunOffer, sound_records};
 use crate::checkpoint::Header;
 use crate::{Peers, frame};
+pub use backfill::{backfill, report_gaps};
 pub use fetch::fetch;
 pub use repair::repair;
 pub use serve::serve;
@@ -39,6 +43,29 @@ enum Request {
     Close,
     /// Answered with the SHA-256 of the next object, or `None` unless it is intact under a checkpoint.
     Digest { partition: PartitionId, after: Watermark },
+    /// Answered with `Holdings`.
+    Holdings(PartitionId),
+    /// Answered with `Archive::read_run`.
+    Run { partition: PartitionId, salt: u64, from: u64 },
+}
+
+/// Describes the source's archive and its index.
+#[derive(Deserialize, Serialize)]
+struct Holdings {
+    watermark: Watermark,
+    gap: Option<Range<ArchiveOffset>>,
+    confirmed: ArchiveOffset,
+    runs: Vec<RunOffer>,
+}
+
+enum Failure {
+    Peer(io::Error),
+    Disk(io::Error),
+}
+
+fn ask<T: DeserializeOwned>(stream: &mut (impl Read + Write), request: &Request) -> io::Result<T> {
+    frame::write_value(stream, request)?;
+    frame::read_value(stream)
 }
 
 /// Describes the source's newest checkpoint.

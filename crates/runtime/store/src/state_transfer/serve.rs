@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 
 use ledger::{ArchiveOffset, Record};
 
-use super::{BYTES_PER_SECOND, Offer, Request};
+use super::{BYTES_PER_SECOND, Holdings, Offer, Request};
 use crate::archive::{Archive, Remote};
 use crate::checkpoint::{Header, Stack};
 use crate::control::Pacer;
@@ -55,6 +55,18 @@ pub fn serve(storage: &Storage, mut stream: impl Read + Write) -> io::Result<()>
             Request::Digest { partition, after } => {
                 let digest = digest(storage, &*partition_files(partition)?, &after);
                 frame::write_value(&mut stream, &digest)?;
+            }
+            Request::Holdings(partition) => {
+                let archive = &partition_files(partition)?.archive;
+                let (watermark, gap, runs) =
+                    (archive.watermark(), archive.gap(), archive.offer_runs()?);
+                let holdings = Holdings { watermark, gap, confirmed: archive.confirmed(), runs };
+                frame::write_value(&mut stream, &holdings)?;
+            }
+            Request::Run { partition, salt, from } => {
+                let step = partition_files(partition)?.archive.read_run(salt, from);
+                frame::write_bytes(&mut stream, &step)?;
+                pacer.spend(step.len())?;
             }
             Request::Close => return Ok(()),
         }

@@ -72,7 +72,7 @@ fn a_copy_that_is_still_under_way_fails() {
         stall.send(()).unwrap();
         resumed.recv().map_err(std::io::Error::other)
     });
-    survivor.submit(Job::Fetch { partition: PARTITION, from: NodeId(2) });
+    survivor.submit(Job::Fetch { partition: PARTITION, from: NodeId(2), may_defer_history: false });
     stalled.recv().unwrap();
     let (books, decisions) = go_on_differently(&survivor, 50);
     survivor.checkpoint(&books, 5);

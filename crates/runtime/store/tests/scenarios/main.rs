@@ -2,6 +2,7 @@
 //! then what the scenario does to the bytes that were never synced.
 
 mod archive;
+mod backfill;
 mod books;
 mod checkpoints;
 mod failing_disk;

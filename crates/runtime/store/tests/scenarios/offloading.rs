@@ -17,8 +17,8 @@ use replication::disk::Fallbacks;
 use service::{Caller, ReplicaCheck};
 use tempfile::TempDir;
 
+use crate::backfill::let_it_backfill;
 use crate::books::{Books, PLACEMENT, Settled};
-use crate::fetching::newcomer_at;
 use crate::machine::{
     Machine, PARTITION, PATIENCE, entries, files_in, flip, identity, open_books, wait_until,
 };
@@ -430,11 +430,16 @@ fn a_replica_that_loses_its_watermark_or_its_checkpoint_copies_the_partition_aga
 }
 
 #[test]
-fn an_empty_disk_gets_the_whole_archive_from_a_peer_that_has_offloaded() {
-    let sites = Sites::offloaded();
-    let newcomer = newcomer_at(&sites.machine);
-    assert!(newcomer.fetch().is_some());
-    assert!(newcomer.archive_bytes() == sites.peer.archive_bytes());
+fn an_empty_disk_copies_the_index_and_no_segment_that_the_stores_have() {
+    let (sites, mut newcomer) = (Sites::offloaded(), Machine::blank());
+    newcomer.stores = sites.machine.stores.clone();
+    newcomer.start();
+    newcomer.connect_to(&sites.machine);
+    newcomer.submit(Job::Fetch { partition: PARTITION, from: NodeId(2), may_defer_history: false });
+    let_it_backfill(&newcomer);
+    assert!(newcomer.wire.take_count() < SEGMENT_LEN && !segment(&newcomer, 0).exists());
+    assert_eq!(newcomer.restart().checkpoints.len(), 1);
+    newcomer.expect_to_recall(&sites.decisions);
 }
 
 #[test]

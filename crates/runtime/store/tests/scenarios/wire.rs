@@ -3,7 +3,7 @@
 
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use ledger::PartitionId;
@@ -19,6 +19,7 @@ struct WireState {
     source: Mutex<Weak<Store>>,
     connections: AtomicU64,
     received: AtomicU64,
+    hides_sources: AtomicBool,
     at: Mutex<Option<(u64, Mishap)>>,
 }
 
@@ -37,6 +38,14 @@ impl Wire {
     ) {
         self.0.received.store(0, SeqCst);
         *self.0.at.lock() = Some((bytes, Box::new(mishap)));
+    }
+
+    pub fn hide_sources(&self, hides: bool) {
+        self.0.hides_sources.store(hides, SeqCst);
+    }
+
+    pub fn hides_sources(&self) -> bool {
+        self.0.hides_sources.load(SeqCst)
     }
 
     pub fn connections(&self) -> u64 {
@@ -58,7 +67,7 @@ impl Peers for Wire {
     }
 
     fn sources(&self, _: PartitionId) -> Vec<NodeId> {
-        vec![NodeId(2)]
+        if self.hides_sources() { Vec::new() } else { vec![NodeId(2)] }
     }
 }
 

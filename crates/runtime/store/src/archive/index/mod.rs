@@ -12,6 +12,7 @@
 //! being rebuilt, the batch is skipped. `through` then stays where it was, and the maintenance
 //! thread reads the rest back from the segments.
 
+mod copy;
 mod filter;
 mod marks;
 mod merge;
@@ -34,6 +35,7 @@ use foldhash::{HashMap, HashMapExt};
 use ledger::{ArchiveBatch, ArchiveOffset, Record, StepKey, Timestamp};
 use parking_lot::{Mutex, RwLock};
 
+pub use copy::RunOffer;
 pub use runs::{Runs, keyed_hash};
 pub use stamps::of as stamp_of;
 

@@ -58,6 +58,17 @@ impl PageFile {
         pages.iter().zip(numbers).map(|(bytes, number)| self.decode(bytes, number)).collect()
     }
 
+    /// One step of the file as it is stored, from the page with this byte on. A run's first page has no salt.
+    pub fn read_encoded(&self, from: u64) -> io::Result<Vec<u8>> {
+        let first = from / PAGE_LEN as u64;
+        let left = (self.file.metadata()?.len() / PAGE_LEN as u64).saturating_sub(first);
+        let mut pages = vec![[0; PAGE_LEN]; left.min(STEP_PAGES) as usize];
+        self.file.read_exact_at(pages.as_flattened_mut(), first * PAGE_LEN as u64)?;
+        let mut salted = pages.iter().zip(first..).filter(|&(_, number)| number > 0);
+        salted.try_for_each(|(bytes, number)| self.decode(bytes, number).map(drop))?;
+        Ok(pages.into_flattened())
+    }
+
     pub fn write(&self, first: u64, pages: &[Page]) -> io::Result<()> {
         let encoded: Vec<_> =
             pages.iter().zip(first..).map(|(page, number)| self.encode(page, number)).collect();

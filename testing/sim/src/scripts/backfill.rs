@@ -1,0 +1,163 @@
+//! Scripts in which a machine with an empty disk votes before it has copied the old history.
+
+use ledger::Transfer;
+use node::Time;
+use recovery::Refusal;
+use replication::ChangeRefused;
+use service::{Call, Caller, Reply};
+
+use super::machines::{A4, make_change};
+use super::moves::add_a4;
+use super::recoveries::{attempt, recover};
+use super::scripts;
+use crate::clock::ms;
+use crate::failure::check;
+use crate::faults::BadDisk;
+use crate::nodes::*;
+use crate::recovery::Failed;
+use crate::world::World;
+
+scripts![
+    wiped_node_votes_and_serves_without_the_old_history,
+    node_without_the_old_history_calls_no_old_id_new,
+    site_of_wiped_nodes_votes_only_with_a_whole_history,
+    sites_only_whole_copy_is_not_replaced,
+    sites_only_whole_copy_is_not_moved_away,
+    recovery_keeps_a_copy_whose_gap_a_survivor_can_fill,
+    recovery_is_refused_if_no_survivor_has_the_old_history,
+];
+
+/// Settles a transfer, and then so many more that no log or dedup window has it.
+fn make_history(world: &mut World) -> Transfer {
+    world.setup.tuning.replication.retain_absent_bytes = 500;
+    world.setup.tuning.checkpoint_after_bytes = 500;
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    let is_decided = |it: &(_, Option<&Reply>)| matches!(it.1, Some(Reply::Decided { .. }));
+    let (old, _) = world.clients.transfers().find(is_decided).expect("the load has run");
+    world.wait(3000..=3100);
+    old
+}
+
+/// Restarts the nodes on empty disks, which fill no gap until `let_backfill_go_on`.
+fn wipe(world: &mut World, nodes: Nodes) {
+    for node in (nodes & world.setup.nodes).iter() {
+        world.swap_disk(node, BadDisk::Empty);
+        world.machine_mut(node).disk.backfill_stalled_until = Time::MAX;
+    }
+    world.start(nodes);
+}
+
+fn wipe_and_catch_up(world: &mut World, nodes: Nodes) {
+    wipe(world, nodes);
+    world.expect("they have caught up without the old history", |world| {
+        let is_partial = |it| world.disk(Nodes::from(it)).lacks_history();
+        nodes.iter().all(|it| world.view(it).has_caught_up() && is_partial(it))
+    });
+}
+
+fn let_backfill_go_on(world: &mut World) {
+    world.machines.iter_mut().for_each(|it| it.disk.backfill_stalled_until = Time::ZERO);
+}
+
+fn expect_usual_voters(world: &mut World) {
+    world.expect("the usual voters vote", |world| {
+        world.partitions().all(|it| world.voters(it) == Some(world.usual_voters(it)))
+    });
+}
+
+fn has_the_whole_history(world: &World, site: Nodes) -> bool {
+    world.partitions().all(|partition| {
+        let disks = (site & world.setup.nodes).iter().map(|node| world.disk(node.into()));
+        let mut copies = disks.filter_map(|disk| disk.partitions.get(&partition));
+        copies.any(|it| it.checkpoint.is_some() && it.archive.missing() == 0)
+    })
+}
+
+fn wiped_node_votes_and_serves_without_the_old_history(world: &mut World) {
+    let old = make_history(world);
+    wipe_and_catch_up(world, A1);
+    for _ in 0..2 {
+        world.expect_service_at(A1);
+        expect_usual_voters(world);
+        world.expect_reason(B1, "a1 to copy the old history");
+        let retry = world.call(A1.id(), Caller::Operator, Call::Transfer(old));
+        world.expect("a retry is answered", |world| world.is_answered(retry));
+        world.restart(A1);
+    }
+    let_backfill_go_on(world);
+}
+
+/// No other archive can be read, so nobody can say whether an ID is in a1's gap.
+fn node_without_the_old_history_calls_no_old_id_new(world: &mut World) {
+    let old = make_history(world);
+    wipe_and_catch_up(world, A1);
+    (world.running() - A1).iter().for_each(|node| world.damage_disk(node, 100));
+    let calls = [Call::Transfer(old), Call::Lookup(old.id)];
+    let calls = calls.map(|call| world.call(A1.id(), Caller::Operator, call));
+    world.run(ms(2500));
+    for reply in calls.map(|call| world.clients.reply(call)) {
+        check!(reply.is_none_or(|it| matches!(it, Reply::Retry(_))), "the answer is {reply:?}");
+    }
+    let_backfill_go_on(world);
+}
+
+fn site_of_wiped_nodes_votes_only_with_a_whole_history(world: &mut World) {
+    make_history(world);
+    world.kill(B);
+    world.wait_about_a_second();
+    wipe(world, B);
+    expect_usual_voters(world);
+    check!(has_the_whole_history(world, B), "site B votes without the old history");
+    let_backfill_go_on(world);
+}
+
+fn sites_only_whole_copy_is_not_replaced(world: &mut World) {
+    make_history(world);
+    wipe_and_catch_up(world, B1);
+    wipe_and_catch_up(world, B2);
+    expect_usual_voters(world);
+    world.kill(B3);
+    world.expect_service();
+    let replacement = world.replacement_of(B3);
+    let answer = world.ask(ALL, &replacement);
+    check!(matches!(answer, Err(ChangeRefused::OnlyWholeCopy { .. })), "the answer is {answer:?}");
+    let_backfill_go_on(world);
+    world.expect("the history has crossed the link", |it| has_the_whole_history(it, B1 | B2));
+}
+
+/// The others are wiped just as a3 begins to leave.
+fn sites_only_whole_copy_is_not_moved_away(world: &mut World) {
+    make_history(world);
+    add_a4(world);
+    world.machine_mut(A4.id()).disk.backfill_stalled_until = Time::MAX;
+    let removal = world.removal_of(A3);
+    make_change(world, &removal);
+    world.wait(0..=30);
+    wipe(world, A - A3);
+    let had_it = has_the_whole_history(world, A);
+    world.run(ms(6000));
+    check!(!had_it || has_the_whole_history(world, A), "site A has deleted its old history");
+    let_backfill_go_on(world);
+}
+
+fn recovery_keeps_a_copy_whose_gap_a_survivor_can_fill(world: &mut World) {
+    make_history(world);
+    wipe_and_catch_up(world, A1);
+    expect_usual_voters(world);
+    world.kill(B | W);
+    let plan = recover(world, B | W);
+    check!(plan.start.emptied_at(A1.id()).next().is_none(), "a1's log is given up");
+    world.expect_service_at(A1);
+    let_backfill_go_on(world);
+}
+
+fn recovery_is_refused_if_no_survivor_has_the_old_history(world: &mut World) {
+    make_history(world);
+    wipe_and_catch_up(world, A1);
+    wipe_and_catch_up(world, A2);
+    world.kill(A3 | B);
+    let answer = attempt(world, A3 | B);
+    check!(matches!(answer, Err(Failed::Refused(Refusal::NoCopy(_)))), "it ends in {answer:?}");
+    let_backfill_go_on(world);
+}
