@@ -13,7 +13,6 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use fs_err::File;
-use fs_err::os::unix::fs::FileExt;
 
 use super::manifest::Manifest;
 use super::marks::Marks;
@@ -22,7 +21,7 @@ use super::sector::{self, BODY_LEN, SECTOR_LEN, Sector};
 use super::segment::{self, Segment};
 use super::{Contents, in_parallel};
 use crate::error::damage;
-use crate::files::write_again;
+use crate::files::{read_in_steps, write_again};
 
 /// A running node may be in the middle of a sector, or may write faster than the reader reads.
 const READINGS_MAX: usize = 5;
@@ -138,7 +137,7 @@ impl Searched {
     fn of(number: u32, file: File, bytes: &mut Vec<u8>) -> io::Result<Self> {
         let len = file.metadata()?.len();
         bytes.resize(len as usize, 0);
-        file.read_exact_at(bytes, 0)?;
+        read_in_steps(&file, bytes)?;
         let judge = |(bytes, place)| Sector::of(bytes, number, place);
         let sectors: Vec<_> = bytes.chunks(SECTOR_LEN).zip(0..).map(judge).collect();
         let mut segment = Segment::new(number, file, len);
