@@ -16,6 +16,7 @@
 //!
 //! Invariant: `log` is written last and deleted first, so a fallback that has it is whole.
 
+use std::collections::BTreeMap;
 use std::io::{self, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 
@@ -31,15 +32,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::Archive;
 use crate::checkpoint::{self, Stack};
+use crate::control::Pacer;
 use crate::data_dir::DataDir;
 use crate::error::damage;
-use crate::files::{checked, create_dir, replace, sync_dir, with_checksum};
+use crate::files::{
+    Reaper, ThrottledWriter, checked, create_dir, replace, sync_dir, with_checksum,
+};
 use crate::frame::{FrameReader, FrameWriter};
 use crate::offline::read_if_present;
 use crate::partitions::Storage;
 
 const LOG: &str = "log";
 const NODE_STATE: &str = "node-state";
+/// The checkpoint waits for this copy, so its pace is brisk.
+const BYTES_PER_SECOND: u64 = 128_000_000;
 
 /// The start of the file `log`. The entries follow it.
 #[derive(Deserialize, Serialize)]
@@ -59,7 +65,23 @@ type EntryItem = (u64, u64, bool, Vec<u8>, Vec<u8>);
 pub struct Keeper {
     pub wanted: Mutex<Retention>,
     /// Held while one is made or deleted.
-    changing: Mutex<()>,
+    changing: Mutex<OpenCheckpoints>,
+}
+
+/// The checkpoint of each fallback that this process has made, by its directory.
+#[derive(Default)]
+struct OpenCheckpoints(BTreeMap<PathBuf, Stack>);
+
+impl OpenCheckpoints {
+    /// Deletes a fallback while its large files are open, so that the reaper frees them gradually.
+    fn remove_dir(&mut self, dir: &Path, reaper: &Reaper) -> io::Result<()> {
+        let log = File::options().write(true).open(dir.join(LOG));
+        remove_dir(dir)?;
+        sync_dir(dir.parent().expect("it is in its grant's directory"))?;
+        log.into_iter().for_each(|log| reaper.close(log));
+        self.0.remove(dir);
+        Ok(())
+    }
 }
 
 /// Makes a fallback of a checkpoint that is about to be replaced, if one is needed, and deletes the
@@ -71,7 +93,7 @@ pub fn keep(
     old: Option<&Stack>,
     (new_index, new_epoch): (u64, Epoch),
 ) -> io::Result<()> {
-    let (data_dir, _changing) = (&storage.data_dir, storage.fallbacks.changing.lock());
+    let (data_dir, mut open) = (&storage.data_dir, storage.fallbacks.changing.lock());
     let wanted = storage.fallbacks.wanted.lock().clone();
     let mut stored = Vec::new();
     for (id, dir) in list(data_dir, partition)? {
@@ -80,13 +102,23 @@ pub fn keep(
             sync_dir(&dir)?;
             stored.push(id);
         } else {
-            remove_dir(&dir)?;
+            open.remove_dir(&dir, &storage.reaper)?;
         }
     }
     let old_epoch = old.map(|stack| stack.header().epoch).unwrap_or_default();
     let Changes { make: new, delete } = wanted.before_replacing(&stored, (old_epoch, new_epoch));
-    delete.into_iter().try_for_each(|id| remove_dir(&dir_of(data_dir, partition, id)))?;
-    new.map_or(Ok(()), |id| make(storage, partition, id, old, new_index))
+    delete
+        .into_iter()
+        .try_for_each(|id| open.remove_dir(&dir_of(data_dir, partition, id), &storage.reaper))?;
+    let Some(id) = new else { return Ok(()) };
+    make(storage, partition, id, old, new_index)?;
+    let dir = dir_of(data_dir, partition, id);
+    if let Some(old) = old
+        && is_finished(&dir)?
+    {
+        open.0.insert(dir, old.clone());
+    }
+    Ok(())
 }
 
 fn make(
@@ -112,7 +144,7 @@ fn make(
         replace(&dir.join(NODE_STATE), &with_checksum(&node_state))?;
     }
     let header = Header { checkpoint_index, reserved: None, state, entries: entries.len() };
-    write_log(&dir, &header, |frames| {
+    write_log(&dir, &header, Pacer::new(&storage.control, BYTES_PER_SECOND), |frames| {
         for Entry { index, term, entry_type, context, data, .. } in &entries {
             let is_conf_change = *entry_type != Default::default();
             write_item(frames, &(index, term, is_conf_change, &context[..], &data[..]))?;
@@ -127,14 +159,15 @@ fn make(
 fn write_log(
     dir: &Path,
     header: &Header,
-    write_entries: impl FnOnce(&mut FrameWriter<File>) -> io::Result<()>,
+    pacer: Pacer,
+    write_entries: impl FnOnce(&mut FrameWriter<ThrottledWriter>) -> io::Result<()>,
 ) -> io::Result<()> {
     let draft = dir.join(LOG).with_extension("draft");
     let write = || {
-        let mut frames = FrameWriter::new(File::create(&draft)?)?;
+        let mut frames = FrameWriter::new(ThrottledWriter::new(File::create(&draft)?, pacer))?;
         write_item(&mut frames, header)?;
         write_entries(&mut frames)?;
-        frames.finish()?.sync_all()
+        frames.finish()?.file.sync_all()
     };
     // The draft may be what has filled the disk.
     write().inspect_err(|_| drop(fs_err::remove_file(&draft)))?;
@@ -144,11 +177,12 @@ fn write_log(
 
 /// Deletes the fallbacks of the outages that have ended.
 pub fn remove_outdated(storage: &Storage) -> io::Result<()> {
-    let _changing = storage.fallbacks.changing.lock();
+    let mut open = storage.fallbacks.changing.lock();
     let present = storage.fallbacks.wanted.lock().fallbacks.outage;
     for grant in grants(&storage.data_dir)?.into_iter().filter(|&grant| grant < present) {
         let dir = dir_of_grant(&storage.data_dir, grant);
-        fs_err::read_dir(&dir)?.try_for_each(|entry| remove_dir(&entry?.path()))?;
+        fs_err::read_dir(&dir)?
+            .try_for_each(|entry| open.remove_dir(&entry?.path(), &storage.reaper))?;
         fs_err::remove_dir(dir)?;
     }
     Ok(())

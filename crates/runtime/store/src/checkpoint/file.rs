@@ -1,7 +1,7 @@
 //! One file of a checkpoint: a header, and then one or more images, each as changes to the one
 //! before.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::Pacer;
 use crate::error::unknown_format;
-use crate::files::{Reaper, sync_incrementally};
+use crate::files::{Reaper, ThrottledWriter};
 use crate::frame::{self, FrameReader, FrameWriter};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -48,7 +48,7 @@ impl<'a> Draft<'a> {
         reaper: Reaper,
     ) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
-        let mut writer = ThrottledWriter { file, len: 0, pacer };
+        let mut writer = ThrottledWriter::new(file, pacer);
         frame::write_value(&mut writer, &header)?;
         Ok(Self { header, image: FrameWriter::new(writer)?, reaper })
     }
@@ -57,27 +57,6 @@ impl<'a> Draft<'a> {
         let file = Some(self.image.finish()?.file);
         let (header, reaper) = (self.header, Some(self.reaper));
         Ok(CheckpointFile { header, is_damaged: false.into(), file, reaper })
-    }
-}
-
-/// Writes a file at a steady rate, and fsyncs it in small steps.
-pub struct ThrottledWriter<'a> {
-    file: File,
-    len: u64,
-    pacer: Pacer<'a>,
-}
-
-impl Write for ThrottledWriter<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.file.write_all(bytes)?;
-        let written = self.len..self.len + bytes.len() as u64;
-        self.len = written.end;
-        sync_incrementally(&self.file, written)?;
-        self.pacer.spend(bytes.len()).map(|()| bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }
 
