@@ -2,6 +2,7 @@
 
 `writers.py PROGRAM drill NAME ...` runs a drill, and reads each node's threads' counters in `/proc` once a second. It prints the drill's main figures, its longest stalls
 (start + length, late transfers, slowest transfer / slowest floor), the MiB that each kind of thread wrote in each site, and the rate over time.
+Those begin when it first sees a node that has started again. It also times fsyncs of its own, and lists the slowest, each with the MiB that the disk read, wrote and discarded meanwhile, and its ms in flushes.
 
 ```sh
 python3 writers.py target/release/meridian drill rejoin --behind 6000000
