@@ -88,6 +88,7 @@ pub use rules::{Rules, UnknownRules, Upgrade};
 pub use verify::evidence::{Discrepancy, Evidence, Legs, Milestones};
 pub use verify::proof::Proof;
 pub use verify::sketch::{Sketch, Suspects};
+pub use verify::totals::UncountedPostings;
 pub use verify::{VerifyId, VerifyImage};
 pub use watermark::{Uploaded, Watermark};
 

@@ -161,8 +161,8 @@ fn prove(
     }
     let odd = legs.unmatched.remainder().or(legs.undecided.remainder());
     check!(
-        legs.net == 0 && odd.is_none(),
-        "cut {epoch} holds half of a transfer: {}, {odd:?}",
+        legs.add_up(),
+        "cut {epoch} holds half of a transfer, or wrong totals: {}, {odd:?}",
         legs.net
     );
     decisions

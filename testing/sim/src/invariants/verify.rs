@@ -49,9 +49,10 @@ impl World<'_> {
             let mut legs = Legs::default();
             round.values().for_each(|it| legs.merge(&it.legs));
             check!(
-                legs == Legs::default(),
-                "verification {number} finds half of a transfer: {}",
-                legs.net
+                legs.add_up(),
+                "verification {number} finds half of a transfer, or wrong totals: {}, {:?}",
+                legs.net,
+                legs.uncounted
             );
             self.trace.coverage.note_if(round.values().any(|it| it.postings > 0), Seen::Verified);
         }

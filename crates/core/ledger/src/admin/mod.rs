@@ -56,7 +56,7 @@ pub(crate) enum Report {
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct AdminState {
     /// What came of the last finished epoch.
-    reports: Vec<Report>,
+    pub reports: Vec<Report>,
     /// Only in the admin partition: the operations that it logged in that epoch, with any repeats.
     submitted: Vec<(CallRef, AdminOp)>,
     pub audit_log: AuditLog,

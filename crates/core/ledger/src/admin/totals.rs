@@ -68,8 +68,8 @@ impl CutoffTotals {
 /// One partition's sums since the last cut-off.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct RunningTotals {
-    is_partial: bool,
-    members: ByMember<MemberTotals>,
+    pub is_partial: bool,
+    pub members: ByMember<MemberTotals>,
 }
 
 impl RunningTotals {

@@ -10,7 +10,7 @@ use siphasher::sip::SipHasher13;
 
 use crate::{
     AccountId, ArchiveDigest, ArchiveOffset, CheckpointImage, MemberId, PartitionId, Placement,
-    Sketch, Suspects,
+    Sketch, Suspects, UncountedPostings,
 };
 
 const MILESTONES_MAX: usize = 512;
@@ -138,6 +138,8 @@ pub struct Legs {
     /// Credit postings minus the decisions that say `settled`, filed in the same way. Notices, open
     /// holds and listed declines are set against their decisions here too.
     pub undecided: Sketch,
+    /// The postings minus the totals of their cut-offs.
+    pub uncounted: UncountedPostings,
 }
 
 impl Legs {
@@ -145,6 +147,13 @@ impl Legs {
         self.net = self.net.saturating_add(other.net);
         self.unmatched.merge(&other.unmatched);
         self.undecided.merge(&other.undecided);
+        self.uncounted.merge(&other.uncounted);
+    }
+
+    /// Whether nothing is left over, once every partition has been merged.
+    pub fn add_up(&self) -> bool {
+        let nothing = Self { uncounted: self.uncounted.clone(), ..Self::default() };
+        *self == nothing && self.uncounted.first_cutoff().is_none()
     }
 }
 

@@ -9,6 +9,7 @@ pub(crate) mod evidence;
 mod payments;
 pub(crate) mod proof;
 pub(crate) mod sketch;
+pub(crate) mod totals;
 
 use serde::{Deserialize, Serialize};
 

@@ -135,6 +135,9 @@ impl Finding {
                     .naming(&payers),
                 )
             });
-        total.into_iter().chain(mismatches.into_iter().flatten())
+        let miscounted = legs.uncounted.first_cutoff().map(|cutoff| {
+            unbalanced(format!("the totals of cut-off {cutoff} are not those of its postings"))
+        });
+        total.into_iter().chain(mismatches.into_iter().flatten()).chain(miscounted)
     }
 }

@@ -1,7 +1,8 @@
 //! A verification understands every step, and names the account of one that is wrong.
 
 use meridian_ledger::{
-    Discrepancy, HoldEvent, Leg, Legs, PostingCause, Record, StepAction, StepOutcome,
+    AdminAction, CutoffNumber, Discrepancy, HoldEvent, Leg, Legs, PostingCause, Record, StepAction,
+    StepOutcome,
 };
 
 use super::{amount, give_back, hold, pay, post, void};
@@ -121,4 +122,25 @@ fn p11_a_return_must_follow_from_the_step_before_it() {
         });
         assert_eq!(judged, (vec![Discrepancy::Return(account(2))], Legs::default()));
     }
+}
+
+#[test]
+fn a_cutoff_whose_totals_are_not_those_of_its_postings_is_named() {
+    let moved_to = |cutoff| {
+        let mut bank = Bank::with_payments(&[(100, 0), (0, 0)]);
+        for id in 1..=3 {
+            bank.submit(transfer(id, 1, 2, 9));
+            bank.send_op(10 + id, AdminAction::CutOff);
+            bank.run_epoch();
+        }
+        bank.send_verify(1);
+        bank.run_epoch();
+        let (discrepancies, legs) = judge(&mut bank, |record| match record {
+            Record::Posted(it) if it.transfer.0 == 3 => it.cutoff = CutoffNumber(cutoff),
+            _ => {}
+        });
+        assert_eq!(discrepancies, []);
+        (legs.add_up(), legs.uncounted.first_cutoff().map(|it| it.0))
+    };
+    assert_eq!([2, 3, 4].map(moved_to), [(false, Some(2)), (true, None), (false, Some(3))]);
 }

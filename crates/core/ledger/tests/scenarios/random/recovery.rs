@@ -37,7 +37,7 @@ impl Cluster {
             assert_eq!(evidence.discrepancies, []);
             legs.merge(&evidence.legs);
         }
-        assert_eq!(legs, Legs::default());
+        assert!(legs.add_up(), "{legs:?}");
     }
 
     /// The latest backup cut must give the accounts as they were at its epoch.

@@ -1,0 +1,112 @@
+//! Checks that each cut-off's debits, credits, counts and issued money are those of its postings.
+//!
+//! Each partition has some of the postings, and only the admin partition has the totals. So a period's
+//! totals are reduced to a fingerprint that is linear in them, and the fingerprints are added up over
+//! the partitions. `held` is left out, since no posting says how much its post released.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use serde::{Deserialize, Serialize};
+
+use crate::admin::Report;
+use crate::admin::totals::RunningTotals;
+use crate::partition::State;
+use crate::{CutoffNumber, MemberId, MemberTotals, Placement, Posting};
+
+/// For each cut-off, the fingerprint of its postings less that of its totals, unless that is zero.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct UncountedPostings {
+    periods: BTreeMap<CutoffNumber, i128>,
+    /// The periods up to this one may have postings from before the rules kept totals.
+    partial_through: CutoffNumber,
+}
+
+impl UncountedPostings {
+    /// The first cut-off with wrong totals, once every partition has been merged. It may be the one that
+    /// is still to be taken.
+    pub fn first_cutoff(&self) -> Option<CutoffNumber> {
+        self.periods.keys().copied().find(|&it| it > self.partial_through)
+    }
+
+    pub(super) fn merge(&mut self, other: &Self) {
+        self.partial_through = self.partial_through.max(other.partial_through);
+        other.periods.iter().for_each(|(&cutoff, &part)| self.add(cutoff, part));
+    }
+
+    fn add(&mut self, cutoff: CutoffNumber, part: i128) {
+        let sum = self.periods.remove(&cutoff).unwrap_or(0).wrapping_add(part);
+        self.periods.extend((sum != 0).then_some((cutoff, sum)));
+    }
+
+    fn subtract(&mut self, cutoff: CutoffNumber, is_partial: bool, totals: i128) {
+        if is_partial {
+            self.partial_through = self.partial_through.max(cutoff);
+        }
+        self.add(cutoff, totals.wrapping_neg());
+    }
+}
+
+/// Counts one partition's postings again, a period at a time.
+#[derive(Debug)]
+pub(super) struct Recount {
+    uncounted: UncountedPostings,
+    cutoff: CutoffNumber,
+    totals: RunningTotals,
+}
+
+impl Recount {
+    pub fn of(state: &State, mut rest: impl FnMut()) -> Self {
+        let State { placement: key, positions, payments, admin, .. } = state;
+        let (mut uncounted, running) = (UncountedPostings::default(), &payments.running_totals);
+        for (&cutoff, totals) in &payments.cutoff_totals {
+            uncounted.subtract(cutoff, totals.is_partial, fingerprint(&totals.members, key));
+            rest();
+        }
+        // The share of a cut-off that was taken in this very epoch has not been reported yet.
+        for reports in admin.reports.array_windows() {
+            if let [Report::Totals(_, share), Report::CutOff(_, of)] = reports {
+                uncounted.subtract(of.closed, share.is_partial, fingerprint(&share.members, key));
+            }
+        }
+        uncounted.subtract(
+            positions.open_cutoff(),
+            running.is_partial,
+            fingerprint(&*running.members, key),
+        );
+        Self { uncounted, cutoff: CutoffNumber(0), totals: RunningTotals::default() }
+    }
+
+    pub fn take(&mut self, posting: &Posting, key: &Placement) {
+        if posting.cutoff != self.cutoff {
+            self.end_period(key);
+            self.cutoff = posting.cutoff;
+        }
+        self.totals.post(posting.member, posting.change, posting.counterparty.is_none());
+    }
+
+    pub fn finish(mut self, key: &Placement) -> UncountedPostings {
+        self.end_period(key);
+        self.uncounted
+    }
+
+    fn end_period(&mut self, key: &Placement) {
+        self.uncounted.add(self.cutoff, fingerprint(&*mem::take(&mut self.totals).members, key));
+    }
+}
+
+/// Each figure has a weight of its own. The weights are odd, so one wrong figure always shows.
+fn fingerprint<'a>(
+    members: impl IntoIterator<Item = (&'a MemberId, &'a MemberTotals)>,
+    key: &Placement,
+) -> i128 {
+    let terms =
+        members.into_iter().flat_map(|(member, MemberTotals { debits, credits, issued, .. })| {
+            let figures =
+                [debits.sum, debits.count.into(), credits.sum, credits.count.into(), *issued];
+            (0_u8..).zip(figures).map(move |(place, figure)| {
+                figure.wrapping_mul((key.hash_encoded(&(member, place)) | 1).into())
+            })
+        });
+    terms.fold(0, i128::wrapping_add)
+}
