@@ -9,6 +9,7 @@ use service::{Caller, Cursor, FeedQuery};
 
 use crate::frozen::thaw;
 use crate::harness::{TestDir, https, https_once, member, until};
+use crate::recovery;
 
 fn id(number: u64) -> String {
     format!("00000000-0000-4000-8000-{number:012}")
@@ -392,4 +393,57 @@ fn nothing_is_used_up_before_the_switch_and_an_earlier_releases_transfer_is_retu
     ];
     until(|| acts.iter().all(|act| log().contains(act)));
     dir.succeed("verify --cluster lab.json");
+}
+
+/// Three holds are open and a payment has been returned in part when `disaster` changes the ledger.
+fn holds_and_returns_outlast(disaster: impl FnOnce(&TestDir)) {
+    let dir = lab();
+    let back = |number, amount: &str| json!({ "return_id": id(number), "amount": amount });
+    let hold = |seconds| json!({ "hold_seconds": seconds, "reference": "INV 7" });
+    assert_eq!(dir.pay(1, json!({}))["outcome"], "settled");
+    assert_eq!(dir.follow(8, 1, "returns", back(1, "70")), "200 settled null");
+    dir.succeed("cutoff take --cluster lab.json");
+    recovery::await_the_usual_voters(&dir);
+    let held = [(2, 3_600), (3, 3_600), (4, 5)].map(|(number, it)| dir.pay(number, hold(it)));
+    let old_ledger = dir.cluster().id;
+    disaster(&dir);
+    assert_ne!(dir.cluster().id, old_ledger);
+
+    until(|| dir.get(8, &format!("/v1/transfers/{}", id(4)))["state"] == "expired");
+    assert_eq!(fields(&dir.get(7, "/v1/accounts/12"), "balance held available"), "970 200 770");
+    let again = dir.pay(2, hold(3_600));
+    assert_eq!(fields(&again, "expires replayed"), fields(&held[0], "expires") + " true");
+    for (number, step, body, expected) in [
+        (1, "returns", back(1, "70"), "200 settled null"),
+        (1, "returns", back(1, "30"), "409 conflict id_already_used"),
+        (1, "returns", back(2, "31"), "400 invalid exceeds_original"),
+        (1, "returns", back(2, "30"), "200 settled null"),
+        (2, "post", json!({ "amount": "60" }), "200 settled null"),
+        (3, "void", Value::Null, "200 voided null"),
+        (4, "post", Value::Null, "200 expired null"),
+    ] {
+        assert_eq!(dir.follow(8, number, step, body), expected, "{step} of {number}");
+    }
+    assert_eq!(fields(&dir.get(7, "/v1/accounts/12"), "balance held available"), "940 0 940");
+    dir.succeed("verify --cluster lab.json --wait 60");
+}
+
+#[test]
+fn open_holds_and_returns_outlast_a_restore() {
+    holds_and_returns_outlast(|dir| {
+        dir.succeed("backup take --to backups --cluster lab.json");
+        // The restore loses this, so the hold is open again.
+        assert_eq!(dir.follow(8, 3, "post", Value::Null), "200 settled null");
+        dir.succeed("lab restore --from backups --dir .");
+    });
+}
+
+#[test]
+fn open_holds_and_returns_outlast_a_recovery() {
+    holds_and_returns_outlast(|dir| {
+        recovery::lab(dir, &["kill all"]);
+        let lost = "--lost a --stopped a";
+        dir.succeed(&format!("recover {lost} --yes --accept-loss --timeout 60 --cluster lab.json"));
+        recovery::rejoin(dir, &["a"]);
+    });
 }
