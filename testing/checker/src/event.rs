@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use service::{Call, Caller, Reply, RetryReason};
 use uuid::Uuid;
 
-use crate::{AdminAttempt, Lookup, Page};
+use crate::{AdminAttempt, Lookup, Page, StepAttempt, StepPage};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Event {
@@ -25,6 +25,8 @@ pub enum Event {
     WholeLedger,
     Lookup(Lookup),
     Page(Page),
+    Step(Box<StepAttempt>),
+    StepPage(Box<StepPage>),
 }
 
 /// Nanoseconds on the recorder's clock, from any origin. Events with equal times count as

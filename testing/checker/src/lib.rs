@@ -25,6 +25,8 @@ mod file;
 mod lines;
 mod queries;
 mod query_lines;
+mod step_lines;
+mod steps;
 mod verdict;
 
 pub use admin::{AdminAnswer, AdminAttempt, AdminRequest};
@@ -33,4 +35,5 @@ pub use event::{Answer, Attempt, Event, Fault, Request, Site, Time};
 pub use file::{ReadError, Reader, Writer};
 pub use lines::{read_lines, write_line};
 pub use queries::{Found, Lookup, Page};
+pub use steps::{StepAnswer, StepAttempt, StepPage};
 pub use verdict::{Coverage, Promise, Verdict, Violations};

@@ -24,7 +24,8 @@ use uuid::Uuid;
 
 use crate::admin_lines::AdminLine;
 use crate::query_lines::{LookupLine, PageLine};
-use crate::{Answer, Attempt, Event, Fault, ReadError, Request, Site, Time};
+use crate::step_lines::{BadLine, StepLine};
+use crate::{Answer, Attempt, Event, Fault, ReadError, Request, Site, StepPage, Time};
 
 const LINE_LEN_MAX: u64 = 1 << 20;
 
@@ -45,8 +46,8 @@ pub fn read_lines(mut input: impl BufRead) -> impl Iterator<Item = Result<Event,
     })
 }
 
-fn parse(text: &[u8]) -> Result<Event, Box<dyn std::error::Error>> {
-    Ok(serde_json::from_slice::<Line>(text.trim_ascii_end())?.try_into()?)
+fn parse(text: &[u8]) -> Result<Event, BadLine> {
+    serde_json::from_slice::<Line>(text.trim_ascii_end())?.try_into()
 }
 
 #[derive(Deserialize, Serialize)]
@@ -59,6 +60,7 @@ enum Line {
     WholeLedger,
     Lookup(LookupLine),
     Page(PageLine),
+    Step(StepLine),
     LinkCut { at: Time },
     LinkHealed { at: Time },
     Note { at: Time, text: String },
@@ -178,7 +180,9 @@ impl From<&Event> for Line {
             Event::Admin(ref attempt) => Self::Admin(attempt.as_ref().into()),
             Event::WholeLedger => Self::WholeLedger,
             Event::Lookup(lookup) => Self::Lookup(lookup.into()),
-            Event::Page(ref page) => Self::Page(page.into()),
+            Event::Page(ref page) => Self::Page(PageLine::of(page, &[], &[])),
+            Event::StepPage(ref it) => Self::Page(PageLine::of(&it.page, &it.details, &it.notices)),
+            Event::Step(ref attempt) => Self::Step((**attempt).into()),
             Event::Fault(at, Fault::LinkCut) => Self::LinkCut { at },
             Event::Fault(at, Fault::LinkHealed) => Self::LinkHealed { at },
             Event::Fault(at, Fault::Other(ref text)) => Self::Note { at, text: text.clone() },
@@ -187,25 +191,24 @@ impl From<&Event> for Line {
 }
 
 impl TryFrom<Line> for Event {
-    type Error = Invalid;
+    type Error = BadLine;
 
-    fn try_from(line: Line) -> Result<Self, Invalid> {
+    fn try_from(line: Line) -> Result<Self, BadLine> {
         let attempt =
             |caller: Option<MemberId>, site, request, sent, answer: Option<Timed<Told>>| {
                 let caller = caller.map_or(Caller::Operator, Caller::Member);
                 let answer =
-                    answer.map(|answer| Ok((answer.at, answer.told.try_into()?))).transpose()?;
+                    answer.map(|it| it.told.try_into().map(|told| (it.at, told))).transpose()?;
                 Ok(Self::Attempt(Attempt { caller, site, request, sent, answer }))
             };
         match line {
             Line::Opening(AccountFields { account, member, balance, overdraft_limit }) => {
-                Opening::new(
+                Ok(Self::Opening(Opening::new(
                     account.try_into()?,
                     member,
                     Balance(balance),
                     overdraft_limit.try_into()?,
-                )
-                .map(Self::Opening)
+                )?))
             }
             Line::Transfer(TransferLine {
                 caller,
@@ -230,8 +233,9 @@ impl TryFrom<Line> for Event {
             }
             Line::Admin(line) => Ok(Self::Admin(Box::new(line.try_into()?))),
             Line::WholeLedger => Ok(Self::WholeLedger),
-            Line::Lookup(line) => line.try_into().map(Self::Lookup),
-            Line::Page(line) => line.try_into().map(Self::Page),
+            Line::Lookup(line) => Ok(Self::Lookup(line.try_into()?)),
+            Line::Page(line) => StepPage::try_from(line).map(Self::from),
+            Line::Step(line) => Ok(Self::Step(Box::new(line.try_into()?))),
             Line::LinkCut { at } => Ok(Self::Fault(at, Fault::LinkCut)),
             Line::LinkHealed { at } => Ok(Self::Fault(at, Fault::LinkHealed)),
             Line::Note { at, text } => Ok(Self::Fault(at, Fault::Other(text))),

@@ -46,7 +46,7 @@ pub struct Page {
     pub answered: Time,
     pub postings: Vec<Movement>,
     pub complete_through: CutoffNumber,
-    /// True if no transfer had been in flight for some time and the node said that the feed had no
-    /// more. No posting may then be missing.
+    /// True if no transfer had been in flight for some time, no hold was waiting its turn to expire,
+    /// and the node said that the feed had no more. No posting may then be missing.
     pub is_last: bool,
 }

@@ -6,15 +6,16 @@
 //! ```
 
 use ledger::{
-    Balance, CutoffNumber, Decision, DeclineReason, Invalid, MemberId, Movement, Outcome,
-    Timestamp, Transfer, TransferId,
+    Balance, CutoffNumber, Decision, DeclineReason, Invalid, MemberId, Movement, Notice, Outcome,
+    PostingDetail, Timestamp, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 use service::Caller;
 use uuid::Uuid;
 
-use crate::{Found, Lookup, Page, Time};
+use crate::step_lines::{BadLine, DetailLine, NoticeLine};
+use crate::{Found, Lookup, Page, StepPage, Time};
 
 #[derive(Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
@@ -56,6 +57,8 @@ pub(crate) struct PageLine {
     complete_through: u64,
     last: bool,
     postings: Vec<PostingLine>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    notices: Vec<NoticeLine>,
 }
 
 /// A posting, with the fields of the HTTP interface, except that its time is a number.
@@ -75,6 +78,8 @@ struct PostingLine {
     cutoff: u64,
     #[serde(default)]
     time_unix_ms: Timestamp,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    detail: Option<DetailLine>,
 }
 
 impl From<Lookup> for LookupLine {
@@ -126,9 +131,9 @@ impl TryFrom<LookupLine> for Lookup {
     }
 }
 
-impl From<&Page> for PageLine {
-    fn from(page: &Page) -> Self {
-        let line = |posting: &Movement| PostingLine {
+impl PageLine {
+    pub fn of(page: &Page, details: &[Option<PostingDetail>], notices: &[Notice]) -> Self {
+        let line = |(place, posting): (usize, &Movement)| PostingLine {
             transfer: Uuid::from_u128(posting.transfer.0),
             account: posting.account.get(),
             counterparty: posting.counterparty.map(|account| account.get()),
@@ -136,18 +141,20 @@ impl From<&Page> for PageLine {
             balance: posting.balance.0,
             cutoff: posting.cutoff.0,
             time_unix_ms: posting.time,
+            detail: details.get(place).copied().flatten().map(Into::into),
         };
         let Page { member, number, answered: at, complete_through, is_last: last, .. } = *page;
-        let postings = page.postings.iter().map(line).collect();
-        Self { member, number, at, complete_through: complete_through.0, last, postings }
+        let postings = page.postings.iter().enumerate().map(line).collect();
+        let notices = notices.iter().map(Into::into).collect();
+        Self { member, number, at, complete_through: complete_through.0, last, postings, notices }
     }
 }
 
-impl TryFrom<PageLine> for Page {
-    type Error = Invalid;
+impl TryFrom<PageLine> for StepPage {
+    type Error = BadLine;
 
-    fn try_from(line: PageLine) -> Result<Self, Invalid> {
-        let posting = |line: PostingLine| {
+    fn try_from(line: PageLine) -> Result<Self, BadLine> {
+        let posting = |line: &PostingLine| {
             Ok(Movement {
                 transfer: TransferId(line.transfer.as_u128()),
                 account: line.account.try_into()?,
@@ -158,16 +165,17 @@ impl TryFrom<PageLine> for Page {
                 time: line.time_unix_ms,
             })
         };
-        let PageLine { member, number, at: answered, complete_through, last: is_last, postings } =
-            line;
-        let postings = postings.into_iter().map(posting).collect::<Result<_, _>>()?;
-        Ok(Self {
-            member,
-            number,
-            answered,
-            postings,
-            complete_through: CutoffNumber(complete_through),
-            is_last,
-        })
+        let page = Page {
+            member: line.member,
+            number: line.number,
+            answered: line.at,
+            postings: line.postings.iter().map(posting).collect::<Result<_, Invalid>>()?,
+            complete_through: CutoffNumber(line.complete_through),
+            is_last: line.last,
+        };
+        let detail = |line: PostingLine| line.detail.map(TryInto::try_into).transpose();
+        let details = line.postings.into_iter().map(detail).collect::<Result<_, _>>()?;
+        let notices = line.notices.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?;
+        Ok(Self { page, details, notices })
     }
 }

@@ -17,6 +17,12 @@ pub enum Promise {
     P4,
     P5,
     P6,
+    P8,
+    P9,
+    P10,
+    P11,
+    P12,
+    P13,
     /// A refusal's reason is true, and only an account's owner may debit or read it.
     Answers,
     /// A change takes effect once, in order with the transfers around it, or is refused for a true
@@ -31,12 +37,18 @@ pub enum Promise {
 }
 
 impl Promise {
-    const ALL: [Self; 12] = [
+    const ALL: [Self; 18] = [
         Self::P2,
         Self::P3,
         Self::P4,
         Self::P5,
         Self::P6,
+        Self::P8,
+        Self::P9,
+        Self::P10,
+        Self::P11,
+        Self::P12,
+        Self::P13,
         Self::Answers,
         Self::Changes,
         Self::Cutoffs,
@@ -46,6 +58,10 @@ impl Promise {
         Self::Recording,
     ];
 
+    fn is_of_payments(self) -> bool {
+        (Self::P8..=Self::P13).contains(&self)
+    }
+
     fn wording(self) -> &'static str {
         match self {
             Self::P2 => "P2 each ID has one outcome",
@@ -53,6 +69,12 @@ impl Promise {
             Self::P4 => "P4 a read reflects every acknowledged transfer, once",
             Self::P5 => "P5 only one site accepts transfers during a cut",
             Self::P6 => "P6 no false decline",
+            Self::P8 => "P8 a step has one time, after the step before it",
+            Self::P9 => "P9 both parties see the reference as it was sent",
+            Self::P10 => "P10 a hold ends once, within its amount and its time",
+            Self::P11 => "P11 returns apply once, and within what was settled",
+            Self::P12 => "P12 linked legs settle together or not at all",
+            Self::P13 => "P13 nothing succeeds at or after its deadline",
             Self::Answers => "refusals are true, and only owners debit or read",
             Self::Changes => "an operator's change applies once, and in order",
             Self::Cutoffs => "a cut-off is one instant, and adds up to zero",
@@ -123,6 +145,23 @@ pub struct Coverage {
     /// Those of the positions that were checked exactly, because the feed was complete or no
     /// transfer was in flight.
     pub positions_exact: u64,
+    /// Steps of payments whose outcome was shown.
+    pub steps: u64,
+    /// How often such a step was shown again, and compared with its first sighting.
+    pub step_times_compared: u64,
+    /// Postings and notices that had to show a reference.
+    pub references: u64,
+    /// Holds that were granted.
+    pub holds: u64,
+    pub holds_posted: u64,
+    pub holds_voided: u64,
+    pub holds_expired: u64,
+    /// Returns that settled.
+    pub returns: u64,
+    /// Payments with several legs that settled.
+    pub linked: u64,
+    /// Payments that had a deadline.
+    pub deadlines: u64,
 }
 
 impl Coverage {
@@ -148,6 +187,17 @@ impl Coverage {
                 format!("{} cuts, {} final answers within them", self.cuts, self.answers_in_cuts)
             }
             Promise::P6 => format!("{} declines for funds", self.declined_for_funds),
+            Promise::P8 => {
+                format!("{} steps, {} times compared", self.steps, self.step_times_compared)
+            }
+            Promise::P9 => format!("{} postings and notices", self.references),
+            Promise::P10 => format!(
+                "{} holds: {} posted, {} voided, {} expired",
+                self.holds, self.holds_posted, self.holds_voided, self.holds_expired
+            ),
+            Promise::P11 => format!("{} returns settled", self.returns),
+            Promise::P12 => format!("{} linked payments settled", self.linked),
+            Promise::P13 => format!("{} payments with a deadline", self.deadlines),
             Promise::Answers => {
                 format!(
                     "{} other declines, {} forbidden",
@@ -185,6 +235,12 @@ impl Coverage {
             Promise::P4 => self.reads,
             Promise::P5 => self.cuts,
             Promise::P6 => self.declined_for_funds,
+            Promise::P8 => self.step_times_compared,
+            Promise::P9 => self.references,
+            Promise::P10 => self.holds,
+            Promise::P11 => self.returns,
+            Promise::P12 => self.linked,
+            Promise::P13 => self.deadlines,
             Promise::Answers => self.attempts - self.inconclusive,
             Promise::Changes => self.changes,
             Promise::Cutoffs => self.cutoffs,
@@ -225,6 +281,7 @@ impl fmt::Display for Verdict {
             let mark = match violations {
                 Some(_) => "BROKEN",
                 None if self.checked.exercises(promise) => "kept",
+                None if promise.is_of_payments() && self.checked.steps == 0 => continue,
                 None => "untested",
             };
             writeln!(

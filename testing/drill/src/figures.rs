@@ -15,7 +15,7 @@ use crate::recover::RecoverFigures;
 use crate::restore::RestoreFigures;
 use crate::stalls::{StallFigures, Surroundings};
 use crate::upgrade::UpgradeFigures;
-use crate::{CutoffFigures, LATENCY_LIMIT, Settings};
+use crate::{ConfirmedFigures, CutoffFigures, LATENCY_LIMIT, Settings};
 
 const SECOND: Duration = Duration::from_secs(1);
 const WINDOW: Duration = Duration::from_secs(10);
@@ -91,6 +91,8 @@ pub struct Figures {
     #[serde(flatten)]
     pub fault: Option<FaultFigures>,
     #[serde(flatten)]
+    pub confirmed: Option<ConfirmedFigures>,
+    #[serde(flatten)]
     pub cutoffs: Option<CutoffFigures>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub flood: Option<load::FloodFigures>,
@@ -150,6 +152,7 @@ pub(crate) struct Observations {
     pub generators: u16,
     pub load_time: Duration,
     pub span: Duration,
+    pub confirmed: Option<ConfirmedFigures>,
     pub timeline: Timeline,
     pub cutoffs: Option<CutoffFigures>,
     pub floor: Vec<Duration>,
@@ -249,6 +252,7 @@ impl Figures {
             removals: seen.removals,
             plot: Plot::new(&timeline, span, &marks),
             fault: FaultFigures::new(&timeline, span, marks),
+            confirmed: seen.confirmed,
             cutoffs: seen.cutoffs,
             flood: None,
             payrolls: None,

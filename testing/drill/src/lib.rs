@@ -7,6 +7,7 @@
 
 mod chaos;
 mod cold_history;
+mod confirmed;
 mod cutoffs;
 mod disk_full;
 mod drills;
@@ -37,6 +38,7 @@ use std::time::Duration;
 use anyhow::Result;
 use load::{Flood, Payrolls};
 
+pub use confirmed::ConfirmedFigures;
 pub use cutoffs::CutoffFigures;
 pub use drills::{Drill, DrillOptions};
 pub use figures::Figures;
@@ -73,5 +75,6 @@ pub fn bench(
         figures.payrolls = PayrollFigures::new(waits, ordered, p50);
     }
     figures.missed.extend(figures.payrolls.as_ref().and_then(PayrollFigures::missed));
+    figures.missed.extend(figures.confirmed.iter().flat_map(ConfirmedFigures::missed));
     Ok(figures)
 }

@@ -130,6 +130,7 @@ impl Figures {
             let fates = format!("{answered_per_s}/s answered, {rate_limited_per_s}/s told to wait");
             rows.push(("Flood", format!("{sent_per_s} lookups/s from one member: {fates}")));
         }
+        rows.extend(self.confirmed.as_ref().map(|steps| ("Steps", steps.to_string())));
         rows.extend(self.payrolls.as_ref().map(|payrolls| ("Payrolls", payrolls.to_string())));
         rows.extend(self.cutoffs.as_ref().map(|cutoffs| ("Cut-offs", cutoffs.to_string())));
         rows.extend(self.upgrade.as_ref().map(|upgrade| ("Upgrade", upgrade.to_string())));

@@ -54,6 +54,23 @@ pub(crate) struct Line {
     number: usize,
 }
 
+impl Line {
+    /// The line on which `bank` sends the job. Jobs that are due together share a line, so a batch is
+    /// not split.
+    pub fn of(job: &Job, bank: usize, clients_per_site: usize) -> Self {
+        let number = scramble(0, job.due.as_nanos() as u64) as usize % clients_per_site;
+        Self { caller: bank, number }
+    }
+
+    /// The worker that has this client at this site. The clients of the two largest banks go to
+    /// different workers, because one of those banks may be very busy. So do the clients of one bank at
+    /// one site.
+    pub fn worker(self, site: usize, shape: Shape, workers: usize) -> usize {
+        let sites_in_use = if matches!(shape.site_a_percent, 0 | 100) { 1 } else { 2 };
+        (sites_in_use * (self.caller + self.number) + site) % workers
+    }
+}
+
 /// The endpoint through which each caller reaches each node. A caller is identified by its bank's
 /// index in the population, and the operator comes last.
 pub(crate) struct Endpoints {
@@ -167,11 +184,8 @@ impl Connections {
         events: mpsc::Sender<ConnectionEvent>,
     ) -> Self {
         let clients_per_site = usize::from(shape.clients_per_site);
-        // The clients of the two largest banks go to different workers, because one of those banks
-        // may be very busy. So do the clients of one bank at one site.
-        let sites_in_use = if matches!(shape.site_a_percent, 0 | 100) { 1 } else { 2 };
         let client = |line: Line, site| {
-            let is_ours = (sites_in_use * (line.caller + line.number) + site) % workers == index;
+            let is_ours = line.worker(site, shape, workers) == index;
             if is_ours { endpoints.preference(line, site) } else { Vec::new() }
         };
         let lines = (0..usize::from(shape.banks))
@@ -183,11 +197,9 @@ impl Connections {
         Self { endpoints, clients, clients_per_site, nodes, last_fresh_answer, events }
     }
 
-    /// Returns the line on which `bank` sends the job, if that client belongs to this worker. Jobs
-    /// that are due together share a line, so a batch is not split.
+    /// Returns the line on which `bank` sends the job, if that client belongs to this worker.
     pub fn line_for(&self, job: &Job, bank: usize) -> Option<Line> {
-        let number = scramble(0, job.due.as_nanos() as u64) as usize % self.clients_per_site;
-        let line = Line { caller: bank, number };
+        let line = Line::of(job, bank, self.clients_per_site);
         (!self.clients[self.place(line)][job.site].is_empty()).then_some(line)
     }
 

@@ -13,7 +13,9 @@ use checker::{
     AdminAttempt, AdminRequest, Answer, Attempt, Checker, Event, Request, Time, Verdict, Writer,
 };
 use ledger::{AccountId, AdminAction, TransferId};
+use service::PaymentCall;
 
+use crate::confirmed::Holds;
 use crate::population::scramble;
 use crate::recovery::Recoveries;
 use crate::restore::RestoreWindow;
@@ -36,6 +38,7 @@ pub(crate) struct History {
     /// in a feed.
     told: Vec<(TransferId, Time)>,
     fed: Vec<(TransferId, Time)>,
+    pub holds: Holds,
     pub restore: RestoreWindow,
     /// If the run expects disaster recoveries, its events are kept here until `close`.
     pub recoveries: Option<Recoveries>,
@@ -52,6 +55,7 @@ impl History {
             to_ask_again: Vec::new(),
             told: Vec::new(),
             fed: Vec::new(),
+            holds: Holds::default(),
             restore: RestoreWindow::default(),
             recoveries: None,
         }
@@ -91,6 +95,13 @@ impl History {
     }
 
     pub fn record(&mut self, event: &Event) {
+        if let Event::Step(attempt) = event
+            && let PaymentCall::Begin(step) = attempt.call
+        {
+            self.name(step.payment.debit);
+            self.name(step.payment.legs.first().credit);
+        }
+        self.holds.record(event);
         if let Event::Page(page) = event {
             let sample =
                 page.postings.iter().filter(|it| it.change > 0 && is_asked_again(it.transfer));

@@ -5,6 +5,8 @@ use std::time::Duration;
 use ledger::{AccountId, Transfer};
 use service::Call;
 
+use crate::Step;
+
 /// One request, which is retried until it has a final answer.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct Job {
@@ -26,6 +28,8 @@ pub enum Request {
     Balance(AccountId),
     /// The payer's bank looks the transfer up.
     Lookup(Transfer),
+    /// A step of the confirmed payment that makes this transfer.
+    Step(Transfer, Step),
 }
 
 /// The jobs of one batch have the same client and are due together, so two batches never overlap.
@@ -47,13 +51,17 @@ impl Job {
     }
 
     pub fn is_new_transfer(&self) -> bool {
-        matches!(self.request, Request::Transfer(_)) && !self.is_repeat
+        matches!(self.request, Request::Transfer(_) | Request::Step(_, Step::Hold(_)))
+            && !self.is_repeat
     }
 
     /// Returns the account whose bank sends the request.
     pub(crate) fn owner(&self) -> AccountId {
         match self.request {
-            Request::Transfer(transfer) | Request::Lookup(transfer) => transfer.debit,
+            Request::Transfer(transfer)
+            | Request::Lookup(transfer)
+            | Request::Step(transfer, Step::Hold(_)) => transfer.debit,
+            Request::Step(transfer, _) => transfer.credit,
             Request::Balance(account) => account,
         }
     }
@@ -65,6 +73,7 @@ impl From<Request> for Call {
             Request::Transfer(transfer) => Self::Transfer(transfer),
             Request::Balance(account) => Self::Balance(account),
             Request::Lookup(transfer) => Self::Lookup(transfer.id),
+            Request::Step(transfer, step) => step.call(transfer).into(),
         }
     }
 }

@@ -12,6 +12,7 @@
 //! every request that it delays. This avoids coordinated omission.
 
 mod clock_sync;
+mod confirmed;
 mod connections;
 mod distributed;
 mod flood;
@@ -37,6 +38,7 @@ mod timer;
 mod worker;
 mod workload;
 
+pub use confirmed::{Fate, Step, holds_with_one_expiry};
 pub use connections::Protocol;
 pub use distributed::{Generators, Share, SharedSettings, join};
 pub use flood::{Flood, FloodFigures};

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use checker::{Event, Found, Lookup, Page};
+use checker::{Event, Found, Lookup};
 use client::{Client, Options, ReadError};
 use config::{Cluster, Site};
 use ledger::{MemberId, Transfer};
@@ -130,22 +130,12 @@ impl ReaderState {
             behind.take_if(|_| !page.more);
             // A node sends an empty page after a second without postings. The first such second may
             // have begun while transfers were still in flight, so wait for two.
-            quiet_pages = if was_at_rest && page.postings.is_empty() { quiet_pages + 1 } else { 0 };
+            let is_quiet = page.postings.is_empty() && page.notices.is_empty();
+            quiet_pages = if was_at_rest && is_quiet { quiet_pages + 1 } else { 0 };
             page.postings.retain(|posting| self.population.has(posting.account));
-            let (postings, complete_through, is_last) = (
-                page.postings.iter().map(|it| it.movement).collect(),
-                page.complete_through,
-                quiet_pages == 2,
-            );
-            let page = Page {
-                member,
-                number,
-                answered: self.clock.now(),
-                postings,
-                complete_through,
-                is_last,
-            };
-            self.events.send(Event::Page(page)).await?;
+            page.notices.retain(|notice| self.population.has(notice.account));
+            let is_last = quiet_pages == 2;
+            self.events.send(Event::page(member, number, self.clock.now(), &page, is_last)).await?;
             if is_last {
                 break;
             }
@@ -157,7 +147,9 @@ impl ReaderState {
         let (in_flight, mut next) =
             (Arc::new(Semaphore::new(LOOKUPS_IN_FLIGHT_MAX)), Duration::ZERO);
         for job in jobs {
-            let (Request::Transfer(transfer), true) = (job.request, job.due >= next) else {
+            let (Request::Transfer(transfer) | Request::Step(transfer, _), true) =
+                (job.request, job.due >= next)
+            else {
                 continue;
             };
             next = job.due + LOOKUP_GAP;

@@ -20,6 +20,8 @@ pub struct Shape {
     pub structured: bool,
     /// IDs are UUIDv7s, which carry the time at which they were drawn.
     pub ordered_ids: bool,
+    /// Every transfer is held first, and then posted by its payee.
+    pub confirmed: bool,
 
     pub group: Group,
     pub arrivals: Arrivals,
@@ -120,6 +122,7 @@ impl Shape {
         unaffordable_percent: 5,
         structured: false,
         ordered_ids: false,
+        confirmed: false,
         group: Group::ALONE,
         arrivals: Arrivals::Poisson,
         burst: None,

@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 use std::{io, panic};
 
 use anyhow::{Context, Result};
-use checker::{Answer, Attempt, Lookup};
+use checker::{Answer, Attempt, Event, Lookup, Request, StepAttempt, Time};
 
+use crate::confirmed::Handover;
 use crate::connections::Endpoints;
 use crate::run::{Clock, lock};
 use crate::worker::Worker;
@@ -34,6 +35,8 @@ pub(crate) enum Note {
     Drawn(Duration),
     Attempt(Attempt),
     Lookup(Lookup),
+    /// An attempt at a step, and the gist of its reply.
+    Step(Box<StepAttempt>, Option<(Time, Answer)>),
     /// A job has its final answer, or has been given up.
     Ended(Job, Instant, Option<Answer>),
     /// A job has been refused in a surge, and this stream will not send it again.
@@ -84,12 +87,13 @@ impl Load {
         let (notes, inbox) = mpsc::sync_channel(NOTE_BATCHES_MAX);
         let connected = Arc::new(Barrier::new(shared.pace.workers + 1));
         let mut workers = Vec::new();
-        for index in 0..shared.pace.workers {
+        for (index, handover) in Handover::for_each_of(shared.pace.workers).into_iter().enumerate()
+        {
             let runtime = tokio::runtime::Builder::new_current_thread()
                 .enable_all()
                 .on_thread_park(|| thread::sleep(IDLE_SLEEP))
                 .build()?;
-            let mut worker = Worker::new(shared.clone(), index, notes.clone());
+            let mut worker = Worker::new(shared.clone(), index, handover, notes.clone());
             let (shared, connected, jobs) = (shared.clone(), connected.clone(), jobs.clone());
             workers.push(thread::Builder::new().name(format!("load-{index}")).spawn(
                 move || {
@@ -111,7 +115,7 @@ impl Load {
 }
 
 impl Shared {
-    fn start(&self) -> Instant {
+    pub fn start(&self) -> Instant {
         *self.start.wait()
     }
 
@@ -197,12 +201,18 @@ fn take_notes(
 ) {
     for notes in inbox {
         let (mut attempts, mut lookups, mut timeline) = (Vec::new(), Vec::new(), lock(timeline));
+        let mut steps = Vec::new();
         for note in notes {
             match note {
                 Note::Drawn(lateness) => timeline.lateness.push(lateness),
                 Note::Attempt(attempt) => {
-                    timeline.note_attempt(&attempt);
+                    let moves_money = matches!(attempt.request, Request::Transfer(_));
+                    timeline.note_attempt(moves_money, attempt.sent, attempt.answer);
                     attempts.push(attempt);
+                }
+                Note::Step(attempt, gist) => {
+                    timeline.note_attempt(true, attempt.sent, gist);
+                    steps.push(Event::Step(attempt));
                 }
                 Note::Lookup(lookup) => lookups.push(lookup),
                 Note::PutOff(job) => timeline.put_off.push(job),
@@ -211,5 +221,6 @@ fn take_notes(
         }
         load.record(attempts);
         load.record_lookups(lookups);
+        load.record_events(steps.into_iter());
     }
 }

@@ -5,13 +5,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use checker::{Answer, Attempt};
+use checker::{Answer, Time};
 use ledger::{AccountId, Outcome, Placement};
 use serde::{Deserialize, Serialize};
 use service::RetryReason;
 
 use crate::workload::HOT_PERIOD;
-use crate::{Job, Latencies, Request};
+use crate::{Job, Latencies, Request, Step};
 
 const SLICE: Duration = Duration::from_millis(100);
 const SECOND: Duration = Duration::from_secs(1);
@@ -51,8 +51,10 @@ pub struct Timeline {
 
 #[derive(Debug, Default, Deserialize, Serialize)]
 struct Slice {
-    /// The latencies of the jobs that were due in this slice.
+    /// The latencies of the jobs that were due in this slice. A hold counts as a transfer.
     transfers: Latencies,
+    posts: Latencies,
+    voids: Latencies,
     reads: Latencies,
     repeats: Latencies,
     /// The debit and the credit of some of the new transfers.
@@ -71,6 +73,8 @@ impl Timeline {
         for (index, theirs) in other.slices.into_iter().enumerate() {
             let ours = grown_to(&mut self.slices, index);
             ours.transfers.append(theirs.transfers);
+            ours.posts.append(theirs.posts);
+            ours.voids.append(theirs.voids);
             ours.reads.append(theirs.reads);
             ours.repeats.append(theirs.repeats);
             ours.sample.extend(theirs.sample);
@@ -94,15 +98,18 @@ impl Timeline {
         self.sent_to_other_site += other.sent_to_other_site;
     }
 
-    pub(crate) fn note_attempt(&mut self, attempt: &Attempt) {
-        let answer = attempt.answer.map(|(_, answer)| answer);
-        if matches!(attempt.request, checker::Request::Transfer(_)) {
-            self.retries += u64::from(matches!(answer, None | Some(Answer::Retry(_))));
-        }
-        if let Some((at, Answer::Retry(RetryReason::Overloaded | RetryReason::RateLimited))) =
-            attempt.answer
+    /// `moves_money` is false for a read.
+    pub(crate) fn note_attempt(
+        &mut self,
+        moves_money: bool,
+        sent: Time,
+        told: Option<(Time, Answer)>,
+    ) {
+        let answer = told.map(|(_, answer)| answer);
+        self.retries += u64::from(moves_money && matches!(answer, None | Some(Answer::Retry(_))));
+        if let Some((at, Answer::Retry(RetryReason::Overloaded | RetryReason::RateLimited))) = told
         {
-            self.refusals.push(Duration::from_nanos(at.0.saturating_sub(attempt.sent.0)));
+            self.refusals.push(Duration::from_nanos(at.0.saturating_sub(sent.0)));
         }
         self.silences += u64::from(answer.is_none());
         self.sent_to_other_site +=
@@ -115,13 +122,17 @@ impl Timeline {
         let slice = grown_to(&mut self.slices, slice_of(job.due));
         let latencies = match job.request {
             Request::Balance(_) | Request::Lookup(_) => &mut slice.reads,
-            Request::Transfer(_) if job.is_repeat => &mut slice.repeats,
-            Request::Transfer(_) => &mut slice.transfers,
+            Request::Step(_, Step::Post) => &mut slice.posts,
+            Request::Step(_, Step::Void) => &mut slice.voids,
+            _ if job.is_repeat => &mut slice.repeats,
+            Request::Transfer(_) | Request::Step(_, Step::Hold(_)) => &mut slice.transfers,
         };
         latencies.push(at.saturating_sub(job.due));
 
-        let (Request::Transfer(transfer), Some(Answer::Decided { outcome, replayed, .. })) =
-            (job.request, answer)
+        let (
+            Request::Transfer(transfer) | Request::Step(transfer, Step::Hold(_)),
+            Some(Answer::Decided { outcome, replayed, .. }),
+        ) = (job.request, answer)
         else {
             return;
         };
@@ -153,6 +164,14 @@ impl Timeline {
         slices.dedup();
         let slices = slices.into_iter().filter_map(|number| self.slices.get(number));
         Latencies::joined(slices.map(|slice| &slice.transfers))
+    }
+
+    pub fn posts(&self, span: Range<Duration>) -> Latencies {
+        self.gather(span, |slice| &slice.posts)
+    }
+
+    pub fn voids(&self, span: Range<Duration>) -> Latencies {
+        self.gather(span, |slice| &slice.voids)
     }
 
     /// Returns the latencies of the balance reads and the lookups.

@@ -12,10 +12,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use checker::{Answer, Attempt, Found, Lookup};
+use checker::{Answer, Attempt, Found, Lookup, StepAnswer, StepAttempt};
 use service::{Batch, Call, Reply, RetryReason};
 use tokio::sync::mpsc;
 
+use crate::confirmed::{Handover, gist};
 use crate::connections::{ConnectionEvent, Connections, Line};
 use crate::retries::{PendingJob, Retries};
 use crate::stream::{Note, NoteSender, Shared};
@@ -54,6 +55,7 @@ pub(crate) struct Worker {
     /// The first jobs of a batch whose last has not been drawn yet.
     batch: Vec<PendingJob>,
     retries: Retries,
+    handover: Handover,
     pending_count: usize,
     last_progress: Instant,
     notes: Vec<Note>,
@@ -61,7 +63,12 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    pub fn new(shared: Arc<Shared>, index: usize, recorder: NoteSender) -> Self {
+    pub fn new(
+        shared: Arc<Shared>,
+        index: usize,
+        handover: Handover,
+        recorder: NoteSender,
+    ) -> Self {
         let (sender, events) = mpsc::channel(EVENTS_MAX);
         let (endpoints, place) = (shared.endpoints.clone(), (index, shared.pace.workers));
         Self {
@@ -71,6 +78,7 @@ impl Worker {
             first_tag: 0,
             batch: Vec::new(),
             retries: Retries::new(shared.pace.window),
+            handover,
             pending_count: 0,
             last_progress: Instant::now(),
             notes: Vec::new(),
@@ -96,7 +104,8 @@ impl Worker {
             let has_work = self.pending_count > 0 || self.next_job(&mut jobs).is_some();
             // Wait for the probes too, because one that is abandoned at the end would count as
             // unanswered.
-            let is_done = !has_work && self.in_flight.iter().all(Option::is_none);
+            let is_done =
+                !has_work && self.handover.close() && self.in_flight.iter().all(Option::is_none);
             if now >= next_tick {
                 self.tick(now, has_work);
                 next_tick = now + TICK;
@@ -113,6 +122,7 @@ impl Worker {
             tokio::select! {
                 biased;
                 Some(event) = self.events.recv() => self.handle_event(event),
+                Some(job) = self.handover.inbox.recv() => self.send_follow_up(job),
                 fired = timer.wait_until(wake) => fired?,
             }
         }
@@ -126,8 +136,40 @@ impl Worker {
         jobs: &mut Peekable<impl Iterator<Item = Job>>,
     ) -> Option<(Job, Option<Line>)> {
         let job = *jobs.peek().filter(|job| job.due < self.shared.end())?;
-        let bank = self.shared.population.bank(self.shared.population.index(job.owner()));
-        Some((job, self.connections.line_for(&job, bank)))
+        Some((job, self.connections.line_for(&job, self.bank(&job))))
+    }
+
+    fn bank(&self, job: &Job) -> usize {
+        self.shared.population.bank(self.shared.population.index(job.owner()))
+    }
+
+    fn line(&self, job: &Job) -> Line {
+        Line::of(job, self.bank(job), self.shared.population.shape.clients_per_site.into())
+    }
+
+    fn pass_follow_up(&mut self, ended: &Job, answer: Answer, at: Instant) {
+        let (shape, now) = (self.shared.population.shape, at - self.shared.start());
+        let Some(job) = ended.follow_up(answer, now, shape.site_a_percent) else { return };
+        let worker = self.line(&job).worker(job.site, shape, self.shared.pace.workers);
+        if !self.handover.pass(worker, job) {
+            self.notes.push(Note::Ended(job, at, None));
+        }
+    }
+
+    /// It is sent even if the window is full, since the holds that it follows were bounded by theirs.
+    fn send_follow_up(&mut self, job: Job) {
+        let now = Instant::now();
+        let pending = self.begin(job, self.line(&job), now);
+        self.send(pending, now);
+    }
+
+    fn begin(&mut self, job: Job, line: Line, now: Instant) -> PendingJob {
+        if self.pending_count == 0 {
+            self.last_progress = now;
+        }
+        self.pending_count += 1;
+        self.notes.push(Note::Drawn(now - (self.shared.start() + job.due)));
+        PendingJob { job, line, failures: 0, failed_at: None }
     }
 
     /// Sends the jobs that are due. Returns when to call it again, or `None` if the window is full
@@ -155,12 +197,7 @@ impl Worker {
                 return Some(start + job.due);
             }
             jobs.next();
-            if self.pending_count == 0 {
-                self.last_progress = now;
-            }
-            self.pending_count += 1;
-            self.notes.push(Note::Drawn(now - (start + job.due)));
-            let pending = PendingJob { job, line, failures: 0, failed_at: None };
+            let pending = self.begin(job, line, now);
             match job.batch {
                 None => self.send(pending, now),
                 Some(InBatch { is_last, .. }) => {
@@ -284,7 +321,7 @@ impl Worker {
 
     fn answer(&mut self, place: usize, reply: &Reply, at: Instant) {
         let Some(attempt) = self.in_flight[place].take() else { return };
-        match Answer::from(reply) {
+        match gist(reply) {
             Answer::Retry(
                 RetryReason::NoQuorum | RetryReason::OtherSiteServes | RetryReason::Draining,
             ) => self.connections.mark_unhealthy(attempt.node),
@@ -302,7 +339,7 @@ impl Worker {
         let is_noted = note.is_some();
         self.notes.extend(note);
         let InFlight { node, pending, .. } = attempt;
-        let answer = reply.map(|(at, reply)| (at, Answer::from(reply)));
+        let answer = reply.map(|(at, reply)| (at, gist(reply)));
         match (pending, answer) {
             (None, _) => {}
             (
@@ -324,6 +361,7 @@ impl Worker {
                 // A reply that is no answer to a lookup cannot be recorded, so it counts as none.
                 self.notes.push(Note::Ended(pending.job, at, is_noted.then_some(answer)));
                 self.pending_count -= 1;
+                self.pass_follow_up(&pending.job, answer, at);
                 self.retries.earn(1);
                 self.last_progress = at;
             }
@@ -338,7 +376,16 @@ impl Worker {
     ) -> Option<Note> {
         let Shared { endpoints, clock, .. } = &*self.shared;
         let (caller, sent) = (endpoints.callers[attempt.caller], clock.time(attempt.sent));
+        let answer = reply.map(|(at, reply)| (clock.time(at), gist(reply)));
+        let site = endpoints.sites[attempt.node];
         let request = match attempt.request {
+            Request::Step(transfer, step) => {
+                let call = step.call(transfer);
+                let told =
+                    reply.and_then(|(at, it)| Some((clock.time(at), StepAnswer::of(&call, it)?)));
+                let attempt = StepAttempt { caller, site, call, sent, answer: told };
+                return Some(Note::Step(attempt.into(), answer));
+            }
             Request::Transfer(transfer) => checker::Request::Transfer(transfer),
             Request::Balance(account) => checker::Request::Balance(account),
             Request::Lookup(transfer) => {
@@ -352,8 +399,6 @@ impl Worker {
                 }));
             }
         };
-        let answer = reply.map(|(at, reply)| (clock.time(at), Answer::from(reply)));
-        let site = endpoints.sites[attempt.node];
         Some(Note::Attempt(Attempt { caller, site, request, sent, answer }))
     }
 
@@ -430,6 +475,10 @@ impl Worker {
         }
         while let Some(pending) = self.retries.pop().or_else(|| self.batch.pop()) {
             self.notes.push(Note::Ended(pending.job, now, None));
+        }
+        self.handover.inbox.close();
+        while let Ok(job) = self.handover.inbox.try_recv() {
+            self.notes.push(Note::Ended(job, now, None));
         }
         while let Some((job, line)) = self.next_job(&mut jobs) {
             jobs.next();

@@ -378,7 +378,7 @@ impl Iterator for Workload {
                 if let (Request::Transfer(transfer), false) = (job.request, job.is_repeat) {
                     self.remember(transfer);
                 }
-                return Some(job);
+                return Some(if self.population.shape.confirmed { job.confirmed() } else { job });
             }
             self.draw();
         }

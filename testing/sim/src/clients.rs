@@ -4,8 +4,7 @@
 
 use std::time::Duration;
 
-use checker::{AdminAttempt, Answer, Attempt, Checker, Event, Request, Verdict};
-use ledger::{AdminAction, DeclineReason, OpeningResult, Outcome, Refusal, Transfer};
+use ledger::{DeclineReason, OpeningResult, Outcome, Refusal, Transfer};
 use node::{CallId, Input, Time};
 use replication::NodeId;
 use service::{Call, Caller, Chain, Reply, RetryReason};
@@ -16,8 +15,8 @@ use crate::coverage::Seen;
 use crate::failure::check;
 use crate::invariants::Predecessors;
 use crate::invariants::members::Listings;
-use crate::nodes::{self, A, DATA, name};
-use crate::payment_workload::{PaymentWorkload, for_the_checker, is_of_payments, is_party};
+use crate::nodes::{self, DATA, name};
+use crate::payment_workload::{PaymentWorkload, is_of_payments};
 use crate::recovery::FIRST_LEDGER;
 use crate::rng::{Purpose, SimRng};
 use crate::setup::Setup;
@@ -117,50 +116,8 @@ impl Clients {
         })
     }
 
-    /// Has the checker judge the calls, together with the lookups and feed pages in `read`.
-    pub fn verdict(&self, read: &[Event]) -> Verdict {
-        let openings = self.workload.openings().into_iter().map(Event::Opening);
-        let cuts = self.cuts.iter().map(|(at, fault)| Event::Fault((*at).into(), fault.clone()));
-        let attempts = self.calls.iter().filter_map(Sent::attempt).map(Event::Attempt);
-        let admin_attempts =
-            self.calls.iter().filter_map(Sent::admin_attempt).map(|it| Event::Admin(it.into()));
-        let mut checker = Checker::default();
-        admin_attempts.chain([Event::WholeLedger]).for_each(|event| checker.record(&event));
-        openings.chain(cuts).chain(attempts).for_each(|event| checker.record(&event));
-        read.iter().for_each(|event| checker.record(event));
-        checker.verdict()
-    }
-
     fn find_due(&mut self) {
         self.due = self.pending.iter().map(|request| request.next_try).min().unwrap_or(Time::MAX);
-    }
-}
-
-impl Sent {
-    fn admin_attempt(&self) -> Option<AdminAttempt> {
-        if let Call::AdminOp(op) = &self.call
-            && matches!(op.action, AdminAction::Change(it) if it.account().is_some_and(is_party))
-        {
-            return None;
-        }
-        let shown = self.reply.clone().map(|(at, reply)| (at, for_the_checker(reply)));
-        let reply = shown.as_ref().map(|(at, reply)| ((*at).into(), reply));
-        AdminAttempt::of(self.caller, &self.call, self.at.into(), reply)
-    }
-
-    fn attempt(&self) -> Option<Attempt> {
-        let request = match self.call {
-            Call::Transfer(transfer) if !is_party(transfer.debit) => Request::Transfer(transfer),
-            Call::Balance(account) => Request::Balance(account),
-            _ => return None,
-        };
-        Some(Attempt {
-            caller: self.caller,
-            site: if A.has(self.node) { checker::Site::A } else { checker::Site::B },
-            request,
-            sent: self.at.into(),
-            answer: self.reply.as_ref().map(|(at, reply)| ((*at).into(), Answer::from(reply))),
-        })
     }
 }
 

@@ -27,6 +27,7 @@ mod coverage;
 mod disk;
 mod failure;
 mod faults;
+mod history;
 mod invariants;
 mod lifecycle;
 mod machine;

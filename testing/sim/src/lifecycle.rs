@@ -79,7 +79,7 @@ impl World<'_> {
         let any_cut_off = references.iter().any(|it| it.has_cut_off_a_busy_epoch);
         self.trace.coverage.note_if(any_cut_off, Seen::CutoffAmidTransfers);
         self.check_order();
-        let verdict = self.clients.verdict(&self.readers.history);
+        let verdict = self.verdict();
         check!(verdict.violations() == 0, "the history breaks a promise\n{verdict}");
         self.check_earlier_histories();
     }
@@ -253,7 +253,7 @@ impl World<'_> {
     }
 
     fn read_accounts(&mut self) {
-        for opening in self.clients.workload.openings() {
+        for opening in self.openings() {
             self.clients.send_until_answered(
                 self.now,
                 Caller::Operator,

@@ -1,11 +1,12 @@
-//! The payments that clients make, in a run that has them. They have accounts and members of their own,
-//! because the `checker` crate knows no steps. `invariants::payments` judges their replies instead.
+//! The payments that clients make, in a run that has them, and what their members do to their own accounts.
+//! They have accounts and members of their own. `invariants::payments` judges each reply against the logs,
+//! and the `checker` crate judges the whole history.
 
 use ledger::{
-    AccountId, Amount, Balance, Deadline, FollowUp, Leg, MemberId, Opening, Payment, PaymentStep,
-    ReturnId, Timestamp, TransferId,
+    AccountId, AdminAction, AdminOp, Amount, Balance, Change, Deadline, FollowUp, Leg, MemberId,
+    Opening, Payment, PaymentStep, ReturnId, Timestamp, TransferId,
 };
-use service::{Call, Caller, Chain, Cursor, FeedQuery, MemberCall, PaymentCall, Reply};
+use service::{Call, Caller, Chain, Cursor, FeedQuery, MemberCall, PaymentCall};
 
 use crate::clock::WallClock;
 use crate::rng::{Purpose, SimRng};
@@ -18,6 +19,8 @@ const FIRST_MEMBER: u16 = 11;
 const FIRST_ID: u128 = 1 << 90;
 /// The last account has room for only 100 more.
 const BALANCES: [i64; 6] = [1_000, 1_000, 1_000, 200, 0, i64::MAX - 100];
+/// How many accounts each member may open, once an operator has said so.
+pub const QUOTA: u32 = 2;
 
 #[derive(Default)]
 pub struct PaymentWorkload {
@@ -39,15 +42,31 @@ pub fn parties() -> impl Iterator<Item = AccountId> {
     (0..BALANCES.len() as u64).map(party)
 }
 
-pub fn is_party(account: AccountId) -> bool {
-    (party(0)..party(BALANCES.len() as u64)).contains(&account)
+/// The numbers that members may open. There are fewer than their quotas allow, so they compete.
+pub fn free_numbers() -> impl Iterator<Item = AccountId> {
+    (100..105).map(party)
+}
+
+pub fn give_quota(member: MemberId) -> Call {
+    let id = TransferId(2 * FIRST_ID + u128::from(member.get()));
+    Call::AdminOp(AdminOp::new(id, AdminAction::Change(Change::SetQuota(member, QUOTA))).into())
+}
+
+fn openings() -> Vec<Opening> {
+    let open = |(account, balance)| {
+        Opening::new(account, owner(account), Balance(balance), Default::default())
+    };
+    parties()
+        .zip(BALANCES)
+        .map(open)
+        .collect::<Result<_, _>>()
+        .expect("they are within their limits")
 }
 
 /// Whether `invariants::payments` judges the call's reply.
 pub fn is_of_payments(call: &Call) -> bool {
     match call {
         Call::Payment(_) | Call::PaymentChain(_) | Call::Member(..) => true,
-        Call::Feed(query) => query.member.get() >= FIRST_MEMBER,
         Call::Lookup(id) => (FIRST_ID..2 * FIRST_ID).contains(&id.0),
         _ => false,
     }
@@ -56,22 +75,6 @@ pub fn is_of_payments(call: &Call) -> bool {
 /// Unlike `into`, this keeps a plain transfer a payment's call.
 pub fn step_call(step: PaymentCall) -> Call {
     Call::Payment(step.into())
-}
-
-/// Shows the payments' members as one in a cut-off, so that nothing moves that the checker was not told
-/// of. `invariants::admin` checks their separate positions.
-pub fn for_the_checker(mut reply: Reply) -> Reply {
-    if let Reply::Cutoff(report) = &mut reply {
-        let (positions, first) = (&mut report.cutoff.positions, owner(party(0)));
-        for (member, part) in positions.split_off(&first) {
-            let sum = positions.entry(first).or_default();
-            sum.balance += part.balance;
-            sum.opening_balance += part.opening_balance;
-            let previous = report.previous_balances.remove(&member).unwrap_or(0);
-            *report.previous_balances.entry(first).or_default() += previous;
-        }
-    }
-    reply
 }
 
 impl PaymentWorkload {
@@ -115,6 +118,8 @@ impl PaymentWorkload {
         let (member, limit) = (owner(either), rng.pick(&[1, 3, 1_000]));
         let of_member = |call: MemberCall| (either, Call::Member(member, call.into()));
         let (span, after) = (Default::default(), Cursor::default);
+        let (free, revision) =
+            (rng.pick(&Vec::from_iter(free_numbers())), rng.pick(&[1, 1, 1, 3, 3, 5]));
         let calls = [
             (2, (payment.debit, step_call(PaymentCall::Begin(step)))),
             (4, follow(FollowUp::Post(None))),
@@ -126,7 +131,13 @@ impl PaymentWorkload {
             (1, of_member(MemberCall::Accounts { after: after(), limit })),
             (1, of_member(MemberCall::Declines { span, after: after(), limit })),
             (1, (either, Call::Feed(FeedQuery { member, after: after(), limit }))),
+            (2, of_member(MemberCall::Open(free))),
+            (1, of_member(MemberCall::Block(either, None))),
+            (3, of_member(MemberCall::Unblock(either, revision))),
         ];
+        if rng.percent(5) {
+            return (Caller::Operator, give_quota(member));
+        }
         let (account, call) = rng.weighted(&calls.each_ref().map(|(weight, it)| (*weight, it)));
         (caller(*account, rng), call.clone())
     }
@@ -163,17 +174,27 @@ fn caller(account: AccountId, rng: &mut SimRng) -> Caller {
 impl World<'_> {
     /// Opens the payments' accounts. From then on, a payment's call goes with each request of the load.
     pub fn begin_payments(&mut self) {
-        let open = |(number, balance)| {
-            Opening::new(party(number), owner(party(number)), Balance(balance), Default::default())
-        };
-        let openings = (0..).zip(BALANCES).map(open).collect::<Result<_, _>>();
-        let call = open_new_accounts(openings.expect("they are within their limits"));
+        let call = open_new_accounts(openings());
         self.clients.send_until_answered(self.now, Caller::Operator, call);
         self.stop_load();
         self.await_that("the payments' accounts are open", |world| world.clients.are_done());
         self.back_up();
         self.clients.payments = Some(PaymentWorkload::default());
         self.start_load();
+    }
+
+    /// The accounts that the load uses. A recovery may have lost those of the payments.
+    pub fn openings(&self) -> Vec<Opening> {
+        let is_open = |it: &Opening| {
+            self.invariants
+                .reference(self.setup.placement.of_account(it.account))
+                .ledger()
+                .account(it.account)
+                .is_some()
+        };
+        let mut all = self.clients.workload.openings();
+        all.extend(openings().into_iter().filter(is_open));
+        all
     }
 
     pub fn next_payment(&mut self) -> Option<(Caller, Call)> {

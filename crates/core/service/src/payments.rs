@@ -4,18 +4,27 @@ use ledger::{
     Amount, BadStep, Decision, FollowUp, PaymentStep, ReasonCode, ReturnId, StepAction,
     StepDecision, StepKey, StepOutcome, Timestamp, TransferId,
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{Call, Reply};
 
 /// One step of a payment. Each is idempotent, and an operator may take it for any member.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum PaymentCall {
     /// The payer pays or holds. The step must come from [`PaymentStep::first`]. One that is only a
     /// plain transfer is answered like one.
     Begin(PaymentStep),
     /// The payee posts, voids or returns.
     FollowUp(TransferId, FollowUp),
+}
+
+impl PaymentCall {
+    pub fn id(&self) -> TransferId {
+        match self {
+            Self::Begin(step) => step.payment.id,
+            Self::FollowUp(id, _) => *id,
+        }
+    }
 }
 
 impl From<PaymentCall> for Call {
@@ -46,7 +55,7 @@ impl From<PaymentReply> for Reply {
 }
 
 /// How a step ended.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct StepResult {
     pub number: u8,
     /// What the step moved, held or released on the first leg, or would have.

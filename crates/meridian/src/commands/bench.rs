@@ -32,6 +32,7 @@ Example:
   meridian bench --rate 5000 --seconds 20 --accounts 140 --near-limits
   meridian bench --protocol http --batch 100
   meridian bench --shape payroll                                           see --list-shapes
+  meridian bench --confirmed
   meridian bench --flood 200000
   meridian bench --payrolls ordered
   meridian bench --seconds 300 --cutoff-every 30
@@ -53,7 +54,7 @@ pub struct Args {
     #[arg(long)]
     list_shapes: bool,
     /// Make one member also send this many lookups a second, without backing off when it is refused
-    #[arg(long, value_name = "N", conflicts_with = "join", value_parser = value_parser!(u64).range(1..=10_000_000))]
+    #[arg(long, value_name = "N", conflicts_with_all = ["join", "confirmed"], value_parser = value_parser!(u64).range(1..=10_000_000))]
     flood: Option<u64>,
     /// Make one member also send two batches a second, each with 1,000 debits of one account, and
     /// compare their wait with one transfer's. The target is at most five times
@@ -61,7 +62,7 @@ pub struct Args {
     payrolls: Option<String>,
     /// Divide the rate among this many load generators: this one, and others started with --join
     #[arg(long, value_name = "N", requires_all = ["cluster", "listen"], help_heading = SEVERAL)]
-    #[arg(value_parser = value_parser!(u16).range(1..=256))]
+    #[arg(conflicts_with = "confirmed", value_parser = value_parser!(u16).range(1..=256))]
     generators: Option<u16>,
     /// The address on which to wait for the other generators. It has no authentication, so use a
     /// network that you trust
@@ -184,6 +185,13 @@ struct Traffic {
     #[arg(long, value_name = "KIND", default_value = "random", value_parser = ["random", "ordered"])]
     #[arg(conflicts_with = "structured")]
     ids: String,
+    // This measures payments that their payees confirm, which take two steps each. It is off because
+    // the contract workload has none. Turn it on after a change to holds or feeds. See
+    // journal/decisions/264-timing-confirmed-payments.md.
+    /// Hold every transfer, and let its payee post it, with 1% voided and 1% left to expire. The targets
+    /// are a p99 of 20 ms for each step, and of 50 ms from sending a hold to the payee's feed
+    #[arg(long, conflicts_with_all = ["protocol", "named", "batch"])]
+    confirmed: bool,
 }
 
 fn protocol(name: String) -> Protocol {
@@ -207,6 +215,7 @@ impl Traffic {
             burst: self.burst,
             structured: self.structured,
             ordered_ids,
+            confirmed: self.confirmed,
             ..load::Shape::CONTRACT
         };
         if self.near_limits { shape.near_limits() } else { shape }
@@ -307,7 +316,7 @@ impl Run {
             shape,
             shape_name: self.traffic.named.map(|it| it.name),
             protocol: self.traffic.protocol,
-            feeds: self.feeds,
+            feeds: self.feeds || self.traffic.confirmed,
             rate: self.rate,
             span: Duration::from_secs(
                 self.seconds.or(self.drill.and_then(Drill::seconds)).unwrap_or(60),

@@ -42,6 +42,10 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 250_000)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000_000))]
     highest: u64,
+    /// How many holds expire at once in the `mass-expiry` drill
+    #[arg(long, value_name = "N", default_value_t = 1_000_000)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=100_000_000))]
+    holds: u64,
     /// Make the `recover` drill inject only this disaster [default: power-loss, and then
     /// lost-holder]
     #[arg(long)]
@@ -59,7 +63,7 @@ pub struct Args {
 }
 
 pub fn run(
-    Args { name, site, behind, highest, disaster, older, mut run, .. }: Args,
+    Args { name, site, behind, highest, holds, disaster, older, mut run, .. }: Args,
 ) -> anyhow::Result<Report> {
     anyhow::ensure!(
         older.is_none() || name == Some(Drill::Upgrade),
@@ -68,7 +72,7 @@ pub fn run(
     (run.older, run.drill) = (older, name);
     match name {
         Some(drill) => run.perform(drill.needs_lab(), |testbed| {
-            drill.run(testbed, DrillOptions { site, behind, highest, disaster })
+            drill.run(testbed, DrillOptions { site, behind, highest, holds, disaster })
         }),
         None => Ok(list()),
     }

@@ -36,6 +36,21 @@ fn accounts_near_their_limits_get_right_answers_while_an_operator_changes_them_a
 }
 
 #[test]
+fn confirmed_payments_end_once_through_the_loss_of_a_site() {
+    let load = "--confirmed --cutoff-every 1 --seconds 1 --rate 500 --accounts 1000";
+    let report =
+        TestDir::new().spawn(&format!("drill site-loss --keep . {load}")).keeps_the_promises();
+    let count = |name: &str| report["verdict"]["checked"][name].as_u64().unwrap();
+    let endings = ["holds_posted", "holds_voided", "holds_expired"].map(count);
+    assert!(!endings.contains(&0) && count("holds") == endings.iter().sum::<u64>(), "{report:#}");
+    assert_eq!(count("references"), 4 * count("holds"), "{report:#}");
+    assert_eq!(count("accounts_reconciled"), count("accounts_moved"), "{report:#}");
+    for figure in ["hold_p99_ms", "post_p99_ms", "void_p99_ms", "hold_to_feed_p99_ms"] {
+        assert!(report[figure].is_f64(), "{report:#}");
+    }
+}
+
+#[test]
 fn payrolls_beside_the_load_get_right_answers() {
     for kind in ["ordered", "independent"] {
         let words =

@@ -2,7 +2,9 @@
 //! total is conserved (P3), and that no decline was false (P6). It also checks that no money moved
 //! while the account was blocked, closed or suspended.
 
-use ledger::{AccountId, AccountStatus, Change, MemberId, Opening, OverdraftLimit, Transfer};
+use ledger::{
+    AccountId, AccountStatus, Amount, Change, MemberId, Opening, OverdraftLimit, Transfer,
+};
 
 use super::admin::ChangeOutcome;
 use super::changes;
@@ -36,6 +38,8 @@ pub(super) struct Accounts {
 struct AccountShard {
     openings: Vec<Opening>,
     legs: Vec<Leg>,
+    /// Each hold as a debit, and its release as a credit. They change only what can be spent.
+    holds: Vec<Leg>,
     declines: Vec<Decline>,
     reads: Vec<Read>,
     change_outcomes: Vec<ChangeOutcome>,
@@ -63,6 +67,16 @@ impl Accounts {
         for (account, change) in [(transfer.debit, -amount), (transfer.credit, amount)] {
             self.of(account).legs.push(Leg { account, change, sent, acknowledged });
         }
+    }
+
+    pub fn enter_hold(&mut self, account: AccountId, amount: Amount, held: Span, released: Span) {
+        let change = amount.get().cast_signed();
+        // A release that counted as possible before its hold counted as certain would add funds.
+        let sent = released.from.max(held.to);
+        self.of(account).holds.extend([
+            Leg { account, change: -change, sent: held.from, acknowledged: held.to },
+            Leg { account, change, sent, acknowledged: released.to },
+        ]);
     }
 
     /// Records a decline. `account` is the debit account if the reason was insufficient funds, and
@@ -137,7 +151,9 @@ impl AccountShard {
         let (mut legs, mut declines, mut reads) = (&*self.legs, &*self.declines, &*self.reads);
         let mut openings = self.openings.iter().peekable();
         let (mut change_outcomes, mut drift) = (&*self.change_outcomes, 0);
-        while let Some(id) = next_account(legs, declines, reads, change_outcomes) {
+        let (mut holds, mut held) = (&*self.holds, Timeline::default());
+        while let Some(id) = next_account([legs, holds], declines, reads, change_outcomes) {
+            held.load(take_while(&mut holds, |hold| hold.account == id));
             let legs = take_while(&mut legs, |leg| leg.account == id);
             let declines = take_while(&mut declines, |decline| decline.account == id);
             let reads = take_while(&mut reads, |read| read.account == id);
@@ -152,6 +168,7 @@ impl AccountShard {
                 opening,
                 legs,
                 timeline,
+                holds: &held,
                 settings,
                 change_outcomes,
             });
@@ -172,6 +189,7 @@ impl AccountShard {
     fn sort(&mut self, verdict: &mut Verdict) {
         self.openings.sort_unstable_by_key(|opening| opening.account);
         self.legs.sort_unstable_by_key(|leg| (leg.account, leg.sent));
+        self.holds.sort_unstable_by_key(|hold| hold.account);
         self.declines.sort_unstable_by_key(|decline| (decline.account, decline.sent));
         self.reads.sort_unstable_by_key(|read| (read.account, read.sent));
         self.change_outcomes.sort_by_key(|change_outcome| change_outcome.change.account());
@@ -187,17 +205,17 @@ impl AccountShard {
 }
 
 fn next_account(
-    legs: &[Leg],
+    legs: [&[Leg]; 2],
     declines: &[Decline],
     reads: &[Read],
     change_outcomes: &[ChangeOutcome],
 ) -> Option<AccountId> {
-    let leg = legs.first().map(|leg| leg.account);
+    let [leg, hold] = legs.map(|legs| legs.first().map(|leg| leg.account));
     let decline = declines.first().map(|decline| decline.account);
     let read = reads.first().map(|read| read.account);
     let change_outcome =
         change_outcomes.first().and_then(|change_outcome| change_outcome.change.account());
-    [leg, decline, read, change_outcome].into_iter().flatten().min()
+    [leg, hold, decline, read, change_outcome].into_iter().flatten().min()
 }
 
 pub(super) struct Account<'a> {
@@ -205,6 +223,7 @@ pub(super) struct Account<'a> {
     /// Sorted by the time at which they were sent.
     pub legs: &'a [Leg],
     pub timeline: &'a Timeline,
+    pub holds: &'a Timeline,
     pub settings: &'a AccountSettings,
     pub change_outcomes: &'a [ChangeOutcome],
 }
@@ -238,16 +257,16 @@ impl Account<'_> {
     /// events that is most favourable to the ledger.
     fn judge_limit(&self, verdict: &mut Verdict) {
         let account = self.opening.account;
-        for &Leg { acknowledged, .. } in
-            self.legs.iter().filter(|leg| leg.acknowledged != Time::NEVER)
-        {
+        for acknowledged in self.timeline.acknowledgements().chain(self.holds.acknowledgements()) {
             let (_, possible) = self.timeline.possible_by(acknowledged);
             let (_, certain) = self.timeline.certain_before(Time(acknowledged.0 + 1));
             let limit = self
                 .settings
                 .limits(self.opening, Span { from: acknowledged, to: acknowledged })
                 .max();
-            let short = certain.debits - possible.credits - self.funds(limit);
+            let held = self.holds.certain_before(Time(acknowledged.0 + 1)).1.debits
+                - self.holds.possible_by(acknowledged).1.credits;
+            let short = held + certain.debits - possible.credits - self.funds(limit);
             if short > 0 {
                 let explanation = format_args!(
                     "by {acknowledged}, account {account} was at least {short} past its limit"
@@ -263,6 +282,10 @@ impl Account<'_> {
         }
     }
 
+    pub fn most_held(&self, span: Span) -> i128 {
+        self.holds.possible_by(span.to).1.debits - self.holds.certain_before(span.from).1.credits
+    }
+
     pub fn overflows(&self, change: i128) -> bool {
         i128::from(self.opening.balance.0) + change > i64::MAX.into()
     }
@@ -274,7 +297,8 @@ impl Account<'_> {
         if account == transfer.debit {
             let (_, certain) = self.timeline.certain_before(sent);
             let limit = self.settings.limits(self.opening, Span { from: sent, to: answered }).min();
-            let funds = self.funds(limit) + certain.credits - possible.debits;
+            let held = self.most_held(Span { from: sent, to: answered });
+            let funds = self.funds(limit) + certain.credits - possible.debits - held;
             if amount <= funds {
                 let explanation = format_args!(
                     "{request}, first sent at {sent}, was declined for funds at {answered}, \

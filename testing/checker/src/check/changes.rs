@@ -47,6 +47,9 @@ impl Account<'_> {
             (Refusal::AccountBlocked, Change::Fund(..)) => self
                 .settings
                 .may_be_blocked_or_suspended(self.opening.account, self.opening.member, span),
+            (Refusal::FundsHeld, Change::Close(_) | Change::SetLimit(..)) => {
+                self.most_held(span) > 0
+            }
             (Refusal::NotEmpty, Change::Close(_)) => (least, most) != (0, 0),
             (Refusal::LimitInUse, Change::SetLimit(_, limit)) => {
                 least + i128::from(limit.get()) < 0

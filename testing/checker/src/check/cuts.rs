@@ -4,7 +4,7 @@
 //! enough for both sites to know, and either site may then replay its outcome.
 
 use super::ids::Submission;
-use crate::{Fault, Promise, Time, Verdict};
+use crate::{Fault, Promise, Site, StepAnswer, StepAttempt, Time, Verdict};
 
 /// If the link is cut and healed at the same instant, this type's order puts the healing last. That
 /// is the interpretation that favours the ledger.
@@ -29,7 +29,16 @@ struct Cut {
     until: Time,
     answers: u64,
     /// One of those answers from each site.
-    examples: [Option<Submission>; 2],
+    examples: [Option<String>; 2],
+}
+
+impl Cut {
+    fn count(&mut self, site: Site, answered: Time, describe: impl FnOnce() -> String) {
+        if answered < self.until {
+            self.answers += 1;
+            self.examples[site as usize].get_or_insert_with(describe);
+        }
+    }
 }
 
 /// The cuts in order of time. They do not overlap.
@@ -42,9 +51,12 @@ impl Cuts {
         for LinkChange { at, heals } in changes {
             match (cuts.last_mut().filter(|cut| cut.until == Time::NEVER), heals) {
                 (Some(cut), true) => cut.until = at,
-                (None, false) => {
-                    cuts.push(Cut { from: at, until: Time::NEVER, answers: 0, examples: [None; 2] })
-                }
+                (None, false) => cuts.push(Cut {
+                    from: at,
+                    until: Time::NEVER,
+                    answers: 0,
+                    examples: [None, None],
+                }),
                 _ => {}
             }
         }
@@ -54,14 +66,25 @@ impl Cuts {
     /// Records all the attempts under one ID, which must be sorted by the time at which they were
     /// sent.
     pub fn observe(&mut self, same_id: &[Submission]) {
-        let begun = self.0.partition_point(|cut| cut.from < same_id[0].sent);
-        let Some(cut) = self.0[..begun].last_mut() else { return };
-        for submission in same_id {
-            if submission.proves_a_decision() && submission.answered < cut.until {
-                cut.answers += 1;
-                cut.examples[submission.site as usize].get_or_insert(*submission);
+        let Some(cut) = self.last_before(same_id[0].sent) else { return };
+        for submission in same_id.iter().filter(|it| it.proves_a_decision()) {
+            cut.count(submission.site, submission.answered, || submission.to_string());
+        }
+    }
+
+    /// Likewise for the steps of a payment.
+    pub fn observe_steps(&mut self, same_id: &[StepAttempt]) {
+        let Some(cut) = same_id.first().and_then(|it| self.last_before(it.sent)) else { return };
+        for attempt in same_id {
+            if let Some((at, StepAnswer::Decided { .. } | StepAnswer::Conflict)) = attempt.answer {
+                cut.count(attempt.site, at, || format!("{attempt:?}"));
             }
         }
+    }
+
+    fn last_before(&mut self, time: Time) -> Option<&mut Cut> {
+        let begun = self.0.partition_point(|cut| cut.from < time);
+        self.0[..begun].last_mut()
     }
 
     pub fn judge(self, verdict: &mut Verdict) {

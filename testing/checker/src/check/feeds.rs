@@ -7,7 +7,7 @@
 
 use std::fmt;
 
-use ledger::{CutoffNumber, MemberId, Movement, Opening, Outcome, Transfer};
+use ledger::{CutoffNumber, MemberId, Movement, Opening, Outcome, PostingDetail, Transfer};
 use uuid::Uuid;
 
 use super::accounts::Accounts;
@@ -16,9 +16,10 @@ use super::shards::Shards;
 use crate::{Page, Promise, Request, Time, Verdict};
 
 /// A posting, with the feed in which it was seen and its place there.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub(super) struct SeenPosting {
     pub posting: Movement,
+    pub detail: Option<Box<PostingDetail>>,
     pub seen: Time,
     member: MemberId,
     place: (u32, u16),
@@ -40,10 +41,12 @@ struct Summary {
 }
 
 impl Feeds {
-    pub fn record(&mut self, page: &Page) {
+    pub fn record(&mut self, page: &Page, details: &[Option<PostingDetail>]) {
         let Page { member, number, answered: seen, complete_through, is_last, .. } = *page;
         for (line, &posting) in page.postings.iter().enumerate() {
-            let seen_posting = SeenPosting { posting, seen, member, place: (number, line as u16) };
+            let detail = details.get(line).copied().flatten().map(Box::new);
+            let seen_posting =
+                SeenPosting { posting, detail, seen, member, place: (number, line as u16) };
             self.by_account.of(posting.account.get()).push(seen_posting);
         }
         let earliest_cutoff = page.postings.iter().map(|posting| posting.cutoff).min();
@@ -163,11 +166,8 @@ impl SeenPosting {
     fn is_leg_of(&self, Transfer { debit, credit, amount, .. }: Transfer) -> bool {
         let Movement { account, counterparty, change, .. } = self.posting;
         let amount = amount.get().cast_signed();
-        [(debit, Some(credit), -amount), (credit, Some(debit), amount)].contains(&(
-            account,
-            counterparty,
-            change,
-        ))
+        let legs = [(debit, Some(credit), -amount), (credit, Some(debit), amount)];
+        self.detail.is_none() && legs.contains(&(account, counterparty, change))
     }
 }
 

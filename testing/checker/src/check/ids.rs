@@ -180,28 +180,41 @@ fn judge_outcome(
     verdict.checked.declined_for_status +=
         u64::from(matches!(reason, DeclineReason::AccountBlocked | DeclineReason::AccountClosed));
     let span = Span { from: sent, to: answered };
-    let either = |test: &dyn Fn(AccountId, MemberId) -> bool| {
-        let sides = [(transfer.debit, first.debit_owner), (transfer.credit, first.credit_owner)];
+    let sides = [(transfer.debit, first.debit_owner), (transfer.credit, first.credit_owner)];
+    if !enter_decline(reason, transfer, &sides, span, accounts) {
+        verdict
+            .report(Promise::Answers, format_args!("{first}, which is not true of its accounts"));
+    }
+}
+
+/// Returns whether a decline's reason can be true of these accounts and their owners, of which the
+/// first is debited. A reason that depends on a balance is left to the pass over the accounts.
+pub(super) fn enter_decline(
+    reason: DeclineReason,
+    transfer: Transfer,
+    sides: &[(AccountId, Option<MemberId>)],
+    span: Span,
+    accounts: &mut Accounts,
+) -> bool {
+    let any = |test: &dyn Fn(AccountId, MemberId) -> bool| {
         sides.iter().any(|&(id, owner)| owner.is_some_and(|owner| test(id, owner)))
     };
-    match reason {
-        DeclineReason::UnknownAccount if !first.has_both_accounts() => {}
-        DeclineReason::InsufficientFunds if first.debit_owner.is_some() => {
-            accounts.enter_decline(transfer.debit, transfer, sent, answered)
+    match (reason, sides) {
+        (DeclineReason::UnknownAccount, _) => sides.iter().any(|(_, owner)| owner.is_none()),
+        (DeclineReason::InsufficientFunds, &[(account, Some(_)), ..])
+        | (DeclineReason::Overflow, &[_, (account, Some(_))]) => {
+            accounts.enter_decline(account, transfer, span.from, span.to);
+            true
         }
-        DeclineReason::Overflow if first.credit_owner.is_some() => {
-            accounts.enter_decline(transfer.credit, transfer, sent, answered)
+        // The answer does not say which of the linked legs did not fit.
+        (DeclineReason::Overflow, [_, _, _, ..]) => true,
+        (DeclineReason::AccountBlocked, _) => {
+            any(&|id, owner| accounts.settings.may_be_blocked_or_suspended(id, owner, span))
         }
-        DeclineReason::AccountBlocked
-            if either(&|id, owner| {
-                accounts.settings.may_be_blocked_or_suspended(id, owner, span)
-            }) => {}
-        DeclineReason::AccountClosed
-            if either(&|id, owner| {
-                accounts.settings.may_be(id, owner, AccountStatus::Closed, span)
-            }) => {}
-        _ => verdict
-            .report(Promise::Answers, format_args!("{first}, which is not true of its accounts")),
+        (DeclineReason::AccountClosed, _) => {
+            any(&|id, owner| accounts.settings.may_be(id, owner, AccountStatus::Closed, span))
+        }
+        _ => false,
     }
 }
 

@@ -1,11 +1,11 @@
 //! Judges a history in two passes, each of which is a sort and a scan.
 //!
-//! The first pass goes through the transfer IDs (`ids`, `cuts`, `queries`, `times`). It reduces each
-//! ID's attempts to an effect on two accounts, and the times between which that effect happened. The
-//! second pass goes through the accounts (`accounts`, `reads`). Admin operations are few, and are
-//! judged before both passes (`admin`), because they determine what status and limit each account
-//! can have had (`settings`). The checker does not search for one total order of all events. No
-//! promise requires one, and there may be none.
+//! The first pass goes through the transfer IDs (`ids`, `cuts`, `queries`, `times`, `payments`).
+//! It reduces each ID's attempts to an effect on its accounts, and the times between which that
+//! effect happened. The second pass goes through the accounts (`accounts`, `reads`). Admin operations
+//! are few, and are judged before both passes (`admin`), because they determine what status and limit
+//! each account can have had (`settings`). The checker does not search for one total order of all
+//! events. No promise requires one, and there may be none.
 //!
 //! Invariant: every doubt is resolved in the ledger's favour. For example, a transfer whose outcome
 //! no client learnt may take effect at any time after it was sent, or never. A reported violation
@@ -20,6 +20,7 @@ mod feeds;
 mod fundings;
 mod ids;
 mod lookups;
+mod payments;
 mod queries;
 mod reads;
 mod settings;
@@ -27,16 +28,19 @@ mod shards;
 mod timeline;
 mod times;
 
+use ledger::{Notice, PostingDetail};
+
 use self::accounts::Accounts;
 use self::cutoffs::{Cutoffs, FeedSums};
 use self::cuts::{Cuts, LinkChange};
 use self::fundings::FundingIds;
 use self::ids::Submission;
+use self::payments::Payments;
 use self::queries::Queries;
 use self::reads::Read;
 use self::shards::Shards;
 use self::times::Times;
-use crate::{AdminAttempt, Answer, Attempt, Event, Promise, Request, Time, Verdict};
+use crate::{AdminAttempt, Answer, Attempt, Event, Page, Promise, Request, Time, Verdict};
 
 type Submissions = Shards<Vec<Submission>>;
 
@@ -46,6 +50,7 @@ pub struct Checker {
     by_debit: Submissions,
     accounts: Accounts,
     queries: Queries,
+    payments: Payments,
     link_changes: Vec<LinkChange>,
     admin_attempts: Vec<AdminAttempt>,
     is_whole_ledger: bool,
@@ -61,9 +66,12 @@ impl Checker {
             Event::Admin(attempt) => self.admin_attempts.push(AdminAttempt::clone(attempt)),
             Event::WholeLedger => self.is_whole_ledger = true,
             Event::Lookup(lookup) => self.queries.lookups.of(lookup.id.0).push(*lookup),
-            Event::Page(page) => {
-                self.queries.feeds.record(page);
-                self.feed_sums.record(page);
+            Event::Page(page) => self.record_page(page, &[], &[]),
+            Event::StepPage(it) => self.record_page(&it.page, &it.details, &it.notices),
+            Event::Step(attempt) => {
+                self.verdict.checked.attempts += 1;
+                self.verdict.checked.inconclusive += u64::from(attempt.answer.is_none());
+                self.payments.record_attempt(**attempt);
             }
             Event::Fault(at, fault) => self.link_changes.extend(LinkChange::of(*at, fault)),
         }
@@ -74,6 +82,7 @@ impl Checker {
             by_debit,
             mut accounts,
             queries,
+            payments,
             link_changes,
             admin_attempts,
             is_whole_ledger,
@@ -90,22 +99,32 @@ impl Checker {
         let mut cuts = Cuts::new(link_changes);
         let mut times = Times::default();
         let judges = queries.judges(&accounts, &mut verdict);
-        for (mut shard, judge_queries) in
-            look_up_accounts(by_debit, &accounts).into_iter().zip(judges)
+        let (payments, mut judge) = payments.into_shards(&accounts);
+        for ((mut shard, judge_queries), mut payments) in
+            look_up_accounts(by_debit, &accounts).into_iter().zip(judges).zip(payments)
         {
             shard.sort_unstable_by_key(|submission| (submission.transfer.id, submission.sent));
             fundings.drop_refused(&mut shard);
-            judge_queries(&shard, &mut times, &mut verdict);
+            payments.claim_transfers(&mut shard);
+            judge_queries(&shard, &mut payments, &mut times, &mut verdict);
+            judge.judge_shard(payments, &mut accounts, &mut times, &mut cuts, &mut verdict);
             for same_id in shard.chunk_by(|one, next| one.transfer.id == next.transfer.id) {
                 ids::judge(same_id, &mut accounts, &mut verdict);
                 cuts.observe(same_id);
             }
         }
+        judge.judge_expiries(&times, &mut verdict);
         times.judge_order(&mut verdict);
         cuts.judge(&mut verdict);
         accounts.judge(&mut gains, &mut verdict);
         gains.judge(&feed_sums, &mut verdict);
         verdict
+    }
+
+    fn record_page(&mut self, page: &Page, details: &[Option<PostingDetail>], notices: &[Notice]) {
+        self.queries.feeds.record(page, details);
+        self.feed_sums.record(page);
+        self.payments.record_page(page, notices);
     }
 
     fn record_attempt(&mut self, attempt: &Attempt) {

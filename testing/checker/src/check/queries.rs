@@ -6,6 +6,7 @@ use super::accounts::Accounts;
 use super::feeds::{self, Feeds, SeenPosting};
 use super::ids::{Submission, Told};
 use super::lookups;
+use super::payments::PaymentShard;
 use super::shards::Shards;
 use super::times::Times;
 use crate::{Found, Lookup, Time, Verdict};
@@ -26,17 +27,20 @@ pub(super) struct IdHistory<'a> {
 
 impl Queries {
     /// Checks the feeds on their own, and returns one function for each shard. Each checks that
-    /// shard's lookups and postings against its submissions, which must be sorted by ID.
+    /// shard's lookups and postings against its submissions, which must be sorted by ID. It leaves those
+    /// of payments to their shard.
     pub fn judges(
         self,
         accounts: &Accounts,
         verdict: &mut Verdict,
-    ) -> impl Iterator<Item = impl FnOnce(&[Submission], &mut Times, &mut Verdict) + use<>> + use<>
-    {
+    ) -> impl Iterator<
+        Item = impl FnOnce(&[Submission], &mut PaymentShard, &mut Times, &mut Verdict) + use<>,
+    > + use<> {
         let (seen_postings, ended) = self.feeds.judge(accounts, verdict);
-        self.lookups.into_iter().zip(seen_postings).map(move |(lookups, seen_postings)| {
+        self.lookups.into_iter().zip(seen_postings).map(move |(mut lookups, mut seen_postings)| {
             let ended = ended.clone();
-            move |submissions: &[Submission], times: &mut Times, verdict: &mut Verdict| {
+            move |submissions: &[_], payments: &mut PaymentShard, times: &mut _, verdict: &mut _| {
+                payments.claim_queries(&mut lookups, &mut seen_postings);
                 judge_shard(submissions, lookups, seen_postings, &ended, times, verdict);
             }
         })

@@ -45,6 +45,11 @@ impl Timeline {
         self.acknowledged.load(legs, |leg| leg.acknowledged);
     }
 
+    /// When the legs were acknowledged, earliest first.
+    pub fn acknowledgements(&self) -> impl Iterator<Item = Time> {
+        self.acknowledged.changes.iter().map(|it| it.0).take_while(|&it| it != Time::NEVER)
+    }
+
     /// The legs that may have taken effect by `time`: how many, and their sums.
     pub fn possible_by(&self, time: Time) -> (usize, Turnover) {
         self.sent.up_to(|sent| sent <= time)

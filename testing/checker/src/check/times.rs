@@ -46,6 +46,16 @@ impl Times {
             return verdict.report(Promise::Times, explanation);
         }
         let Some(sent) = history.submissions.first().map(|it| it.sent) else { return };
+        self.enter(id, time, sent, shown);
+    }
+
+    /// The latest settlement time that had been shown by `time`.
+    pub fn latest_shown_by(&self, time: Time) -> Option<Timestamp> {
+        self.0.iter().filter(|(_, it)| it.first_shown.0 <= time).map(|(&shown, _)| shown).max()
+    }
+
+    /// Keeps a settlement time that was first shown at `shown`, for a call first sent at `sent`.
+    pub fn enter(&mut self, id: TransferId, time: Timestamp, sent: Time, shown: Time) {
         let own = Extremes { first_shown: (shown, id), last_sent: (sent, id) };
         let extremes = self.0.entry(time).or_insert(own);
         extremes.first_shown = extremes.first_shown.min(own.first_shown);

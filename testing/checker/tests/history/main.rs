@@ -6,6 +6,7 @@ mod files;
 mod admin;
 #[rustfmt::skip] // It would double the length of each scenario.
 mod queries;
+mod payments;
 mod planted;
 mod reference;
 mod scenario;

@@ -81,7 +81,7 @@ impl World<'_> {
         let accounts: usize =
             references.iter().map(|reference| reference.ledger().account_count()).sum();
         check!(
-            opened.sum::<usize>() == accounts,
+            opened.sum::<usize>() + self.own_openings().count() == accounts,
             "the audit log does not account for {accounts} accounts"
         );
 

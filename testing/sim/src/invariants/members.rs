@@ -7,6 +7,7 @@ use node::Time;
 use service::{Call, Caller, Cursor, FeedPage, MemberCall, MemberReply, Reply};
 use uuid::Uuid;
 
+use super::own_accounts::changed_account;
 use crate::failure::check;
 use crate::payment_workload::{owner, parties};
 use crate::world::World;
@@ -15,7 +16,7 @@ use crate::world::World;
 #[derive(Default)]
 pub struct Listings {
     declines: BTreeMap<String, (Time, Vec<Decline>)>,
-    accounts: BTreeMap<String, Vec<AccountId>>,
+    accounts: BTreeMap<String, (Time, Vec<AccountId>)>,
     /// The ledger that issued each cursor.
     ledgers: BTreeMap<String, Uuid>,
 }
@@ -30,6 +31,17 @@ impl World<'_> {
         reply: &Reply,
     ) {
         let next = match (call, reply) {
+            (_, Reply::Member(told)) if let Some(account) = changed_account(call) => {
+                return self.check_own_change(member, (call, account), sent, told);
+            }
+            (&(MemberCall::Block(it, _) | MemberCall::Unblock(it, _)), Reply::Forbidden)
+                if !self
+                    .openings()
+                    .iter()
+                    .any(|open| (open.account, open.member) == (it, member)) =>
+            {
+                None
+            }
             (MemberCall::Position, Reply::Member(told))
                 if let MemberReply::Position(sums, time) = **told =>
             {
@@ -52,15 +64,30 @@ impl World<'_> {
             (&MemberCall::Accounts { ref after, limit }, Reply::Member(told))
                 if let MemberReply::Accounts(list) = &**told =>
             {
-                let listings = &mut self.clients.listings.accounts;
-                let mut read = listings.get(&after.0).cloned().unwrap_or_default();
+                let (began, mut read) = self
+                    .clients
+                    .listings
+                    .accounts
+                    .get(&after.0)
+                    .cloned()
+                    .unwrap_or((sent, Vec::new()));
                 read.extend(list.accounts.iter().map(|it| it.id));
                 read.sort();
-                let own = parties().filter(|&it| owner(it) == member);
+                let given = || parties().filter(|&it| owner(it) == member);
+                let opened = self.own_openings().filter(|it| it.1 == member).map(|it| it.0);
+                let is_true = given().chain(opened.filter(|it| read.contains(it))).eq(read.clone())
+                    && self.own_changes(member, began).all(|it| read.contains(&it.0));
                 match &list.next {
-                    Some(next) => _ = listings.insert(next.0.clone(), read),
+                    Some(next) => {
+                        _ = self
+                            .clients
+                            .listings
+                            .accounts
+                            .entry(next.0.clone())
+                            .or_insert((began, read))
+                    }
                     None => {
-                        check!(own.eq(read.clone()), "member {member} is told that it has {read:?}")
+                        check!(is_true, "member {member} is told that it has {read:?}")
                     }
                 }
                 list.next.clone().map(|after| MemberCall::Accounts { after, limit })

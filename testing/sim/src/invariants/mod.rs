@@ -1,5 +1,5 @@
 //! The invariant checks. They run throughout a simulation and can see every replica and every disk,
-//! which no client can. What clients can see for themselves (P2 to P6) is judged by the `checker`
+//! which no client can. What clients can see for themselves (P2 to P13) is judged by the `checker`
 //! crate.
 //!
 //! | Module | What it checks |
@@ -26,6 +26,7 @@ mod execution;
 mod logs;
 pub mod members;
 mod order;
+mod own_accounts;
 mod payments;
 mod protocol;
 mod quorums;

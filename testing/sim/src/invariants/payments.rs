@@ -1,10 +1,10 @@
-//! Judges each reply to a payment's call against the reference's decisions (P1, P2, P4, P10, P11, P13).
+//! Judges each reply to a payment's call against the reference's decisions (P1, P2, P4).
 //!
 //! A reply must be right for the payment as it stood at some instant during the call. What is right is
 //! worked out here from the steps alone, without the gateway's code.
 
-use ledger::StepAction::{Expire, Hold, Pay, Post, Return, Void};
-use ledger::StepOutcome::{Declined, Expired, Held, Settled};
+use ledger::StepAction::{Expire, Post, Return, Void};
+use ledger::StepOutcome::{Declined, Held, Settled};
 use ledger::{
     AccountId, BadStep, Epoch, FollowUp, LivePosition, MemberId, Partition, PaymentStep, Rules,
     StepDecision, StepKey, Timestamp, TransferId,
@@ -56,13 +56,6 @@ fn told_step(reply: &Reply) -> Option<(u8, bool)> {
     }
 }
 
-fn id_of(call: PaymentCall) -> TransferId {
-    match call {
-        PaymentCall::Begin(step) => step.payment.id,
-        PaymentCall::FollowUp(id, _) => id,
-    }
-}
-
 /// The reply to the payee of a payment with these steps, or `None` if another must be decided first.
 fn follow_up_reply(follow_up: FollowUp, steps: &[StepDecision]) -> Option<Reply> {
     let (first, ending) = (&steps[0], steps.get(1).filter(|_| steps[0].outcome == Held));
@@ -100,31 +93,6 @@ fn follow_up_reply(follow_up: FollowUp, steps: &[StepDecision]) -> Option<Reply>
     }
 }
 
-/// Checks the promises that a payment's steps must keep among themselves.
-fn check_steps(steps: &[StepDecision]) {
-    let mut return_ids = Vec::new();
-    for it in steps {
-        match it.step.action {
-            Pay(deadline) | Hold(deadline, _) => {
-                let is_late = deadline.get().is_some_and(|deadline| it.time >= deadline);
-                check!(!is_late || matches!(it.outcome, Declined(_)), "P13: {it:?} is too late");
-            }
-            Post | Void(_) | Expire => {
-                let is_overdue = steps[0].expires().map(|expires| it.time >= expires);
-                check!(
-                    is_overdue == Some(it.outcome == Expired),
-                    "P10: {it:?} ends {:?}",
-                    steps[0]
-                );
-            }
-            Return { label, .. } => {
-                check!(!return_ids.contains(&label.return_id), "P11: {it:?} is decided twice");
-                return_ids.push(label.return_id);
-            }
-        }
-    }
-}
-
 impl World<'_> {
     /// The steps of a payment that the logs have decided, each with its epoch.
     pub fn steps(&self, id: TransferId) -> (Vec<Epoch>, Vec<StepDecision>) {
@@ -147,19 +115,14 @@ impl World<'_> {
             (Call::Member(member, asked), _) => {
                 return self.check_member_reply(*member, asked, sent, reply);
             }
-            (Call::Feed(query), Reply::Feed(page)) if caller.acts_for(query.member) => {
-                return self.check_first_page(query.member, page);
-            }
-            (Call::Feed(query), Reply::Forbidden) if !caller.acts_for(query.member) => return,
             (Call::PaymentChain(chain), _) => {
                 return self.check_chain(caller, chain.transfers(), sent, reply);
             }
-            (Call::Payment(call), _) => id_of(**call),
+            (Call::Payment(call), _) => call.id(),
             (&Call::Lookup(id), _) => id,
             _ => return check!(false, "{call:?} gets {reply:?}"),
         };
         let ((epochs, steps), mut as_replay) = (self.steps(id), Some(reply.clone()));
-        check_steps(&steps);
         if let Some((number, replayed)) = told_step(reply) {
             let key = StepKey { id, number };
             let place = steps
@@ -254,7 +217,7 @@ impl World<'_> {
             let Call::Payment(call) = &sent.call else { return None };
             let (_, reply) = sent.reply.as_ref().filter(|(at, _)| *at < before)?;
             let (number, replayed) = told_step(reply)?;
-            Some((StepKey { id: id_of(**call), number }, reply, replayed))
+            Some((StepKey { id: call.id(), number }, reply, replayed))
         })
     }
 

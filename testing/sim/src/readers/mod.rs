@@ -9,8 +9,8 @@ mod statements;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use checker::{Event, Found, Lookup, Page};
-use ledger::{MemberId, Movement, Record, TransferId};
+use checker::{Event, Found, Lookup};
+use ledger::{MemberId, Movement, TransferId};
 use node::Time;
 use service::{BadCursor, Call, Caller, Cursor, FeedPage, FeedQuery, Reply};
 
@@ -81,8 +81,7 @@ impl World<'_> {
     /// Reads every feed to its end. Nothing may be in flight.
     pub fn finish_feeds(&mut self) {
         self.readers.at_rest = true;
-        let mut members: Vec<_> =
-            self.clients.workload.openings().iter().map(|it| it.member).collect();
+        let mut members: Vec<_> = self.openings().iter().map(|it| it.member).collect();
         members.sort_unstable();
         members.dedup();
         for member in members {
@@ -202,6 +201,9 @@ impl World<'_> {
                 if self.readers.doubtful.contains(&after.0) => {}
             (true, Some((_, mut read)), Reply::Feed(page)) => {
                 check!(page.postings.len() <= limit.into(), "{query:?} got too long a page");
+                if after.0.is_empty() {
+                    self.check_first_page(member, page);
+                }
                 self.check_page(member, &mut read, page);
                 self.readers.cursors.insert(page.next.0.clone(), (member, read));
                 self.follow(query, page);
@@ -238,14 +240,8 @@ impl World<'_> {
             return;
         }
         (*cursor, *number) = (page.next.clone(), *number + 1);
-        self.readers.history.push(Event::Page(Page {
-            member,
-            number: *number,
-            answered: self.now.into(),
-            postings: page.postings.iter().map(|it| it.movement).collect(),
-            complete_through: page.complete_through,
-            is_last: at_rest && !page.more,
-        }));
+        let is_last = at_rest && !page.more;
+        self.readers.history.push(Event::page(member, *number, self.now.into(), page, is_last));
         if at_rest && page.more {
             let query = FeedQuery { after: page.next.clone(), ..*query };
             self.clients.send_until_answered(self.now, Caller::Member(member), Call::Feed(query));
@@ -253,7 +249,8 @@ impl World<'_> {
     }
 
     fn any_opening(&mut self) -> ledger::Opening {
-        self.streams.of(Purpose::Reads).pick(&self.clients.workload.openings())
+        let openings = self.openings();
+        self.streams.of(Purpose::Reads).pick(&openings)
     }
 
     /// Sends the call to a random gateway, unless that belongs to another ledger. The call may
@@ -266,7 +263,5 @@ impl World<'_> {
 }
 
 fn postings(reference: &Reference) -> impl Iterator<Item = ledger::Posting> {
-    reference.records().filter_map(|(_, record)| {
-        if let Record::Posted(posting) = record { Some(posting) } else { None }
-    })
+    reference.records().filter_map(|(_, record)| Some(*record.posting()?.0))
 }

@@ -151,8 +151,7 @@ impl World<'_> {
         for ledger in self.ledgers.parked.keys().copied().collect::<Vec<_>>() {
             self.within(ledger, |world| {
                 world.check_old_ledger();
-                let (id, verdict) =
-                    (ledger.as_u128(), world.clients.verdict(&world.readers.history));
+                let (id, verdict) = (ledger.as_u128(), world.verdict());
                 check!(
                     verdict.violations() == 0,
                     "the history of ledger {id} breaks a promise\n{verdict}"

@@ -8,7 +8,7 @@
 //! Invariant: each return is derived from the step before it, and carries what is left of the original.
 //! A key is used only once, so the returns form one chain and cannot add up to more (P11).
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, ArchiveOffset, BadStep, Basis, CallRef, Leg, Payment, PaymentStep, Placement,
@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// What the payee can ask for once a payment has begun.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum FollowUp {
     /// Without an amount, all that was held.
     Post(Option<Amount>),

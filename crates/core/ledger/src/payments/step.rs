@@ -215,6 +215,7 @@ impl StepRequest {
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum StepOutcome {
     Settled,
     /// A post that is declined ends its hold too, and releases all of it.

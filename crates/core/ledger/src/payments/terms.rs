@@ -11,7 +11,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::{AccountId, Amount, Timestamp};
 
 /// Why a step is invalid. Unlike a decline, this is not stored, and it uses nothing up.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
 pub enum BadStep {
     #[error("a reference is 1 to 35 printable ASCII characters")]
     Reference,
