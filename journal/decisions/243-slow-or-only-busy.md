@@ -22,6 +22,7 @@ The same goes for evicting a site, and for a lagging node that sends its clients
 | A flag, as before | It falls at the end of a burst, while the readings last another second |
 | A flag that stays up for a second | Catching up after a stutter of the leader could raise it, and the stutter would then be excused |
 | The busiest of the rest | The leader alone can be busy at 40,000/s, and would excuse every slow follower. The traced build did this |
+| A smaller excuse for late ticks, of 10 to 40 ms or twice that | Starved nodes were sidelined in 1 of 10 and 2 of 20 simulated runs |
 | Time for each transfer | The leader and a popular gateway rightly take longer, and it says nothing of the disk or the event loop. Not built |
 | The thread's time off the core, from the kernel | A late tick shows the same with no system call, and the simulator has it too. Not built |
 | Being late at a rate that the node has carried before | A machine that was slow from its start would never be removed. Not built |

@@ -21,8 +21,12 @@ func (d *Scene) slowly(format string, values ...any) {
 	}
 	d.do("repair")
 	d.undoFaults()
-	// A slow site is kept out for 4 s, and four times as long after each relapse, up to ten minutes. Each took a grant.
-	probation := min(10*time.Minute, time.Second<<(2*min(5, d.status().GrantNumber)))
+	// A slow site is kept out for 4 s, and four times as long after each relapse, up to 32 s.
+	// Only a seventh eviction can last for up to ten minutes. Each took a grant.
+	probation := 10 * time.Minute
+	if grants := d.status().GrantNumber; grants < 7 {
+		probation = min(32*time.Second, time.Second<<(2*grants))
+	}
 	d.insist("without a slow site", probation+recoveryMax, func() bool { s := d.status(); return s.Mode != "" && s.SlowSite == "" })
 }
 

@@ -23,13 +23,18 @@ use crate::world::World;
 scripts![
     machine_that_is_far_away_is_sidelined,
     machine_behind_a_growing_queue_is_sidelined,
+    machine_that_is_far_from_the_other_site_is_sidelined: ProductionRoles,
     machine_with_a_slow_disk_is_sidelined,
     machine_that_stutters_is_sidelined,
+    machine_that_stalls_now_and_then_is_sidelined,
     leader_that_freezes_now_and_then_does_not_lead_again: ProductionRoles,
     leader_that_keeps_crashing_does_not_lead_again: ProductionRoles,
     two_slow_machines_are_sidelined_and_no_site_is_evicted,
     queue_between_the_sites_grows_until_one_is_evicted,
     site_with_slow_disks_is_evicted,
+    large_site_with_slow_disks_is_evicted_as_soon: SixMachines,
+    one_stall_of_a_site_or_the_link_evicts_nothing,
+    failure_of_one_node_evicts_no_site,
     lossy_link_gets_a_site_evicted,
     thin_link_gets_a_site_evicted,
     link_flaps_for_less_than_the_failure_timeout,
@@ -65,6 +70,12 @@ fn machine_behind_a_growing_queue_is_sidelined(world: &mut World) {
     world.expect_sidelined(node, "to answer sooner");
 }
 
+fn machine_that_is_far_from_the_other_site_is_sidelined(world: &mut World) {
+    let delay = world.rng.millis(20..=55);
+    world.impair(A1, B, world.queue(delay, Duration::ZERO));
+    world.expect_sidelined(A1, "to hear from the other site");
+}
+
 fn machine_with_a_slow_disk_is_sidelined(world: &mut World) {
     let (node, sync) = (world.leader_or_another(), world.rng.millis(25..=400));
     world.slow_disks(node, sync);
@@ -76,6 +87,14 @@ fn machine_that_stutters_is_sidelined(world: &mut World) {
     let run = stop / 2 + world.rng.up_to(stop / 2);
     world.stutter(node, world.rhythm(stop, run));
     world.expect_sidelined(node, "to run without stalls");
+}
+
+fn machine_that_stalls_now_and_then_is_sidelined(world: &mut World) {
+    let (node, stop) = (world.leader_or_another(), world.rng.millis(20..=100));
+    let run = stop + world.rng.up_to(7 * stop);
+    world.stutter(node, world.rhythm(stop, run));
+    world.watch(ms(4000)).expect_at_most(ms(500), ms(200));
+    check!(world.sidelined() == node, "{} are sidelined", world.sidelined());
 }
 
 fn leader_that_freezes_now_and_then_does_not_lead_again(world: &mut World) {
@@ -119,22 +138,44 @@ fn queue_between_the_sites_grows_until_one_is_evicted(world: &mut World) {
     world.expect_eviction(None, "the link between the sites", ms(200));
 }
 
-pub(super) fn site_with_slow_disks_is_evicted(world: &mut World) {
+fn site_with_slow_disks_is_evicted(world: &mut World) {
     let (site, sync) = (world.rng.pick(&Site::BOTH), world.rng.millis(100..=900));
     world.slow_disks(Nodes::of_site(site), sync);
     world.expect_eviction(Some(site), "to write faster", ms(200));
 }
 
-/// Nothing may commit from the start, and the link must first stay over the threshold. That takes longer
-/// than noticing a cut.
-fn lossy_link_gets_a_site_evicted(world: &mut World) {
-    expect_a_lossy_link_to_cost(world, ms(450));
+/// Its leaders log only two epochs ahead, and then wait.
+fn large_site_with_slow_disks_is_evicted_as_soon(world: &mut World) {
+    site_with_slow_disks_is_evicted(world);
 }
 
-pub(super) fn expect_a_lossy_link_to_cost(world: &mut World, gap: Duration) {
+/// Commits pass the threshold, but do not stay over it.
+fn one_stall_of_a_site_or_the_link_evicts_nothing(world: &mut World) {
+    for site in [A, B] {
+        let stall = world.rng.millis(115..=130);
+        (site & world.setup.nodes).iter().for_each(|it| world.hang_disk(it, stall));
+        world.expect_nothing_removed(ms(3000));
+    }
+    let stall = world.rng.millis(100..=115);
+    world.impair(A, B, Impairment::Flapping(world.rhythm(stall, ms(9000))));
+    world.expect_nothing_removed(ms(1000));
+}
+
+/// Commits stop until the failure timeout has passed and another node leads.
+fn failure_of_one_node_evicts_no_site(world: &mut World) {
+    match world.rng.within(0..3) {
+        0 => world.pause(A1, ms(900)),
+        1 => world.cut(A1, B),
+        _ => world.cut(A1, DATA),
+    }
+    world.watch(ms(1500));
+    check!(world.grant(W).number == 0, "one failed machine has cost the second copy");
+}
+
+fn lossy_link_gets_a_site_evicted(world: &mut World) {
     let per_mille = world.rng.within(50..=150);
     world.impair(A, B, Impairment::Loss { per_mille, resent_within: ms(200) });
-    world.expect_eviction(None, "is evicted", gap);
+    world.expect_eviction(None, "is evicted", ms(200));
 }
 
 fn thin_link_gets_a_site_evicted(world: &mut World) {
@@ -368,7 +409,7 @@ fn dead_voters_do_not_make_their_site_slow(world: &mut World) {
     }
 }
 
-/// After a relapse it would otherwise stay out for 16 s, and after more for ten minutes.
+/// After a relapse it would otherwise stay out for 16 s, and after more for longer.
 fn evicted_site_need_not_wait_once_the_other_is_slow(world: &mut World) {
     for _ in 0..2 {
         world.reach("the cluster is back to normal", World::is_normal);

@@ -13,7 +13,6 @@ use super::duplicates::{
     clone_with_memory, quiesce_and_take_snapshot, revert, revert_a2_after_only_b3_has_heard_of_it,
     settle_on_three_voters_and_freeze_two,
 };
-use super::gray_failures::{expect_a_lossy_link_to_cost, site_with_slow_disks_is_evicted};
 use super::helpers::{P0, P1, append};
 use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
 use crate::clock::ms;
@@ -56,14 +55,8 @@ known_issues![
     witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters: ProductionRoles => "partitions settle transfers",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     only_site_and_the_witness_freeze_in_turn => "partitions settle transfers",
-    large_site_with_slow_disks_is_evicted_as_soon: SixMachines => "a gap over 200ms",
-    very_lossy_link_costs_no_longer_a_pause_than_a_cut => "a gap over 200ms",
     two_very_slow_voters_of_a_site_do_not_cost_the_second_copy => "a site was evicted",
 ];
-
-fn very_lossy_link_costs_no_longer_a_pause_than_a_cut(world: &mut World) {
-    expect_a_lossy_link_to_cost(world, ms(200));
-}
 
 /// The site's third node is healthy.
 fn two_very_slow_voters_of_a_site_do_not_cost_the_second_copy(world: &mut World) {
@@ -71,11 +64,6 @@ fn two_very_slow_voters_of_a_site_do_not_cost_the_second_copy(world: &mut World)
     world.slow_disks(B1 | B2, sync);
     world.wait(2500..=2600);
     check!(world.grant(W).number == 0, "a site was evicted, although two nodes would have done");
-}
-
-/// Its leaders log only two epochs ahead, which is too few for their commits to count as stopped.
-fn large_site_with_slow_disks_is_evicted_as_soon(world: &mut World) {
-    site_with_slow_disks_is_evicted(world);
 }
 
 /// Each has lost time against a peer, so they all begin again. They then wait for site B, as if their

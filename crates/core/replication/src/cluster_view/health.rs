@@ -30,7 +30,7 @@ pub struct Waits {
     pub execution: Duration,
     /// `None` unless the replica leads.
     pub commit: Option<Duration>,
-    /// How long a leader's entries have kept coming without any commit.
+    /// How long entries have waited without any commit.
     pub stopped: Duration,
     pub is_busy: bool,
 }
@@ -55,13 +55,12 @@ impl Waits {
 pub(super) struct Health {
     meter: Meter,
     report: Report,
-    sampled_at: Time,
     /// The shortest round trip so far within this site, and to the other. That much is distance.
     distances: [Option<Duration>; 2],
-    /// When a node of the other site last completed a round trip.
+    /// The nodes of the other site that were alive, but silent, at the last tick.
+    silent_across: NodeSet,
+    /// When any of its live nodes had last completed a round trip, as of that tick.
     heard_across_at: Option<Time>,
-    /// When none of them was last fresh.
-    unheard_at: Time,
     /// The sum of the logs' lengths, and when that last changed.
     logged: (u64, Option<Time>),
     suspected_since: Option<Time>,
@@ -87,7 +86,7 @@ impl ClusterView {
     /// result is worth an immediate heartbeat.
     pub fn judge_health(&mut self, replicas: &[Waits], overdue: Duration) -> bool {
         let news = |Health { is_sidelined, report, .. }: &Health| {
-            (*is_sidelined, report.slow_site, report.have_commits_stopped)
+            (*is_sidelined, report.slow_site, report.commits, report.link_flaps)
         };
         let before = news(&self.health);
         self.note_traffic();
@@ -212,16 +211,19 @@ impl ClusterView {
         Some((present, *distance))
     }
 
-    /// Whether a message to the node would be late, one way.
+    /// Whether a message to a node of the other site may well be late, one way.
     pub fn is_far(&self, node: NodeId) -> bool {
-        self.present_round_trip(node) >= 2 * LATE_FROM
+        self.present_round_trip(node) >= 2 * LATE_FROM || self.health.report.link_flaps
     }
 
     /// The last round trip, and the time by which the next is overdue.
     fn present_round_trip(&self, node: NodeId) -> Duration {
-        let peer = self.peers.get(node);
-        let due = peer.echoed_at().unwrap_or_default() + 2 * self.tuning.heartbeat_interval;
-        peer.last_round_trip + self.now().saturating_sub(due)
+        self.peers.get(node).last_round_trip + self.echo_overdue(node)
+    }
+
+    fn echo_overdue(&self, node: NodeId) -> Duration {
+        let echoed_at = self.peers.get(node).echoed_at().unwrap_or_default();
+        self.now().saturating_sub(echoed_at + 2 * self.tuning.heartbeat_interval)
     }
 
     fn take_samples(&mut self, site: Site, waits: Waits, overdue: Duration) {
@@ -234,6 +236,7 @@ impl ClusterView {
             true => (round_trip + disk.max(stalls.0), distance),
             false => (round_trip.max(waits.commit.unwrap_or_default()), distance),
         });
+        let (silence, has_silence_ended) = self.silence_of(site.other());
         let samples = Samples {
             stalls,
             disk,
@@ -241,40 +244,35 @@ impl ClusterView {
             network: within.into_iter().chain(across).map(beyond).min().unwrap_or_default(),
             link: across.map(beyond).unwrap_or_default(),
             commits: commits.map(beyond).unwrap_or_default(),
+            stopped: waits.stopped,
+            silence,
+            has_silence_ended,
             overdue,
             is_executing: waits.is_busy,
         };
-        self.note_silence_of(site.other());
         let is_catching_up = !self.has_caught_up && waits.commit.is_none();
         let (now, threshold) = (self.now(), self.maintenance.eviction_threshold);
-        let is_heard =
-            !(self.topology.at(Location::Site(site.other())) & self.peers.fresh()).is_empty();
         let health = &mut self.health;
         if health.report.is_catching_up && !is_catching_up {
-            health.meter = Meter::default();
+            health.meter.reset();
         }
-        health.meter.note(samples, now - replace(&mut health.sampled_at, now), threshold);
-        health.report = health.meter.report(now);
+        health.meter.note(samples, now, threshold);
+        health.report = health.meter.report();
         health.report.is_catching_up = is_catching_up;
-        // A stop that began with a silence is no sign of slowness, and ends with that silence.
-        health.unheard_at = if is_heard { health.unheard_at } else { now };
-        let stopped = waits.stopped.min(now - health.unheard_at);
-        // With the usual threshold, that is as soon as a dead site would be noticed.
-        health.report.have_commits_stopped = threshold.is_some_and(|it| stopped >= it * 6 / 5);
+        health.report.link_flaps &= !health.silent_across.is_empty();
     }
 
-    /// Calls wait for a silence, and then for what was lost to be sent again. So one counts from three
-    /// quarters of the threshold. One that outlasts the failure timeout is the failure detector's.
-    fn note_silence_of(&mut self, site: Site) {
+    /// How long the whole site has been silent, and whether one of its nodes has just ended a silence. One that
+    /// outlasts the failure timeout is the failure detector's.
+    fn silence_of(&mut self, site: Site) -> (Duration, bool) {
+        let now = self.now();
         let nodes = self.topology.at(Location::Site(site)) & self.peers.alive();
         let heard_at = nodes.iter().filter_map(|node| self.peers.get(node).echoed_at()).max();
-        if let Some((before, after)) =
-            replace(&mut self.health.heard_across_at, heard_at).zip(heard_at)
-            && let Some(threshold) = self.maintenance.eviction_threshold
-            && after >= before + threshold * 3 / 4
-        {
-            self.health.meter.note_silence(self.clock.now());
-        }
+        let before = replace(&mut self.health.heard_across_at, heard_at);
+        let close = nodes & self.topology.sharing_a_group(self.me);
+        let silent = close.those(|node| self.echo_overdue(node) >= LATE_FROM);
+        let were_silent = replace(&mut self.health.silent_across, silent);
+        (now - before.unwrap_or(now), !silent.covers(were_silent & close))
     }
 
     fn judge_self(&mut self) {
@@ -304,8 +302,8 @@ impl ClusterView {
                 event = "sidelined",
                 slow = ?parts,
                 "this node is far slower than the others, and gives up its roles and its clients \
-                 until it has kept up for {:?}",
-                health.own.wait()
+                 until it has kept up for {:.0?}",
+                health.own.rest(now)
             );
         } else if was_sidelined && !health.is_sidelined {
             tracing::info!(event = "reinstated", "this node takes roles and clients again");

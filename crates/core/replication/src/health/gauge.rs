@@ -19,8 +19,10 @@ const DEBT_FADES_IN: Duration = Duration::from_secs(2);
 const MEMORY: Duration = Duration::from_secs(1);
 /// A longer delay counts as this long, so that the memory of a freeze fades as soon as any other.
 const SAMPLE_MAX: Duration = Duration::from_secs(5);
-/// This many marks are a steady stream.
-const STREAM_MIN: usize = 4;
+/// A stall of this length makes transfers late even if all else is fast.
+const HARMFUL_STALL: Duration = Duration::from_millis(18);
+/// It costs at least this much debt, so that the third within a second and a half reaches the limit.
+const HARMFUL_STALL_DEBT: Duration = Duration::from_millis(70);
 
 /// What a heartbeat says about one part.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -47,18 +49,22 @@ pub struct Gauge {
 impl Gauge {
     /// Lets `span` pass, in which the delay was `sample`.
     pub fn note(&mut self, sample: Duration, span: Duration, late_from: Duration) {
-        if sample < late_from {
-            return self.note_lateness(Duration::ZERO, Duration::ZERO, span);
-        }
-        self.note_lateness(sample, span, span);
+        let late = if sample < late_from { Duration::ZERO } else { span };
+        self.note_lateness(sample, late, late, span);
+    }
+
+    /// Lets `span` pass, in which the process has `stalled` for so long, and at most for `longest` at once.
+    pub fn note_stalls(&mut self, longest: Duration, stalled: Duration, span: Duration) {
+        let least = if longest < HARMFUL_STALL { Duration::ZERO } else { HARMFUL_STALL_DEBT };
+        self.note_lateness(longest, stalled, stalled.max(least), span);
     }
 
     /// Lets `span` pass, in which the delay was `sample` for the time `late`, and otherwise short.
-    pub fn note_lateness(&mut self, sample: Duration, late: Duration, span: Duration) {
+    fn note_lateness(&mut self, sample: Duration, late: Duration, debt: Duration, span: Duration) {
         let fade = |value: Duration, over: Duration| value - share(value, span, over);
         let sample = sample.min(SAMPLE_MAX);
         // The cap lets a part that has been slow for an hour recover as soon as any other.
-        self.debt = (fade(self.debt, DEBT_FADES_IN) + late).min(2 * DEBT_LIMIT);
+        self.debt = (fade(self.debt, DEBT_FADES_IN) + debt).min(2 * DEBT_LIMIT);
         self.mean = fade(self.mean, MEMORY) + share(sample, late, MEMORY);
         if late.is_zero() {
             self.calm_for += span;
@@ -102,8 +108,8 @@ pub struct Lag {
     marks: VecDeque<(Duration, u64)>,
     /// The longest wait that has ended since the last sample.
     longest: Duration,
-    /// When a mark was last reached.
-    moved_at: Duration,
+    /// The index that has been reached, and since when it has stood still behind the other.
+    standstill: Option<(u64, Duration)>,
 }
 
 impl Lag {
@@ -111,15 +117,15 @@ impl Lag {
     pub fn follow(&mut self, reached: u64, ahead: u64, now: Duration) {
         let is_over = |(_, index): &mut (Duration, u64)| reached >= ahead.min(*index);
         while let Some((marked_at, _)) = self.marks.pop_front_if(is_over) {
-            (self.longest, self.moved_at) = (self.longest.max(now - marked_at), now);
+            self.longest = self.longest.max(now - marked_at);
         }
+        let unmoved = self.standstill.filter(|&(index, _)| index == reached);
+        self.standstill = (reached < ahead).then(|| unmoved.unwrap_or((reached, now)));
     }
 
-    /// How long the index has stood still, if the one ahead has gone on meanwhile. One entry that waits
-    /// shows too little.
+    /// How long the index has stood still behind the other.
     pub fn stopped_for(&self, now: Duration) -> Duration {
-        let since = self.marks.front().filter(|_| self.marks.len() >= STREAM_MIN);
-        since.map_or(Duration::ZERO, |&(marked_at, _)| now - marked_at.max(self.moved_at))
+        self.standstill.map_or(Duration::ZERO, |(_, since)| now - since)
     }
 
     /// The longest wait that has ended since the last sample, or is still going on.

@@ -4,15 +4,20 @@ use std::time::Duration;
 
 use crate::tuning::Tuning;
 
-/// Each relapse multiplies the wait by this. A fault that comes and goes for ten minutes then causes
-/// at most six removals, whatever its rhythm.
+/// Each relapse multiplies the wait by this, up to the longest wait of a site that fails outright.
 const GROWTH: u32 = 4;
+const WAIT_MAX: Duration = Duration::from_secs(32);
+/// A fault that comes and goes causes at most this many removals in `Tuning::forget_flaps_after`, whatever
+/// its rhythm. So the last of them lasts until the first is that old.
+const REMOVALS_MAX: usize = 7;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Probation {
     /// How long it must be free of faults, and when that will be so unless there is another.
     wait: Duration,
     until: Duration,
+    /// When each of the last removals ceases to count, the oldest first.
+    counts_until: [Duration; REMOVALS_MAX],
 }
 
 impl Probation {
@@ -21,14 +26,16 @@ impl Probation {
         if !self.lasts(now) {
             let is_relapse = now < self.until + tuning.forget_flaps_after;
             let grown = if is_relapse { GROWTH * self.wait } else { Duration::ZERO };
-            self.wait = grown.min(tuning.forget_flaps_after).max(first);
+            self.wait = grown.min(WAIT_MAX).min(tuning.forget_flaps_after).max(first);
+            self.counts_until[0] = now + tuning.forget_flaps_after;
+            self.counts_until.rotate_left(1);
         }
         self.prolong(now);
     }
 
     /// Records a fault that belongs to the last removal.
     pub fn prolong(&mut self, now: Duration) {
-        self.until = now + self.wait;
+        self.until = (now + self.wait).max(self.counts_until[0]);
     }
 
     pub fn lasts(&self, now: Duration) -> bool {
@@ -40,8 +47,8 @@ impl Probation {
         self.until = self.until.min(now);
     }
 
-    pub fn wait(&self) -> Duration {
-        self.wait
+    pub fn rest(&self, now: Duration) -> Duration {
+        self.until.saturating_sub(now)
     }
 }
 
@@ -63,11 +70,23 @@ mod tests {
     }
 
     #[test]
+    fn only_the_seventh_removal_in_ten_minutes_lasts_over_32_seconds() {
+        let (tuning, mut probation) = (Tuning::default(), Probation::default());
+        let rest_after = |seconds| {
+            let now = Duration::from_secs(seconds);
+            probation.note_fault(2 * tuning.hold_down, &tuning, now);
+            probation.rest(now).as_secs()
+        };
+        let rests = [0, 40, 80, 120, 160, 200, 240, 700].map(rest_after);
+        assert_eq!(rests, [4, 16, 32, 32, 32, 32, 360, 32]);
+    }
+
+    #[test]
     fn ten_minutes_without_a_fault_wipe_the_record() {
         let (tuning, mut probation) = (Tuning::default(), Probation::default());
         let mut wait_after = |seconds| {
             probation.note_fault(tuning.stable_after, &tuning, Duration::from_secs(seconds));
-            probation.wait().as_secs()
+            probation.wait.as_secs()
         };
         assert_eq!([0, 10, 11, 20, 1000].map(&mut wait_after), [1, 4, 4, 16, 1]);
     }

@@ -1,6 +1,6 @@
 //! What a node measures of the commit's path, and says about it in each heartbeat.
 
-use std::ops::Index;
+use std::ops::{Index, Range};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -8,16 +8,16 @@ use serde::{Deserialize, Serialize};
 use super::gauge::{Gauge, LATE_FROM, Reading};
 use crate::topology::Site;
 
-/// A second silence of the link within this time of the first is a flap.
-const FLAPS_WITHIN: Duration = Duration::from_secs(10);
-/// How long a flap is reported, so that the reports of both sites overlap.
-const FLAP_REPORTED_FOR: Duration = Duration::from_millis(200);
-/// A busy node counts as having this delay, as it would if it had any more work. In bursts, one of six
-/// equally busy nodes falls up to three times as far behind: see journal/decisions/243.
+/// The link flaps from this long after the end of a silence, by when the commits that waited for it are done.
+const FLAPS_FROM: Duration = Duration::from_millis(15);
+/// It does so for this many times as long as the whole other site was unheard, and so for one to ten seconds.
+const FLAP_MEMORY: u32 = 100;
+/// A busy node counts as having this delay, as it would if it had any more work. In bursts,
+/// one of six equally busy nodes falls up to three times as far behind: see journal/decisions/243.
 const DELAY_IF_BUSY: Duration = Duration::from_millis(100);
-/// A node is busy if its last `TICKS_AVERAGED` ticks were this late on average.
-const BUSY_FROM_OVERDUE: Duration = Duration::from_millis(1);
-const TICKS_AVERAGED: u32 = 10;
+/// A node is busy if its last `TICKS_SUMMED` ticks were this late in all.
+const BUSY_FROM_OVERDUE: Duration = Duration::from_millis(10);
+const TICKS_SUMMED: u32 = 10;
 /// A later tick counts as this late, so that a hiccup or two make no node busy.
 const OVERDUE_MAX: Duration = Duration::from_millis(4);
 
@@ -44,6 +44,18 @@ impl Part {
         [Self::Stalls, Self::Disk, Self::Execution, Self::Network, Self::Link, Self::Commits];
 }
 
+/// How `Part::Commits` compares with the threshold for evicting a site.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub enum Excess {
+    #[default]
+    Under,
+    Over,
+    /// The node leads, and has had no commit at all for 1.4 times the threshold. An eviction then just has
+    /// time to end the pause within twice the threshold.
+    Stopped,
+    StayOver,
+}
+
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Report {
     readings: [Reading; Part::ALL.len()],
@@ -53,12 +65,8 @@ pub struct Report {
     /// The mean delay that it would have had in another node's place, for want of spare CPU. It rises
     /// and fades as the readings do, so a burst excuses them for as long as they remember it.
     pub busy_us: u32,
-    /// Whether its `Part::Commits` stays over the threshold for evicting a site.
-    pub is_over_threshold: bool,
-    /// Whether it leads, and a steady stream of entries has had no commit at all for that long, although
-    /// the other site answers.
-    pub have_commits_stopped: bool,
-    /// Whether the whole other site keeps falling silent, each time for less than the failure timeout.
+    pub commits: Excess,
+    /// Whether a node of the other site is silent, and an earlier silence has ended only lately.
     pub link_flaps: bool,
     /// From the witness, the site that it has evicted for being slow, or is about to.
     pub slow_site: Option<Site>,
@@ -101,6 +109,12 @@ pub struct Samples {
     pub network: Duration,
     pub link: Duration,
     pub commits: Duration,
+    /// How long a leader has had no commit.
+    pub stopped: Duration,
+    /// How long the whole other site has been silent.
+    pub silence: Duration,
+    /// Whether a node of the other site has just been heard again.
+    pub has_silence_ended: bool,
     /// How late the tick is. It waits for a core, or for other work.
     pub overdue: Duration,
     /// Whether execution takes most of its thread's time.
@@ -114,46 +128,60 @@ pub struct Meter {
     /// `Part::Commits` again, but late only from the threshold on.
     over_threshold: Gauge,
     busy: Gauge,
-    mean_overdue: Duration,
-    silence_ended_at: Option<Duration>,
-    flapped_at: Option<Duration>,
+    /// How late the last few ticks were in all.
+    overdue: Duration,
+    commits: Excess,
+    /// When the link counts as flapping.
+    flapping: Range<Duration>,
+    noted_at: Duration,
 }
 
 impl Meter {
-    /// Lets `span` pass. Without a `threshold`, no site is ever evicted for being slow.
-    pub fn note(&mut self, samples: Samples, span: Duration, threshold: Option<Duration>) {
+    /// Forgets all that it has measured.
+    pub fn reset(&mut self) {
+        *self = Self { noted_at: self.noted_at, ..Self::default() };
+    }
+
+    /// Without a `threshold`, no site is ever evicted for being slow.
+    pub fn note(&mut self, samples: Samples, now: Duration, threshold: Option<Duration>) {
+        let span = now - std::mem::replace(&mut self.noted_at, now);
         let Samples { stalls: (longest, stalled), disk, execution, network, link, commits, .. } =
             samples;
         let [stalls, others @ ..] = &mut self.gauges;
-        stalls.note_lateness(longest, stalled, span);
+        stalls.note_stalls(longest, stalled, span);
         for (gauge, sample) in others.iter_mut().zip([disk, execution, network, link, commits]) {
             gauge.note(sample, span, LATE_FROM);
         }
         self.over_threshold.note(commits, span, threshold.unwrap_or(Duration::MAX));
-        let earlier = self.mean_overdue * (TICKS_AVERAGED - 1);
-        self.mean_overdue = (earlier + samples.overdue.min(OVERDUE_MAX)) / TICKS_AVERAGED;
-        let is_busy = samples.is_executing || self.mean_overdue >= BUSY_FROM_OVERDUE;
-        self.busy.note(DELAY_IF_BUSY * u32::from(is_busy), span, LATE_FROM);
-    }
-
-    /// Records that the other site has just been heard again, after a silence that held calls up for
-    /// as long as the threshold.
-    pub fn note_silence(&mut self, now: Duration) {
-        if self.silence_ended_at.replace(now).is_some_and(|last| now < last + FLAPS_WITHIN) {
-            self.flapped_at = Some(now);
+        self.commits = match threshold {
+            Some(_) if self.over_threshold.is_slow_now() => Excess::StayOver,
+            Some(threshold) if samples.stopped >= threshold * 7 / 5 => Excess::Stopped,
+            Some(threshold) if commits >= threshold => Excess::Over,
+            // Calls wait for a silence, and then for what was lost to be sent again.
+            Some(threshold) if samples.silence >= threshold * 3 / 4 => Excess::Over,
+            _ => Excess::Under,
+        };
+        if samples.has_silence_ended {
+            let start =
+                if now < self.flapping.end { self.flapping.start } else { now + FLAPS_FROM };
+            self.flapping = start..self.flapping.end.max(now + FLAP_MEMORY * samples.silence);
         }
+        self.overdue =
+            self.overdue - self.overdue / TICKS_SUMMED + samples.overdue.min(OVERDUE_MAX);
+        let is_busy = samples.is_executing || self.overdue >= BUSY_FROM_OVERDUE;
+        self.busy.note(DELAY_IF_BUSY * u32::from(is_busy), span, LATE_FROM);
     }
 
     pub fn forgive(&mut self) {
         self.gauges.iter_mut().chain([&mut self.over_threshold]).for_each(Gauge::forgive);
     }
 
-    pub fn report(&self, now: Duration) -> Report {
+    pub fn report(&self) -> Report {
         Report {
             readings: self.gauges.each_ref().map(Gauge::reading),
             busy_us: self.busy.reading().mean_us,
-            is_over_threshold: self.over_threshold.is_slow_now(),
-            link_flaps: self.flapped_at.is_some_and(|at| now < at + FLAP_REPORTED_FOR),
+            commits: self.commits,
+            link_flaps: self.flapping.contains(&self.noted_at),
             ..Report::default()
         }
     }

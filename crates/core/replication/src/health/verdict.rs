@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::report::{Part, Report};
+use super::report::{Excess, Part, Report};
 use crate::topology::{NodeId, Site};
 
 /// A removal must promise to shorten the delay by this factor.
@@ -11,9 +11,6 @@ const GAIN_MIN: u64 = 3;
 const NOTICEABLE_US: u64 = 5_000;
 /// The parts whose delays no other node can cause, other than a whole site.
 const CAUSES: &[Part] = &[Part::Stalls, Part::Disk, Part::Network, Part::Link];
-/// Execution also falls behind if a peer is slow to pass something on, so it is looked at last.
-const CAUSES_AND_EXECUTION: &[Part] =
-    &[Part::Stalls, Part::Disk, Part::Network, Part::Link, Part::Execution];
 /// The parts that a site needs to serve alone.
 const LOCAL: &[Part] = &[Part::Stalls, Part::Disk, Part::Network];
 
@@ -71,10 +68,13 @@ pub fn sidelined_max(members: &[Member]) -> usize {
 /// The fewest slow nodes without which the rest are far faster, the slowest first. Nodes that are
 /// already sidelined are left out, except for `me`.
 pub fn suspects(members: &[Member], me: NodeId) -> Vec<NodeId> {
+    let causes = if members.iter().any(|it| it.is_excluded) { LOCAL } else { CAUSES };
+    // Execution also falls behind if a peer is slow to pass something on, so it is looked at last.
+    let with_execution = &[causes, &[Part::Execution]].concat();
     let (mut others_out, mut judged) = (0, Vec::new());
     for member in members.iter().filter(|it| it.is_judged()) {
         if member.is_sidelined && member.node != me {
-            others_out += usize::from(member.slowness(CAUSES_AND_EXECUTION).is_some());
+            others_out += usize::from(member.slowness(with_execution).is_some());
         } else {
             judged.push(member);
         }
@@ -92,21 +92,28 @@ pub fn suspects(members: &[Member], me: NodeId) -> Vec<NodeId> {
         let count = (1..ranked.len().min(room + 1)).find(stands_out)?;
         Some(ranked[..count].iter().map(|it| it.node).collect())
     };
-    by(CAUSES).or_else(|| by(CAUSES_AND_EXECUTION)).unwrap_or_default()
+    by(causes).or_else(|| by(with_execution)).unwrap_or_default()
 }
 
 /// Whether `site` holds commits up beyond the threshold, or would if it voted, and the other would
 /// be far faster alone. Its calls would then wait for the witness, which is `to_witness` away.
 pub fn is_too_slow(members: &[Member], site: Site, to_witness: Duration) -> bool {
     let at = |site| members.iter().filter(move |it| it.site == site);
-    let flaps = Site::BOTH.into_iter().all(|site| at(site).any(|it| it.report.link_flaps));
-    let could_vote = at(site).filter(|it| !it.report.is_over_threshold).count() >= 2;
-    // A site that has fallen silent is the failure detector's business.
-    let are_all_current = members.iter().all(|it| it.is_current);
-    let is_evidence = |it: &&Member| {
-        let counts = if it.is_excluded { !could_vote } else { it.leads && !it.is_sidelined };
-        let has_stopped = it.report.have_commits_stopped && are_all_current;
-        (it.report.is_over_threshold || has_stopped) && counts || flaps && it.report.link_flaps
+    // One node's connections are not the link.
+    let is_link_late = members.iter().filter(|it| it.report[Part::Link].peak_ms > 0).count() >= 2;
+    let flaps = is_link_late && members.iter().any(|it| it.report.link_flaps);
+    let is_late = is_link_late || second_best(members, site) >= Some(NOTICEABLE_US);
+    let could_vote = at(site).filter(|it| it.report.commits < Excess::StayOver).count() >= 2;
+    // Commits also stop for the failure of one node, which the failure detector mends at less cost. So a
+    // short wait suffices only if there is another sign of its cause.
+    let suffices = match flaps {
+        true => Excess::Over,
+        false if is_late && members.iter().all(|it| !it.is_excluded) => Excess::Stopped,
+        false => Excess::StayOver,
+    };
+    let is_evidence = |it: &&Member| match it.is_excluded {
+        true => it.report.commits >= suffices && (flaps || !could_vote),
+        false => it.report.commits >= suffices && it.leads && !it.is_sidelined,
     };
     let readings = members.iter().filter(is_evidence).flat_map(|it| {
         [Part::Commits, Part::Link].map(|part| (it.report[part].mean_us, it.report[part].peak_ms))
@@ -160,7 +167,9 @@ mod tests {
         let member = |node| {
             let own = delays.iter().filter(|it| it.0 == node);
             let mut report = own.fold(Report::default(), |all, it| all.with(it.1, it.2));
-            report.is_over_threshold = report[Part::Commits].peak_ms >= 100;
+            if report[Part::Commits].peak_ms >= 100 {
+                report.commits = Excess::StayOver;
+            }
             Member {
                 node: NodeId(node),
                 site: if node <= 3 { Site::A } else { Site::B },

@@ -27,6 +27,9 @@ pub struct Election {
     leaderless: Option<(Time, u64)>,
     quiet_until: Time,
     newest_term: u64,
+    /// Whether a candidate of the site that holds the grant has just shown a shorter log than this one. It
+    /// is likely to need this vote, and so is not worth waiting for.
+    outruns_a_candidate: bool,
 }
 
 impl Election {
@@ -38,6 +41,10 @@ impl Election {
     pub fn drags_on(&self, cluster: &ClusterView) -> bool {
         self.leaderless
             .is_some_and(|(since, _)| cluster.now() >= since + cluster.tuning().lag_limit)
+    }
+
+    pub fn note_shorter_candidate(&mut self) {
+        self.outruns_a_candidate = true;
     }
 
     pub fn wait(&mut self, until: Time) {
@@ -71,6 +78,8 @@ impl Replica {
         {
             self.election.wait(cluster.now() + 3 * cluster.tuning().heartbeat_interval);
         }
+        let is_next = std::mem::take(&mut self.election.outruns_a_candidate)
+            && self.raft.state != StateRole::Candidate;
         let Some(ahead) = self.place_in_line(cluster, &own) else {
             if self.election.leaderless.take().is_some()
                 && self.raft.state == StateRole::PreCandidate
@@ -80,7 +89,7 @@ impl Replica {
             return;
         };
         let (since, _) = *self.election.leaderless.get_or_insert((cluster.now(), term));
-        if cluster.now() >= since.max(self.election.quiet_until) + backoff * ahead {
+        if is_next || cluster.now() >= since.max(self.election.quiet_until) + backoff * ahead {
             self.election.wait(cluster.now() + backoff);
             self.pull_entries(cluster);
             // A replica below its vote floor only pulls. It may be the only one that reaches a quorum.

@@ -21,9 +21,8 @@ use crate::topology::voters::NodeSet;
 pub struct Health {
     execution: ExecutionHealth,
     unsynced: Lag,
+    /// It is timed in every role, so that an election does not hide how long entries have waited.
     uncommitted: Lag,
-    /// The same whatever the role, so that an election does not hide how long entries have waited.
-    uncommitted_in_any_role: Lag,
 }
 
 impl Health {
@@ -107,16 +106,14 @@ impl Replica {
     pub fn follow_waits(&mut self, now: Time) {
         let last = self.log().last().index;
         self.health.unsynced.follow(self.storage.durable.index, last, now);
-        self.health.uncommitted.follow(self.commit_awaited(), last, now);
-        self.health.uncommitted_in_any_role.follow(self.raft.raft_log.committed, last, now);
+        self.health.uncommitted.follow(self.raft.raft_log.committed, last, now);
     }
 
     pub fn sample_waits(&mut self, now: Time) -> Waits {
         let last = self.log().last().index;
         let disk = self.health.unsynced.sample(self.storage.durable.index, last, now);
-        self.health.uncommitted.sample(self.commit_awaited(), last, now);
         let committed = self.raft.raft_log.committed;
-        let commit = self.health.uncommitted_in_any_role.sample(committed, last, now);
+        let commit = self.health.uncommitted.sample(committed, last, now);
         let commit = self.leader.is_some().then_some(commit);
         let ExecutionHealth { behind: execution, is_busy, .. } = self.health.execution;
         Waits {
@@ -126,11 +123,6 @@ impl Replica {
             commit,
             stopped: self.health.uncommitted.stopped_for(now),
         }
-    }
-
-    /// The commit index of a leader. Any other replica waits for no commit.
-    fn commit_awaited(&self) -> u64 {
-        if self.leader.is_some() { self.raft.raft_log.committed } else { u64::MAX }
     }
 
     pub(super) fn backlog(&self, cluster: &ClusterView) -> Backlog {
