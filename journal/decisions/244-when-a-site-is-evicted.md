@@ -45,3 +45,16 @@ The waits are now 4, 16 and then 32 s, and only a seventh removal lasts until th
 ## Short, rare stalls
 A stall of 20 ms spoils the same tenth of a second as one of 70, so each from 18 ms on now counts as 70. The third sidelines a node, where stalls of 20 ms in every 180 needed twelve.
 That was too risky before, and is not since [starved nodes excuse each other](243-slow-or-only-busy.md).
+
+## Two slow voters
+If both voters of a site turn slow and its learner is fast, the least to remove is those two. But the change of voters needs about four of their writes. We built both, and simulated one run of each.
+
+| Their fsyncs | Evict the site: pause, time slow | [Wait for the change](../experiments/wait-for-a-change-of-voters/README.md) |
+|---|---|---|
+| 120 ms | 123, 400 ms | 123, 600 ms |
+| 200 ms | 173, 200 | 203, 1,000 |
+| 300 ms | 171, 200 | 304, 1,200 |
+| 900 ms | 171, 200 | 913, 2,500, and then evicted after all |
+
+The choice is made at 140 ms, when these cases look the same. We evict, as we would for two dead voters, so [liveness-63](../bugs/liveness-63-the-judgement-of-health-misses-three-aims.md) stays open.
+Having both needs a witness gate that accepts a learner's copy, which is a change to a safety rule.
