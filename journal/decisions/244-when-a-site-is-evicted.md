@@ -14,6 +14,7 @@ Each leader says how its commits compare with the threshold. The witness needs l
 | The link is late at two nodes, and a peer across it is silent again soon after another silence | Reached the threshold, or the whole site is silent for three quarters of it |
 
 This replaces three conditions on a stop: a steady stream of entries, a site that still answers, and no stale report. Each was there to rule out a dead node, and each failed for a large site or a lossy link.
+Dropping the third went too far: in 1 of 600 random runs, with a low threshold, a site got the grant 75 ms after its death. So two nodes of the site that stays must have answered the witness within two heartbeats.
 
 **A stall of over 140 ms still evicts.** At that moment nothing tells one stall of 300 ms from disks that now take 300 ms for every write, and the eviction needs 45 ms more.
 The simulator's pause for slow disks rose to 185 ms, so the limit of 200 leaves no more room. An operator who prefers the second copy raises the threshold.

@@ -51,6 +51,7 @@ scripts![
     slow_witness_removes_nothing,
     stalls_that_all_share_remove_nothing,
     site_votes_again_over_a_link_that_has_become_longer,
+    site_that_has_just_died_gets_no_grant,
     dead_voters_do_not_make_their_site_slow,
     evicted_site_need_not_wait_once_the_other_is_slow: ProductionRoles,
 ];
@@ -398,6 +399,22 @@ fn site_votes_again_over_a_link_that_has_become_longer(world: &mut World) {
     world.expect("both sites serve again", |world| world.holder().is_none());
     world.wait(3000..=3100);
     world.expect_nothing_removed(ms(2000));
+}
+
+/// With a low threshold, commits count as stopped while the site that stopped them still seems to be up.
+/// The link was slow a moment ago, and so is the likely cause.
+fn site_that_has_just_died_gets_no_grant(world: &mut World) {
+    world.set_eviction_threshold(None);
+    world.impair(A, B, world.queue(ms(100), ms(300)));
+    world.watch(ms(600));
+    world.repair_links();
+    world.watch(ms(300));
+    let threshold = world.rng.millis(25..=40);
+    world.set_eviction_threshold(Some(threshold));
+    world.watch(ms(50));
+    world.kill(A);
+    world.expect("a site gets the grant", |world| world.holder().is_some());
+    check!(world.holder() == Some(Site::B), "the dead site has the grant");
 }
 
 /// Commits stop, and the site's third node still answers.

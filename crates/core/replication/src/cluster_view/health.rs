@@ -322,6 +322,8 @@ impl ClusterView {
             let staying = members
                 .iter()
                 .filter(|it| it.site != site && self.drain_state(it.node) < DrainState::Drained);
+            // The delay may come from their own death, and a dead site could never give the grant back.
+            let staying = staying.filter(|it| self.echo_overdue(it.node).is_zero());
             let mut trips: Vec<_> = staying.map(|it| self.present_round_trip(it.node)).collect();
             trips.sort_unstable();
             trips.get(1).is_some_and(|&trip| verdict::is_too_slow(&members, site, trip))
