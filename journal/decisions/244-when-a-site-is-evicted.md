@@ -59,3 +59,16 @@ If both voters of a site turn slow and its learner is fast, the least to remove 
 
 The choice is made at 140 ms, when these cases look the same. We evict, as we would for two dead voters, so [liveness-63](../bugs/liveness-63-the-judgement-of-health-misses-three-aims.md) stays open.
 Having both needs a witness gate that accepts a learner's copy, which is a change to a safety rule.
+
+## On real processes, and what is left
+One run of each at 40,000/s, on a machine with more runnable threads than cores. No answer was wrong.
+
+| Drill | Result |
+|---|---|
+| `lossy-link`, 11.8% | A pause of 141 ms and `slow_ms` 500. Before, on another machine, 233 and 1,100. The leader was still sidelined once, for its execution |
+| `slow-site`, fsyncs of 121 ms | A pause of 122 ms and `slow_ms` 500 |
+| `healthy`, 20 s, bursts to 150,000/s | No election or removal |
+| `stutter`, 33 ms in every 147 | **`slow_ms` 3,300.** Starved peers excuse a stutter, so only a quiet machine can show the gain. The simulator stays within 500 |
+
+A link that is only a little too thin fills its queue slowly, and the time until commits pass the threshold counts as slow too. Before this change, `thin_link_gets_a_site_evicted`
+missed its 1.5 s at seeds 8 and 19 of 20, with 2.8 and 1.8 s. Nothing here addresses that.
