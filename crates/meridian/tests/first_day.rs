@@ -253,6 +253,26 @@ fn a_bundle_for_an_earlier_machine_of_the_same_name_is_refused() {
     admin.refuses("install prod/bundles/b2.tar --root b2", "machines refresh");
 }
 
+#[test]
+fn an_object_stores_credentials_go_only_to_the_data_nodes_and_stay_secret() {
+    let admin = AdminHost::init();
+    let mut cluster = config::Cluster::load(&admin.path("prod/cluster.json")).unwrap();
+    let s3 = json!({ "endpoint": "https://s3.invalid", "region": "r", "bucket": "b", "credentials": "sites/s3.json" });
+    let history = json!({ "keep_local": "1 GB", "stores": [{ "name": "x", "s3": s3 }] });
+    cluster.history = serde_json::from_value(history).unwrap();
+    cluster.save().unwrap();
+    admin.refuses("pack", "two object stores");
+    cluster.history.as_mut().unwrap().accept_one_location = true;
+    cluster.save().unwrap();
+    fs::write(admin.path("prod/sites/s3.json"), "secret").unwrap();
+    admin.install_all();
+    let mode = |name: &str| {
+        let file = admin.path(&format!("{name}/etc/meridian/sites/s3.json"));
+        fs::metadata(file).ok().map(|it| it.permissions().mode() & 0o077)
+    };
+    assert_eq!([mode("a1"), mode("witness")], [Some(0), None]);
+}
+
 /// Copies a1's bundle to `edited.tar`. `edit` may change each entry's header and contents.
 fn edit_bundle(admin: &AdminHost, edit: impl Fn(&str, &mut tar::Header, &mut Vec<u8>)) {
     let mut old = tar::Archive::new(fs::File::open(admin.path("prod/bundles/a1.tar")).unwrap());
