@@ -1,6 +1,6 @@
 # 204 A cheaper front, on the same libraries
 
-**Status:** Current. The front is still far above its floor.
+**Status:** Replaced by [237](237-one-state-machine-for-a-connection.md), apart from the handshakes and the keys.
 
 ## The problem
 At 40,000/s the front took 79 µs a transfer over gRPC and 112 over HTTP/2. The socket's read and write allow 13. Five kinds of traffic had a p99 over 120 ms.
