@@ -1,6 +1,6 @@
 # Timing the front
 
-These programs gave the figures of [decision 237](../../decisions/237-one-state-machine-for-a-connection.md) and the three after it. Run them from the repository's root.
+These programs gave the figures of [decision 237](../../decisions/237-one-state-machine-for-a-connection.md) and the two after it. Run them from the repository's root.
 
 | Command | What it prints |
 |---|---|
