@@ -13,7 +13,7 @@ and 12 ms in one run each of `benefits` and `payroll`.
 | A growing pool had every handshake displaced ([clients-73](../bugs/clients-73-a-growing-pool-had-every-handshake-displaced.md)) | A success lets another start at once | With the row above, Go's cold pools at 20,000/s had 533 and 403 failures instead of 6,114 and 1,538, and a p99 of 3.3 and 1.2 s instead of 5.0 and 5.9 |
 | Each of the generator's workers draws the whole stream. It skipped thousands of other workers' jobs before its connection could write a batch | It skips 256 at a time | Not measured alone |
 
-On a machine that other work overloaded, seven alternating pairs of short runs over HTTP/1.1 showed nothing: p99 was 64 to 2,173 ms before, and 25 to 3,119 after.
+On a machine that other work overloaded, thirteen alternating short runs over HTTP/1.1 showed nothing: p99 was 64 to 2,173 ms before, and 25 to 3,119 after.
 Starved pools collapse either way, because each delay opens more connections, whose handshakes take the CPU that is left.
 
 We did not take TLS resumption, which would outlive a rotated certificate, or more threads for handshakes, which strangers could fill.
