@@ -1,6 +1,6 @@
 # storage-13: The audit log and the cut-offs stay in memory for ever
 
-**Status:** Open. No fix was tried, because it is a limit of capacity, and gives no wrong answer.
+**Status:** Fixed, from rules 4. What was written before the switch stays in memory.
 
 **Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
@@ -20,11 +20,12 @@ Transfers add nothing.
 They are part of partition 0's state, which deduplicates admin operations by them. Every full checkpoint and every backup holds them all.
 
 ## Fix
-None yet. Old entries would have to move to the archive, and an operation's ID be looked up there before it is logged, as a transfer's is. That changes the archive's format and
-the deduplication of fundings, where a mistake pays twice, so no small fix is safe.
+Entries and cut-offs go to the archive, and an operation's ID is looked up there before it is logged, as a transfer's is
+([decision 268](../decisions/268-the-audit-log-lies-in-the-archive.md)). Memory keeps the last 256 to 512 outcomes, and the latest cut-off.
 
 ## Tests
-Expected to fail: `old_cutoffs_and_audit_entries_leave_the_memory`.
+`old_cutoffs_and_audit_entries_leave_the_memory` was expected to fail until then. `a_funding_that_has_left_the_memory_is_not_paid_again_on_an_old_lookup`,
+`an_id_that_only_the_archive_has_stays_used_after_a_restart` and the script `old_admin_ids_are_found_in_the_archive_after_a_site_is_lost` guard the IDs.
 
 ## Cost
-None.
+An admin operation takes a lookup first, and a page of the log or an old cut-off is read from the disk.

@@ -153,6 +153,12 @@ var operatorsRequests = []string{
 	"GET /v1/policy",
 	"GET /v1/certificates",
 	"GET /v1/audit",
+	"GET /v1/proposals",
+	"GET /v1/proposals/1",
+	`POST /v1/proposals {"acts":["an act"]}`,
+	`POST /v1/proposals/1/approve {}`,
+	`POST /v1/proposals/1/cancel {}`,
+	`POST /v1/changes {"id":"00000000-0000-0000-0000-000000000004","action":"two_person_on"}`,
 	"GET /console/views",
 }
 

@@ -69,6 +69,14 @@ impl AccountsFile {
         Ok(open(&self.path)?.rows(opening).map(|row| Ok(row?.1)))
     }
 
+    /// The calls that an import of this file makes, for a proposal.
+    pub fn calls(
+        &self,
+    ) -> Result<impl Iterator<Item = Result<service::Call, BadFile>> + use<>, BadFile> {
+        let batches = crate::import::batches(self.openings()?);
+        Ok(batches.map(|rows| Result::from_iter(rows).map(service::Call::open_accounts)))
+    }
+
     /// Opens the file's accounts, as [`import`](fn@crate::import) does.
     pub async fn import(
         &self,

@@ -26,8 +26,10 @@ pub enum ChangeAnswer {
 /// The reason why an operator's call was not carried out, or has no final answer.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum AdminError {
-    #[error("only an operator may do that")]
+    #[error("only an operator with the right role may do that")]
     Forbidden,
+    #[error("{}", wire::Problem::approval_required(.0))]
+    NeedsApproval(Box<str>),
     #[error("this ID was already used for a different operation, so this one was not carried out")]
     Conflict,
     #[error("{}", wire::Problem::not_enabled())]
@@ -98,6 +100,7 @@ impl Client {
     ) -> Result<T, AdminError> {
         let accept = |reply| match reply {
             Reply::Forbidden => Some(Err(AdminError::Forbidden)),
+            Reply::NeedsApproval(act) => Some(Err(AdminError::NeedsApproval(act))),
             Reply::Conflict => Some(Err(AdminError::Conflict)),
             Reply::NotEnabled => Some(Err(AdminError::NotEnabled)),
             other => accept(other).map(Ok),

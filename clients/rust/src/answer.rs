@@ -28,6 +28,8 @@ pub enum TransferAnswer {
     /// This call did not start the transfer, because an earlier one of its ordered batch debits an
     /// account that is not open. What holds for `Forbidden` holds here too.
     BatchStopped,
+    /// The caller is an operator, and a second one must approve the transfer. It used nothing up.
+    NeedsApproval,
 }
 
 /// The final answer to a balance read.
@@ -91,6 +93,7 @@ impl TransferAnswer {
             Reply::Conflict => Some(Self::Conflict),
             Reply::BatchStopped => Some(Self::BatchStopped),
             Reply::Forbidden => Some(Self::Forbidden),
+            Reply::NeedsApproval(_) => Some(Self::NeedsApproval),
             _ => None,
         }
     }
@@ -107,6 +110,7 @@ impl From<TransferAnswer> for Reply {
             }
             TransferAnswer::Conflict => Self::Conflict,
             TransferAnswer::Forbidden => Self::Forbidden,
+            TransferAnswer::NeedsApproval => Self::NeedsApproval(Box::default()),
             TransferAnswer::BatchStopped => Self::BatchStopped,
         }
     }

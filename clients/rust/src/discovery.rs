@@ -41,6 +41,7 @@ pub async fn discover(
         id: Uuid::nil(),
         predecessor: None,
         origin: None,
+        begins_with_two_person: None,
         partitions: NonZeroU16::MIN,
         ca,
         ca_key: PathBuf::new(),

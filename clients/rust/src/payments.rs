@@ -25,6 +25,8 @@ pub enum PaymentAnswer {
     Invalid(BadStep),
     /// The ledger's rules have no payments yet. The step used nothing up.
     NotEnabled,
+    /// The caller is an operator, and a second one must approve the step. It used nothing up.
+    NeedsApproval,
 }
 
 impl PaymentAnswer {
@@ -38,6 +40,7 @@ impl PaymentAnswer {
             Reply::Conflict => Self::Conflict,
             Reply::Forbidden => Self::Forbidden,
             Reply::BatchStopped => Self::BatchStopped,
+            Reply::NeedsApproval(_) => Self::NeedsApproval,
             Reply::NotEnabled => Self::NotEnabled,
             _ => return None,
         })
@@ -62,6 +65,7 @@ impl From<PaymentAnswer> for Reply {
             PaymentAnswer::Forbidden => Self::Forbidden,
             PaymentAnswer::BatchStopped => Self::BatchStopped,
             PaymentAnswer::Invalid(why) => PaymentReply::Invalid(why).into(),
+            PaymentAnswer::NeedsApproval => Self::NeedsApproval(Box::default()),
             PaymentAnswer::NotEnabled => Self::NotEnabled,
         }
     }

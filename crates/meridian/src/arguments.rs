@@ -8,9 +8,9 @@ use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use client::{Client, Options};
-use config::{Cluster, Site};
+use config::{Certificate, Cluster, Site};
 use ledger::{MemberId, TimeSpan, Timestamp, TransferId};
-use service::Caller;
+use service::{Caller, Role};
 use wire::text;
 
 #[derive(clap::Args)]
@@ -25,7 +25,22 @@ pub struct ClusterArgs {
 
 impl ClusterArgs {
     pub fn load(&self) -> Result<Cluster, config::Error> {
-        Ok(Cluster::load(&self.cluster)?.acting_as(self.acting_as.unwrap_or_default()))
+        Ok(Cluster::load(&self.cluster)?.acting_as(self.operator()))
+    }
+
+    pub fn operator(&self) -> ledger::OperatorName {
+        self.acting_as.unwrap_or_default()
+    }
+
+    /// The nodes enforce the role. This check only makes a command that lacks it fail before its first step.
+    pub fn load_for(&self, role: Role) -> Result<Cluster, config::Error> {
+        let cluster = self.load()?;
+        match Certificate::load(&cluster.credentials(Caller::Operator)?.cert) {
+            Ok(own) if !own.roles.include(role) => {
+                Err(config::Error::LacksRole { needed: role, held: own.roles })
+            }
+            _ => Ok(cluster),
+        }
     }
 }
 
@@ -74,10 +89,24 @@ impl ClientArgs {
         self.cluster.load()
     }
 
+    /// As [`ClusterArgs::load_for`], unless the caller is a member.
+    pub fn cluster_for(&self, role: Role) -> Result<Cluster, config::Error> {
+        if self.member().is_some() { self.cluster() } else { self.cluster.load_for(role) }
+    }
+
+    pub fn timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout.into())
+    }
+
+    /// A client for a command that moves money or changes accounts.
+    pub fn treasury_client(&self) -> anyhow::Result<Client> {
+        self.cluster_for(Role::Treasury)?;
+        Ok(self.client()?)
+    }
+
     /// The cluster file is where a command's user stores the ledger ID.
     pub fn client(&self) -> Result<Client, config::Error> {
-        let options =
-            Options { site: self.site, deadline: Duration::from_secs(self.timeout.into()) };
+        let options = Options { site: self.site, deadline: self.timeout() };
         Client::first_contact(&self.cluster.load()?, self.caller.caller(), options)
     }
 }

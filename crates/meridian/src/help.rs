@@ -9,7 +9,7 @@ use crate::commands::Command;
 const GROUPS: &[(&str, &str)] = &[
     ("Try it out", "demo lab"),
     ("Payments", "connect transfer batch post void return lookup declines"),
-    ("Accounts and the day", "balance position statement feed accounts members cutoff"),
+    ("Accounts and the day", "balance position statement feed accounts members cutoff approvals"),
     ("Set up a cluster", "init pack install doctor node witness"),
     ("Watch and inspect", "status console verify audit"),
     ("Maintenance", "drain evict machines certs limits migrate upgrade"),

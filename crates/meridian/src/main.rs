@@ -15,6 +15,7 @@ mod labs;
 mod memory;
 mod policy;
 mod progress;
+mod proposing;
 mod report;
 mod revocation;
 mod runtime;

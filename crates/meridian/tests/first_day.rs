@@ -130,7 +130,12 @@ fn a_cluster_set_up_as_init_says_settles_a_transfer_once() {
         admin.run("accounts import accounts.csv")
     };
     assert_eq!(import("12,7,5000,0\n34,8,2.50,0").0, 2);
+    // Not even the first act of a new ledger gets by with one operator.
+    assert_eq!(import("12,7,5000,0\n34,8,-250,1000").1["reason"], "approval_required");
     assert_eq!(admin.run("balance 12").1["reason"], "unknown_account");
+    assert_eq!(admin.run("certs issue --operator bob --role treasury").0, 0);
+    assert_eq!(admin.run("accounts import accounts.csv --propose").1["proposal"], "1");
+    assert_eq!(admin.run("approvals approve 1 --accounts accounts.csv --as bob").0, 0);
     assert_eq!(import("12,7,5000,0\n34,8,-250,1000").0, 0);
     assert_eq!(import("12,7,5000,0\n34,8,-250,1000").1["already_open"], 2);
     let (status, tally) = import("12,7,9999,0");

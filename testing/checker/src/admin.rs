@@ -72,7 +72,7 @@ impl AdminAnswer {
             Reply::UnknownCutoff => Self::UnknownCutoff,
             Reply::Conflict => Self::Conflict,
             Reply::Forbidden => Self::Forbidden,
-            Reply::Retry(_) | Reply::NotEnabled => return None,
+            Reply::Retry(_) | Reply::NotEnabled | Reply::NeedsApproval(_) => return None,
             _ => Self::Unrelated,
         })
     }

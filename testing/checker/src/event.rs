@@ -133,6 +133,7 @@ impl From<&Reply> for Answer {
             Reply::Account(account) => Self::Account(account.account),
             Reply::UnknownAccount => Self::UnknownAccount,
             Reply::Forbidden => Self::Forbidden,
+            Reply::NeedsApproval(_) => Self::Retry(RetryReason::OutcomeUnknown),
             Reply::Retry(reason) => Self::Retry(reason),
             _ => Self::Unrelated,
         }

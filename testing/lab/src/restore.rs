@@ -40,6 +40,7 @@ impl Lab {
         let origin = if predecessor.is_some() { Origin::Restore } else { Origin::Rehearsal };
         backup.restore(
             Destination {
+                operator: Default::default(),
                 file: &file,
                 nodes,
                 predecessor: predecessor.as_ref(),

@@ -243,6 +243,10 @@ impl Network {
         }
     }
 
+    pub fn is_holding_a_packet(&self) -> bool {
+        !self.held.is_empty()
+    }
+
     /// Delivers the held packets that match, and returns how many there were.
     pub fn release(&mut self, now: Time, which: impl Fn(&Envelope) -> bool) -> usize {
         let released: Vec<_> = self.held.extract_if(.., |envelope| which(envelope)).collect();

@@ -158,6 +158,7 @@ def _notice(it: wire.Notice) -> model.Notice:
         _time(it.expires_unix_ms) if it.event == wire.Notice.EVENT_HELD else None,
         it.code,
         model.DeclineReason(it.reason) if it.event == wire.Notice.EVENT_DECLINED else None,
+        it.by_operator,
     )
 
 
@@ -207,4 +208,5 @@ def _posting(leg: wire.Posting) -> model.Posting:
         leg.detail.reference,
         _optional_id(leg.detail.return_id),
         leg.detail.code,
+        leg.by_operator,
     )

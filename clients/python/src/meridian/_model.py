@@ -231,6 +231,7 @@ class Posting:
     reference: str = ""
     return_id: UUID | None = None
     code: str = ""
+    by_operator: bool = False  # An operator made the payment in a member's name. Only a feed says so.
 
 
 class HoldEvent(_OpenEnum):
@@ -255,6 +256,7 @@ class Notice:
     expires: datetime | None
     code: str
     reason: DeclineReason | None
+    by_operator: bool = False  # An operator took the step in a member's name.
 
 
 @dataclass(frozen=True, slots=True)

@@ -5,9 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Decoder, Rows, encode};
 use crate::{
-    AdminOp, AdminOpId, ArchiveOffset, CutTag, Decision, Epoch, LivePosition, MemberId, Opening,
-    OpeningBatch, OpeningResult, OwnBlock, OwnChange, OwnOpening, Receipt, StepDecision,
-    StepRequest, Timestamp, Transfer, TransferId, UnknownFormat, Upgrade, Uploaded, VerifyId,
+    AdminOp, ArchiveOffset, Attribution, CutTag, Decision, Epoch, LivePosition, Mandate, MemberId,
+    Note, Opening, OpeningBatch, OpeningResult, OwnBlock, OwnChange, OwnOpening, ProposalAnswer,
+    ProposalStep, Receipt, RecentOutcome, StepDecision, StepRequest, Timestamp, Transfer,
+    TransferId, UnknownFormat, Upgrade, Uploaded, VerifyId,
 };
 
 /// One entry of a partition's log.
@@ -78,7 +79,7 @@ pub enum Command {
     Barrier(CallRef),
     /// Opens accounts that belong to this partition.
     Open(CallRef, Vec<Opening>, OpeningBatch),
-    /// Submits an admin operation to the admin partition.
+    /// A [`Self::LookedUpOp`] without a lookup, as earlier releases logged it.
     AdminOp(CallRef, Box<AdminOp>),
     /// Asks the admin partition to start a verification: see [`crate::VerifyImage`].
     Verify(VerifyId),
@@ -107,6 +108,15 @@ pub enum Command {
     ChainedOrdered(Request),
     /// Raises this partition's [`Watermark`](crate::Watermark) by one segment.
     Uploaded(Box<Uploaded>),
+    /// Submits an admin operation to the admin partition. The offset is as [`Request::absent_below`].
+    LookedUpOp(CallRef, Box<AdminOp>, ArchiveOffset),
+    /// Likewise for a note.
+    Note(CallRef, Box<Note>, ArchiveOffset),
+    /// Asks the admin partition to take a step of a proposal.
+    Proposal(CallRef, Box<(Attribution, ProposalStep)>),
+    Mandate(Box<Mandate>),
+    /// Follows the switch in a new ledger's first entry, and turns the two-person rule on with it.
+    BeginWithTwoPerson,
 }
 
 impl Command {
@@ -129,6 +139,14 @@ impl Command {
     pub fn step(&self) -> Option<&StepRequest> {
         match self {
             Self::Step(request) | Self::ChainedStep(request) => Some(request),
+            _ => None,
+        }
+    }
+
+    pub fn admin_op(&self) -> Option<(CallRef, &AdminOp, ArchiveOffset)> {
+        match self {
+            Self::AdminOp(origin, op) => Some((*origin, op, ArchiveOffset(0))),
+            Self::LookedUpOp(origin, op, absent_below) => Some((*origin, op, *absent_below)),
             _ => None,
         }
     }
@@ -178,8 +196,13 @@ pub enum Event {
     /// again if the ID is still unused.
     Undecided(CallRef, TransferId, Epoch),
     Opened(CallRef, Vec<OpeningResult>),
-    /// The audit log now has the outcome of the admin operation with this ID.
-    AdminOpFinished(CallRef, AdminOpId),
+    /// The audit log has this under the ID of the admin operation or the note.
+    AdminOpFinished(CallRef, Box<RecentOutcome>),
+    /// As [`Self::Undecided`].
+    AdminOpUndecided(CallRef, Epoch),
+    /// The call's commands were barred, in this [`Mandate::round`].
+    NeedsApproval(CallRef, u8),
+    Proposal(CallRef, Box<ProposalAnswer>),
     /// The position holds no step with a later time than this.
     Position(CallRef, Box<LivePosition>, Timestamp),
     ChangedOwn(CallRef, OwnChange),

@@ -14,7 +14,7 @@
 //! | `commit` | The atomic commit across partitions, and the deduplication of IDs. Start here |
 //! | `payments` | Holds, references, deadlines, linked legs and returns. |
 //! | `members` | A member's own accounts and its live position |
-//! | `admin` | Operators' changes, cut-offs and the audit log |
+//! | `admin` | Operators' changes, cut-offs, the audit log and the two-person rule |
 //! | `rules` | The version of the rules, and the switch to a later one |
 //! | `query` | Feeds and statements |
 //! | `checkpoint` | Writing a partition's state out, and reading it back |
@@ -39,12 +39,21 @@ mod simulation;
 mod verify;
 mod watermark;
 
-pub use admin::admin_op::{AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditEntry};
+pub use admin::admin_op::{AdminAction, AdminOp, AdminOpId, AdminOutcome, Attribution};
+pub use admin::archived_log::{Piece, RecentOutcome};
+pub use admin::audit_entry::{
+    AuditAction, AuditEntry, Note, OpenedRange, OpenedSums, OwnAct, PaymentKind,
+};
 pub use admin::audit_log::AuditLog;
 pub use admin::change::{Change, Refusal};
 pub use admin::cutoff::{Cutoff, CutoffNumber, CutoffReport, Position};
+pub use admin::mandate::Mandate;
 pub use admin::opening_batch::OpeningBatch;
 pub use admin::operator::{BadOperatorName, OperatorName};
+pub use admin::proposals::{
+    Acts, Approval, Proposal, ProposalAnswer, ProposalNumber, ProposalQuery, ProposalRefusal,
+    ProposalStep,
+};
 pub use admin::totals::{CutoffTotals, MemberTotals, Turnover};
 pub use backup::cut::{BackupCut, CutTag};
 pub use backup::rebuild::{BadCut, Rebuild};
@@ -80,6 +89,7 @@ pub use payments::step::{
     StepRequest,
 };
 pub use payments::terms::{BadStep, Deadline, HoldSeconds, Leg, LinkedLegs, ReasonCode, Reference};
+pub use query::audit::{AuditRequest, AuditScan};
 pub use query::declines::{Decline, DeclinesRequest, DeclinesScanResult};
 pub use query::feed::{FeedChecksum, FeedCursor, FeedItem, FeedRequest, FeedScan, FeedScanResult};
 pub use query::scan::{Line, Movement, Scan, ScanResult};

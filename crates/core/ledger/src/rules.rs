@@ -38,6 +38,10 @@ impl Rules {
     /// The rules that let old records leave the nodes' disks.
     pub const OBJECT_STORAGE: Self = Self::V4;
 
+    /// The rules that record every act of an operator, keep the audit log in the archive, and bring the
+    /// two-person rule.
+    pub const OVERSIGHT: Self = Self::V4;
+
     pub const fn get(self) -> u8 {
         self.0
     }
@@ -97,7 +101,7 @@ impl Partition {
                 && self.id() == AuditLog::ADMIN_PARTITION
                 && rules > reached
             {
-                self.state.admin.audit_log.write(attribution, AuditAction::Upgraded { rules });
+                self.write_audit_entry(attribution, None, AuditAction::Upgraded { rules });
             }
             reached = reached.max(rules);
         }

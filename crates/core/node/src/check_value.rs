@@ -18,6 +18,7 @@ pub struct CheckValue(#[serde(with = "postcard::fixint::le")] u64);
 impl CheckValue {
     pub fn of_call(call: &Call) -> Self {
         match call {
+            Call::Signed(signed) => Self::of_call(&signed.1),
             Call::Payment(step) => Self::of_encoded(step),
             Call::PaymentChain(chain) => chain.transfers().iter().map(Self::of_step).sum(),
             _ => Self::of(call.transfers()),

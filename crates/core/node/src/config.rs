@@ -14,6 +14,9 @@ pub struct Config {
     pub placement: Placement,
     /// The rules that this node gives a new ledger, if it logs that ledger's first entry.
     pub first_rules: Rules,
+    /// Whether that entry turns the two-person rule on. It is `None` if the ledger may have begun before
+    /// [`Rules::OVERSIGHT`].
+    pub begins_with_two_person: Option<bool>,
     pub tuning: Tuning,
 }
 

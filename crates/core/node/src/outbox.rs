@@ -129,6 +129,16 @@ impl Outbox {
         result
     }
 
+    /// Runs a step of a task, and adds `companion` to each batch to which the step has added.
+    pub fn accompany<T>(&mut self, companion: Command, step: impl FnOnce(&mut Self) -> T) -> T {
+        let before: Vec<_> = self.batches.iter().map(|(commands, _)| commands.len()).collect();
+        let result = step(self);
+        for ((commands, _), before) in self.batches.iter_mut().zip(before) {
+            commands.extend((commands.len() > before).then(|| companion.clone()));
+        }
+        result
+    }
+
     /// Tells the gateways that these commands will not be logged. They repeat the other kinds anyway.
     pub fn dropped(&mut self, commands: &[Command]) {
         let origin =

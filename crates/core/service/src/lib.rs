@@ -4,6 +4,7 @@
 //! formats are in the `wire` and `api` crates, so that the types and the formats can change
 //! independently.
 
+mod acts;
 mod batch;
 mod history;
 mod machines;
@@ -11,6 +12,7 @@ mod members;
 mod operations;
 mod pages;
 mod payments;
+mod roles;
 mod status;
 mod verification;
 mod versions;
@@ -19,11 +21,15 @@ use std::time::Duration;
 
 use ledger::{
     AccountId, AccountReport, AdminAction, AdminOp, Attribution, AuditEntry, CutoffNumber,
-    CutoffReport, Decision, MemberId, Opening, OpeningBatch, OpeningResult, Outcome, PaymentStep,
-    Refusal, Rules, TimeSpan, Timestamp, Transfer, TransferId,
+    CutoffReport, Decision, MemberId, Note, Opening, OpeningBatch, OpeningResult, Outcome,
+    PaymentStep, ProposalAnswer, Refusal, Rules, TimeSpan, Timestamp, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
+pub use acts::{
+    ACT_BYTES_MAX, ACTS_MAX, PROPOSAL_BYTES_MAX, PROPOSAL_SECONDS, PROPOSAL_SECONDS_MAX,
+    ProposalCall, describe_payment, is_import,
+};
 pub use batch::{Batch, Chain};
 pub use history::{HistoryStatus, ObjectsStatus, StoreStatus};
 pub use machines::MachineChange;
@@ -31,6 +37,7 @@ pub use members::{AccountList, DeclineList, MemberCall, MemberReply, OwnRefusal}
 pub use operations::{Handling, Operation, OperationSpec, Permission};
 pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
 pub use payments::{PaymentCall, PaymentHistory, PaymentReply, StepKind, StepResult};
+pub use roles::{Role, Roles};
 pub use status::{
     CatchUp, DiskSpace, DrainState, MachineStatus, Mode, NodeStatus, OpenHolds, PartitionStatus,
     Status,
@@ -110,6 +117,12 @@ pub enum Call {
     /// Likewise for [`Self::Chain`].
     PaymentChain(Chain<PaymentStep>),
     Member(MemberId, Box<MemberCall>),
+    /// Takes a step of a proposal, or reads the open ones. It is for operators only, and is idempotent.
+    Proposal(Box<ProposalCall>),
+    /// A call that an operator makes in a member's name: see [`Self::sign`]. No client can send one.
+    Signed(Box<(Attribution, Call)>),
+    /// Records an act in the audit log, once for each ID. No client can send one.
+    Note(Box<Note>),
 }
 
 impl Call {
@@ -130,6 +143,7 @@ impl Call {
             Self::Transfer(transfer) => std::slice::from_ref(transfer),
             Self::Batch(batch) => &batch.transfers,
             Self::Chain(chain) => chain.transfers(),
+            Self::Signed(signed) => signed.1.transfers(),
             _ => &[],
         }
     }
@@ -143,6 +157,7 @@ impl Call {
             },
             Self::PaymentBatch(batch) => &batch.transfers,
             Self::PaymentChain(chain) => chain.transfers(),
+            Self::Signed(signed) => signed.1.first_steps(),
             _ => &[],
         }
     }
@@ -151,6 +166,7 @@ impl Call {
     pub fn step_count(&self) -> usize {
         match self {
             Self::Payment(_) => 1,
+            Self::Signed(signed) => signed.1.step_count(),
             _ => self.transfers().len() + self.first_steps().len(),
         }
     }
@@ -168,18 +184,45 @@ impl Call {
                 AdminAction::Change(change) => change.first_rules(),
                 AdminAction::CutOff => Rules::V1,
             },
+            Self::Proposal(_) | Self::Note(_) => Rules::OVERSIGHT,
+            Self::Signed(signed) => signed.1.first_rules(),
             _ => Rules::V1,
         }
     }
 
-    /// Returns the field in which the API records who made the call and when, if the call goes in
-    /// the audit log. The API takes the name from the certificate, so a client cannot choose it.
-    pub fn attribution_mut(&mut self) -> Option<&mut Attribution> {
-        match self {
-            Self::OpenAccounts(_, batch) => Some(&mut batch.attribution),
-            Self::AdminOp(op) => Some(&mut op.attribution),
-            _ => None,
+    /// Records which operator makes the call, and when. The API takes the name from the certificate,
+    /// so a client cannot choose it.
+    pub fn sign(mut self, by: Attribution) -> Self {
+        match &mut self {
+            Self::OpenAccounts(_, batch) => batch.attribution = by,
+            Self::AdminOp(op) => op.attribution = by,
+            Self::Proposal(call) => {
+                if let ProposalCall::Step(attribution, _) = &mut **call {
+                    *attribution = by;
+                }
+            }
+            call if call.is_in_a_members_name() => return Self::Signed((by, self).into()),
+            _ => {}
         }
+        self
+    }
+
+    fn is_in_a_members_name(&self) -> bool {
+        self.operation().spec().permission == Permission::Pay
+    }
+
+    /// If an operator makes this call and it changes accounts, who has signed it.
+    pub fn signature(&self) -> Option<Attribution> {
+        match self {
+            Self::OpenAccounts(_, batch) => Some(batch.attribution),
+            Self::AdminOp(op) => Some(op.attribution),
+            Self::Signed(signed) => Some(signed.0),
+            call => call.is_in_a_members_name().then(Attribution::default),
+        }
+    }
+
+    pub fn unsigned(self) -> Self {
+        if let Self::Signed(signed) = self { signed.1 } else { self }
     }
 }
 
@@ -230,6 +273,14 @@ pub enum Reply {
     Cutoffs(Vec<CutoffReport>),
     Payment(Box<PaymentReply>),
     Member(Box<MemberReply>),
+    Proposal(Box<ProposalAnswer>),
+    /// The audit log has the note.
+    Noted,
+    /// The two-person rule is on, and no open proposal with this act has been approved. The call used
+    /// nothing up, and may be sent again once one has.
+    NeedsApproval(Box<str>),
+    /// The operator's certificate lacks this role. A client sees it as [`Self::Forbidden`].
+    LacksRole(Role),
     /// The ledger's rules do not have this call yet. It used nothing up.
     NotEnabled,
     /// The caller does not own the account, or the call is for operators only. A forbidden transfer

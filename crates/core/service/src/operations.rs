@@ -1,13 +1,13 @@
 //! The table of everything that a caller can ask for: who may ask, and what it costs.
 //!
-//! Invariant: every [`Call`] and every HTTP route is an [`Operation`], and [`Caller::may`] alone
-//! decides who may start one. No `match` here has a wildcard, so a new call does not compile until
-//! it has a row.
+//! Invariant: every [`Call`] and every HTTP route is an [`Operation`], and [`Caller::may`] and
+//! [`Permission::role`] alone decide who may start one. No `match` here has a wildcard, so a new call
+//! does not compile until it has a row.
 //!
 //! Which accounts a member may touch depends on the ledger, so the gateway decides that, with
 //! [`Caller::acts_for`].
 
-use crate::{Call, Caller, MemberCall, PaymentCall};
+use crate::{Call, Caller, MemberCall, PaymentCall, ProposalCall};
 
 /// A kind of request, whether it comes by gRPC or by HTTP.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -31,6 +31,11 @@ pub enum Operation {
     OpenAccounts,
     /// Takes a cut-off, or changes an account or a member.
     AdminOp,
+    /// Makes, approves or cancels a proposal.
+    Propose,
+    ReadProposals,
+    /// A node records an act in the audit log.
+    Note,
     ReadAuditLog,
     ViewConsole,
     ReadCertificates,
@@ -100,9 +105,9 @@ impl Operation {
             Self::ReadStatus => (Monitor, AsRead(16)),
             Self::ReadOpenApi => (Monitor, Local),
 
-            Self::OpenAccounts | Self::AdminOp => (RunTreasury, AsRead(256)),
+            Self::OpenAccounts | Self::AdminOp | Self::Propose => (RunTreasury, AsRead(256)),
 
-            Self::ReadAuditLog => (Inspect, AsRead(256)),
+            Self::ReadAuditLog | Self::ReadProposals => (Inspect, AsRead(256)),
             Self::ViewConsole | Self::ReadCertificates => (Inspect, Local),
             Self::ReadPolicy => (Inspect, LocalInTouch),
 
@@ -110,6 +115,7 @@ impl Operation {
                 (BackUp, LocalInTouch)
             }
 
+            Self::Note => (RunCluster, AsRead(1)),
             Self::ChangeMachines => (RunCluster, AsRead(256)),
             Self::AmendPolicy | Self::Upgrade | Self::Verify => (RunCluster, LocalInTouch),
         };
@@ -146,6 +152,12 @@ impl Call {
                 PaymentCall::FollowUp(..) => Operation::FollowUpPayment,
             },
             Self::PaymentBatch(_) | Self::PaymentChain(_) => Operation::Transfer,
+            Self::Proposal(call) => match **call {
+                ProposalCall::Step(..) => Operation::Propose,
+                ProposalCall::Read(_) => Operation::ReadProposals,
+            },
+            Self::Signed(signed) => signed.1.operation(),
+            Self::Note(_) => Operation::Note,
             Self::Cutoffs { .. } => Operation::ListCutoffs,
             Self::Member(_, call) => match **call {
                 MemberCall::Position => Operation::ReadPosition,

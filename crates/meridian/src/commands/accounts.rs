@@ -4,16 +4,17 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{anyhow, ensure};
-use client::{AccountsFile, CallError, Client, ImportError, ImportSummary};
+use client::{AccountsFile, AdminError, CallError, Client, ImportError, ImportSummary};
 use ledger::{AccountId, Amount, Balance, Change, MemberId, Opening, OverdraftLimit};
 use serde_json::json;
 use service::Call;
 use wire::text;
 
 use super::member_day::{self, OwnAction, change_own};
-use crate::admin_op::AdminOpArgs;
+use crate::admin_op::{AdminOpArgs, report_admin_error};
 use crate::arguments::ClientArgs;
 use crate::progress::Progress;
+use crate::proposing::{ProposeArgs, propose};
 use crate::report::{Report, remark_on_ignored_columns};
 use crate::runtime::block_on;
 
@@ -45,6 +46,8 @@ enum Action {
         file: PathBuf,
         #[command(flatten)]
         client: ClientArgs,
+        #[command(flatten)]
+        proposing: ProposeArgs,
     },
     /// List a member's accounts
     #[command(after_help = example("list --member 7"))]
@@ -72,6 +75,8 @@ enum Action {
         limit: OverdraftLimit,
         #[command(flatten)]
         client: ClientArgs,
+        #[command(flatten)]
+        proposing: ProposeArgs,
     },
     /// Credit an account with new money from the issuer. Without a terminal, this needs --id
     #[command(after_help = example("fund 12 --amount 5000"))]
@@ -81,6 +86,8 @@ enum Action {
         amount: Amount,
         #[command(flatten)]
         target: Target,
+        #[command(flatten)]
+        propose: ProposeArgs,
     },
     /// Take available funds out of an account, to the issuer. Without a terminal, this needs --id
     #[command(after_help = example("withdraw 12 --amount 5000"))]
@@ -90,6 +97,8 @@ enum Action {
         amount: Amount,
         #[command(flatten)]
         target: Target,
+        #[command(flatten)]
+        propose: ProposeArgs,
     },
     /// Change an account's overdraft limit. This is refused if the account is overdrawn by more
     /// than the new limit
@@ -100,6 +109,8 @@ enum Action {
         limit: OverdraftLimit,
         #[command(flatten)]
         target: Target,
+        #[command(flatten)]
+        propose: ProposeArgs,
     },
     /// Stop all money moving in or out of an account
     ///
@@ -147,7 +158,7 @@ fn example(words: &str) -> String {
 
 pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
     match action {
-        Action::Import { file, client } => import(&file, &client.client()?),
+        Action::Import { file, client, proposing } => import(&file, &client, proposing),
         Action::List(listing) => member_day::accounts(listing),
         Action::Open { account, owner: None, balance, limit, client, .. } => {
             ensure!(
@@ -156,7 +167,15 @@ pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
             );
             change_own(&client, client.member_or(None)?, account, OwnAction::Open)
         }
-        Action::Open { account, owner: Some(owner), new_member, balance, limit, client } => {
+        Action::Open {
+            account,
+            owner: Some(owner),
+            new_member,
+            balance,
+            limit,
+            client,
+            proposing,
+        } => {
             let opening = Opening::new(account, owner, balance, limit)?;
             ensure!(
                 new_member || is_known(owner, &client)?,
@@ -164,17 +183,20 @@ pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
                  in the latest cut-off. An owner can never be changed, so nothing was opened. If \
                  the number is right, add --new-member"
             );
-            let client = client.client()?;
+            if proposing.propose {
+                return propose(&client, [Ok(Call::open_accounts(vec![opening]))]);
+            }
+            let client = client.treasury_client()?;
             open(&client, client::import(&client, [opening], |_| {}))
         }
-        Action::Fund { amount, target } => {
-            target.submit_change(|account| Change::Fund(account, amount))
+        Action::Fund { amount, target, propose } => {
+            target.operation.submit_or_propose(Change::Fund(target.account, amount), propose)
         }
-        Action::Withdraw { amount, target } => {
-            target.submit_change(|account| Change::Withdraw(account, amount))
+        Action::Withdraw { amount, target, propose } => {
+            target.operation.submit_or_propose(Change::Withdraw(target.account, amount), propose)
         }
-        Action::SetLimit { limit, target } => {
-            target.submit_change(|account| Change::SetLimit(account, limit))
+        Action::SetLimit { limit, target, propose } => {
+            target.operation.submit_or_propose(Change::SetLimit(target.account, limit), propose)
         }
         Action::Block(target) => target.submit_either(OwnAction::Block, Change::Block),
         Action::Unblock(target) => target.submit_either(OwnAction::Unblock, Change::Unblock),
@@ -197,10 +219,13 @@ fn unreachable(error: CallError) -> anyhow::Error {
     }
 }
 
-fn import(file: &Path, client: &Client) -> anyhow::Result<Report> {
-    let progress = Progress::start();
+fn import(file: &Path, args: &ClientArgs, proposing: ProposeArgs) -> anyhow::Result<Report> {
+    let (client, progress) = (&args.treasury_client()?, Progress::start());
     let file = AccountsFile::check(file, |rows| progress.show(&format!("checked {rows} rows")))?;
     remark_on_ignored_columns(file.ignored_columns());
+    if proposing.propose {
+        return propose(args, file.calls()?.map(|call| Ok(call?)));
+    }
 
     let started = Instant::now();
     let show = |summary: &ImportSummary| {
@@ -222,9 +247,14 @@ fn open(
         // An import keeps retrying so that it survives a failover. Asking for the status first
         // reports an unreachable cluster sooner.
         client.call(Call::Status).await.map_err(unreachable)?;
-        anyhow::Ok(import.await?)
+        anyhow::Ok(import.await)
     })??;
-    Ok(report(&summary))
+    match summary {
+        Err(ImportError::NeedsApproval(act)) => {
+            Ok(report_admin_error(&AdminError::NeedsApproval(act)))
+        }
+        summary => Ok(report(&summary?)),
+    }
 }
 
 fn report(

@@ -1,15 +1,15 @@
 //! `meridian audit`
 
-use api::admin_json;
+use api::{admin_json, audit_json};
 use client::{AdminError, Client};
-use ledger::{AuditAction, AuditEntry};
+use ledger::{Approval, AuditEntry};
 
 use crate::admin_op::report_admin_error;
 use crate::arguments::ClientArgs;
 use crate::report::Report;
 use crate::runtime::block_on;
 
-/// Read the audit log, which records who changed each account and who took each cut-off
+/// Read the audit log, which records every act of an operator
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian audit --after 120 --cluster lab/lab.json")]
 pub struct Args {
@@ -26,7 +26,7 @@ pub struct Args {
 pub fn run(Args { after, limit, client }: Args) -> anyhow::Result<Report> {
     Ok(match block_on(read(&client.client()?, after, limit.unwrap_or(usize::MAX)))? {
         Ok(entries) => Report::new(
-            &admin_json::audit_page(&entries, after),
+            &audit_json::page(&entries, after),
             entries.iter().map(line).collect::<String>(),
         ),
         Err(error) => report_admin_error(&error),
@@ -46,19 +46,11 @@ async fn read(client: &Client, after: u64, limit: usize) -> Result<Vec<AuditEntr
     Ok(entries)
 }
 
-fn line(&AuditEntry { number, attribution, action }: &AuditEntry) -> String {
-    let what = match action {
-        AuditAction::Changed { change, refusal: None, .. } => change.to_string(),
-        AuditAction::Changed { change, refusal: Some(reason), .. } => {
-            format!("{change} (refused: {reason})")
-        }
-        AuditAction::CutOff { cutoff, .. } => format!("take cut-off {cutoff}"),
-        AuditAction::Upgraded { rules } => format!("switch to rules {rules}"),
-        AuditAction::Opened { count: 1, lowest, .. } => format!("open account {lowest}"),
-        AuditAction::Opened { count, lowest, highest } => {
-            format!("open {count} accounts between {lowest} and {highest}")
-        }
-    };
+fn line(AuditEntry { number, attribution, action, approval, .. }: &AuditEntry) -> String {
+    let mut what = audit_json::describe(action);
+    if let Some(Approval { proposal, proposed_by, approved_by, .. }) = approval {
+        what += &format!(" [proposal {proposal} by {proposed_by}, approved by {approved_by}]");
+    }
     format!(
         "{number:>6}  {}  {:<12}  {what}\n",
         admin_json::time(attribution.at_unix_ms),

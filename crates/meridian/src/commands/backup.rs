@@ -119,7 +119,7 @@ pub struct BackupChoice {
     any_signer: bool,
     /// Your own certificate is this operator's, in the `operator` directory next to the cluster file
     #[arg(long = "as", env = "MERIDIAN_OPERATOR", value_name = "NAME")]
-    acting_as: Option<ledger::OperatorName>,
+    pub acting_as: Option<ledger::OperatorName>,
 }
 
 impl BackupChoice {
@@ -234,7 +234,7 @@ fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Rep
         Options { full, bytes_per_second, site, timeout: Duration::from_secs(timeout.into()) };
     let (started, progress) = (Instant::now(), Progress::start());
     let Taken { manifest, why_full } = backup::take(
-        &cluster.load()?,
+        &cluster.load_for(service::Role::Backup)?,
         &BackupDirectory::new(&to),
         options,
         SystemTime::now(),

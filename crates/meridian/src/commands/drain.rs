@@ -93,7 +93,7 @@ struct Common {
 impl Common {
     /// The cluster file may lack a machine, which a whole site's drain or eviction must include.
     fn current_cluster(&self) -> Result<Cluster> {
-        let mut cluster = self.cluster.load()?;
+        let mut cluster = self.cluster.load_for(service::Role::Cluster)?;
         cluster.follow(&require_status(&cluster)?)?;
         Ok(cluster)
     }
@@ -148,7 +148,7 @@ pub fn evict(EvictArgs { site, over_ms, common }: EvictArgs) -> Result<Report> {
             None => "The witness evicts no site for being slow.".to_owned(),
         };
         let amendment = Amendment { evict_over_ms: over_ms, ..Amendment::default() };
-        return policy::amend(&common.cluster.load()?, &amendment, &done);
+        return policy::amend(&common.cluster.load_for(service::Role::Cluster)?, &amendment, &done);
     };
     let cluster = common.current_cluster()?;
     let eviction = Eviction::of(site).context("only site a or site b can be evicted")?;

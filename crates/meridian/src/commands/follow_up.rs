@@ -1,11 +1,12 @@
 //! `meridian post`, `meridian void` and `meridian return`
 
 use ledger::{Amount, FollowUp, ReasonCode, ReturnId, TransferId};
-use service::Reply;
+use service::{PaymentCall, Reply};
 use wire::text;
 
 use super::transfer::report_step;
 use crate::arguments::ClientArgs;
+use crate::proposing::{ProposeArgs, propose};
 use crate::report::Report;
 use crate::runtime::block_on;
 
@@ -24,6 +25,8 @@ struct Target {
     id: TransferId,
     #[command(flatten)]
     client: ClientArgs,
+    #[command(flatten)]
+    proposing: ProposeArgs,
 }
 
 /// As its payee, settle all or a part of a hold. The rest is released
@@ -83,7 +86,11 @@ pub fn give_back(args: ReturnArgs) -> anyhow::Result<Report> {
 
 impl Target {
     fn send(self, step: FollowUp, successes: &[&str]) -> anyhow::Result<Report> {
-        let answer = block_on(self.client.client()?.follow_up(self.id, step))?.map(Reply::from);
+        if self.proposing.propose {
+            return propose(&self.client, [Ok(PaymentCall::FollowUp(self.id, step).into())]);
+        }
+        let answer =
+            block_on(self.client.treasury_client()?.follow_up(self.id, step))?.map(Reply::from);
         Ok(report_step(self.id, answer, "unchanged", |result| {
             let effect = match step {
                 FollowUp::Return(..) => "returned",

@@ -40,6 +40,12 @@ pub struct Args {
     /// Also issue a certificate for this member. The option may be repeated
     #[arg(long = "member", value_name = "N", value_parser = wire::text::member)]
     members: Vec<MemberId>,
+    // It saves two commands for each grave act. It is off because one stolen or dishonest key could then
+    // create and move any money. Turn it on for a trial, or if there is only one operator. See
+    // journal/decisions/270-approvals-are-lines-of-text.md.
+    /// Let one operator create and move money alone. Otherwise that takes two: see `meridian approvals`
+    #[arg(long)]
+    single_operator: bool,
 }
 
 #[derive(clap::Args)]
@@ -95,6 +101,8 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
     let partitions =
         args.partitions.map_or_else(|| u16::try_from(nodes.len() - 1)?.try_into(), Ok)?;
     let mut cluster = Cluster::create(&args.dir.join("cluster.json"), partitions, nodes)?;
+    cluster.begins_with_two_person = Some(!args.single_operator);
+    cluster.save()?;
     server::bootstrap(&cluster)?;
     cluster.issue_members(args.members)?;
     let json = json!({ "cluster": cluster.file, "id": cluster.id, "partitions": partitions, "nodes": cluster.nodes });
@@ -117,12 +125,18 @@ pub fn bundle_steps(cluster: &Cluster, dir: &Path) -> String {
 fn next_steps(cluster: &Cluster, dir: &Path) -> String {
     let (id, partitions, steps, dir) =
         (cluster.id, cluster.partitions, bundle_steps(cluster, dir), dir.display());
+    let rule = match cluster.begins_with_two_person {
+        Some(true) => {
+            " Creating or moving money takes two operators, so\n   issue a second one's first."
+        }
+        _ => "",
+    };
     format!(
         "\
 Created cluster {id}, with {partitions} partitions, in {dir}.
 
 {steps}3. Issue the certificates that you need with `meridian certs issue`. Then keep {dir}/authority
-   offline, because its key can sign any certificate.
+   offline, because its key can sign any certificate.{rule}
 
 docs/deployment.md has every step.
 "

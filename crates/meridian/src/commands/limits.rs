@@ -70,7 +70,11 @@ pub fn run(Args { action }: Args) -> Result<Report> {
 
 fn set(Target { member, cluster }: Target, limit: Limit) -> Result<Report> {
     let amendment = Amendment { limits: [(member, limit)].into(), ..Amendment::default() };
-    amend(&cluster.load()?, &amendment, &format!("{HEADING}\n{}", row(member, limit)))
+    amend(
+        &cluster.load_for(service::Role::Cluster)?,
+        &amendment,
+        &format!("{HEADING}\n{}", row(member, limit)),
+    )
 }
 
 fn show(cluster: &ClusterArgs) -> Result<Report> {

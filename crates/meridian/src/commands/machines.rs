@@ -176,7 +176,7 @@ async fn act(action: Action) -> Result<Done, MachinesError> {
         Action::Replace {
             new_machine: NewMachine { name, at, patience, cluster }, again, ..
         } => {
-            let mut cluster = cluster.load()?;
+            let mut cluster = cluster.load_for(service::Role::Cluster)?;
             let changed = machines::replace(&mut cluster, &name, at.api, at.peer, again).await?;
             let done = if changed.is_repetition {
                 "was already replaced by the machine at this address, which keeps its place. If \
@@ -188,7 +188,7 @@ async fn act(action: Action) -> Result<Done, MachinesError> {
                 .revoking(cluster, changed, patience))
         }
         Action::Add { new_machine: NewMachine { name, at, patience, cluster }, site } => {
-            let mut cluster = cluster.load()?;
+            let mut cluster = cluster.load_for(service::Role::Cluster)?;
             let plan = NodePlan { name: name.clone(), site, api: at.api, peer: at.peer };
             let changed = machines::add(&mut cluster, plan).await?;
             let done = "is added, and gets its partitions once it runs";
@@ -196,7 +196,8 @@ async fn act(action: Action) -> Result<Done, MachinesError> {
                 .revoking(cluster, changed, patience))
         }
         Action::Remove { name, patience, cluster } => {
-            let (mut cluster, progress) = (cluster.load()?, Progress::start());
+            let (mut cluster, progress) =
+                (cluster.load_for(service::Role::Cluster)?, Progress::start());
             let show = |status: &Status| {
                 let left = held_by(status, &name).len();
                 progress.show(&format!(

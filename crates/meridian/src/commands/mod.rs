@@ -1,6 +1,7 @@
 //! One file for each command, with its `Args` and its `run`.
 
 mod accounts;
+mod approvals;
 mod audit;
 mod backup;
 mod balance;
@@ -65,6 +66,7 @@ pub enum Command {
     Declines(member_day::DeclinesArgs),
     Cutoff(cutoff::Args),
     Members(members::Args),
+    Approvals(approvals::Args),
     Audit(audit::Args),
     Status(status::Args),
     Verify(verify::Args),
@@ -116,6 +118,7 @@ impl Command {
             Self::Statement(args) => statement::run(args),
             Self::Cutoff(args) => cutoff::run(args),
             Self::Members(args) => members::run(args),
+            Self::Approvals(args) => approvals::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Status(args) => status::run(args),
             Self::Verify(args) => verify::run(args),

@@ -86,6 +86,7 @@ pub fn run(
             predecessor: predecessor.as_ref(),
             stores_of: stores_of.as_ref().or(predecessor.as_ref().filter(|_| !rehearsal)),
             fill,
+            operator: which.acting_as.unwrap_or_default(),
             origin: if rehearsal { Origin::Rehearsal } else { Origin::Restore },
         };
         let cluster = checked.restore(destination, progress)?;

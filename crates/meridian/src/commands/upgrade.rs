@@ -33,7 +33,8 @@ pub struct Args {
 }
 
 pub fn run(Args { cluster, timeout }: Args) -> anyhow::Result<Report> {
-    let (cluster, timeout) = (cluster.load()?, Duration::from_secs(timeout.into()));
+    let (cluster, timeout) =
+        (cluster.load_for(service::Role::Cluster)?, Duration::from_secs(timeout.into()));
     match block_on(client::upgrade(&cluster, Rules::NEWEST, timeout))? {
         Ok(Upgraded { rules, before, ms }) => {
             let switched = before != Some(rules);

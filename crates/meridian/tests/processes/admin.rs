@@ -64,7 +64,7 @@ fn changes_and_cutoffs_take_effect_once_and_are_remembered_after_a_power_cut() {
     let orders: Vec<_> = orders.map(|entry| entry["action"].as_str().unwrap()).collect();
     assert_eq!(
         orders.join(" "),
-        "block unblock set_limit close cutoff fund close suspend reinstate cutoff"
+        "block pay unblock pay set_limit close cutoff fund close pay suspend pay reinstate pay cutoff"
     );
     assert_eq!(entries.iter().filter_map(|entry| entry["count"].as_u64()).sum::<u64>(), 3);
     for entry in entries {

@@ -30,6 +30,7 @@ mod monitoring;
 mod old_history;
 mod openapi;
 mod openapi_client;
+mod operators;
 mod payments;
 mod peer_port;
 mod queries;

@@ -17,6 +17,10 @@ pub fn lab_with_examples() -> (TestDir, Document) {
     fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
     dir.succeed("lab up --dir . --accounts accounts.csv");
     dir.succeed("members set-quota 7 --accounts 1 --cluster lab.json");
+    // A proposal has the number of its audit entry, and the examples use 8 and 9.
+    dir.succeed("certs issue --operator alice --cluster lab.json");
+    let propose = "accounts fund 12 --amount 1 --propose --as alice --cluster lab.json";
+    until(|| dir.succeed(propose)["proposal"] == "9");
     let (document, operator) =
         (Document::fetch(&dir.cluster()), Connection::open(&dir.cluster(), Caller::Operator, "a1"));
     for example in document.examples() {

@@ -80,7 +80,9 @@ impl Installation {
         let network = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
         let [a, b] = [1, 4]
             .map(|first| [0, 1, 2].map(|step| format!("{network}.{}", first + step)).join(","));
-        this.0.succeed(&format!("init --dir prod --site-a {a} --site-b {b} --witness {network}.7"));
+        this.0.succeed(&format!(
+            "init --dir prod --site-a {a} --site-b {b} --witness {network}.7 --single-operator"
+        ));
         this.succeed("pack");
         for name in SITE_A.into_iter().chain(SURVIVORS) {
             this.install(name);

@@ -1,9 +1,8 @@
-//! The JSON forms of cut-offs, changes and audit entries, which the HTTP API and the command line
-//! share.
+//! The JSON forms of cut-offs and changes, which the HTTP API and the command line share.
 
 use std::time::{Duration, SystemTime};
 
-use ledger::{AdminOpId, AuditAction, AuditEntry, Change, CutoffNumber, CutoffReport, Refusal};
+use ledger::{AdminOpId, Change, CutoffNumber, CutoffReport, Refusal};
 use serde_json::{Value, json};
 use wire::text;
 
@@ -54,38 +53,12 @@ pub fn changed(id: AdminOpId, change: Change, refusal: Option<Refusal>, replayed
     json
 }
 
-/// Formats a page of the audit log. `after` is the entry number that the page was requested from.
-pub fn audit_page(entries: &[AuditEntry], after: u64) -> Value {
-    let next = entries.last().map_or(after, |last| last.number);
-    json!({ "entries": entries.iter().map(entry).collect::<Vec<_>>(), "next": next.to_string() })
-}
-
 pub fn time(unix_ms: u64) -> String {
     let instant = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms.min(UNIX_MS_MAX));
     humantime::format_rfc3339_millis(instant).to_string()
 }
 
-fn entry(&AuditEntry { number, attribution, action }: &AuditEntry) -> Value {
-    let mut json = match action {
-        AuditAction::Changed { id, change, refusal } => change_and_outcome(id, change, refusal),
-        AuditAction::CutOff { id, cutoff } => {
-            json!({ "action": "cutoff", "outcome": "done", "id": text::of_id(id), "cutoff": cutoff.to_string() })
-        }
-        AuditAction::Opened { count, lowest, highest } => json!({
-            "action": "open", "outcome": "done",
-            "count": count, "lowest": lowest.to_string(), "highest": highest.to_string(),
-        }),
-        AuditAction::Upgraded { rules } => {
-            json!({ "action": "upgrade", "outcome": "done", "rules": rules })
-        }
-    };
-    json["number"] = number.to_string().into();
-    json["operator"] = attribution.operator.to_string().into();
-    json["asked_at"] = time(attribution.at_unix_ms).into();
-    json
-}
-
-fn change_and_outcome(id: AdminOpId, change: Change, refusal: Option<Refusal>) -> Value {
+pub(crate) fn change_and_outcome(id: AdminOpId, change: Change, refusal: Option<Refusal>) -> Value {
     let mut json = match change {
         Change::Block(_) => json!({ "action": "block" }),
         Change::Unblock(_) => json!({ "action": "unblock" }),
@@ -96,6 +69,8 @@ fn change_and_outcome(id: AdminOpId, change: Change, refusal: Option<Refusal>) -
         Change::Fund(_, amount) => json!({ "action": "fund", "amount": amount.get().to_string() }),
         Change::Suspend(member) => json!({ "action": "suspend", "member": member.get() }),
         Change::Reinstate(member) => json!({ "action": "reinstate", "member": member.get() }),
+        Change::SetTwoPerson(true) => json!({ "action": "two_person_on" }),
+        Change::SetTwoPerson(false) => json!({ "action": "two_person_off" }),
         Change::Withdraw(_, amount) => {
             json!({ "action": "withdraw", "amount": amount.get().to_string() })
         }

@@ -22,7 +22,7 @@ const CONNECTIONS_MAX: usize = 16_384;
 const CALLER_CONNECTIONS_MAX: usize = 1_024;
 
 pub(crate) struct Callers {
-    policy: Arc<PolicyFile>,
+    pub policy: Arc<PolicyFile>,
     capacity: Arc<Capacity>,
     connections: AtomicUsize,
     connections_max: usize,
@@ -42,7 +42,7 @@ pub(crate) struct ConnectionSlot {
     pub caller: Caller,
     pub certificate: Certificate,
     pub share: Arc<Share>,
-    callers: Arc<Callers>,
+    pub callers: Arc<Callers>,
 }
 
 impl Callers {
@@ -62,11 +62,7 @@ impl Callers {
             return Err(revoked());
         }
         let mut known = self.known();
-        let own = known.entry(caller).or_insert_with(|| {
-            let share = Arc::new(Share::new(self.capacity.clone()));
-            self.apply_limit(caller, &share);
-            CallerState { share, connections: 0, certificates: BTreeMap::new() }
-        });
+        let own = self.state_of(caller, &mut known);
         if own.connections
             >= CALLER_CONNECTIONS_MAX.min(self.connections_max - self.connections.load(Relaxed))
         {
@@ -86,6 +82,22 @@ impl Callers {
             share: own.share.clone(),
             callers: self.clone(),
         })
+    }
+
+    fn state_of<'a>(
+        &self,
+        caller: Caller,
+        known: &'a mut BTreeMap<Caller, CallerState>,
+    ) -> &'a mut CallerState {
+        known.entry(caller).or_insert_with(|| {
+            let share = Arc::new(Share::new(self.capacity.clone()));
+            self.apply_limit(caller, &share);
+            CallerState { share, connections: 0, certificates: BTreeMap::new() }
+        })
+    }
+
+    pub fn operators_share(&self) -> Arc<Share> {
+        self.state_of(Caller::Operator, &mut self.known()).share.clone()
     }
 
     pub fn sightings(&self) -> Vec<Sighting> {

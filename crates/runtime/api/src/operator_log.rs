@@ -1,7 +1,9 @@
-//! Logs what an operator does in a member's name. The ledger stores the act, but not who asked for it.
+//! Logs what an operator sends in a member's name, also if nothing comes of it, and words the note of a
+//! change of machines.
 
-use ledger::{OperatorName, PaymentStep, StepAction, Transfer};
-use service::{Call, Operation, PaymentCall};
+use config::Stamp;
+use ledger::{Note, OperatorName, PaymentStep, StepAction, Transfer};
+use service::{Call, MachineChange, Operation, PaymentCall};
 use telemetry::OPERATOR_TARGET;
 use tracing::info;
 use wire::text;
@@ -28,4 +30,19 @@ pub(crate) fn write(operator: OperatorName, call: &Call) {
         }
         _ => {}
     }
+}
+
+/// The request is noted, because its answer may be lost. Its retries make one entry in a minute.
+pub(crate) fn note_of(change: &MachineChange, stamp: Stamp) -> Note {
+    let what = match change {
+        MachineChange::Add { name, site, api, peer } => {
+            format!("ask to add {name} to site {site}, at {api} and {peer}")
+        }
+        MachineChange::Replace { name, api, peer, .. } => {
+            format!("ask to replace {name} by a machine at {api} and {peer}")
+        }
+        MachineChange::Remove { name, .. } => format!("ask to remove {name}"),
+    };
+    let key = format!("{} {} {change:?}", stamp.by, stamp.at_ms / 60_000);
+    config::note("change_machines", key, stamp, what.escape_default().take(1_000).collect())
 }

@@ -4,7 +4,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use config::{Cluster, Loss, Origin, Predecessor, Site};
+use config::{Cluster, Loss, Origin, PolicyFile, Predecessor, Site, Stamp};
 use ledger::PartitionId;
 use recovery::{Folder, Plan, Roster, Step};
 use replication::{Address, Machine, SitesKey};
@@ -102,6 +102,7 @@ impl Survivor<'_> {
                     claim.as_owner(|| {
                         Ok(statements::inherit(cluster, plan.old_ledger, &plan.statements, data))
                     })??;
+                    claim.as_owner(|| Ok(note_recovery(plan, data)))??;
                 }
                 let me =
                     plan.start.topology.find(self.name).context("the plan has no such machine")?;
@@ -208,6 +209,19 @@ impl Survivor<'_> {
     }
 }
 
+/// Leaves a note that the node will bring into the new ledger's audit log.
+fn note_recovery(plan: &Plan, data: &Path) -> Result<(), config::Error> {
+    let Plan { ledger, old_ledger, survivors, risk, operator, .. } = plan;
+    let survivors = Vec::from_iter(survivors.keys().map(String::as_str)).join(", ");
+    let loss = if risk.is_some() { "transfers may be lost" } else { "no transfer is lost" };
+    let what = format!("recover ledger {old_ledger} as {ledger}, from {survivors}; {loss}");
+    let at_ms = telemetry::unix_time().as_millis() as u64;
+    let stamp = Stamp { at_ms, by: operator.parse().unwrap_or_default() };
+    let file = PolicyFile::open(data)?;
+    file.add_note(config::note("recover", ledger, stamp, what));
+    file.save().map(drop)
+}
+
 /// Makes a cluster file that of the recovered ledger.
 pub fn adopt(cluster: &mut Cluster, plan: &Plan) {
     let loss = plan
@@ -228,5 +242,10 @@ pub fn roster(cluster: &Cluster) -> Roster {
         leaving: false,
     };
     let machines = cluster.nodes.iter().map(machine).collect();
-    Roster { ledger: cluster.id, version: cluster.topology_version, machines }
+    Roster {
+        operator: String::new(),
+        ledger: cluster.id,
+        version: cluster.topology_version,
+        machines,
+    }
 }

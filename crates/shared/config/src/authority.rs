@@ -10,6 +10,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PublicKeyData,
 };
+use service::Roles;
 use time::{Duration, OffsetDateTime};
 use uuid::Uuid;
 
@@ -29,6 +30,8 @@ const BACKDATING: Duration = Duration::days(1);
 pub(crate) struct Authority {
     issuer: Issuer<'static, KeyPair>,
     pub generations: Generations,
+    /// Those of the operators' certificates that it issues.
+    pub roles: Roles,
 }
 
 /// A certificate and its private key, as PEM text.
@@ -52,7 +55,10 @@ impl Authority {
         let key = new_key()?;
         let issued = Issued { cert: params.self_signed(&key)?.pem(), key: key.serialize_pem() };
         let generations = Generations::new(cluster, []);
-        Ok((Self { issuer: Issuer::new(params, key), generations }, issued))
+        Ok((
+            Self { issuer: Issuer::new(params, key), generations, roles: Roles::default() },
+            issued,
+        ))
     }
 
     pub fn load(cluster @ Cluster { ca, ca_key, .. }: &Cluster) -> Result<Self, Error> {
@@ -60,7 +66,11 @@ impl Authority {
         let key = KeyPair::from_pem(&fs::read_to_string(ca_key).of_file(ACTION, ca_key)?);
         let cert = fs::read_to_string(ca).of_file(ACTION, ca)?;
         let issuer = Issuer::from_ca_cert_pem(&cert, key.of_file(ACTION, ca_key)?);
-        Ok(Self { issuer: issuer.of_file(ACTION, ca)?, generations: cluster.generations([])? })
+        Ok(Self {
+            issuer: issuer.of_file(ACTION, ca)?,
+            generations: cluster.generations([])?,
+            roles: Roles::default(),
+        })
     }
 
     pub fn issue(
@@ -98,6 +108,9 @@ impl Authority {
         let is_node = matches!(identity, Identity::Node(_));
         let days = days.unwrap_or(if is_node { NODE_DAYS } else { CALLER_DAYS });
         let mut params = base_params(identity.to_string(), hosts, Duration::days(days.into()))?;
+        if matches!(identity, Identity::Operator(_)) && !self.roles.are_all() {
+            params.distinguished_name.push(DnType::OrganizationalUnitName, self.roles.to_string());
+        }
         let serial = Serial::new(identity, self.generations.of(identity));
         params.serial_number = Some(serial.0.to_be_bytes().to_vec().into());
         params.is_ca = IsCa::ExplicitNoCa;

@@ -1,4 +1,4 @@
-//! Parses the identity, serial number and expiry of a certificate.
+//! Parses the identity, roles, serial number and expiry of a certificate.
 
 use std::path::Path;
 use std::time::{Duration, SystemTime};
@@ -7,6 +7,7 @@ use rustls::CommonState;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
+use service::{Role, Roles};
 use time::OffsetDateTime;
 
 use crate::error::OfFile;
@@ -22,6 +23,9 @@ pub struct Certificate {
     pub serial: Serial,
     #[serde(with = "time::serde::timestamp")]
     pub expires: OffsetDateTime,
+    /// Only an operator's mean anything. They are the words of the subject's organisational unit.
+    #[serde(default, skip_serializing_if = "Roles::are_all")]
+    pub roles: Roles,
 }
 
 impl Certificate {
@@ -35,6 +39,10 @@ impl Certificate {
         Self::parse(&read(path)?)
             .ok_or("it was not issued by a Meridian cluster")
             .of_file("read the certificate", path)
+    }
+
+    pub fn has_role(&self, role: Role) -> bool {
+        matches!(self.identity, Identity::Operator(_)) && self.roles.include(role)
     }
 
     /// Returns each of these once, sorted by holder and then by expiry.
@@ -55,7 +63,15 @@ impl Certificate {
 
     pub(crate) fn parse(bytes: &CertificateDer) -> Option<Self> {
         let (_, certificate) = x509_parser::parse_x509_certificate(bytes).ok()?;
+        let units = Vec::from_iter(certificate.subject().iter_organizational_unit());
+        // A role that this release does not know allows nothing.
+        let words = units.iter().flat_map(|unit| unit.as_str().unwrap_or_default().split(' '));
         Some(Self {
+            roles: if units.is_empty() {
+                Roles::default()
+            } else {
+                words.filter_map(Role::named).collect()
+            },
             identity: Identity::parse(
                 certificate.subject().iter_common_name().next()?.as_str().ok()?,
             )?,
@@ -100,8 +116,12 @@ mod tests {
     async fn a_certificate_expires_on_time_after_a_slow_clock_has_been_corrected() {
         let (hour, start) = (Duration::from_secs(3600), SystemTime::UNIX_EPOCH);
         let identity = Identity::Node("a1".into());
-        let certificate =
-            Certificate { identity, serial: Serial(1), expires: (start + hour).into() };
+        let certificate = Certificate {
+            identity,
+            serial: Serial(1),
+            expires: (start + hour).into(),
+            roles: Roles::default(),
+        };
         let clock = Cell::new(start);
         let mut expiry = Box::pin(certificate.expiry(|| clock.get()));
         assert!(timeout(hour / 60, &mut expiry).await.is_err());

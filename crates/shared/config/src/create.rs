@@ -28,7 +28,8 @@ impl Cluster {
         partitions: NonZeroU16,
         nodes: Vec<NodePlan>,
     ) -> Result<Self, Error> {
-        let cluster = Self::plan(file, partitions, nodes)?;
+        let cluster =
+            Self { begins_with_two_person: Some(false), ..Self::plan(file, partitions, nodes)? };
         cluster.create_authority()?;
         cluster.write_key_and_save(rand::random())
     }
@@ -82,6 +83,7 @@ impl Cluster {
             id: new_ledger_id(None),
             predecessor: None,
             origin: None,
+            begins_with_two_person: None,
             partitions,
             ca: beside("ca.pem"),
             ca_key: beside("authority").join("ca.key"),

@@ -24,6 +24,8 @@ pub enum Error {
         "member {0} has no certificate in the cluster file; run `meridian certs issue --member {0}`"
     )]
     UnknownMember(MemberId),
+    #[error("this needs the role {}, and your certificate has only: {held}", .needed.name())]
+    LacksRole { needed: service::Role, held: service::Roles },
     #[error(
         "there is no key at {0}; run this on a machine that has a key, and choose whose key to \
          use with --as NAME or --member N"

@@ -32,6 +32,10 @@ pub struct Cluster {
     /// Present if `meridian restore` made this ledger, and in every successor of a rehearsal.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<Origin>,
+    /// Whether the ledger's first entry turns the two-person rule on. Changing it later has no effect.
+    /// It is absent if the ledger was restored, or began before there was such a rule.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub begins_with_two_person: Option<bool>,
     pub partitions: NonZeroU16,
     /// Each node's memory for the ID index's Bloom filters: see [`Self::filter_bytes`].
     #[serde(default, skip_serializing_if = "Option::is_none")]

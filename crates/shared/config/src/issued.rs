@@ -11,9 +11,11 @@
 use std::fs;
 use std::path::PathBuf;
 
+use service::Role;
+
 use crate::error::OfFile;
 use crate::files::{PUBLIC, replace};
-use crate::{Certificate, Cluster, DocumentVerifier, Error, Generations, Identity, Serial};
+use crate::{Certificate, Cluster, DocumentVerifier, Error, Generations, Serial};
 
 impl Cluster {
     /// The copy of the certificate with this serial number, if it was issued from this directory.
@@ -21,14 +23,13 @@ impl Cluster {
         self.issued_dir().join(format!("{serial}.pem"))
     }
 
-    /// This host's copy of an operator's certificate, from `issued/` or `operator/`.
+    /// This host's copy of a certificate that may sign backups, from `issued/` or `operator/`.
     pub fn operators_certificate(&self, serial: Serial) -> Option<DocumentVerifier> {
         let operators = fs::read_dir(self.directory().join("operator")).into_iter().flatten();
         let files = operators.flatten().map(|it| it.path()).chain([self.issued_file(serial)]);
-        files.filter_map(|it| DocumentVerifier::load(&it).ok()).find(|it| {
-            it.certificate.serial == serial
-                && matches!(it.certificate.identity, Identity::Operator(_))
-        })
+        files
+            .filter_map(|it| DocumentVerifier::load(&it).ok())
+            .find(|it| it.certificate.serial == serial && it.certificate.has_role(Role::Backup))
     }
 
     /// Returns every certificate that this directory records, sorted by holder and then by expiry.

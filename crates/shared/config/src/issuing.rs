@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use ledger::{MemberId, OperatorName};
 use serde::{Deserialize, Serialize};
+use service::Roles;
 
 use crate::authority::{Authority, Issued};
 use crate::error::OfFile;
@@ -40,7 +41,7 @@ impl Cluster {
     }
 
     /// Puts a new key and certificate in each holder's files, and saves the cluster file. Without
-    /// `days`, each lasts as long as is usual for its kind of holder.
+    /// `days`, each lasts as long as is usual for its kind of holder. An operator gets every role.
     pub fn issue(&mut self, holders: &BTreeSet<Identity>, days: Option<u16>) -> Result<(), Error> {
         let authority = Authority::load(self)?;
         for holder in holders {
@@ -52,20 +53,36 @@ impl Cluster {
         self.save()
     }
 
-    /// Signs a member's own certificate signing request, so that no one else ever holds its private
-    /// key, and saves the cluster file.
+    /// Likewise for an operator with these roles.
+    pub fn issue_to_operator(
+        &self,
+        name: OperatorName,
+        roles: Roles,
+        days: Option<u16>,
+    ) -> Result<Credentials, Error> {
+        let mut authority = Authority::load(self)?;
+        authority.roles = roles;
+        self.issue_by(&authority, &Identity::Operator(name), days)
+    }
+
+    /// Signs a member's or an operator's own certificate signing request, so that no one else ever holds
+    /// its private key, and saves the cluster file.
     pub fn sign_request(
         &mut self,
-        member: MemberId,
+        holder: &Identity,
+        roles: Roles,
         request: &Path,
         days: Option<u16>,
     ) -> Result<Credentials, Error> {
-        let holder = Identity::Member(member);
-        let (serial, cert) = Authority::load(self)?.sign_request(&holder, request, days)?;
-        let files = self.files_of(&holder)?;
+        let mut authority = Authority::load(self)?;
+        authority.roles = roles;
+        let (serial, cert) = authority.sign_request(holder, request, days)?;
+        let files = self.files_of(holder)?;
         self.record_issued(serial, &cert)?;
         replace_unsynced(&files.cert, &cert, PUBLIC)?;
-        self.members.insert(member, files.clone());
+        if let Identity::Member(member) = *holder {
+            self.members.insert(member, files.clone());
+        }
         self.save().map(|()| files)
     }
 

@@ -31,6 +31,7 @@ mod ledger_id;
 mod machines;
 mod node;
 mod notary;
+mod notes;
 mod policy;
 mod policy_file;
 #[cfg(feature = "authority")]
@@ -60,6 +61,7 @@ pub use ledger_id::{
 };
 pub use node::{Node, NodePlan, Site, check_address, check_name, server_name};
 pub use notary::{Notary, Signed};
+pub use notes::note;
 pub use policy::{
     Amendment, Eviction, EvictionThreshold, Limit, LimitSet, Limited, Policy,
     REVOCATION_SPREADS_WITHIN, Stamp, Versioned,

@@ -3,44 +3,72 @@
 //!
 //! The file is one line with a checksum, followed by JSON. Every peer has a copy, and sends it
 //! first on each new connection, so a file that is stale, damaged or missing is soon repaired.
+//!
+//! The file also has the notes that wait for the audit log, so no change is saved without its note.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::{fs, io};
 
+use ledger::Note;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::error::OfFile;
 use crate::files::{PUBLIC, replace};
 use crate::{Error, Policy, Serial};
 
+/// Twice as many as there can be revocations.
+const UNRECORDED_MAX: usize = 100_000;
+
+#[derive(Clone, Default, PartialEq, Serialize)]
+struct Contents {
+    #[serde(flatten)]
+    policy: Arc<Policy>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    unrecorded: Vec<Note>,
+}
+
+impl Contents {
+    fn parse(json: &str) -> serde_json::Result<Self> {
+        #[derive(Deserialize)]
+        struct Notes {
+            #[serde(default)]
+            unrecorded: Vec<Note>,
+        }
+        let Notes { unrecorded } = serde_json::from_str(json)?;
+        Ok(Self { policy: serde_json::from_str(json)?, unrecorded })
+    }
+}
+
 pub struct PolicyFile {
     path: PathBuf,
     current: watch::Sender<Arc<Policy>>,
-    /// The policy that is known to be on disk. This lock is held throughout a write.
-    saved: Mutex<Arc<Policy>>,
+    unrecorded: watch::Sender<Vec<Note>>,
+    /// What is known to be on disk. This lock is held throughout a write.
+    saved: Mutex<Contents>,
 }
 
 impl PolicyFile {
     /// Reads the policy from a node's data directory, which need not exist until the first change.
     pub fn open(directory: &Path) -> Result<Self, Error> {
         let path = directory.join("policy");
-        let policy = Arc::new(match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Policy::default(),
+        let saved = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Contents::default(),
             bytes => match intact_json(&bytes.of_file("read", &path)?) {
-                Some(json) => {
-                    serde_json::from_str(json).of_file("read another release's", &path)?
-                }
+                Some(json) => Contents::parse(json).of_file("read another release's", &path)?,
                 None => {
                     tracing::warn!(
                         "{} is damaged; the peers' copies will replace it",
                         path.display()
                     );
-                    Policy::default()
+                    Contents::default()
                 }
             },
-        });
-        Ok(Self { path, current: watch::Sender::new(policy.clone()), saved: policy.into() })
+        };
+        let Contents { policy, unrecorded } = saved.clone();
+        let (current, unrecorded) = (watch::Sender::new(policy), watch::Sender::new(unrecorded));
+        Ok(Self { path, current, unrecorded, saved: saved.into() })
     }
 
     pub fn current(&self) -> Arc<Policy> {
@@ -73,25 +101,52 @@ impl PolicyFile {
             }
             let (revoked, limits) = (policy.revoked.len(), policy.limits.len());
             tracing::info!(revoked, limits, "the policy changed");
+            policy.notes_since(current).into_iter().for_each(|note| self.add_note(note));
             *current = policy.into();
             true
         });
     }
 
+    /// Keeps a note until [`Self::forget_notes`]. The next [`Self::save`] writes it.
+    pub fn add_note(&self, note: Note) {
+        self.unrecorded.send_modify(|notes| {
+            if notes.len() < UNRECORDED_MAX {
+                notes.push(note);
+            } else {
+                let (operator, what) = (note.attribution.operator, note.what);
+                tracing::warn!(%operator, %what, "too many acts wait for the audit log, so this one is left out");
+            }
+        });
+    }
+
+    /// Waits until there are notes, and returns up to this many of the oldest.
+    pub async fn unrecorded(&self, most: usize) -> Vec<Note> {
+        let mut watch = self.unrecorded.subscribe();
+        let notes = watch.wait_for(|notes| !notes.is_empty()).await.expect("this has the sender");
+        notes.iter().take(most).cloned().collect()
+    }
+
+    pub fn forget_notes(&self, oldest: usize) {
+        self.unrecorded.send_modify(|notes| drop(notes.drain(..oldest)));
+    }
+
     /// Blocks until the policy is on disk, and returns it.
     pub fn save(&self) -> Result<Arc<Policy>, Error> {
         let mut saved = self.saved.lock().unwrap_or_else(PoisonError::into_inner);
+        // The policy is read first, because a change comes after its note.
         let policy = self.current();
-        if policy != *saved {
-            replace(&self.path, &encode(&policy), PUBLIC)?;
-            *saved = policy.clone();
+        let contents =
+            Contents { policy: policy.clone(), unrecorded: self.unrecorded.borrow().clone() };
+        if contents != *saved {
+            replace(&self.path, &encode(&contents), PUBLIC)?;
+            *saved = contents;
         }
         Ok(policy)
     }
 }
 
-fn encode(policy: &Policy) -> String {
-    let json = serde_json::to_string_pretty(policy).expect("a policy is plain data") + "\n";
+fn encode(contents: &Contents) -> String {
+    let json = serde_json::to_string_pretty(contents).expect("a policy is plain data") + "\n";
     format!("{}\n{json}", checksum(&json))
 }
 

@@ -110,6 +110,17 @@ impl Serial {
             || is_of_every_node && matches!(holder, Identity::Node(_))
     }
 
+    /// Whose it is, in words, as far as the number shows that.
+    pub(crate) fn holder(self) -> Option<String> {
+        match self.0 & KIND {
+            MEMBER => u16::try_from((self.0 >> 92) as u32).ok().map(|it| format!("member {it}")),
+            OPERATOR => Some("an operator".into()),
+            NODE => Some("a node".into()),
+            EVERY_NODE if self.is_range() => Some("every node".into()),
+            _ => None,
+        }
+    }
+
     pub fn is_of_node(self, name: &str) -> bool {
         self.is_of(&Identity::Node(name.to_owned()))
     }

@@ -255,7 +255,9 @@ fn openssl(cluster: &Cluster, words: &str) {
 /// Signs the request in `7.csr`, and then connects with member 7's files.
 fn sign_and_connect(cluster: &mut Cluster) -> Result<(), String> {
     let request = cluster.directory().join("7.csr");
-    cluster.sign_request(7.try_into().unwrap(), &request, None).map_err(|it| it.to_string())?;
+    cluster
+        .sign_request(&Identity::Member(7.try_into().unwrap()), Default::default(), &request, None)
+        .map_err(|it| it.to_string())?;
     let (node, client) = (&cluster.nodes[0], cluster.api_client_tls(member()));
     let (client, server) = (client.map_err(|it| it.to_string())?, cluster.api_server_tls(node));
     assert_eq!(

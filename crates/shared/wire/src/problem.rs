@@ -4,7 +4,7 @@
 
 use ledger::{BadStep, Invalid};
 use serde::Serialize;
-use service::{BadCursor, OwnRefusal, RetryReason};
+use service::{BadCursor, OwnRefusal, RetryReason, Role};
 
 /// An error with a stable `reason` for programs, and a `message` for people.
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, thiserror::Error)]
@@ -53,6 +53,24 @@ impl Problem {
         Self::new(Class::Forbidden, "forbidden", message)
     }
 
+    pub fn lacks_role(role: Role) -> Self {
+        let message = format!("this needs an operator's certificate with the role {}", role.name());
+        Self::new(Class::Forbidden, "forbidden", message)
+    }
+
+    /// The act may be empty, if it is not known.
+    pub fn approval_required(act: &str) -> Self {
+        let message = "nothing was done, because a second operator must approve this; propose it \
+            (--propose, or POST /v1/proposals), and send it again once it is approved";
+        let act = if act.is_empty() { String::new() } else { format!("{BEFORE_ACT}{act}") };
+        Self::new(Class::Forbidden, APPROVAL_REQUIRED, format!("{message}{act}"))
+    }
+
+    /// What to propose, if an approval is required.
+    pub fn act(&self) -> Option<&str> {
+        (self.reason == APPROVAL_REQUIRED).then(|| act_in(&self.message))?
+    }
+
     pub fn batch_stopped() -> Self {
         let message = "this transfer was not started, because an earlier one in its ordered batch \
             debits an account that is not open; correct that one, and send the batch again with the \
@@ -86,6 +104,13 @@ impl Problem {
     pub fn within(self, part: impl std::fmt::Display) -> Self {
         Self { message: format!("{part}: {}", self.message), ..self }
     }
+}
+
+pub(crate) const APPROVAL_REQUIRED: &str = "approval_required";
+const BEFORE_ACT: &str = ". The act is: ";
+
+pub(crate) fn act_in(message: &str) -> Option<&str> {
+    message.split_once(BEFORE_ACT).map(|(_, act)| act)
 }
 
 impl From<Invalid> for Problem {

@@ -2,6 +2,7 @@
 //! code.
 
 mod admin;
+mod audit;
 mod members;
 mod pages;
 mod payments;
@@ -9,8 +10,8 @@ mod payments;
 use bytes::Bytes;
 use ledger::{
     Account, AccountReport, AccountStatus, AdminAction, AdminOp, Balance, CutoffNumber,
-    DeclineReason, Invalid, Opening, OpeningResult, Outcome, Refusal, Timestamp, Transfer,
-    TransferId,
+    DeclineReason, Invalid, Opening, OpeningResult, Outcome, OwnAct, PaymentKind, Refusal,
+    Timestamp, Transfer, TransferId,
 };
 use service::{
     Batch, Call, MemberReply, OPENINGS_MAX, PaymentCall, PaymentReply, RETRY_AFTER, Reply,
@@ -23,8 +24,8 @@ pub use self::pages::{
 pub use self::payments::{Terms, decode_payment};
 use crate::Problem;
 use crate::machines::machine_change;
-use crate::problem::{bad_step, own_refusal};
-use crate::proto::{self, account, call, changed, declined, opened, reply, retry};
+use crate::problem::{APPROVAL_REQUIRED, act_in, bad_step, own_refusal};
+use crate::proto::{self, account, audit_entry, call, changed, declined, opened, reply, retry};
 
 pub fn encode_call(call: &Call) -> call::Kind {
     match call {
@@ -63,6 +64,10 @@ pub fn encode_call(call: &Call) -> call::Kind {
             })
         }
         Call::Member(member, call) => members::encode_call(*member, call),
+        Call::Signed(signed) => encode_call(&signed.1),
+        Call::Proposal(_) | Call::Note(_) => {
+            unreachable!("only HTTP has proposals, and only nodes make notes")
+        }
     }
 }
 
@@ -249,7 +254,7 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
         Reply::Cutoff(cutoff) => reply::Kind::Cutoff(admin::encode_cutoff(&cutoff)),
         Reply::UnknownCutoff => reply::Kind::UnknownCutoff(Problem::unknown_cutoff().into()),
         Reply::Audit(entries) => reply::Kind::Audit(proto::AuditPage {
-            entries: entries.into_iter().map(admin::encode_entry).collect(),
+            entries: entries.into_iter().map(audit::encode_entry).collect(),
         }),
         Reply::Cutoffs(cutoffs) => reply::Kind::Cutoffs(proto::CutoffList {
             cutoffs: cutoffs.iter().map(admin::encode_cutoff).collect(),
@@ -258,6 +263,11 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
         Reply::Member(reply) => members::encode_reply(*reply),
         Reply::NotEnabled => reply::Kind::Invalid(Problem::not_enabled().into()),
         Reply::Forbidden => reply::Kind::Forbidden(Problem::forbidden().into()),
+        Reply::LacksRole(role) => reply::Kind::Forbidden(Problem::lacks_role(role).into()),
+        Reply::NeedsApproval(act) => {
+            reply::Kind::Forbidden(Problem::approval_required(&act).into())
+        }
+        Reply::Proposal(_) | Reply::Noted => reply::Kind::Invalid(unknown_call().into()),
         Reply::BatchStopped => reply::Kind::Forbidden(Problem::batch_stopped().into()),
         Reply::Retry(reason) => reply::Kind::Retry(proto::Retry {
             reason: reason.number(),
@@ -315,10 +325,13 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
         reply::Kind::Cutoff(cutoff) => Reply::Cutoff(admin::decode_cutoff(cutoff)?.into()),
         reply::Kind::UnknownCutoff(_) => Reply::UnknownCutoff,
         reply::Kind::Audit(page) => {
-            Reply::Audit(page.entries.into_iter().map(admin::decode_entry).collect::<Option<_>>()?)
+            Reply::Audit(page.entries.into_iter().map(audit::decode_entry).collect::<Option<_>>()?)
         }
         reply::Kind::Forbidden(it) if it.reason == Problem::batch_stopped().reason => {
             Reply::BatchStopped
+        }
+        reply::Kind::Forbidden(it) if it.reason == APPROVAL_REQUIRED => {
+            Reply::NeedsApproval(act_in(&it.message).unwrap_or_default().into())
         }
         reply::Kind::Forbidden(_) => Reply::Forbidden,
         // A reason from a newer version still means "send it again".
@@ -374,5 +387,7 @@ macro_rules! numbered {
 numbered!(AccountStatus, account::Status: Open, Blocked, Closed, Suspended);
 numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow, DeadlinePassed, TooManyHolds);
 numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict, MemberSuspended, TooManyMembers);
+numbered!(OwnAct, audit_entry::changed_own::Act: Open, Block, Unblock);
+numbered!(PaymentKind, audit_entry::paid::Kind: Pay, Hold, Post, Void, Return);
 numbered!(Refusal, changed::Refusal: UnknownAccount, AccountBlocked, AccountClosed, NotEmpty, LimitInUse, Overflow, FundsHeld, InsufficientFunds, NotEnabled);
 numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, RateLimited, Draining, NotStarted, DiskFull);

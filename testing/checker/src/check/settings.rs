@@ -52,6 +52,7 @@ impl AccountSettings {
                 self.suspensions.entry(member).or_default().push((span, false))
             }
             Change::Fund(..) | Change::Withdraw(..) | Change::SetQuota(..) => {}
+            Change::SetTwoPerson(_) => {}
         }
     }
 

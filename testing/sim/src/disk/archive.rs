@@ -143,8 +143,10 @@ impl Archive {
             }
             _ => {}
         }
-        match position.map(|&at| (self.record(at).and_then(|it| it.decision()), at)) {
-            Some((Some(decision), at)) => LookupResult::Decided(decision.into(), at),
+        match position
+            .map(|&at| (self.record(at).and_then(|it| LookupResult::of_record(it, at)), at))
+        {
+            Some((Some((_, found)), _)) => found,
             Some(other) => panic!("the index has {id:?} at {other:?}"),
             None => LookupResult::AbsentBelow(self.searchable),
         }

@@ -1,26 +1,28 @@
 //! Checks admin operations. It compares the audit log with the answers that operators were given
 //! and, once nothing is in flight, with the archives.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{
     AccountId, AdminAction, AdminOp, AuditAction, AuditEntry, AuditLog, Change, Cutoff,
-    CutoffNumber, MemberId, OverdraftLimit, Position, Posting, Record, Rules, StepKey, TransferId,
+    CutoffNumber, MemberId, OverdraftLimit, PaymentKind, Position, Posting, Record, Rules, StepKey,
+    TransferId,
 };
 use node::Time;
 use service::{Call, Caller, Reply};
 
 use super::Reference;
+use super::audit_trail::AuditTrail;
 use crate::failure::check;
 use crate::world::World;
 
-pub fn reference_audit_log(references: &[Reference]) -> &AuditLog {
-    references[AuditLog::ADMIN_PARTITION.index()].ledger().audit_log()
+pub fn reference_audit_log(references: &[Reference]) -> &AuditTrail {
+    &references[AuditLog::ADMIN_PARTITION.index()].audit_trail
 }
 
 /// Returns the changes that were made and not refused, with their IDs.
 pub fn changes(references: &[Reference]) -> impl Iterator<Item = (TransferId, Change)> {
-    reference_audit_log(references).entries_after(0).filter_map(|entry| match entry.action {
+    reference_audit_log(references).entries.iter().filter_map(|entry| match entry.action {
         AuditAction::Changed { id, change, refusal: None } => Some((id, change)),
         _ => None,
     })
@@ -48,14 +50,14 @@ impl World<'_> {
     /// Checks that the reply to an admin operation matches the committed audit log.
     pub fn check_admin_reply(&self, operation: &AdminOp, reply: &Reply) {
         let audit_log = reference_audit_log(self.invariants.references());
-        let action = audit_log.outcome(operation.id).map(|(action, _)| action);
-        let is_logged = match (reply, action) {
+        let action = audit_log.outcome(operation.id);
+        let is_logged = match (reply, action.cloned()) {
             (
                 &Reply::Changed { refusal, .. },
                 Some(AuditAction::Changed { change, refusal: logged, .. }),
             ) => (AdminAction::Change(change), logged) == (operation.action, refusal),
             (Reply::Cutoff(told), Some(AuditAction::CutOff { cutoff, .. })) => {
-                audit_log.cutoff(Some(cutoff)) == Some(&told.cutoff)
+                audit_log.cutoff(cutoff) == Some(&told.cutoff)
             }
             (Reply::Changed { .. } | Reply::Cutoff(_), _) => false,
             _ => true,
@@ -72,12 +74,11 @@ impl World<'_> {
         let entries = self.read_audit_log();
         let references = self.invariants.references();
         check!(
-            reference_audit_log(references).entries_after(0).eq(entries.iter().copied()),
+            reference_audit_log(references).entries == entries,
             "the audit log reads {entries:?}"
         );
-        let opened = entries.iter().map(|it| {
-            if let AuditAction::Opened { count, .. } = it.action { count as usize } else { 0 }
-        });
+        self.check_each_act_is_audited_once(&entries);
+        let opened = entries.iter().filter_map(|it| Some(it.action.opened()?.count as usize));
         let accounts: usize =
             references.iter().map(|reference| reference.ledger().account_count()).sum();
         check!(
@@ -109,7 +110,7 @@ impl World<'_> {
         for entry in entries {
             let AuditAction::CutOff { id, cutoff } = entry.action else { continue };
             check_positions(
-                reference_audit_log(references).cutoff(Some(cutoff)).expect("it is kept"),
+                reference_audit_log(references).cutoff(cutoff).expect("it is kept"),
                 &postings,
                 references,
             );
@@ -118,6 +119,31 @@ impl World<'_> {
                 cutoff,
                 &cutoff_of,
             );
+        }
+    }
+
+    /// No ID is in the audit log twice. A transfer is there if an operator's call decided it, and only then.
+    fn check_each_act_is_audited_once(&self, entries: &[AuditEntry]) {
+        let mut keys = BTreeSet::new();
+        for AuditEntry { action, .. } in entries {
+            let key = match action {
+                AuditAction::Paid(PaymentKind::Pay, payment, _) => Some(StepKey::first(payment.id)),
+                other => other.outcome().map(|it| it.key()),
+            };
+            check!(key.is_none_or(|key| keys.insert(key)), "the audit log has {action:?} twice");
+        }
+        for sent in &self.clients.calls {
+            if let Call::Transfer(transfer) = sent.call
+                && let Some((_, Reply::Decided { replayed: false, time, .. })) = sent.reply
+                && self.decision(transfer.id).is_some_and(|(_, kept)| kept.time == time)
+                && self.setup.first_rules >= Rules::OVERSIGHT
+            {
+                let is_audited = keys.contains(&StepKey::first(transfer.id));
+                check!(
+                    is_audited == (sent.caller == Caller::Operator),
+                    "the audit log is wrong on whether an operator made {transfer:?}"
+                );
+            }
         }
     }
 
@@ -132,7 +158,7 @@ impl World<'_> {
             match replies.find_map(
                 |(_, reply)| if let Reply::Audit(page) = reply { Some(page) } else { None },
             ) {
-                Some(page) if !page.is_empty() => entries.extend(page),
+                Some(page) if !page.is_empty() => entries.extend_from_slice(page),
                 _ => return entries,
             }
         }

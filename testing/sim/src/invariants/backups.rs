@@ -11,6 +11,7 @@ use node::{Input, Time};
 use service::{Call, Reply};
 
 use super::Reference;
+use super::audit_trail::AuditTrail;
 use crate::clock::ms;
 use crate::coverage::Seen;
 use crate::failure::{check, fail};
@@ -55,11 +56,9 @@ impl World<'_> {
                     self.decision(decision.transfer.id).is_some_and(|it| it.1 == decision);
                 check!(is_true, "backup cut {epoch} holds {decision:?}, which the log does not");
             }
-            self.check_backup_has_acknowledged(
-                Time::from_nanos(cut.tag().0),
-                &decisions,
-                ledgers[AuditLog::ADMIN_PARTITION.index()].audit_log(),
-            );
+            let (mut trail, admin) = (AuditTrail::default(), AuditLog::ADMIN_PARTITION.index());
+            trail.follow(&ledgers[admin], &references[admin].archive);
+            self.check_backup_has_acknowledged(Time::from_nanos(cut.tag().0), &decisions, &trail);
             let was_busy = references.iter().any(|it| it.has_decided_in(epoch));
             self.trace.coverage.note_if(was_busy, Seen::BackupCutAmidTransfers);
         }
@@ -81,7 +80,7 @@ impl World<'_> {
         &self,
         by: Time,
         decisions: &BTreeMap<TransferId, Decision>,
-        audit_log: &AuditLog,
+        audit_log: &AuditTrail,
     ) {
         for sent in &self.clients.calls {
             let Some((_, reply)) = sent.reply.as_ref().filter(|(at, _)| *at <= by) else {
@@ -96,8 +95,7 @@ impl World<'_> {
                         == self
                             .invariants
                             .reference(AuditLog::ADMIN_PARTITION)
-                            .ledger()
-                            .audit_log()
+                            .audit_trail
                             .outcome(operation.id)
                 }
                 _ => true,

@@ -78,6 +78,9 @@ fn check_accounts(reference: &Reference, references: &[Reference]) {
             | Record::StepDecided(_)
             | Record::Notified(..)
             | Record::Declined(..)
+            | Record::ByOperator(_)
+            | Record::AdminDecided(_)
+            | Record::Piece(_)
             | Record::Index(_)
             | Record::Amended { .. } => {}
         }

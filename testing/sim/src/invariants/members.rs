@@ -145,13 +145,16 @@ impl World<'_> {
             let is_here = |account| self.setup.placement.of_account(account) == partition;
             let mut postings = page.postings.iter().filter(|it| is_here(it.account)).peekable();
             let mut notices = page.notices.iter().filter(|it| is_here(it.account)).peekable();
-            for (_, record) in reference.records() {
+            let mut records = reference.records().peekable();
+            while let Some((at, record)) = records.next() {
+                let by_operator =
+                    records.peek().is_some_and(|next| next.1 == Record::ByOperator(at));
                 let is_read = match (record, record.posting()) {
                     (Record::Notified(of, notice, _), _) if of == member => {
-                        notices.next_if_eq(&&notice).is_some()
+                        notices.next_if_eq(&&ledger::Notice { by_operator, ..notice }).is_some()
                     }
                     (_, Some(line)) if line.0.member == member => {
-                        postings.next_if_eq(&&Line::from(line)).is_some()
+                        postings.next_if_eq(&&Line { by_operator, ..line.into() }).is_some()
                     }
                     _ => continue,
                 };

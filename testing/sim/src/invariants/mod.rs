@@ -19,6 +19,7 @@
 //! | `verify` | What `meridian verify` would report |
 
 mod admin;
+mod audit_trail;
 mod backups;
 mod double_entry;
 mod durability;

@@ -79,6 +79,7 @@ struct Command<'a, 'run> {
 pub fn roster(ledger: Uuid, topology: &Topology) -> Roster {
     let listed = |node| Some(Machine { leaving: false, ..topology.machine(node)?.clone() });
     Roster {
+        operator: String::new(),
         ledger,
         version: topology.version(),
         machines: topology.nodes().filter_map(listed).collect(),

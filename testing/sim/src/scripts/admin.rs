@@ -31,13 +31,7 @@ fn cutoff_outlives_the_site_that_began_it(world: &mut World) {
     let call = world.clients.workload.admin.new_operation(AdminAction::CutOff);
     world.call(A1.id(), Caller::Operator, call);
     let is_finished = |world: &World| {
-        world
-            .invariants
-            .reference(AuditLog::ADMIN_PARTITION)
-            .ledger()
-            .audit_log()
-            .cutoff(None)
-            .is_some()
+        !world.invariants.reference(AuditLog::ADMIN_PARTITION).audit_trail.cutoffs.is_empty()
     };
     world.reach("the next cut-off period has begun", |world| {
         world.invariants.reference(P0).ledger().closed_cutoff() > CutoffNumber(0)

@@ -130,7 +130,7 @@ fn recover_site_b_with(rules: Rules, world: &mut World) {
 
 fn switch_and_expect_one_audit_entry(world: &mut World) {
     world.upgrade();
-    let entries = world.invariants.reference(P0).ledger().audit_log().entries_after(0);
+    let entries = world.invariants.reference(P0).audit_trail.entries.iter();
     let switches = entries.filter(|it| matches!(it.action, AuditAction::Upgraded { .. })).count();
     check!(switches == 1, "the audit log has {switches} switches");
 }

@@ -1,8 +1,8 @@
-//! The operations that an operator can request, and the entries that they leave in the audit log.
+//! The operations that an operator can request, and what is stored under their IDs.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Change, CutoffNumber, OperatorName, Refusal, Rules, TransferId};
+use crate::{Change, CutoffNumber, OperatorName, Refusal, StepKey, TransferId};
 
 /// The idempotency key of an admin operation, chosen by the operator and remembered for ever. It
 /// has the form of a transfer ID, but only a funding uses one up: see [`crate::Transfer::reservation`].
@@ -38,52 +38,46 @@ impl AdminAction {
 }
 
 /// Who asked, and when. The node that takes the call fills it in from the caller's certificate and
-/// its own clock. It is only for people to read, and no decision depends on it.
+/// its own clock. The time is only for people to read.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Attribution {
     pub operator: OperatorName,
     pub at_unix_ms: u64,
 }
 
+/// What was done under an ID. It never changes, so any replica may repeat it.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct AuditEntry {
-    /// Entries are numbered from 1, with no gaps.
-    pub number: u64,
-    pub attribution: Attribution,
-    pub action: AuditAction,
+pub enum AdminOutcome {
+    Changed { id: AdminOpId, change: Change, refusal: Option<Refusal> },
+    CutOff { id: AdminOpId, cutoff: CutoffNumber },
+    Noted(AdminOpId),
 }
 
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub enum AuditAction {
-    Changed {
-        id: AdminOpId,
-        change: Change,
-        refusal: Option<Refusal>,
-    },
-    CutOff {
-        id: AdminOpId,
-        cutoff: CutoffNumber,
-    },
-    /// What one call opened in one partition.
-    Opened {
-        count: u32,
-        lowest: AccountId,
-        highest: AccountId,
-    },
-    /// The ledger was switched to these rules.
-    Upgraded {
-        rules: Rules,
-    },
-}
-
-impl AuditAction {
-    /// The admin operation that this entry records. An opening and a switch of the rules have none,
-    /// because they are idempotent without an ID.
+impl AdminOutcome {
     pub fn admin_op(self) -> Option<(AdminOpId, AdminAction)> {
         match self {
             Self::Changed { id, change, .. } => Some((id, AdminAction::Change(change))),
             Self::CutOff { id, .. } => Some((id, AdminAction::CutOff)),
-            Self::Opened { .. } | Self::Upgraded { .. } => None,
+            Self::Noted(_) => None,
         }
+    }
+
+    pub fn key(self) -> StepKey {
+        match self {
+            Self::Changed { id, .. } | Self::CutOff { id, .. } => StepKey::of_admin_op(id),
+            Self::Noted(id) => StepKey::of_note(id),
+        }
+    }
+}
+
+/// The admin partition's ID index has outcomes under two numbers that no step of a payment has.
+impl StepKey {
+    pub fn of_admin_op(id: AdminOpId) -> Self {
+        Self { id, number: u8::MAX }
+    }
+
+    /// A note's ID can be foreseen. If an operation could use it up, the note would never be recorded.
+    pub fn of_note(id: AdminOpId) -> Self {
+        Self { id, number: u8::MAX - 1 }
     }
 }

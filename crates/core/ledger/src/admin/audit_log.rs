@@ -1,22 +1,26 @@
-//! The audit log: every admin operation with its outcome, and every cut-off.
+//! The audit log: every act of an operator with its outcome, and every cut-off.
 //!
 //! Only the admin partition keeps it. There is therefore one log in one order, and one place that
 //! deduplicates the operations' IDs.
 //!
-//! The log only grows, so it lives in persistent collections, which a checkpoint shares instead of
-//! copying.
+//! What was written before [`Rules::OVERSIGHT`](crate::Rules::OVERSIGHT) stays in memory, in persistent
+//! collections, which a checkpoint shares instead of copying. The rest is in `archived_log`.
+
+use std::sync::Arc;
 
 use rpds::{RedBlackTreeMapSync, VectorSync};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdminOpId, Attribution, AuditAction, AuditEntry, CallRef, Cutoff, CutoffNumber, CutoffReport,
-    MemberId, PartitionId,
+    AdminOpId, AdminOutcome, Approval, ArchiveOffset, Attribution, AuditAction, AuditEntry,
+    CallRef, Cutoff, CutoffNumber, CutoffReport, CutoffTotals, MemberId, Partition, PartitionId,
+    RecentOutcome, Record, StepKey,
 };
 
+/// The part of the audit log that lies in memory.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct AuditLog {
-    entries: VectorSync<AuditEntry>,
+    entries: VectorSync<(u64, Attribution, AuditAction)>,
     /// For each finished operation, its place in `entries` and the call that caused it.
     finished: RedBlackTreeMapSync<AdminOpId, (usize, CallRef)>,
     cutoffs: VectorSync<Cutoff>,
@@ -26,68 +30,118 @@ impl AuditLog {
     /// The admin partition, which keeps the audit log.
     pub const ADMIN_PARTITION: PartitionId = PartitionId(0);
 
-    /// What was done under an ID, and the call that brought it about.
-    pub fn outcome(&self, id: AdminOpId) -> Option<(AuditAction, CallRef)> {
-        self.finished.get(&id).map(|&(place, origin)| (self.entries[place].action, origin))
+    pub(crate) fn entry_count(&self) -> u64 {
+        self.entries.len() as u64
     }
 
-    /// The cut-off with this number, or the latest if no number is given.
-    pub fn cutoff(&self, number: Option<CutoffNumber>) -> Option<&Cutoff> {
-        let Some(CutoffNumber(number)) = number else { return self.cutoffs.last() };
+    pub(crate) fn cutoff_count(&self) -> u64 {
+        self.cutoffs.len() as u64
+    }
+
+    fn outcome(&self, key: StepKey) -> Option<RecentOutcome> {
+        let &(place, origin) = self.finished.get(&{ key.id })?;
+        let outcome = self.entries[place].2.outcome().filter(|it| it.key() == key)?;
+        Some(RecentOutcome { outcome, origin: Some(origin) })
+    }
+
+    fn cutoff(&self, number: u64) -> Option<&Cutoff> {
         self.cutoffs.get(usize::try_from(number.checked_sub(1)?).ok()?)
     }
 
-    /// The same cut-off for a caller, without its totals. A member is shown only its own position.
+    /// A cut-off for a caller, without its totals. A member is shown only its own position.
     pub(crate) fn cutoff_report(
         &self,
-        number: Option<CutoffNumber>,
+        CutoffNumber(number): CutoffNumber,
         member: Option<MemberId>,
     ) -> Option<CutoffReport> {
         let cutoff = self.cutoff(number)?;
         let cutoff = member.map_or_else(|| cutoff.clone(), |member| cutoff.as_shown_to(member));
-        let previous = self.cutoff(Some(CutoffNumber(cutoff.number.0.saturating_sub(1))));
-        let previous_balance = |&member| {
-            (member, previous.and_then(|it| it.positions.get(&member)).map_or(0, |it| it.balance))
-        };
-        let previous_balances = cutoff.positions.keys().map(previous_balance).collect();
-        Some(CutoffReport { cutoff, previous_balances, totals: None })
+        Some(CutoffReport::new(cutoff, self.cutoff(number - 1)))
     }
 
-    /// The numbers of the cut-offs after this one, oldest first.
-    pub fn cutoffs_after(&self, after: CutoffNumber) -> impl Iterator<Item = CutoffNumber> {
-        (after.0..self.cutoffs.len() as u64).map(|before| CutoffNumber(before + 1))
+    pub(crate) fn entries_after(&self, number: u64) -> impl Iterator<Item = AuditEntry> {
+        (usize::try_from(number).unwrap_or(usize::MAX)..self.entries.len()).map(|place| {
+            let (number, attribution, action) = self.entries[place].clone();
+            AuditEntry { number, attribution, action, recorded: None, approval: None }
+        })
+    }
+}
+
+/// The audit log is empty except in the admin partition.
+impl Partition {
+    pub fn audit_entry_count(&self) -> u64 {
+        self.state.admin.audit_log.entry_count() + self.state.oversight.log.entries.len()
     }
 
-    pub fn entries_after(&self, number: u64) -> impl Iterator<Item = AuditEntry> {
-        (usize::try_from(number).unwrap_or(usize::MAX)..self.entries.len())
-            .map(|place| self.entries[place])
+    /// The latest cut-off that the audit log has, or 0.
+    pub fn audited_cutoff(&self) -> CutoffNumber {
+        let archived = self.state.oversight.log.cutoffs.len();
+        CutoffNumber(self.state.admin.audit_log.cutoff_count() + archived)
     }
 
-    pub(crate) fn write_cutoff(
-        &mut self,
-        id: AdminOpId,
-        origin: CallRef,
-        attribution: Attribution,
-        cutoff: Cutoff,
-    ) {
-        let action = AuditAction::CutOff { id, cutoff: cutoff.number };
-        self.cutoffs.push_back_mut(cutoff);
-        self.write_outcome(id, origin, attribution, action);
+    /// What was done under this key, unless that lies below [`Self::outcomes_window_start`] in the archive.
+    pub fn recent_outcome(&self, key: StepKey) -> Option<RecentOutcome> {
+        let recent = self.state.oversight.log.window.get(key);
+        recent.or_else(|| self.state.admin.audit_log.outcome(key))
     }
 
+    pub fn outcomes_window_start(&self) -> ArchiveOffset {
+        self.state.oversight.log.window.since()
+    }
+
+    /// Whether nothing was done under this key, given a lookup that found nothing below `absent_below`.
+    /// If that ended before the window begins, a funding could lie in between, and be paid twice.
+    pub(crate) fn is_unaudited(&self, key: StepKey, absent_below: ArchiveOffset) -> bool {
+        self.state.oversight.log.window.continues(absent_below)
+            && self.recent_outcome(key).is_none()
+    }
+
+    pub(crate) fn write_cutoff(&mut self, cutoff: Cutoff, totals: Option<CutoffTotals>) {
+        let state = &mut self.state;
+        let in_memory = &mut state.admin.audit_log.cutoffs;
+        if state.oversight.is_off() {
+            if let Some(totals) = totals {
+                state.payments.cutoff_totals.insert_mut(cutoff.number, totals);
+            }
+            return in_memory.push_back_mut(cutoff);
+        }
+        let log = &mut state.oversight.log;
+        let previous = log.latest_cutoff.as_ref().map(|it| &it.cutoff).or(in_memory.last());
+        let report = CutoffReport::new(cutoff, previous).with_totals(totals.as_ref());
+        log.cutoffs.push(&report, &mut self.records);
+        log.latest_cutoff = Some(Arc::new(report));
+    }
+
+    /// Stores an outcome under its ID. Its entry must be the next to be written.
     pub(crate) fn write_outcome(
         &mut self,
-        id: AdminOpId,
+        outcome: AdminOutcome,
         origin: CallRef,
-        attribution: Attribution,
-        action: AuditAction,
-    ) {
-        self.finished.insert_mut(id, (self.entries.len(), origin));
-        self.write(attribution, action);
+    ) -> RecentOutcome {
+        let (recent, epoch) =
+            (RecentOutcome { outcome, origin: Some(origin) }, self.epoch().next());
+        if self.state.oversight.is_off() {
+            let log = &mut self.state.admin.audit_log;
+            log.finished.insert_mut(outcome.key().id, (log.entries.len(), origin));
+        } else {
+            let offset = self.records.push(&Record::AdminDecided(outcome));
+            self.state.oversight.log.window.push(recent, epoch, offset);
+        }
+        recent
     }
 
-    pub(crate) fn write(&mut self, attribution: Attribution, action: AuditAction) {
-        let number = self.entries.len() as u64 + 1;
-        self.entries.push_back_mut(AuditEntry { number, attribution, action });
+    pub(crate) fn write_audit_entry(
+        &mut self,
+        attribution: Attribution,
+        approval: Option<Approval>,
+        action: AuditAction,
+    ) {
+        let (number, recorded) = (self.audit_entry_count() + 1, Some(self.time()));
+        if self.state.oversight.is_off() {
+            self.state.admin.audit_log.entries.push_back_mut((number, attribution, action));
+        } else {
+            let entry = AuditEntry { number, attribution, action, recorded, approval };
+            self.state.oversight.log.entries.push(&entry, &mut self.records);
+        }
     }
 }

@@ -35,6 +35,8 @@ pub enum Change {
     Withdraw(AccountId, Amount),
     /// How many accounts the member may open by itself, including those that it has.
     SetQuota(MemberId, u32),
+    /// Turns the two-person rule on or off. It is refused before `Rules::OVERSIGHT`.
+    SetTwoPerson(bool),
 }
 
 impl Change {
@@ -42,12 +44,12 @@ impl Change {
     pub fn first_rules(self) -> Rules {
         match self {
             Self::Withdraw(..) | Self::SetQuota(..) => Rules::PAYMENTS,
+            Self::SetTwoPerson(_) => Rules::OVERSIGHT,
             _ => Rules::V1,
         }
     }
 
-    /// The account to be changed. It is `None` for a change to a member, which concerns every
-    /// partition.
+    /// The account to be changed. It is `None` for a change that concerns every partition.
     pub fn account(self) -> Option<AccountId> {
         match self {
             Self::Block(account)
@@ -56,7 +58,9 @@ impl Change {
             | Self::SetLimit(account, _)
             | Self::Fund(account, _)
             | Self::Withdraw(account, _) => Some(account),
-            Self::Suspend(_) | Self::Reinstate(_) | Self::SetQuota(..) => None,
+            Self::Suspend(_) | Self::Reinstate(_) | Self::SetQuota(..) | Self::SetTwoPerson(_) => {
+                None
+            }
         }
     }
 }
@@ -81,6 +85,8 @@ impl fmt::Display for Change {
             Self::SetQuota(member, accounts) => {
                 write!(formatter, "let member {member} open {accounts} accounts")
             }
+            Self::SetTwoPerson(true) => formatter.write_str("turn the two-person rule on"),
+            Self::SetTwoPerson(false) => formatter.write_str("turn the two-person rule off"),
         }
     }
 }
@@ -129,6 +135,8 @@ impl Partition {
             Change::SetQuota(member, accounts) => {
                 self.state.payments.quotas.allow(member, accounts)
             }
+            _ if self.state.oversight.is_off() => return Err(Refusal::NotEnabled),
+            Change::SetTwoPerson(is_on) => self.state.oversight.is_two_person = is_on,
         }
         if let Some(before) = before
             && !matches!(change, Change::Fund(..) | Change::Withdraw(..))

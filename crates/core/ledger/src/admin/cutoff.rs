@@ -90,6 +90,34 @@ pub struct CutoffReport {
     pub totals: Option<CutoffTotals>,
 }
 
+impl CutoffReport {
+    pub(crate) fn new(cutoff: Cutoff, previous: Option<&Cutoff>) -> Self {
+        let previous_balance = |&member| {
+            (member, previous.and_then(|it| it.positions.get(&member)).map_or(0, |it| it.balance))
+        };
+        let previous_balances = cutoff.positions.keys().map(previous_balance).collect();
+        Self { cutoff, previous_balances, totals: None }
+    }
+
+    /// Takes the totals of the members that it shows.
+    pub(crate) fn with_totals(mut self, all: Option<&CutoffTotals>) -> Self {
+        self.totals = all.map(|all| {
+            let own = |&member| (member, all.members.get(&member).copied().unwrap_or_default());
+            CutoffTotals { members: self.positions.keys().map(own).collect(), ..*all }
+        });
+        self
+    }
+
+    /// A member is shown only its own part, and an operator all of it.
+    pub(crate) fn part_for(&self, member: Option<MemberId>) -> Self {
+        let Some(member) = member else { return self.clone() };
+        let previous = self.previous_balances.get(&member).map(|&balance| (member, balance));
+        let previous_balances = previous.into_iter().collect();
+        Self { cutoff: self.cutoff.as_shown_to(member), previous_balances, totals: None }
+            .with_totals(self.totals.as_ref())
+    }
+}
+
 impl Deref for CutoffReport {
     type Target = Cutoff;
 

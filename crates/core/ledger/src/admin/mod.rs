@@ -9,15 +9,28 @@
 //! All partitions act at the end of the same epoch, when no transfer is half done. A change
 //! therefore never contradicts a vote, and a cut-off never holds one leg of a transfer alone. A
 //! verification, a backup and a switch of the rules begin in the same way.
+//!
+//! | Module | Subject |
+//! |---|---|
+//! | `admin_op`, `change`, `cutoff`, `totals`, `opening_batch` | What an operator can ask for |
+//! | `audit_entry`, `audit_log`, `archived_log` | The record of it |
+//! | `mandate` | Which commands are an operator's, and whether they may take effect |
+//! | `proposals` | What two operators have agreed on |
 
 pub(crate) mod admin_op;
+pub(crate) mod archived_log;
+pub(crate) mod audit_entry;
 pub(crate) mod audit_log;
 pub(crate) mod change;
 pub(crate) mod cutoff;
+pub(crate) mod mandate;
 pub(crate) mod opening_batch;
 pub(crate) mod operator;
+pub(crate) mod oversight;
+pub(crate) mod proposals;
 pub(crate) mod totals;
 
+use std::collections::BTreeMap;
 use std::mem;
 
 use serde::{Deserialize, Serialize};
@@ -27,9 +40,11 @@ use crate::admin::opening_batch::RecentBatches;
 use crate::commit::message::Votes;
 use crate::model::account_table::LOOKUPS_TOGETHER;
 use crate::{
-    AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditLog, CallRef, Command, CutTag,
-    Cutoff, CutoffNumber, CutoffTotals, Entry, Event, Opening, OpeningBatch, OpeningResult,
-    Partition, Refusal, Rules, VerifyId,
+    AccountId, AdminAction, AdminOp, AdminOpId, AdminOutcome, Approval, ArchiveOffset, Attribution,
+    AuditAction, AuditLog, CallRef, Change, Command, CutTag, Cutoff, CutoffNumber, CutoffTotals,
+    Entry, Event, Note, OpenedRange, OpenedSums, Opening, OpeningBatch, OpeningResult,
+    OverdraftLimit, OwnAct, OwnBlock, OwnChange, Partition, PaymentKind, Refusal, Rules, StepKey,
+    Transfer, VerifyId,
 };
 
 /// What the admin partition tells every partition to do at the end of an epoch.
@@ -39,6 +54,12 @@ pub(crate) enum Directive {
     Verify(VerifyId),
     Cut(CutTag),
     Upgrade(Rules),
+    /// Any partition sends this one, about its own entry: see `mandate`.
+    ByOperator(PaymentKind, Transfer),
+    /// A new limit that lacks an approval. Only the account's partition knows whether it needs one. It
+    /// has the round of the mandate.
+    LowerLimit(AdminOpId, AccountId, OverdraftLimit, u8),
+    BeginWithTwoPerson,
 }
 
 /// What a partition tells the admin partition in the epoch after that. A change that was made needs
@@ -51,24 +72,24 @@ pub(crate) enum Report {
     /// audit log only hears of them.
     Opened(Attribution, AuditAction),
     Totals(AdminOpId, CutoffTotals),
+    /// What came of a command that has a mandate.
+    Act(Box<(Attribution, Option<Approval>, AuditAction)>),
+    /// A [`Directive::LowerLimit`] would have raised the limit, and was left out.
+    NeedsApproval(AdminOpId, u8),
 }
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct AdminState {
     /// What came of the last finished epoch.
     pub reports: Vec<Report>,
-    /// Only in the admin partition: the operations that it logged in that epoch, with any repeats.
+    /// Only in the admin partition: the operations that it logged in that epoch. Before
+    /// [`Rules::OVERSIGHT`] that includes repeats.
     submitted: Vec<(CallRef, AdminOp)>,
     pub audit_log: AuditLog,
     recent_batches: RecentBatches,
 }
 
 impl Partition {
-    /// The audit log. It is empty except in the admin partition.
-    pub fn audit_log(&self) -> &AuditLog {
-        &self.state.admin.audit_log
-    }
-
     /// The latest cut-off that is complete here, or 0. All its postings, and those of earlier ones,
     /// lie below [`Self::archive_end`].
     pub fn closed_cutoff(&self) -> CutoffNumber {
@@ -80,31 +101,45 @@ impl Partition {
         !self.state.admin.reports.is_empty() || !self.state.admin.submitted.is_empty()
     }
 
-    pub(crate) fn add_admin_messages(&self, entry: &Entry, votes: &mut [Votes]) {
+    pub(crate) fn add_admin_messages(&mut self, entry: &Entry, votes: &mut [Votes]) {
+        self.read_mandates(entry, votes);
         votes[AuditLog::ADMIN_PARTITION.index()].reports = self.state.admin.reports.clone();
         if self.id() == AuditLog::ADMIN_PARTITION {
             let directives = self.directives(entry);
-            votes.iter_mut().for_each(|votes| votes.directives = directives.clone());
+            votes.iter_mut().for_each(|votes| votes.directives.extend(&directives));
         }
     }
 
     /// Passes each operation on only the first time that its ID is seen. Otherwise a retried funding
     /// would credit the account twice.
-    fn directives(&self, entry: &Entry) -> Vec<Directive> {
-        let AdminState { submitted, audit_log, .. } = &self.state.admin;
-        let mut seen: Vec<_> = submitted.iter().map(|(_, op)| op.id).collect();
-        let directive = |command: &Command| match *command {
-            Command::AdminOp(_, ref op) => {
-                let is_new = !seen.contains(&op.id) && audit_log.outcome(op.id).is_none();
-                seen.push(op.id);
-                is_new.then_some(Directive::Op(op.id, op.action))
-            }
+    fn directives(&mut self, entry: &Entry) -> Vec<Directive> {
+        let mut seen: Vec<_> = self.state.admin.submitted.iter().map(|(_, op)| op.id).collect();
+        let directive = |(place, command): (usize, &Command)| match *command {
             Command::Verify(id) => Some(Directive::Verify(id)),
             Command::Cut(tag) => Some(Directive::Cut(tag)),
             Command::Upgrade(ref upgrade) => Some(Directive::Upgrade(upgrade.rules)),
-            _ => None,
+            Command::BeginWithTwoPerson => Some(Directive::BeginWithTwoPerson),
+            _ => {
+                let (origin, op, absent_below) = command.admin_op()?;
+                let is_new = !seen.contains(&op.id)
+                    && self.is_unaudited(StepKey::of_admin_op(op.id), absent_below);
+                let directive = self.directive_of(origin, op).filter(|_| is_new)?;
+                seen.push(op.id);
+                self.mandates.passed_on.push(place);
+                Some(directive)
+            }
         };
-        entry.commands.iter().filter_map(directive).collect()
+        entry.commands.iter().enumerate().filter_map(directive).collect()
+    }
+
+    fn directive_of(&self, origin: CallRef, op: &AdminOp) -> Option<Directive> {
+        match op.action {
+            action if !self.mandates.bars(origin) => Some(Directive::Op(op.id, action)),
+            AdminAction::Change(Change::SetLimit(account, limit)) => {
+                Some(Directive::LowerLimit(op.id, account, limit, self.mandates.of(origin)?.round))
+            }
+            _ => None,
+        }
     }
 
     /// Does everything in an epoch that is not a transfer, once its transfers are complete.
@@ -116,23 +151,30 @@ impl Partition {
     ) {
         self.state.admin.reports.clear();
         self.write_audit_log(votes, events);
-        let mut upgrades = Vec::new();
-        for command in entry.commands {
+        let (mut upgrades, is_admin) = (Vec::new(), self.id() == AuditLog::ADMIN_PARTITION);
+        let oversees = is_admin && !self.state.oversight.is_off();
+        for (place, command) in entry.commands.into_iter().enumerate() {
             match command {
                 Command::Open(origin, openings, batch) => {
-                    events.push(Event::Opened(origin, self.open_all(&openings, batch)));
+                    events.push(self.open_for_operator(origin, &openings, batch));
                 }
-                Command::AdminOp(origin, op) if self.id() == AuditLog::ADMIN_PARTITION => {
-                    self.state.admin.submitted.push((origin, *op));
+                Command::AdminOp(origin, op) | Command::LookedUpOp(origin, op, _) if is_admin => {
+                    events.extend(self.submit(place, origin, *op));
                 }
                 Command::Upgrade(upgrade) => upgrades.push(*upgrade),
                 Command::Uploaded(uploaded) => self.note_upload(*uploaded),
-                Command::BlockOwn(origin, request) => {
-                    events.push(Event::ChangedOwn(origin, self.set_own_block(request)));
+                Command::BlockOwn(origin, request) => events.push(self.block_own(origin, request)),
+                Command::Note(origin, note, absent_below) if oversees => {
+                    events.push(self.write_note(origin, *note, absent_below));
+                }
+                Command::Proposal(origin, asked) if oversees => {
+                    let answer = self.take_proposal_step(asked.0, asked.1);
+                    events.push(Event::Proposal(origin, Box::new(answer.into())));
                 }
                 _ => {}
             }
         }
+        self.state.admin.reports.append(&mut self.mandates.reports);
         self.audit_upgrades(upgrades);
         // The whole epoch runs by one version of the rules, so the switch comes last.
         let mut next_rules = self.rules();
@@ -158,13 +200,85 @@ impl Partition {
                     next_rules = next_rules.max(rules);
                     None
                 }
+                Directive::ByOperator(..) => None,
+                Directive::LowerLimit(id, account, limit, round) => {
+                    if self.accounts.get(account).is_some_and(|row| row.limit < limit) {
+                        Some(Report::NeedsApproval(id, round))
+                    } else {
+                        let made = self.make_change(id, Change::SetLimit(account, limit));
+                        made.err().map(|refusal| Report::Refused(id, refusal))
+                    }
+                }
+                Directive::BeginWithTwoPerson => {
+                    self.state.oversight.is_two_person |= next_rules >= Rules::OVERSIGHT;
+                    None
+                }
             };
             self.state.admin.reports.extend(report);
         }
         self.state.rules = next_rules;
     }
 
-    fn open_all(&mut self, openings: &[Opening], batch: OpeningBatch) -> Vec<OpeningResult> {
+    /// Keeps an operation until the next epoch's reports, or answers it if it was not passed on.
+    fn submit(&mut self, place: usize, origin: CallRef, op: AdminOp) -> Option<Event> {
+        if self.state.oversight.is_off() || self.mandates.passed_on.contains(&place) {
+            let approval = self.mandates.of(origin).and_then(|mandate| mandate.approval);
+            self.state.oversight.approvals.extend(approval.map(|it| (op.id, it)));
+            self.state.admin.submitted.push((origin, op));
+            None
+        } else if self.directive_of(origin, &op).is_none() {
+            Some(self.mandates.refusal(origin))
+        } else {
+            Some(self.answer_repeat(origin, StepKey::of_admin_op(op.id)))
+        }
+    }
+
+    fn answer_repeat(&self, origin: CallRef, key: StepKey) -> Event {
+        match self.recent_outcome(key) {
+            Some(outcome) => Event::AdminOpFinished(origin, outcome.into()),
+            None => Event::AdminOpUndecided(origin, self.epoch().next()),
+        }
+    }
+
+    fn write_note(&mut self, origin: CallRef, note: Note, absent_below: ArchiveOffset) -> Event {
+        let Note { id, attribution, kind, what } = note;
+        if !self.is_unaudited(StepKey::of_note(id), absent_below) {
+            return self.answer_repeat(origin, StepKey::of_note(id));
+        }
+        let outcome = self.write_outcome(AdminOutcome::Noted(id), origin);
+        self.write_audit_entry(attribution, None, AuditAction::Noted { kind, what });
+        Event::AdminOpFinished(origin, outcome.into())
+    }
+
+    fn block_own(&mut self, origin: CallRef, request: OwnBlock) -> Event {
+        let change = self.set_own_block(request);
+        let act = if request.revision % 2 == 1 { OwnAct::Block } else { OwnAct::Unblock };
+        let action = AuditAction::ChangedOwn(act, request.member, request.account);
+        self.mandates.report(origin, || (change == OwnChange::Made).then_some(action));
+        Event::ChangedOwn(origin, change)
+    }
+
+    /// A batch that would open nothing needs no approval, so a late retry still gets its answer.
+    fn open_for_operator(
+        &mut self,
+        origin: CallRef,
+        openings: &[Opening],
+        batch: OpeningBatch,
+    ) -> Event {
+        let is_new = |opening: &Opening| self.accounts.get(opening.account).is_none();
+        if self.mandates.bars(origin) && openings.iter().any(is_new) {
+            return self.mandates.refusal(origin);
+        }
+        let approval = self.mandates.of(origin).and_then(|mandate| mandate.approval);
+        Event::Opened(origin, self.open_all(openings, batch, approval))
+    }
+
+    fn open_all(
+        &mut self,
+        openings: &[Opening],
+        batch: OpeningBatch,
+        approval: Option<Approval>,
+    ) -> Vec<OpeningResult> {
         let first_row = self.accounts.len();
         let mut results = Vec::with_capacity(openings.len());
         for step in openings.chunks(LOOKUPS_TOGETHER) {
@@ -172,10 +286,18 @@ impl Partition {
             results.extend(step.iter().map(|&terms| self.open(terms)));
         }
         let opened = openings.iter().zip(&results).filter(|it| *it.1 == OpeningResult::Opened);
-        let opened = opened.map(|(opening, _)| opening.account);
-        if let Some((lowest, highest)) = opened.clone().min().zip(opened.clone().max()) {
-            let action = AuditAction::Opened { count: opened.count() as u32, lowest, highest };
-            self.state.admin.reports.push(Report::Opened(batch.attribution, action));
+        let accounts = opened.clone().map(|(opening, _)| opening.account);
+        if let Some((lowest, highest)) = accounts.clone().min().zip(accounts.clone().max()) {
+            let range = OpenedRange { count: accounts.count() as u32, lowest, highest };
+            self.state.admin.reports.push(if self.state.oversight.is_off() {
+                Report::Opened(batch.attribution, AuditAction::Opened(range))
+            } else {
+                let mut sums = BTreeMap::<_, OpenedSums>::new();
+                opened.for_each(|(it, _)| sums.entry(it.member).or_default().add(it.into()));
+                Report::Act(
+                    (batch.attribution, approval, AuditAction::OpenedFor(range, sums)).into(),
+                )
+            });
         }
         // This comes after the report, or the audit log would count a resent batch's accounts twice.
         if let Some(id) = batch.id {
@@ -187,41 +309,63 @@ impl Partition {
 
     /// Records what came of the previous epoch. Only the admin partition is sent any reports.
     fn write_audit_log(&mut self, votes: &[&Votes], events: &mut Vec<Event>) {
-        let AdminState { submitted, audit_log, .. } = &mut self.state.admin;
         let reports = || votes.iter().flat_map(|votes| &votes.reports);
         for report in reports() {
-            if let Report::Opened(attribution, action) = *report {
-                audit_log.write(attribution, action);
+            match report {
+                Report::Opened(by, action) => self.write_audit_entry(*by, None, action.clone()),
+                Report::Act(act) => self.write_audit_entry(act.0, act.1, act.2.clone()),
+                _ => {}
             }
         }
-        for (origin, AdminOp { id, action, attribution }) in mem::take(submitted) {
-            match action {
-                _ if audit_log.outcome(id).is_some() => {}
-                AdminAction::Change(change) => {
-                    let refusal = reports().find_map(|report| match *report {
-                        Report::Refused(refused, refusal) if refused == id => Some(refusal),
-                        _ => None,
-                    });
-                    let action = AuditAction::Changed { id, change, refusal };
-                    audit_log.write_outcome(id, origin, attribution, action);
+        let approvals = mem::take(&mut self.state.oversight.approvals);
+        // The window may be shorter than an entry, whose repeats the earlier rules have kept.
+        let mut written = BTreeMap::new();
+        for (origin, op) in mem::take(&mut self.state.admin.submitted) {
+            let left_out = reports().find_map(|report| match *report {
+                Report::NeedsApproval(id, round) if id == op.id => Some(round),
+                _ => None,
+            });
+            let earlier = self.recent_outcome(StepKey::of_admin_op(op.id));
+            events.push(match (earlier.or(written.get(&op.id).copied()), left_out) {
+                (Some(earlier), _) => Event::AdminOpFinished(origin, earlier.into()),
+                (None, Some(round)) => Event::NeedsApproval(origin, round),
+                (None, None) => {
+                    let action = self.conclude(op, reports());
+                    let outcome = action.outcome().expect("it is an admin operation's");
+                    let outcome = self.write_outcome(outcome, origin);
+                    written.insert(op.id, outcome);
+                    let approval = approvals.iter().find(|it| it.0 == op.id).map(|it| it.1);
+                    self.write_audit_entry(op.attribution, approval, action);
+                    Event::AdminOpFinished(origin, outcome.into())
                 }
-                AdminAction::CutOff => {
-                    let shares = reports().filter_map(|report| match report {
-                        Report::CutOff(of, share) if *of == id => Some(share),
-                        _ => None,
-                    });
-                    let cutoff = Cutoff::sum(shares, attribution.at_unix_ms);
-                    let totals = reports().filter_map(|report| match report {
-                        Report::Totals(of, share) if *of == id => Some(share.clone()),
-                        _ => None,
-                    });
-                    if let Some(totals) = totals.reduce(CutoffTotals::plus) {
-                        self.state.payments.cutoff_totals.insert_mut(cutoff.number, totals);
-                    }
-                    audit_log.write_cutoff(id, origin, attribution, cutoff);
-                }
-            }
-            events.push(Event::AdminOpFinished(origin, id));
+            });
         }
+    }
+
+    /// Gathers the reports on one operation, and stores the cut-off if it took one.
+    fn conclude<'a>(
+        &mut self,
+        AdminOp { id, action, attribution }: AdminOp,
+        mut reports: impl Iterator<Item = &'a Report> + Clone,
+    ) -> AuditAction {
+        if let AdminAction::Change(change) = action {
+            let refusal = reports.find_map(|report| match *report {
+                Report::Refused(refused, refusal) if refused == id => Some(refusal),
+                _ => None,
+            });
+            return AuditAction::Changed { id, change, refusal };
+        }
+        let shares = reports.clone().filter_map(|report| match report {
+            Report::CutOff(of, share) if *of == id => Some(share),
+            _ => None,
+        });
+        let cutoff = Cutoff::sum(shares, attribution.at_unix_ms);
+        let totals = reports.filter_map(|report| match report {
+            Report::Totals(of, share) if *of == id => Some(share.clone()),
+            _ => None,
+        });
+        let action = AuditAction::CutOff { id, cutoff: cutoff.number };
+        self.write_cutoff(cutoff, totals.reduce(CutoffTotals::plus));
+        action
     }
 }

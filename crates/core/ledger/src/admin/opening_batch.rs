@@ -85,8 +85,8 @@ mod tests {
         let (account, member) = (1.try_into().unwrap(), 1.try_into().unwrap());
         let openings = [Opening::new(account, member, Balance(0), Default::default()).unwrap()];
         let batch = OpeningBatch { id: Some(NonZeroU64::MIN), ..Default::default() };
-        assert_eq!(partition.open_all(&openings, batch), [OpeningResult::Opened]);
+        assert_eq!(partition.open_all(&openings, batch, None), [OpeningResult::Opened]);
         partition.state.admin.recent_batches.note(NonZeroU64::MIN, 1..1_000);
-        assert_eq!(partition.open_all(&openings, batch), [OpeningResult::Opened]);
+        assert_eq!(partition.open_all(&openings, batch, None), [OpeningResult::Opened]);
     }
 }

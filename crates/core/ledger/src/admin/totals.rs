@@ -11,7 +11,7 @@ use std::mem;
 use serde::{Deserialize, Serialize};
 
 use crate::model::by_member::ByMember;
-use crate::{CutoffNumber, CutoffReport, MemberId, Partition};
+use crate::{MemberId, Partition};
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct MemberTotals {
@@ -90,25 +90,6 @@ impl RunningTotals {
 }
 
 impl Partition {
-    /// Only the admin partition has them, and only for the cut-offs since the switch of the rules.
-    pub fn cutoff_totals(&self, cutoff: CutoffNumber) -> Option<&CutoffTotals> {
-        self.state.payments.cutoff_totals.get(&cutoff)
-    }
-
-    /// The cut-off with this number, or else the latest. A member is shown only its own part.
-    pub fn cutoff_report(
-        &self,
-        number: Option<CutoffNumber>,
-        member: Option<MemberId>,
-    ) -> Option<CutoffReport> {
-        let mut report = self.audit_log().cutoff_report(number, member)?;
-        report.totals = self.cutoff_totals(report.number).map(|all| {
-            let own = |&member| (member, all.members.get(&member).copied().unwrap_or_default());
-            CutoffTotals { members: report.positions.keys().map(own).collect(), ..*all }
-        });
-        Some(report)
-    }
-
     /// Ends a period, and returns this partition's share of its totals if it keeps any.
     pub(crate) fn take_totals(&mut self) -> Option<CutoffTotals> {
         let payments = Some(&mut self.state.payments).filter(|it| !it.is_off())?;

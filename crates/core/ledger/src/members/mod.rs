@@ -7,8 +7,7 @@
 //! | `opening` | It opens empty accounts, up to a quota |
 //! | `blocking` | It blocks and unblocks its accounts |
 //!
-//! None of this goes into the audit log, which lives in memory for ever. Only operators may make that
-//! grow. The archive has a record of each change.
+//! The audit log has such a change only if an operator makes it. The archive has a record of each.
 
 pub(crate) mod blocking;
 pub(crate) mod directory;

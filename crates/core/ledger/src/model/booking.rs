@@ -10,8 +10,8 @@ use crate::model::account_table::{Row, RowMut};
 use crate::model::new_records::NewRecords;
 use crate::partition::State;
 use crate::{
-    AccountId, AdminOpId, Balance, FeedChecksum, Opening, OpeningResult, Partition, Posting,
-    PostingDetail, Record, TransferId,
+    AccountId, AdminOpId, Balance, FeedChecksum, Opening, OpeningResult, Partition, PaymentKind,
+    Posting, PostingDetail, Record, Transfer, TransferId,
 };
 
 impl Partition {
@@ -60,7 +60,7 @@ pub(crate) fn book(
     account: &mut RowMut,
     source: PostingSource,
     (change, balance): (i64, Balance),
-    State { positions, row_checksum, feeds, skip_links, time, payments, .. }: &mut State,
+    State { positions, row_checksum, feeds, skip_links, time, payments, oversight, .. }: &mut State,
     records: &mut NewRecords,
 ) {
     let Row { id, member, last_record: previous, .. } = **account;
@@ -96,8 +96,20 @@ pub(crate) fn book(
         mark: FeedChecksum::default(),
     };
     row_checksum.remove(account);
-    account.last_record = feeds.write_posting(posting, detail, records);
+    let legs = &oversight.operators_legs;
+    let by_operator =
+        !legs.is_empty() && leg_of(&posting, detail).is_some_and(|it| legs.contains(&it));
+    account.last_record = feeds.write_posting(posting, detail, by_operator, records);
     account.expect_change(change);
     account.balance = balance;
     row_checksum.add(account);
+}
+
+#[cold]
+fn leg_of(posting: &Posting, detail: Option<&PostingDetail>) -> Option<(PaymentKind, Transfer)> {
+    let (own, other) = (posting.account, posting.counterparty?);
+    let (debit, credit) = if posting.change < 0 { (own, other) } else { (other, own) };
+    let amount = posting.change.unsigned_abs().try_into().ok()?;
+    let kind = detail.map_or(PaymentKind::Pay, |detail| detail.cause.into());
+    Some((kind, Transfer { id: posting.transfer, debit, credit, amount }))
 }

@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::query::feed::FAN_OUT;
 use crate::{
-    AccountId, AccountStatus, Balance, CutoffNumber, Decision, Decline, FeedChecksum, MemberId,
-    Notice, Opening, OverdraftLimit, PostingDetail, StepDecision, StepKey, Timestamp, TransferId,
-    UnknownFormat, append_encoded, decode_exact,
+    AccountId, AccountStatus, AdminOutcome, Balance, CutoffNumber, Decision, Decline, FeedChecksum,
+    MemberId, Notice, Opening, OverdraftLimit, Piece, PostingDetail, StepDecision, StepKey,
+    Timestamp, TransferId, UnknownFormat, append_encoded, decode_exact,
 };
 
 /// An offset in bytes from the start of a partition's archive.
@@ -43,6 +43,11 @@ pub enum Record {
     Notified(MemberId, Notice, FeedChecksum),
     /// An item in the list of this member's declined payments.
     Declined(MemberId, Decline),
+    /// Stands in a feed for the posting or notice at this offset, which an operator has caused.
+    ByOperator(ArchiveOffset),
+    /// The admin partition writes one for each ID of an admin operation or a note.
+    AdminDecided(AdminOutcome),
+    Piece(Piece),
 }
 
 /// One leg of a settled transfer, or a funding.
@@ -101,6 +106,7 @@ impl Record {
         match self {
             Self::Decided(decision) => Some(StepKey::first(decision.transfer.id)),
             Self::StepDecided(decision) => Some(decision.step.key()),
+            Self::AdminDecided(outcome) => Some(outcome.key()),
             _ => None,
         }
     }

@@ -63,6 +63,9 @@ pub struct Notice {
     pub hold: HoldNews,
     /// The first cut-off after it.
     pub cutoff: CutoffNumber,
+    /// Whether an operator took the step. The archive keeps this in a record of its own.
+    #[serde(skip)]
+    pub by_operator: bool,
 }
 
 /// The part of a notice that is the same for both parties.

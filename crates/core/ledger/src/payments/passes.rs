@@ -16,7 +16,8 @@ use crate::payments::holds::HoldKey;
 use crate::payments::message::{LegRequest, StepRequests, StepVerdicts};
 use crate::{
     AccountId, CallRef, Command, DeclineReason, Divergence, Entry, Event, Notice, Partition,
-    Payment, PaymentStep, RecentStep, Record, StepAction, StepDecision, StepOutcome, StepRequest,
+    Payment, PaymentKind, PaymentStep, RecentStep, Record, StepAction, StepDecision, StepOutcome,
+    StepRequest,
 };
 
 /// A step of this partition's entry, with the votes on it.
@@ -114,6 +115,7 @@ impl Partition {
         let (payment, mut legs) = (&request.step.payment, CreditVote::Accept);
         let home = self.placement().of_id(payment.id).index();
         let is_new = *votes[home].steps.as_ref()?.keys.get(counted[home].0)?;
+        let is_new = is_new && !self.mandates.bars(request.origin);
         counted[home].0 += 1;
         for voter in payment.credit_partitions(self.placement()).map(|it| it.index()) {
             let vote = *votes[voter].steps.as_ref()?.legs.get(counted[voter].1)?;
@@ -330,7 +332,11 @@ impl Partition {
     fn notify(&mut self, account: AccountId, decision: &StepDecision) -> Result<(), Divergence> {
         let Some(hold) = decision.news() else { return Ok(()) };
         let member = self.accounts.get(account).ok_or(Divergence::Message)?.member;
-        let notice = Notice { account, hold, cutoff: self.state.positions.open_cutoff() };
+        let leg =
+            PaymentKind::of(decision.step.action).zip(Some(decision.step.payment.first_leg()));
+        let by_operator = leg.is_some_and(|it| self.state.oversight.operators_legs.contains(&it));
+        let cutoff = self.state.positions.open_cutoff();
+        let notice = Notice { account, hold, cutoff, by_operator };
         self.state.feeds.write_notice(member, notice, &mut self.records);
         Ok(())
     }

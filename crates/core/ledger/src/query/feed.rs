@@ -51,24 +51,30 @@ pub struct FeedCursor {
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum FeedItem {
     Posting(Line),
-    Notice(Box<Notice>),
+    /// With its [`Notice::by_operator`], which a notice's own encoding leaves out.
+    Notice(Box<Notice>, bool),
 }
 
 impl FeedItem {
     pub fn movement(&self) -> Option<Movement> {
         match self {
             Self::Posting(line) => Some(line.movement),
-            Self::Notice(_) => None,
+            Self::Notice(..) => None,
         }
     }
 
     /// The item that a record holds for this member, with its cut-off and the feed's checksum.
-    fn read(record: &Record, member: MemberId) -> Option<(Self, CutoffNumber, FeedChecksum)> {
+    fn read(
+        record: &Record,
+        member: MemberId,
+        by_operator: bool,
+    ) -> Option<(Self, CutoffNumber, FeedChecksum)> {
         if let &Record::Notified(reader, notice, mark) = record {
-            return (reader == member).then(|| (Self::Notice(notice.into()), notice.cutoff, mark));
+            let item = Self::Notice(notice.into(), by_operator);
+            return (reader == member).then_some((item, notice.cutoff, mark));
         }
         let line @ (posting, _) = record.posting().filter(|(it, _)| it.member == member)?;
-        Some((Self::Posting(line.into()), posting.cutoff, posting.mark))
+        Some((Self::Posting(Line { by_operator, ..line.into() }), posting.cutoff, posting.mark))
     }
 }
 
@@ -76,7 +82,7 @@ impl FeedCursor {
     pub fn pass(&mut self, item: &FeedItem) {
         let mark = match item {
             FeedItem::Posting(line) => self.mark.after_posting(&line.movement),
-            FeedItem::Notice(notice) => self.mark.after_notice(notice),
+            FeedItem::Notice(notice, _) => self.mark.after_notice(notice),
         };
         *self = Self { count: self.count + 1, mark };
     }
@@ -152,21 +158,27 @@ impl Feeds {
         &mut self,
         posting: Posting,
         detail: Option<&PostingDetail>,
+        by_operator: bool,
         records: &mut NewRecords,
     ) -> ArchiveOffset {
         let index = self.0.of(posting.member);
         index.mark = index.mark.after_posting(&posting.into());
         let posting = Posting { mark: index.mark, ..posting };
         match detail {
-            None => index.add(records.push_posting(&posting), records),
-            Some(&detail) => index.write(&Record::StepPosted(posting, detail), records),
+            None => index.add_marked(records.push_posting(&posting), by_operator, records),
+            Some(&detail) => index.add_marked(
+                records.push(&Record::StepPosted(posting, detail)),
+                by_operator,
+                records,
+            ),
         }
     }
 
     pub fn write_notice(&mut self, member: MemberId, notice: Notice, records: &mut NewRecords) {
         let index = self.0.of(member);
         index.mark = index.mark.after_notice(&notice);
-        index.write(&Record::Notified(member, notice, index.mark), records);
+        let position = records.push(&Record::Notified(member, notice, index.mark));
+        index.add_marked(position, notice.by_operator, records);
     }
 }
 
@@ -181,13 +193,36 @@ impl Index {
         number: u64,
         record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
     ) -> Option<Record> {
+        let offset = self.offset_of(number, record_at)?;
+        record_at(offset)
+    }
+
+    pub fn offset_of(
+        &self,
+        number: u64,
+        record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
+    ) -> Option<ArchiveOffset> {
         let Tree { mut len, mut root, .. } = self.trees().find(|tree| tree.first <= number)?;
         while len > 1 {
             let Record::Index(distances) = record_at(root)? else { return None };
             len /= FAN_OUT as u64;
             root.0 = root.0.checked_sub(distances[(number / len) as usize % FAN_OUT])?;
         }
-        record_at(root)
+        Some(root)
+    }
+
+    /// Like [`Self::add`], but the index leads to an operator's item by way of a mark.
+    #[inline]
+    fn add_marked(
+        &mut self,
+        position: ArchiveOffset,
+        by_operator: bool,
+        records: &mut NewRecords,
+    ) -> ArchiveOffset {
+        let listed =
+            if by_operator { records.push(&Record::ByOperator(position)) } else { position };
+        self.add(listed, records);
+        position
     }
 
     pub fn write(&mut self, item: &Record, records: &mut NewRecords) -> ArchiveOffset {
@@ -285,7 +320,10 @@ impl FeedScan {
                     }
                 }
                 record if len == 1 => {
-                    let (item, cutoff, mark) = FeedItem::read(&record, member)?;
+                    let (item, cutoff, mark) = match record {
+                        Record::ByOperator(at) => FeedItem::read(&record_at(at)?, member, true)?,
+                        _ => FeedItem::read(&record, member, false)?,
+                    };
                     if first >= after.count {
                         // A recovery or a restore has lost that cut-off, and its number was reused.
                         // The reader would take the day for finished without this posting.

@@ -3,6 +3,7 @@
 //! A balance is read from memory. `scan` reads postings from the archive, for a member's `feed` or an
 //! account's `statement`, and a member's `declines`.
 
+pub(crate) mod audit;
 pub(crate) mod declines;
 pub(crate) mod feed;
 pub(crate) mod scan;

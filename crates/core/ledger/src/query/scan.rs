@@ -12,8 +12,8 @@ use crate::query::declines::{DeclinesScan, DeclinesScanResult};
 use crate::query::feed::{FeedScan, FeedScanResult};
 use crate::query::statement::{StatementScan, StatementScanResult};
 use crate::{
-    AccountId, ArchiveOffset, Balance, CutoffNumber, MemberId, Posting, PostingDetail, Record,
-    Timestamp, TransferId,
+    AccountId, ArchiveOffset, AuditEntry, AuditScan, Balance, CutoffNumber, CutoffReport, MemberId,
+    Posting, PostingDetail, Record, Timestamp, TransferId,
 };
 
 /// A posting as its member sees it.
@@ -46,11 +46,13 @@ impl From<Posting> for Movement {
 pub struct Line {
     pub movement: Movement,
     pub detail: Option<Box<PostingDetail>>,
+    /// Whether an operator made the payment in a member's name. Only a feed says so.
+    pub by_operator: bool,
 }
 
 impl From<Movement> for Line {
     fn from(movement: Movement) -> Self {
-        Self { movement, detail: None }
+        Self { movement, detail: None, by_operator: false }
     }
 }
 
@@ -64,7 +66,7 @@ impl Deref for Line {
 
 impl From<(&Posting, Option<&PostingDetail>)> for Line {
     fn from((&posting, detail): (&Posting, Option<&PostingDetail>)) -> Self {
-        Self { movement: posting.into(), detail: detail.copied().map(Box::new) }
+        Self { movement: posting.into(), detail: detail.copied().map(Box::new), by_operator: false }
     }
 }
 
@@ -73,6 +75,7 @@ pub enum Scan {
     Feed(FeedScan),
     Statement(StatementScan),
     Declines(DeclinesScan),
+    Audit(Box<AuditScan>),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -83,6 +86,8 @@ pub enum ScanResult {
     CursorLost,
     Statement(StatementScanResult),
     Declines(DeclinesScanResult),
+    Audit(Vec<AuditEntry>),
+    Cutoffs(Vec<CutoffReport>),
 }
 
 impl Scan {
@@ -92,6 +97,7 @@ impl Scan {
             Self::Feed(reading) => reading.member,
             Self::Statement(reading) => reading.member,
             Self::Declines(reading) => reading.request.member,
+            Self::Audit(reading) => reading.member(),
         }
     }
 
@@ -121,6 +127,7 @@ impl Scan {
             Self::Feed(it) => it.run(record_at, is_late),
             Self::Statement(it) => it.run(record_at, is_late).map(ScanResult::Statement),
             Self::Declines(it) => it.run(record_at, is_late).map(ScanResult::Declines),
+            Self::Audit(it) => it.run(record_at, is_late),
         }
     }
 }

@@ -7,7 +7,8 @@ use meridian_ledger::DeclineReason::{
 };
 use meridian_ledger::Outcome::{Declined, Settled};
 use meridian_ledger::{
-    AdminOp, AuditAction, CallRef, Change, Command, Event, PartitionId, Refusal, TransferId,
+    AdminOp, AuditAction, CallRef, Change, Command, Epoch, Event, OpenedRange, OpenedSums,
+    PartitionId, RecentOutcome, Refusal, TransferId,
 };
 
 use crate::bank::{ADMIN, Bank, account, opening, transfer};
@@ -48,9 +49,15 @@ fn an_operation_repeated_before_it_is_in_the_audit_log_acts_once_and_each_repeat
     bank.finish();
     assert_eq!(bank.statement(1), [(30, 30)]);
     let logged = AuditAction::Changed { id: TransferId(1), change: fund(1, 30), refusal: None };
-    assert_eq!(Vec::from_iter(bank.audit_log().entries_after(1).map(|it| it.action)), [logged]);
-    let answer = Event::AdminOpFinished(CallRef(0), TransferId(1));
-    assert_eq!(bank.replica(ADMIN).events, vec![answer; 6]);
+    let outcome = logged.outcome().unwrap();
+    assert_eq!(bank.audited_after(1), [logged]);
+    let answer = Event::AdminOpFinished(
+        CallRef(0),
+        RecentOutcome { outcome, origin: Some(CallRef(0)) }.into(),
+    );
+    // The repeat in the first epoch is told to look its ID up again.
+    assert_eq!(bank.replica(ADMIN).events[0], Event::AdminOpUndecided(CallRef(0), Epoch(2)));
+    assert_eq!(bank.replica(ADMIN).events[1..], vec![answer; 5]);
 }
 
 #[test]
@@ -196,8 +203,12 @@ fn an_account_takes_credits_from_the_epoch_after_its_opening_which_the_audit_log
     assert_eq!(bank.submit(transfer(1, 1, 2, 5)), Some(Declined(UnknownAccount)));
     assert_eq!(bank.submit(transfer(2, 1, 2, 5)), Some(Settled));
     bank.finish();
-    let opened = AuditAction::Opened { count: 1, lowest: account(2), highest: account(2) };
-    assert_eq!(Vec::from_iter(bank.audit_log().entries_after(1).map(|it| it.action)), [opened]);
+    let range = OpenedRange { count: 1, lowest: account(2), highest: account(2) };
+    let opened = AuditAction::OpenedFor(
+        range,
+        [(2.try_into().unwrap(), OpenedSums { count: 1, balance: 0, limit: 0 })].into(),
+    );
+    assert_eq!(bank.audited_after(1), [opened]);
 }
 
 #[test]
@@ -235,26 +246,4 @@ fn a_cutoff_holds_both_legs_of_the_transfers_through_its_epoch_and_leaves_out_wh
     assert_eq!(positions, [[70, 30, 50], [77, 30, 43], [86, 30, 34]]);
     let cutoffs = [1, 2, 3].map(|it| Vec::from_iter(bank.postings(it).map(|it| it.cutoff.0)));
     assert_eq!(cutoffs, [vec![1, 2, 3], vec![1], vec![2, 3]]);
-}
-
-mod known_issues {
-    use super::*;
-
-    /// A checkpoint is what a partition has in memory.
-    #[test]
-    #[should_panic(expected = "every cut-off stays in memory")]
-    fn old_cutoffs_and_audit_entries_leave_the_memory() {
-        let (mut bank, mut ids) = (Bank::with(&[(100, 0)]), 1..);
-        let [early, late] = [(); 2].map(|()| {
-            for id in ids.by_ref().take(1_000) {
-                bank.send_op(id, CutOff);
-                bank.run_epoch();
-            }
-            bank.finish();
-            let mut bytes = Vec::new();
-            bank.images().remove(ADMIN.index()).write_to(&mut bytes).unwrap();
-            bytes.len()
-        });
-        assert!(late < early + early / 2, "every cut-off stays in memory");
-    }
 }

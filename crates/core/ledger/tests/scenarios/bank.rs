@@ -4,10 +4,11 @@
 use std::mem;
 
 use meridian_ledger::{
-    AccountId, AdminAction, AdminOp, AuditAction, AuditLog, Balance, CallRef, Change,
+    AccountId, AdminAction, AdminOp, AuditAction, AuditEntry, AuditLog, Balance, CallRef, Change,
     CheckpointImage, Command, CutoffNumber, Divergence, Entry, Epoch, Event, Opening,
     OpeningResult, Outcome, Partition, PartitionId, PassMessage, Placement, Posting, Record,
-    Refusal, Request, Rules, Step, Timestamp, Transfer, TransferId, Upgrade, VerifyId, VerifyImage,
+    Refusal, Request, Rules, Step, StepKey, Timestamp, Transfer, TransferId, Upgrade, VerifyId,
+    VerifyImage,
 };
 
 use crate::replica::{Replica, reload};
@@ -145,7 +146,13 @@ impl Bank {
     /// Puts an admin operation into the next epoch.
     pub fn send_op(&mut self, id: u128, action: AdminAction) {
         let op = AdminOp::new(TransferId(id), action);
-        self.queue(ADMIN, Command::AdminOp(CallRef(0), op.into()));
+        let (admin, key) = (self.replica(ADMIN), Some(StepKey::of_admin_op(op.id)));
+        if admin.partition().rules() < Rules::OVERSIGHT {
+            return self.queue(ADMIN, Command::AdminOp(CallRef(0), op.into()));
+        }
+        let decided = admin.archive.iter().find(|(_, record)| record.decided_key() == key);
+        let absent_below = decided.map_or(admin.archived, |&(offset, _)| offset);
+        self.queue(ADMIN, Command::LookedUpOp(CallRef(0), op.into(), absent_below));
     }
 
     pub fn send_verify(&mut self, id: u64) {
@@ -356,21 +363,29 @@ impl Bank {
 
     /// `None` while the change is unfinished.
     pub fn refusal(&self, id: u128) -> Option<Option<Refusal>> {
-        match self.audit_log().outcome(TransferId(id)) {
-            Some((AuditAction::Changed { refusal, .. }, _)) => Some(refusal),
+        self.audit_log().into_iter().find_map(|entry| match entry.action {
+            AuditAction::Changed { id: of, refusal, .. } if of.0 == id => Some(refusal),
             _ => None,
-        }
+        })
     }
 
     /// Each member's position, once the cut-off is finished.
     pub fn positions(&self, cutoff: u64) -> Option<Vec<i128>> {
-        let cutoff = self.audit_log().cutoff(Some(CutoffNumber(cutoff)))?;
+        let cutoff = self
+            .replica(ADMIN)
+            .cutoffs()
+            .into_iter()
+            .find(|it| it.number == CutoffNumber(cutoff))?;
         assert_eq!(cutoff.total, 0);
         Some(cutoff.positions.values().map(|position| position.balance).collect())
     }
 
-    pub fn audit_log(&self) -> &AuditLog {
-        self.replica(ADMIN).partition().audit_log()
+    pub fn audit_log(&self) -> Vec<AuditEntry> {
+        self.replica(ADMIN).audit_log()
+    }
+
+    pub fn audited_after(&self, number: usize) -> Vec<AuditAction> {
+        self.audit_log().into_iter().skip(number).map(|entry| entry.action).collect()
     }
 
     pub fn take_verify_images(&mut self) -> Vec<VerifyImage> {

@@ -9,6 +9,7 @@ mod feeds;
 mod malformed;
 mod members;
 mod ordered;
+mod oversight;
 mod payments;
 mod proofs;
 mod random;
@@ -63,7 +64,7 @@ fn a_resent_batch_of_openings_gets_its_first_answer_and_is_audited_once() {
     assert_eq!(send(7, &batch), [AlreadyOpen, Opened, AlreadyOpen, Conflict]);
     assert_eq!(send(8, &[(new[0], 5), (new[1], 0)]), [AlreadyOpen, Opened]);
     assert_eq!(send(0, &batch), [AlreadyOpen, AlreadyOpen, AlreadyOpen, Conflict]);
-    assert_eq!(bank.audit_log().entries_after(0).count(), 3);
+    assert_eq!(bank.audit_log().len(), 3);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use meridian_ledger::OwnChange::{
 };
 use meridian_ledger::StepOutcome::{Declined, Settled};
 use meridian_ledger::{
-    AccountsCursor, AdminAction, Balance, CallRef, Change, Command, CutoffNumber, DeclinesRequest,
+    AccountsCursor, AdminAction, Balance, CallRef, Change, Command, DeclinesRequest,
     DeclinesScanResult, Event, Legs, LivePosition, MemberId, Opening, OwnBlock, OwnOpening,
     PartitionId, Quota, Refusal, Scan, ScanResult, TimeSpan, Timestamp,
 };
@@ -302,13 +302,12 @@ fn a_cutoff_has_each_members_totals_since_the_one_before_and_says_if_some_are_mi
     bank.change(61, Change::Withdraw(account(2), amount(10)));
     cut_off(&mut bank, 53);
 
-    let totals = |number| bank.replica(ADMIN).partition().cutoff_totals(number);
-    let listed = bank.audit_log().cutoffs_after(CutoffNumber(0));
+    let listed = bank.replica(ADMIN).cutoffs();
     assert_eq!(
-        Vec::from_iter(listed.map(|it| Some(totals(it)?.is_partial))),
+        Vec::from_iter(listed.iter().map(|it| Some(it.totals.as_ref()?.is_partial))),
         [None, Some(true), Some(false)]
     );
-    let members = totals(CutoffNumber(3)).unwrap().members.values();
+    let members = listed[2].totals.as_ref().unwrap().members.values();
     let rows = members
         .map(|it| (it.net(), it.debits.sum, it.debits.count, it.credits.count, it.issued, it.held));
     assert_eq!(Vec::from_iter(rows), [(-29, 34, 2, 1, 0, 9), (29, 5, 1, 2, -2, 0)]);

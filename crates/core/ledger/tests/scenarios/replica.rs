@@ -1,8 +1,8 @@
 //! An executor with its archive, as a node holds one.
 
 use meridian_ledger::{
-    Advance, ArchiveOffset, CheckpointImage, Command, Divergence, Entry, Event, Executor,
-    Partition, Record, Timestamp, TransferId,
+    Advance, ArchiveOffset, AuditEntry, AuditRequest, CheckpointImage, Command, CutoffReport,
+    Divergence, Entry, Event, Executor, Partition, Record, Scan, ScanResult, Timestamp, TransferId,
 };
 
 pub struct Replica {
@@ -66,6 +66,23 @@ impl Replica {
         self.archived = partition.archive_end();
         self.archive.retain(|&(offset, _)| offset < self.archived);
         self.executor = Executor::new(partition);
+    }
+
+    pub fn audit_log(&self) -> Vec<AuditEntry> {
+        let plan = self.partition().plan_audit(AuditRequest::Entries { after: 0, limit: u32::MAX });
+        let ScanResult::Audit(entries) = self.scan(Scan::Audit(plan.into())) else { panic!() };
+        entries
+    }
+
+    pub fn cutoffs(&self) -> Vec<CutoffReport> {
+        let all = AuditRequest::Cutoffs {
+            after: Some(Default::default()),
+            limit: u16::MAX,
+            member: None,
+        };
+        let plan = self.partition().plan_audit(all);
+        let ScanResult::Cutoffs(cutoffs) = self.scan(Scan::Audit(plan.into())) else { panic!() };
+        cutoffs
     }
 
     /// The result of the latest lookup that did not find the ID. A request that repeats a decided ID

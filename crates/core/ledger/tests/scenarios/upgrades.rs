@@ -146,7 +146,7 @@ fn a_switch_is_audited_once_and_never_goes_back() {
         bank.finish();
     }
     assert_eq!(rules(&bank), [Rules::V2; 4]);
-    let audited = Vec::from_iter(bank.audit_log().entries_after(0).map(|entry| entry.action));
+    let audited = bank.audited_after(0);
     assert_eq!(audited, [AuditAction::Upgraded { rules: Rules::V2 }]);
 }
 

@@ -132,13 +132,8 @@ impl ExecutionStage {
         let now = self.outbox.now;
         let time = || self.clocks.entry_time(self.config.me, now);
         for replica in self.replicas.values_mut() {
-            let proposed = replica.propose(
-                epoch,
-                time,
-                self.config.first_rules,
-                &mut self.replicator,
-                &mut self.outbox,
-            );
+            let proposed =
+                replica.propose(epoch, time, &self.config, &mut self.replicator, &mut self.outbox);
             has_proposed |= proposed.map_err(|divergence| (replica.id, divergence))?;
         }
         if has_proposed && epoch > self.announced {

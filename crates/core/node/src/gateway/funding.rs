@@ -8,10 +8,10 @@
 //! 2. From rules 2, the gateway logs a reservation of the ID. If a transfer has it, that is a conflict.
 //! 3. It logs the funding like any other admin operation.
 
-use ledger::{AdminOp, AuditLog, CallRef, PartitionId, Placement, Rules, Transfer};
+use ledger::{AdminOp, AuditLog, CallRef, PartitionId, Placement, Rules, StepKey, Transfer};
 use service::{Caller, Reply};
 
-use super::admin::AdminTask;
+use super::admin::{AdminTask, Write};
 use super::transfer::TransferTask;
 use crate::message::{Query, Response};
 use crate::outbox::Outbox;
@@ -27,9 +27,9 @@ impl FundingTask {
     pub fn new(op: Box<AdminOp>, placement: &Placement) -> Self {
         let reservation = [Transfer::reservation(op.id)];
         Self {
-            question: Some(Query::AdminOp(op.id)),
+            question: Some(Query::AdminOp(StepKey::of_admin_op(op.id))),
             reservation: Some(TransferTask::new(&reservation, Caller::Operator, placement)),
-            funding: AdminTask::Op(op),
+            funding: AdminTask::write(Write::Op(op)),
         }
     }
 
@@ -53,9 +53,12 @@ impl FundingTask {
         origin: CallRef,
         outbox: &mut Outbox,
     ) -> Option<Reply> {
+        let is_last_round = self.question.is_none() && self.reservation.is_none();
         match response {
-            Response::AdminOpFinished(..) => return self.funding.on_response(response, origin),
-            Response::AdminOpUnknown(rules) => {
+            _ if is_last_round || matches!(response, Response::AdminOpFinished(..)) => {
+                return self.funding.on_response(response, origin, outbox);
+            }
+            Response::AdminOpUnknown(rules, _) => {
                 self.question.take()?;
                 self.reservation.take_if(|_| rules < Rules::V2);
             }

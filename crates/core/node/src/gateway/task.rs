@@ -6,8 +6,9 @@ use ledger::{
 };
 use service::{Call, Caller, MemberCall, MemberReply, PaymentCall, Reply, RetryReason};
 
-use super::admin::AdminTask;
+use super::admin::{AdminTask, Write};
 use super::funding::FundingTask;
+use super::operator::OperatorTask;
 use super::own_account::OwnAccountTask;
 use super::queries::{Accounts, Declines, Feed, HistoryQuery, Lookup, Statement};
 use super::step::StepTask;
@@ -39,6 +40,7 @@ pub(super) enum Task {
     /// Any partition can log the question. Each member has its own, which spreads the load.
     Position(MemberId, PartitionId),
     OwnAccount(OwnAccountTask),
+    Operator(Box<OperatorTask>),
     /// A task that must not start until these rules are known to be in force. The ledger would leave a
     /// step undecided, and would use a change's ID up for its refusal. The task is taken when it starts.
     Gated(Rules, Option<Box<Task>>),
@@ -57,6 +59,17 @@ impl Task {
         if !caller.may(call.operation()) {
             return Err(Reply::Forbidden);
         }
+        if caller == Caller::Operator
+            && let Some(by) = call.signature()
+        {
+            let call = call.unsigned();
+            let task = Self::of(call.clone(), caller, config)?;
+            return Ok(Self::Operator(OperatorTask::new(task, call, by).into()));
+        }
+        Self::of(call, caller, config)
+    }
+
+    fn of(call: Call, caller: Caller, config: &Config) -> Result<Self, Reply> {
         let placement = &config.placement;
         match call {
             Call::Transfer(_) | Call::Chain(_) => {
@@ -98,7 +111,10 @@ impl Task {
             Call::AdminOp(op) if op.action.is_funding() => {
                 Ok(Self::Funding(FundingTask::new(op, placement).into()))
             }
-            Call::AdminOp(op) => Ok(Self::Admin(AdminTask::Op(op))),
+            Call::AdminOp(op) => Ok(Self::Admin(AdminTask::write(Write::Op(op)))),
+            Call::Note(note) => Ok(Self::Admin(AdminTask::write(Write::Note(note)))),
+            Call::Proposal(call) => Ok(Self::Admin(AdminTask::Proposal(call))),
+            Call::Signed(_) => Err(Reply::Forbidden),
             Call::Cutoff(number) => Ok(Self::Admin(AdminTask::cutoff(number, caller))),
             Call::Audit { after, limit } => Ok(Self::Admin(AdminTask::audit(after, limit))),
             Call::Cutoffs { after, limit } => {
@@ -148,24 +164,30 @@ impl Task {
             Self::Transfer(task) => task.len(),
             Self::Open { results, .. } => 1 + results.len() / OPENINGS_PER_WEIGHT,
             Self::Gated(_, Some(task)) => task.weight(),
+            Self::Operator(it) => it.task.weight(),
             _ => 1,
         }
     }
 
     pub fn opens_accounts(&self) -> bool {
-        matches!(self, Self::Open { .. }) || matches!(self, Self::OwnAccount(it) if it.is_opening())
+        matches!(self, Self::Open { .. })
+            || matches!(self, Self::Operator(it) if it.task.opens_accounts())
+            || matches!(self, Self::OwnAccount(it) if it.is_opening())
     }
 
     /// Whether a lookup shows what has become of its commands. Otherwise it must log them again to
     /// recover from a lost response.
     pub fn can_look_up_its_outcome(&self) -> bool {
         matches!(self, Self::Transfer(_) | Self::Step(_))
+            || matches!(self, Self::Operator(it) if it.task.can_look_up_its_outcome())
     }
 
     /// Whether the task is retried when it has had no response. A large batch of openings is not,
     /// since it is usually slow because the log is busy, and a retry would add to that.
     pub fn is_cheap_to_repeat(&self) -> bool {
-        matches!(self, Self::Transfer(_) | Self::Gated(..)) || self.weight() == 1
+        matches!(self, Self::Transfer(_) | Self::Gated(..))
+            || self.weight() == 1
+            || matches!(self, Self::Operator(it) if it.task.is_cheap_to_repeat())
     }
 
     /// Whether `test` holds for any partition that the task still needs.
@@ -180,6 +202,7 @@ impl Task {
             Self::Step(task) => task.involves(test),
             Self::Position(_, partition) => test(*partition),
             Self::OwnAccount(task) => test(task.partition),
+            Self::Operator(task) => task.involves(&test),
         }
     }
 
@@ -203,6 +226,7 @@ impl Task {
                 outbox.log(partition, Command::Position(origin, member))
             }
             Self::OwnAccount(task) => task.start(origin, outbox),
+            Self::Operator(task) => task.start(origin, outbox),
             Self::Gated(..) => outbox.read(AuditLog::ADMIN_PARTITION, origin, Query::Rules),
         }
     }
@@ -212,6 +236,7 @@ impl Task {
         match self {
             Self::Transfer(task) => task.give_up(reason),
             Self::Step(task) => task.give_up(reason),
+            Self::Operator(it) => it.task.give_up(reason),
             _ => Reply::Retry(reason),
         }
     }
@@ -255,7 +280,8 @@ impl Task {
             (Self::OwnAccount(task), Response::ChangedOwn(it)) => {
                 task.on_change(it, origin, outbox)
             }
-            (Self::Admin(task), response) => task.on_response(response, origin),
+            (Self::Admin(task), response) => task.on_response(response, origin, outbox),
+            (Self::Operator(task), response) => task.on_response(response, origin, outbox),
             _ => None,
         }
     }

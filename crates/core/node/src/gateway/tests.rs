@@ -25,7 +25,14 @@ impl Fixture {
         let placement = Placement { key: [0; 16], partitions: NonZeroU16::MIN };
         let tuning = Tuning { concurrency_min: 1, ..Tuning::default() };
         let (config, mut outbox) = (
-            Config { me, ledger_id: 0, placement, first_rules: ledger::Rules::NEWEST, tuning },
+            Config {
+                me,
+                ledger_id: 0,
+                placement,
+                first_rules: ledger::Rules::NEWEST,
+                begins_with_two_person: None,
+                tuning,
+            },
             Outbox::new(me, 1, 1, Time::ZERO),
         );
         outbox.routes[0] = route;

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use client::{Batch, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{CutoffNumber, Outcome, PaymentStep, StepOutcome};
-use service::{Call, PaymentHistory, PaymentReply, Reply, RetryReason};
+use service::{Call, PaymentCall, PaymentHistory, PaymentReply, Reply, RetryReason};
 use tempfile::SpooledTempFile;
 use wire::{BATCH_MAX, Problem};
 
@@ -17,6 +17,7 @@ use self::file::CheckedFile;
 use self::tally::Tally;
 use crate::arguments::ClientArgs;
 use crate::progress::Progress;
+use crate::proposing::{ProposeArgs, propose};
 use crate::report::Report;
 use crate::runtime::block_on;
 
@@ -64,17 +65,25 @@ pub struct Args {
     #[arg(long)]
     references: bool,
     /// Check the file, add it up and look up which rows are already decided, but send no transfer
-    #[arg(long)]
+    #[arg(long, conflicts_with = "propose")]
     dry_run: bool,
     #[arg(from_global)]
     json: bool,
     #[command(flatten)]
     client: ClientArgs,
+    #[command(flatten)]
+    proposing: ProposeArgs,
 }
 
 pub fn run(args: Args) -> Result<Report> {
     let progress = Progress::start();
-    let file = CheckedFile::read(&args.file, args.references, &progress)?;
+    let mut file = CheckedFile::read(&args.file, args.references, &progress)?;
+    if args.proposing.propose {
+        return propose(
+            &args.client,
+            file.rows()?.map(|row| Ok(PaymentCall::Begin(row?.1).into())),
+        );
+    }
     block_on(run_parts(&args, file, &progress))?.or_else(|error| match error.downcast()? {
         change if args.dry_run => Ok(Report::ledger_changed(change)),
         change => Ok(Report::ledger_changed_during(change, None)),
@@ -83,7 +92,9 @@ pub fn run(args: Args) -> Result<Report> {
 
 /// Takes the file a part at a time, so that its length does not matter.
 async fn run_parts(args: &Args, mut file: CheckedFile, progress: &Progress) -> Result<Report> {
-    let (client, mut tally) = (args.client.client()?, Tally::new(args.json, args.dry_run));
+    let client =
+        if args.dry_run { args.client.client()? } else { args.client.treasury_client()? };
+    let mut tally = Tally::new(args.json, args.dry_run);
     if args.references {
         let probe = Call::Cutoffs { after: CutoffNumber(u64::MAX), limit: 1 };
         ensure!(!matches!(client.call(probe).await, Ok(Reply::NotEnabled)), Problem::not_enabled());

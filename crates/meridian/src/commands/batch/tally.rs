@@ -29,18 +29,20 @@ enum Fate {
     Declined,
     Conflict,
     Forbidden,
+    Unapproved,
     Unknown,
     NotStarted,
 }
 
 impl Fate {
-    const ALL: [(Self, &str, &str); 8] = [
+    const ALL: [(Self, &str, &str); 9] = [
         (Self::New, "new", "paid by this run"),
         (Self::Replayed, "replayed", "already paid before this run"),
         (Self::Resent, "resent", "paid once, by this run or an earlier one (an answer was lost)"),
         (Self::Declined, "declined", "not paid, and never will be under these IDs"),
         (Self::Conflict, "conflict", "not paid: other transfers have these IDs"),
         (Self::Forbidden, "forbidden", "not paid: the debit account is not yours, or is not open"),
+        (Self::Unapproved, "unapproved", "not paid: a second operator must approve; see --propose"),
         (Self::Unknown, "unknown", "may have been paid"),
         (Self::NotStarted, "not_started", "not tried by this run, which stopped at an earlier row"),
     ];
@@ -52,6 +54,7 @@ impl Fate {
             Reply::Decided { .. } if was_resent => Self::Resent,
             Reply::Decided { .. } => Self::Replayed,
             Reply::Conflict => Self::Conflict,
+            Reply::NeedsApproval(_) => Self::Unapproved,
             Reply::Forbidden => Self::Forbidden,
             Reply::BatchStopped | Reply::Retry(RetryReason::NotStarted) => Self::NotStarted,
             _ => Self::Unknown,

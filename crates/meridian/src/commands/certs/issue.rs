@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgGroup, value_parser};
 use client::CertificateSurvey;
 use config::{Certificate, Cluster, Identity};
 use serde_json::json;
+use service::{Role, Roles};
 
 use super::Holders;
 use crate::arguments::ClusterArgs;
@@ -19,9 +21,13 @@ use crate::runtime::block_on;
 pub struct Issuing {
     #[command(flatten)]
     holders: Holders,
-    /// Sign the member's own certificate signing request, so that its private key never leaves the
-    /// member
-    #[arg(long, value_name = "FILE.csr", conflicts_with_all = ["operators", "nodes"])]
+    /// What the operators may do. Every role includes viewer, and the option may be repeated
+    /// [default: all, or in a rotation those that the operator has]
+    #[arg(long = "role", value_name = "ROLE", requires = "operators", value_parser = role())]
+    roles: Vec<Role>,
+    /// Sign a member's or an operator's own certificate signing request, so that nobody else ever has
+    /// its private key
+    #[arg(long, value_name = "FILE.csr", conflicts_with = "nodes")]
     request: Option<PathBuf>,
     /// How many days the certificates are valid for [default: 365 for a node, and otherwise 1825]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
@@ -30,8 +36,13 @@ pub struct Issuing {
     cluster: ClusterArgs,
 }
 
+fn role() -> impl TypedValueParser<Value = Role> {
+    PossibleValuesParser::new(Role::ALL.map(Role::name))
+        .try_map(|it| Role::named(&it).ok_or("no such role"))
+}
+
 pub fn issue(
-    Issuing { holders, request, days, cluster }: Issuing,
+    Issuing { holders, roles, request, days, cluster }: Issuing,
     is_rotation: bool,
 ) -> Result<Report> {
     let (mut cluster, holders) = (cluster.load()?, holders.identities());
@@ -51,8 +62,11 @@ pub fn issue(
     cluster.record_ranges(survey.ranges())?;
     let without_certificate: BTreeSet<_> =
         holders.iter().filter(|holder| !cluster.has_issued_to(holder)).cloned().collect();
-    let known = cluster.issued().unwrap_or_default().into_iter().chain(survey.certificates());
-    let known: BTreeSet<_> = known.map(|it| it.identity).collect();
+    let earlier = Certificate::sorted(
+        cluster.issued().unwrap_or_default().into_iter().chain(survey.certificates()),
+    );
+    let known: BTreeSet<_> = earlier.iter().map(|it| it.identity.clone()).collect();
+    let asked = (!roles.is_empty()).then(|| Roles::from(roles));
     if let Some(holder) = without_certificate.difference(&known).next().filter(|_| is_rotation) {
         bail!(
             "{holder} has no certificate to rotate; use `meridian certs issue` to issue its first"
@@ -64,20 +78,37 @@ pub fn issue(
             is_due,
             "that holder already has a certificate; use `meridian certs rotate` to replace it"
         );
-        return sign_request(&mut cluster, holders, &request, days, is_rotation);
+        let [holder] = Vec::from_iter(&holders)[..] else {
+            bail!("--request needs exactly one --member or --operator");
+        };
+        let roles = roles_for(holder, asked, &earlier)?;
+        return sign_request(&mut cluster, (holder, roles), &request, days, is_rotation);
     }
-    cluster.issue(if is_rotation { &holders } else { &without_certificate }, days)?;
+    let (mut due, mut operators) =
+        (if is_rotation { holders.clone() } else { without_certificate }, Vec::new());
+    for holder in &holders {
+        let Identity::Operator(name) = *holder else { continue };
+        if due.remove(holder) {
+            operators.push((name, roles_for(holder, asked, &earlier)?));
+        } else if let Some(asked) = asked {
+            let has_them = newest_of(&cluster, holder)?.roles == asked;
+            ensure!(
+                has_them,
+                "{holder} has other roles; use `meridian certs rotate` to change them"
+            );
+        }
+    }
+    cluster.issue(&due, days)?;
+    for (name, roles) in operators {
+        cluster.issue_to_operator(name, roles, days)?;
+    }
 
     let mut json = json!({ "ca": cluster.ca, "members": {}, "operators": {}, "nodes": {} });
     let mut text = format!("Give each holder {}, and its own two files:\n", cluster.ca.display());
     for holder in &holders {
         let files = cluster.files_of(holder)?;
         text += &format!("  {holder}: {}  {}\n", files.cert.display(), files.key.display());
-        let (kind, name) = match holder {
-            Identity::Member(member) => ("members", member.to_string()),
-            Identity::Operator(name) => ("operators", name.to_string()),
-            Identity::Node(name) => ("nodes", name.clone()),
-        };
+        let (kind, name) = json_path(holder);
         json[kind][&name] = json!(files);
         if is_rotation {
             json[kind][&name]["serial"] = json!(newest_of(&cluster, holder)?.serial);
@@ -87,6 +118,17 @@ pub fn issue(
         text += &last_step_of_rotation(&cluster, &holders)?;
     }
     Ok(Report::new(&json, text))
+}
+
+/// A rotation must not widen an operator's roles unasked, so it does not choose among several sets.
+fn roles_for(holder: &Identity, asked: Option<Roles>, earlier: &[Certificate]) -> Result<Roles> {
+    let mut held = earlier.iter().filter(|it| it.identity == *holder).map(|it| it.roles);
+    let first = held.next().unwrap_or_default();
+    ensure!(
+        asked.is_some() || held.all(|roles| roles == first),
+        "{holder} has had different roles; say which it shall have with --role"
+    );
+    Ok(asked.unwrap_or(first))
 }
 
 /// Tells the operator the command that finishes the rotation of these holders' certificates.
@@ -106,26 +148,32 @@ pub fn newest_of(cluster: &Cluster, holder: &Identity) -> Result<Certificate> {
 
 fn sign_request(
     cluster: &mut Cluster,
-    holders: BTreeSet<Identity>,
+    (holder, roles): (&Identity, Roles),
     request: &Path,
     days: Option<u16>,
     is_rotation: bool,
 ) -> Result<Report> {
-    let [&Identity::Member(member)] = Vec::from_iter(&holders)[..] else {
-        bail!("--request needs exactly one --member");
-    };
-    let cert = cluster.sign_request(member, request, days)?.cert;
+    let cert = cluster.sign_request(holder, roles, request, days)?.cert;
     let serial = Certificate::load(&cert)?.serial;
     let mut text = format!(
-        "Give member {member} {} and {}. Neither is secret.\n",
+        "Give {holder} {} and {}. Neither is secret.\n",
         cluster.ca.display(),
         cert.display()
     );
     if is_rotation {
-        text += &last_step_of_rotation(cluster, &holders)?;
+        text += &last_step_of_rotation(cluster, &[holder.clone()].into())?;
     }
+    let (kind, name) = json_path(holder);
     Ok(Report::new(
-        &json!({ "ca": cluster.ca, "members": { member.to_string(): { "cert": cert, "serial": serial } } }),
+        &json!({ "ca": cluster.ca, kind: { name: { "cert": cert, "serial": serial } } }),
         text,
     ))
+}
+
+fn json_path(holder: &Identity) -> (&'static str, String) {
+    match holder {
+        Identity::Member(member) => ("members", member.to_string()),
+        Identity::Operator(name) => ("operators", name.to_string()),
+        Identity::Node(name) => ("nodes", name.clone()),
+    }
 }

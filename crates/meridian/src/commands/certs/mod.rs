@@ -22,6 +22,7 @@ const EXAMPLE: &str = "\
 Example:
   export MERIDIAN_CLUSTER=prod/cluster.json
   meridian certs issue --member 7 --member 8 --operator alice
+  meridian certs issue --operator nightly --role backup
   meridian certs issue --member 9 --request 9.csr
   meridian certs rotate --member 7
   meridian certs revoke --member 7 --superseded --keep 1000000079A2F4C6B070005E2F7A91C3
@@ -99,7 +100,7 @@ fn list(cluster: &Cluster) -> Result<Report> {
     let (mut json, mut text) = (Vec::new(), format!("{:20} {:32}  expires\n", "holder", "serial"));
     let survey = block_on(CertificateSurvey::of_all(cluster))??;
     let known = Certificate::sorted(cluster.issued()?.into_iter().chain(survey.certificates()));
-    for Certificate { identity, serial, expires } in known {
+    for Certificate { identity, serial, expires, roles } in known {
         let (holder, expires, stamp) =
             (identity.to_string(), expires.date().to_string(), policy.revocation_of(serial));
         let sightings = survey.callers().filter(|(_, it)| it.certificate.serial == serial);
@@ -109,9 +110,12 @@ fn list(cluster: &Cluster) -> Result<Report> {
             None if connections > 0 => "  connected".to_owned(),
             None => String::new(),
         };
-        text += &format!("{holder:20} {serial}  {expires}{state}\n");
+        let only = if roles.are_all() { String::new() } else { format!("  only {roles}") };
+        text += &format!("{holder:20} {serial}  {expires}{only}{state}\n");
+        let roles = matches!(identity, Identity::Operator(_)).then_some(roles);
         json.push(json!({
             "holder": holder, "serial": serial, "expires": expires, "revoked": stamp, "connections": connections,
+            "roles": roles,
         }));
     }
     Ok(Report::new(&json!({ "certificates": json }), text))

@@ -55,7 +55,7 @@ pub struct Revoking {
 pub fn revoke(
     Revoking { holders, mut serials, superseded, keep, force, patience, cluster }: Revoking,
 ) -> Result<Report> {
-    let (cluster, holders) = (cluster.load()?, holders.identities());
+    let (cluster, holders) = (cluster.load_for(service::Role::Cluster)?, holders.identities());
     ensure!(!serials.iter().any(|it| it.is_range()), "no certificate has that serial number");
     let kept = if superseded { kept(&cluster, &holders, &keep)? } else { Vec::new() };
     let survey = if kept.iter().any(|it| it.identity.caller().is_some()) {

@@ -94,7 +94,9 @@ pub fn run(args: Args) -> Result<Report> {
     };
     let verdict = match (args.data, args.cluster) {
         (Some(dir), cluster) => verify_directory(&dir, cluster)?,
-        (None, Some(cluster)) => verify_cluster(&cluster.load()?, options)?,
+        (None, Some(cluster)) => {
+            verify_cluster(&cluster.load_for(service::Role::Cluster)?, options)?
+        }
         (None, None) => bail!("give --cluster or --data"),
     };
     let report = Report::new(&verdict, verdict.to_string());

@@ -15,7 +15,7 @@ use super::pages::parameters;
 use super::request::{self, Field, object, string};
 use super::response::refusal;
 use super::{Caller, ErrorResponse, SMALL_BYTES_MAX};
-use crate::admin_json;
+use crate::{admin_json, audit_json};
 
 type Response = Result<Json<Value>, ErrorResponse>;
 
@@ -110,9 +110,11 @@ fn change(json: &[u8]) -> Result<(AdminOpId, Change), Problem> {
         }
         "suspend" => Change::Suspend(the_member()?),
         "reinstate" => Change::Reinstate(the_member()?),
+        "two_person_on" => Change::SetTwoPerson(true),
+        "two_person_off" => Change::SetTwoPerson(false),
         _ => {
             let message = "action must be block, unblock, close, set_limit, fund, withdraw, \
-                set_quota, suspend or reinstate";
+                set_quota, suspend, reinstate, two_person_on or two_person_off";
             return Err(Problem::invalid("unknown_action", message));
         }
     };
@@ -140,7 +142,7 @@ pub(super) async fn audit(session: Caller, RawQuery(query): RawQuery) -> Respons
         }
     }
     match session.call(Call::Audit { after, limit }).await {
-        Reply::Audit(entries) => Ok(Json(admin_json::audit_page(&entries, after))),
+        Reply::Audit(entries) => Ok(Json(audit_json::page(&entries, after))),
         other => Err(refusal(other).into()),
     }
 }

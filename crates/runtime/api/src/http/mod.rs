@@ -13,6 +13,7 @@ mod pages;
 mod payments;
 mod policy;
 pub(crate) mod postings;
+mod proposals;
 mod request;
 mod response;
 mod routes;
@@ -20,6 +21,7 @@ mod unparsed;
 mod upgrade;
 mod verification;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::rejection::PathRejection;
@@ -29,7 +31,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router};
 use config::PolicyFile;
 use framing::Fields;
-use ledger::Invalid;
+use ledger::{AdminOpId, Invalid};
 use serde_json::Value;
 use service::{Call, PaymentCall, Reply, RetryReason, Status};
 use tokio::sync::Mutex;
@@ -44,9 +46,9 @@ pub use self::response::{AccountJson, TransferResult, outcome_and_reason};
 use self::response::{BatchResults, refusal};
 pub(crate) use self::unparsed::{refuse_unreadable, tls_required};
 use crate::backend::Session;
-use crate::batch;
 use crate::callers::Callers;
 use crate::served_ledger::Mismatch;
+use crate::{batch, recorder};
 
 const OPENAPI: &str = include_str!("../../../../../proto/openapi.json");
 
@@ -68,6 +70,26 @@ struct Shared {
     /// The earliest time at which a backup's next read may begin. Its lock makes the reads run one at
     /// a time.
     next_backup_read: Arc<Mutex<Instant>>,
+    /// The hour of the clock, and the IDs of the notes that have been made in it.
+    noted: Mutex<(u64, BTreeSet<AdminOpId>)>,
+}
+
+impl Shared {
+    /// Saves a note of an act that takes many requests. Those with one key make one entry in each hour
+    /// of the clock, so reusing a key hides nothing for longer.
+    async fn note(&self, session: &Session, kind: &str, key: u64, what: &str) {
+        let stamp = session.stamp();
+        let hour = stamp.at_ms / 3_600_000;
+        let note = config::note(kind, format!("{} {hour} {key}", stamp.by), stamp, what.into());
+        let mut noted = self.noted.lock().await;
+        if noted.0 != hour {
+            *noted = (hour, BTreeSet::new());
+        }
+        if noted.1.insert(note.id) {
+            self.policy.add_note(note);
+            recorder::save(self.policy.clone()).await;
+        }
+    }
 }
 
 /// Each request must carry its connection's [`Session`].
@@ -80,6 +102,7 @@ pub(crate) fn router(policy: Arc<PolicyFile>, callers: Arc<Callers>) -> Router {
         policy,
         callers,
         amendment_turn: Mutex::default(),
+        noted: Mutex::default(),
         next_backup_read: Arc::new(Mutex::new(Instant::now())),
     };
     routes::guarded(&shared.policy)

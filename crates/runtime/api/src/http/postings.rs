@@ -99,6 +99,8 @@ struct PostingJson {
     reference: Option<String>,
     return_id: Option<String>,
     code: Option<String>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    by_operator: bool,
 }
 
 impl From<&Line> for PostingJson {
@@ -115,6 +117,7 @@ impl From<&Line> for PostingJson {
             funding: posting.counterparty.is_none(),
             counterparty: posting.counterparty.map(|account| account.to_string()),
             time: time(posting.time.0),
+            by_operator: posting.by_operator,
             step: cause.step_number(),
             leg: cause.leg(),
             reference: detail.and_then(|it| it.reference.get()).map(Into::into),
@@ -124,7 +127,7 @@ impl From<&Line> for PostingJson {
     }
 }
 
-fn notice(Notice { account, hold, cutoff }: &Notice) -> Value {
+fn notice(Notice { account, hold, cutoff, by_operator }: &Notice) -> Value {
     let (outcome, expires, code) = match &hold.event {
         HoldEvent::Held { expires } => (StepOutcome::Held, Some(time(expires.0)), None),
         HoldEvent::Voided(code) => (StepOutcome::Voided, None, code.get()),
@@ -132,7 +135,7 @@ fn notice(Notice { account, hold, cutoff }: &Notice) -> Value {
         HoldEvent::PostDeclined(reason) => (StepOutcome::Declined(*reason), None, None),
     };
     let (outcome, reason) = outcome_and_reason(outcome);
-    json!({
+    let mut json = json!({
         "transfer": text::of_id(hold.transfer),
         "account": account.to_string(),
         "outcome": outcome,
@@ -146,7 +149,11 @@ fn notice(Notice { account, hold, cutoff }: &Notice) -> Value {
         "code": code,
         "cutoff": cutoff.to_string(),
         "time": time(hold.time.0),
-    })
+    });
+    if *by_operator {
+        json["by_operator"] = true.into();
+    }
+    json
 }
 
 /// Asks for the columns of payments in CSV. They are off, because a reader that goes by position would

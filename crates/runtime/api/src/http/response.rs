@@ -23,6 +23,9 @@ pub struct TransferResult {
     pub reason: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub message: Option<String>,
+    /// What an operator must propose, if the reason is `approval_required`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    act: Option<Box<str>>,
     /// The settlement time of a stored outcome.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub time: Option<String>,
@@ -75,13 +78,15 @@ impl TransferResult {
             outcome,
             reason,
             message: None,
+            act: None,
             time,
             replayed,
             step: None,
         }
     }
 
-    pub(super) fn refused(id: Option<String>, Problem { class, reason, message }: Problem) -> Self {
+    pub(super) fn refused(id: Option<String>, problem: Problem) -> Self {
+        let (act, Problem { class, reason, message }) = (problem.act().map(Into::into), problem);
         let outcome = match class {
             Class::Invalid => "invalid",
             Class::Forbidden => "forbidden",
@@ -97,6 +102,7 @@ impl TransferResult {
             outcome,
             reason: Some(reason),
             message: Some(message),
+            act,
             time: None,
             replayed: false,
             step: None,
@@ -178,6 +184,8 @@ pub(super) fn refusal(reply: Reply) -> Problem {
     match reply {
         Reply::Conflict => Problem::conflict(),
         Reply::Forbidden => Problem::forbidden(),
+        Reply::LacksRole(role) => Problem::lacks_role(role),
+        Reply::NeedsApproval(act) => Problem::approval_required(&act),
         Reply::BatchStopped => Problem::batch_stopped(),
         Reply::UnknownAccount => Problem::unknown_account(),
         Reply::Retry(reason) => reason.into(),
@@ -216,7 +224,14 @@ impl<P: Into<Problem>> From<P> for ErrorResponse {
 
 impl IntoResponse for ErrorResponse {
     fn into_response(self) -> Response {
-        respond(status_of(self.0.class), self.0)
+        let Self(problem @ Problem { class, reason, message }) = &self;
+        match problem.act() {
+            Some(act) => respond(
+                status_of(*class),
+                json!({ "reason": reason, "message": message, "act": act }),
+            ),
+            None => respond(status_of(*class), problem),
+        }
     }
 }
 

@@ -15,12 +15,12 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::MethodRouter;
 use config::PolicyFile;
-use service::{Handling, Operation};
+use service::{Handling, Operation, Reply};
 use wire::{Class, Problem};
 
 use super::{
     Caller, ErrorResponse, OPENAPI, Shared, admin, backup, certificates, console, health, members,
-    pages, payments, policy, refuse, upgrade, verification,
+    pages, payments, policy, proposals, refuse, upgrade, verification,
 };
 
 type Route = (Method, &'static str, Operation, MethodRouter<Arc<Shared>>);
@@ -49,6 +49,11 @@ fn all() -> Vec<Route> {
         get("/v1/cutoffs/{cutoff}", ReadCutoff, admin::cutoff),
         post("/v1/changes", AdminOp, admin::make_change),
         get("/v1/audit", ReadAuditLog, admin::audit),
+        get("/v1/proposals", ReadProposals, proposals::list),
+        post("/v1/proposals", Propose, proposals::propose),
+        get("/v1/proposals/{proposal}", ReadProposals, proposals::show),
+        post("/v1/proposals/{proposal}/approve", Propose, proposals::approve),
+        post("/v1/proposals/{proposal}/cancel", Propose, proposals::cancel),
         post("/v1/machines", ChangeMachines, super::change_machines),
         get("/v1/policy", ReadPolicy, policy::read),
         post("/v1/policy", AmendPolicy, policy::amend),
@@ -109,8 +114,8 @@ async fn guard(
     {
         return Err(refuse(request, problem).await.into());
     }
-    if !session.caller().may(operation) {
-        let refusal = ErrorResponse(refusal(operation, request.uri()));
+    if let Err(reply) = session.check_permission(operation) {
+        let refusal = ErrorResponse(refusal(reply, operation, request.uri()));
         let has_body = request.method() == Method::POST;
         return Err(if has_body { refuse(request, refusal).await } else { refusal });
     }
@@ -121,8 +126,9 @@ async fn guard(
 }
 
 /// What to tell a caller that lacks the permission.
-fn refusal(operation: Operation, uri: &Uri) -> Problem {
+fn refusal(reply: Reply, operation: Operation, uri: &Uri) -> Problem {
     match operation {
+        _ if let Reply::LacksRole(role) = reply => Problem::lacks_role(role),
         Operation::ViewConsole => {
             let message = "the console needs an operator's certificate";
             Problem::new(Class::Forbidden, "forbidden", message)

@@ -1,20 +1,28 @@
 //! The route with which an operator asks this node to verify its replicas. `meridian verify`
 //! compares the results of all nodes.
 
-use axum::extract::Request;
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
 use axum::{Extension, Json};
-use service::{OtherVerification, Verification};
+use service::{OtherVerification, Verification, VerifyRequest};
 use wire::{Class, Problem};
 
-use super::{ErrorResponse, SMALL_BYTES_MAX, request};
+use super::{Caller, ErrorResponse, SMALL_BYTES_MAX, Shared, request};
 use crate::backend::Operator;
 
 pub(super) async fn verify(
+    State(shared): State<Arc<Shared>>,
+    session: Caller,
     Extension(Operator { backend, .. }): Extension<Operator>,
     request: Request,
 ) -> Result<Json<Verification>, ErrorResponse> {
     let body = request::body(request, SMALL_BYTES_MAX).await?;
-    backend.verify(request::object(&body)?).map(Json).map_err(|OtherVerification| {
+    let asked: VerifyRequest = request::object(&body)?;
+    if asked.begin {
+        shared.note(&session, "verify", asked.id.0, "begin a verification").await;
+    }
+    backend.verify(asked).map(Json).map_err(|OtherVerification| {
         let message =
             "another verification is under way; let it finish, or stop it and wait five seconds";
         Problem::new(Class::Conflict, "verification_under_way", message).into()

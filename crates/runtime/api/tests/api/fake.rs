@@ -260,7 +260,9 @@ impl Backend for State {
         let mut desk = self.desk.lock().unwrap();
         desk.received += calls.len();
         desk.rounds += 1;
-        desk.held.extend(calls.into_iter().map(|(call, responder)| (caller, call, responder)));
+        desk.held.extend(
+            calls.into_iter().map(|(call, responder)| (caller, call.unsigned(), responder)),
+        );
         self.work(&mut desk);
     }
 }

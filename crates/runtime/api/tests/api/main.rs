@@ -11,6 +11,7 @@ mod http;
 mod ledger_id;
 mod memory;
 mod permissions;
+mod roles;
 
 use std::sync::Arc;
 

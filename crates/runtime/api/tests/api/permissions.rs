@@ -18,7 +18,7 @@ use crate::fake::{Behaviour, CALLS_MAX, World, member, opening};
 use crate::grpc::exchange;
 use crate::{Connection, order, request};
 
-const OPENAPI: &str = include_str!("../../../../../proto/openapi.json");
+pub const OPENAPI: &str = include_str!("../../../../../proto/openapi.json");
 const PROTO: &str = include_str!("../../../../../proto/meridian/v1/ledger.proto");
 const ID: &str = "00000000-0000-0000-0000-000000000001";
 /// A gRPC message follows one byte of flags and four of length.
@@ -154,11 +154,12 @@ impl Record {
     }
 }
 
-fn target(path: &str) -> String {
+pub fn target(path: &str) -> String {
     let values = [
         ("{account}", "1"),
         ("{id}", ID),
         ("{member}", "7"),
+        ("{proposal}", "1"),
         ("{cutoff}", "latest"),
         ("{partition}", "999"),
         ("/records", "/records?from=0&to=1"),
@@ -166,7 +167,7 @@ fn target(path: &str) -> String {
     values.into_iter().fold(path.to_owned(), |path, (name, value)| path.replace(name, value))
 }
 
-fn body(path: &str) -> Value {
+pub fn body(path: &str) -> Value {
     match path {
         "/v1/transfers" => order(1, 1, 2, 5),
         "/v1/transfers/batch" => json!({ "transfers": [order(1, 1, 2, 5), order(2, 1, 2, 5)] }),
@@ -177,6 +178,8 @@ fn body(path: &str) -> Value {
         "/v1/transfers/{id}/post" | "/v1/transfers/{id}/void" => json!({}),
         "/v1/members/{member}/accounts" => json!({ "account": "50" }),
         _ if path.ends_with("block") => json!({ "block_revision": 1 }),
+        "/v1/proposals" => json!({ "acts": ["an act"] }),
+        _ if path.starts_with("/v1/proposals/") => json!({}),
         "/v1/cutoffs" => json!({ "id": ID }),
         "/v1/changes" => json!({ "id": ID, "action": "fund", "account": "1", "amount": "5" }),
         "/v1/verification" => json!({ "id": 1, "begin": false, "mb_per_s": 1 }),
@@ -189,7 +192,7 @@ fn body(path: &str) -> Value {
 }
 
 /// Each method's name, a request for it, and the same as a call on a stream, if it can be one.
-fn rpcs() -> Vec<(&'static str, Vec<u8>, Option<call::Kind>)> {
+pub fn rpcs() -> Vec<(&'static str, Vec<u8>, Option<call::Kind>)> {
     use call::Kind;
     fn both<M: Message>(
         name: &str,
@@ -256,7 +259,7 @@ fn rpcs() -> Vec<(&'static str, Vec<u8>, Option<call::Kind>)> {
     ]
 }
 
-async fn rpc(line: &Connection, name: &str, message: &[u8]) -> String {
+pub async fn rpc(line: &Connection, name: &str, message: &[u8]) -> String {
     let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat();
     let request = request("POST", &format!("/meridian.v1.Ledger/{name}"))
         .header("content-type", "application/grpc");

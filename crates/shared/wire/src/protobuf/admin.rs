@@ -1,13 +1,13 @@
-//! Converts admin operations, cut-offs and audit entries to and from protocol buffers.
+//! Converts admin operations and cut-offs to and from protocol buffers.
 
 use ledger::{
-    AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditEntry, Change, Cutoff,
-    CutoffNumber, CutoffReport, CutoffTotals, MemberId, MemberTotals, Position, Refusal, Turnover,
+    AdminAction, AdminOp, AdminOpId, Change, Cutoff, CutoffNumber, CutoffReport, CutoffTotals,
+    MemberId, MemberTotals, Position, Refusal, Turnover,
 };
 
 use super::{Numbered, decode_id, encode_id};
 use crate::Problem;
-use crate::proto::{self, audit_entry, call, change};
+use crate::proto::{self, call, change};
 
 pub(super) fn encode_admin_op(operation: &AdminOp) -> call::Kind {
     match operation.action {
@@ -18,7 +18,7 @@ pub(super) fn encode_admin_op(operation: &AdminOp) -> call::Kind {
     }
 }
 
-fn encode_change(id: AdminOpId, change: Change) -> proto::Change {
+pub(super) fn encode_change(id: AdminOpId, change: Change) -> proto::Change {
     let action = match change {
         Change::Block(account) => change::Action::Block(account.get()),
         Change::Unblock(account) => change::Action::Unblock(account.get()),
@@ -30,6 +30,7 @@ fn encode_change(id: AdminOpId, change: Change) -> proto::Change {
         Change::Fund(account, amount) => {
             change::Action::Fund(proto::Funding { account: account.get(), amount: amount.get() })
         }
+        Change::SetTwoPerson(is_on) => change::Action::SetTwoPerson(is_on),
         Change::Suspend(member) => change::Action::Suspend(member.get().into()),
         Change::Reinstate(member) => change::Action::Reinstate(member.get().into()),
         Change::Withdraw(account, amount) => change::Action::Withdraw(proto::Funding {
@@ -59,6 +60,7 @@ pub(super) fn decode_change(
         change::Action::Fund(funding) => {
             Change::Fund(funding.account.try_into()?, funding.amount.try_into()?)
         }
+        change::Action::SetTwoPerson(is_on) => Change::SetTwoPerson(is_on),
         change::Action::Suspend(member) => Change::Suspend(u64::from(member).try_into()?),
         change::Action::Reinstate(member) => Change::Reinstate(u64::from(member).try_into()?),
         change::Action::Withdraw(it) => {
@@ -144,62 +146,4 @@ pub(super) fn decode_cutoff(cutoff: proto::Cutoff) -> Option<CutoffReport> {
         positions,
     };
     Some(CutoffReport { cutoff, previous_balances, totals })
-}
-
-pub(super) fn encode_entry(
-    AuditEntry { number, attribution, action }: AuditEntry,
-) -> proto::AuditEntry {
-    let action = match action {
-        AuditAction::Changed { id, change, refusal } => {
-            audit_entry::Action::Changed(audit_entry::Changed {
-                change: Some(encode_change(id, change)),
-                refusal: refusal.map(Numbered::number),
-            })
-        }
-        AuditAction::CutOff { id, cutoff } => {
-            audit_entry::Action::CutOff(audit_entry::CutOff { id: encode_id(id), cutoff: cutoff.0 })
-        }
-        AuditAction::Opened { count, lowest, highest } => {
-            audit_entry::Action::Opened(audit_entry::Opened {
-                count,
-                lowest: lowest.get(),
-                highest: highest.get(),
-            })
-        }
-        AuditAction::Upgraded { rules } => {
-            audit_entry::Action::Upgraded(audit_entry::Upgraded { rules: rules.get().into() })
-        }
-    };
-    let operator = attribution.operator.to_string();
-    proto::AuditEntry {
-        number,
-        operator,
-        asked_at_unix_ms: attribution.at_unix_ms,
-        action: Some(action),
-    }
-}
-
-pub(super) fn decode_entry(entry: proto::AuditEntry) -> Option<AuditEntry> {
-    let action = match entry.action? {
-        audit_entry::Action::Changed(changed) => {
-            let (id, change) = decode_change(changed.change?).ok()?;
-            AuditAction::Changed { id, change, refusal: decode_refusal(changed.refusal)? }
-        }
-        audit_entry::Action::CutOff(it) => {
-            AuditAction::CutOff { id: decode_id(&it.id).ok()?, cutoff: CutoffNumber(it.cutoff) }
-        }
-        audit_entry::Action::Opened(audit_entry::Opened { count, lowest, highest }) => {
-            AuditAction::Opened {
-                count,
-                lowest: lowest.try_into().ok()?,
-                highest: highest.try_into().ok()?,
-            }
-        }
-        audit_entry::Action::Upgraded(audit_entry::Upgraded { rules }) => {
-            AuditAction::Upgraded { rules: u8::try_from(rules).ok()?.try_into().ok()? }
-        }
-    };
-    let attribution =
-        Attribution { operator: entry.operator.parse().ok()?, at_unix_ms: entry.asked_at_unix_ms };
-    Some(AuditEntry { number: entry.number, attribution, action })
 }

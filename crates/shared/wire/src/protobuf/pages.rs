@@ -190,6 +190,7 @@ fn encode_postings(postings: &[Line]) -> Vec<proto::Posting> {
         balance: posting.balance.0,
         cutoff: posting.cutoff.0,
         time_unix_ms: posting.time.0,
+        by_operator: posting.by_operator,
         funding: posting.counterparty.is_none(),
         counterparty: posting.counterparty.map_or(0, AccountId::get),
         detail: posting.detail.as_deref().map(|it| payments::encode_detail(it).into()),
@@ -212,7 +213,7 @@ fn decode_postings(postings: Vec<proto::Posting>) -> Option<Vec<Line>> {
             Some(detail) => Some(payments::decode_detail(*detail)?.into()),
             None => None,
         };
-        Some(Line { movement, detail })
+        Some(Line { movement, detail, by_operator: posting.by_operator })
     };
     postings.into_iter().map(decode).collect()
 }

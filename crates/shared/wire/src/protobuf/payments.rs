@@ -255,7 +255,9 @@ pub(super) fn decode_detail(it: proto::PostingDetail) -> Option<PostingDetail> {
     Some(PostingDetail { cause, reference: optional(&it.reference).ok()? })
 }
 
-pub(super) fn encode_notice(&Notice { account, hold, cutoff }: &Notice) -> proto::Notice {
+pub(super) fn encode_notice(
+    &Notice { account, hold, cutoff, by_operator }: &Notice,
+) -> proto::Notice {
     let transfer = proto::Transfer {
         id: encode_id(hold.transfer),
         debit: hold.debit.get(),
@@ -269,6 +271,7 @@ pub(super) fn encode_notice(&Notice { account, hold, cutoff }: &Notice) -> proto
         reference: text(hold.reference.get()),
         time_unix_ms: hold.time.0,
         cutoff: cutoff.0,
+        by_operator,
         ..Default::default()
     };
     let event = match hold.event {
@@ -307,7 +310,12 @@ pub(super) fn decode_notice(it: proto::Notice) -> Option<Notice> {
         event,
         time: Timestamp(it.time_unix_ms),
     };
-    Some(Notice { account: it.account.try_into().ok()?, hold, cutoff: CutoffNumber(it.cutoff) })
+    Some(Notice {
+        account: it.account.try_into().ok()?,
+        hold,
+        cutoff: CutoffNumber(it.cutoff),
+        by_operator: it.by_operator,
+    })
 }
 
 #[cfg(test)]

@@ -98,11 +98,11 @@ fn p9_both_parties_see_the_reference_on_every_step_in_their_feeds_and_statements
     bank.follow(1, POST).unwrap();
     bank.follow(1, give_back(7, 20)).unwrap();
     let describe = |item: &FeedItem| match item {
-        FeedItem::Notice(it) => {
+        FeedItem::Notice(it, _) => {
             assert_eq!(it.hold.reference.get(), Some(reference));
             format!("{} of {} held", it.hold.first.amount.get(), it.hold.total.get())
         }
-        FeedItem::Posting(Line { movement, detail }) => {
+        FeedItem::Posting(Line { movement, detail, .. }) => {
             let detail = detail.as_ref().unwrap();
             assert_eq!(detail.reference.get(), Some(reference));
             match detail.cause {

@@ -199,7 +199,8 @@ impl Bank {
     }
 
     pub fn notices(&self, number: u64) -> Vec<HoldEvent> {
-        let event = |item| if let FeedItem::Notice(it) = item { Some(it.hold.event) } else { None };
+        let event =
+            |item| if let FeedItem::Notice(it, _) = item { Some(it.hold.event) } else { None };
         self.feed(number).into_iter().filter_map(event).collect()
     }
 }

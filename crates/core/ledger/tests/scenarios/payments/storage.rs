@@ -116,7 +116,7 @@ fn the_longest_record_of_each_kind_fits_its_frame() {
             posting,
             PostingDetail { cause: PostingCause::Return(label), reference },
         ),
-        Record::Notified(member, Notice { account, hold, cutoff }, mark),
+        Record::Notified(member, Notice { account, hold, cutoff, by_operator: false }, mark),
         Record::Declined(member, decline),
     ];
     let len = |record: Record| {

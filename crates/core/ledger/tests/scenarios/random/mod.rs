@@ -379,7 +379,7 @@ impl Cluster {
         decisions.sort_by_key(|decision| decision.step.key());
         assert_eq!(decisions, Vec::from_iter(naive.decisions.values().copied()));
         naive.check_later_steps();
-        naive.check_audit_log(self.groups[0].nodes[0].replica.partition());
+        naive.check_audit_log(&self.groups[0].nodes[0].replica);
         for (_, record) in replicas().flat_map(|replica| &replica.archive) {
             if let Record::Declined(member, decline) = record {
                 assert!(naive.declines.get_mut(member).unwrap().remove(&decline.key));

@@ -99,7 +99,9 @@ impl Feed {
             self.room -= 1;
             match item {
                 FeedItem::Posting(line) => self.postings.push(line),
-                FeedItem::Notice(notice) => self.notices.push(*notice),
+                FeedItem::Notice(notice, by_operator) => {
+                    self.notices.push(Notice { by_operator, ..*notice })
+                }
             }
         }
         *stage = complete_through.map_or(Stage::HasMore, Stage::CompleteThrough);
@@ -138,6 +140,7 @@ impl HistoryQuery for Feed {
                 return Some(Reply::BadCursor(BadCursor::Lost));
             }
             ScanResult::Statement(_) | ScanResult::Declines(_) => {}
+            ScanResult::Audit(_) | ScanResult::Cutoffs(_) => {}
         }
         if self.stages.contains(&Stage::Asked) {
             return None;

@@ -108,7 +108,7 @@ impl HistoryQuery for Statement {
                 ScanResult::Statement(scanned) => Some(self.page(scanned)),
                 _ => None,
             },
-            Response::Cutoff(None) => Some(Reply::UnknownCutoff),
+            Response::UnknownCutoff => Some(Reply::UnknownCutoff),
             _ => None,
         }
     }
@@ -131,6 +131,7 @@ mod tests {
                 ledger_id,
                 placement,
                 first_rules: ledger::Rules::NEWEST,
+                begins_with_two_person: None,
                 tuning: Default::default(),
             };
             let query = StatementQuery {

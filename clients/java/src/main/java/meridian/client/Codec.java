@@ -209,7 +209,8 @@ final class Codec {
         detail.getLeg(),
         detail.getReference(),
         optionalId(detail.getReturnId()),
-        detail.getCode());
+        detail.getCode(),
+        leg.getByOperator());
   }
 
   private static Notice notice(Wire.Notice it) {
@@ -224,7 +225,8 @@ final class Codec {
         it.getCutoff(),
         Optional.of(time(it.getExpiresUnixMs())).filter(any -> event == Notice.Event.HELD),
         it.getCode(),
-        Optional.of(reason(it.getReason())).filter(any -> event == Notice.Event.DECLINED));
+        Optional.of(reason(it.getReason())).filter(any -> event == Notice.Event.DECLINED),
+        it.getByOperator());
   }
 
   private static DeclinesPage.Decline decline(Wire.Decline it) {

@@ -9,6 +9,7 @@ import java.util.Optional;
  * @param transfer the hold's first leg
  * @param account your own side of that leg
  * @param total the sum of all the legs
+ * @param byOperator whether an operator took the step in a member's name
  */
 public record Notice(
     Event event,
@@ -20,7 +21,8 @@ public record Notice(
     long cutoff,
     Optional<Instant> expires,
     String code,
-    Optional<Outcome.DeclineReason> reason) {
+    Optional<Outcome.DeclineReason> reason,
+    boolean byOperator) {
   /** What has happened to the hold. */
   public enum Event {
     HELD,

@@ -15,6 +15,7 @@ import java.util.UUID;
  * @param time the settlement time, which is never before that of the account's previous posting
  * @param step 0 for a payment, 1 for a post, and from 2 for a return
  * @param leg from 1 for the linked legs
+ * @param byOperator whether an operator made the payment in a member's name; only a feed says so
  */
 public record Posting(
     UUID transfer,
@@ -28,4 +29,5 @@ public record Posting(
     int leg,
     String reference,
     Optional<UUID> returnId,
-    String code) {}
+    String code,
+    boolean byOperator) {}

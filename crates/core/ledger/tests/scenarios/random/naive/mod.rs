@@ -11,8 +11,7 @@ use meridian_ledger::DeclineReason::{AccountBlocked, AccountClosed, UnknownAccou
 use meridian_ledger::{
     Account, AccountId, AdminAction, AdminOp, AdminOpId, AuditAction, AuditLog, Balance, Change,
     Command, DeclineReason, Epoch, Event, Leg, MemberId, MemberTotals, Opening, OpeningResult,
-    OwnOpening, Partition, PartitionId, Placement, Refusal, Rules, StepDecision, StepKey,
-    Timestamp,
+    OwnOpening, PartitionId, Placement, Refusal, Rules, StepDecision, StepKey, Timestamp,
 };
 
 pub use self::steps::Memory;
@@ -263,24 +262,25 @@ impl NaiveLedger {
         Ok(())
     }
 
-    pub fn check_audit_log(&self, admin: &Partition) {
-        let (audit_log, mut operations, mut opened) = (admin.audit_log(), Vec::new(), 0);
-        for entry in audit_log.entries_after(0) {
+    pub fn check_audit_log(&self, admin: &crate::replica::Replica) {
+        let (cutoffs, mut operations, mut opened) = (admin.cutoffs(), Vec::new(), 0);
+        for entry in admin.audit_log() {
             match entry.action {
-                AuditAction::Opened { count, .. } => opened += count as usize,
+                AuditAction::Opened(range) => opened += range.count as usize,
                 AuditAction::Upgraded { .. } => {}
                 AuditAction::Changed { id, change, refusal } => {
                     operations.push((id, Done::Changed(change, refusal)))
                 }
                 AuditAction::CutOff { id, cutoff } => {
-                    let mut totals = admin.cutoff_totals(cutoff).cloned().unwrap_or_default();
+                    let cutoff = &cutoffs[cutoff.0 as usize - 1];
+                    let mut totals = cutoff.totals.clone().unwrap_or_default();
                     totals.members.retain(|_, it| *it != MemberTotals::default());
-                    let cutoff = audit_log.cutoff(Some(cutoff)).unwrap();
                     assert_eq!(cutoff.total, 0);
                     let positions =
                         cutoff.positions.iter().map(|(&member, it)| (member, it.balance));
                     operations.push((id, Done::CutOff(positions.collect(), totals.members)));
                 }
+                other => panic!("the audit log has {other:?}"),
             }
         }
         assert_eq!(

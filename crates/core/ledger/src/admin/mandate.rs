@@ -1,0 +1,169 @@
+//! How a partition knows which commands come from an operator, and refuses those that lack an approval.
+//!
+//! A member's command says nothing of its caller. An operator's is the same command, and the gateway adds
+//! a [`Mandate`] to its batch, which a leader logs whole. So members' transfers pay nothing for this.
+//!
+//! | Pass | What happens to a mandate's commands |
+//! |---|---|
+//! | 1 | They are barred, or else the partitions of their accounts are told to mark the feeds |
+//! | 2 | Barred ones stay undecided. The outcomes of the others are kept for the audit log |
+//! | 3 | Barred openings and changes are left out. The outcomes are reported in the next epoch |
+//!
+//! Invariant: while the two-person rule is on, no grave command takes effect without an approval that has
+//! not expired. A barred command uses nothing up.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::admin::{Directive, Report};
+use crate::commit::message::Votes;
+use crate::{
+    Approval, Attribution, AuditAction, CallRef, Command, Entry, Event, Leg, OwnAct, OwnChange,
+    Partition, Payment, PaymentKind, PaymentStep, StepDecision, Transfer,
+};
+
+/// Says that the entry's commands with this origin are an operator's.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Mandate {
+    pub origin: CallRef,
+    pub attribution: Attribution,
+    /// Whether the call needs an approval while the two-person rule is on.
+    pub is_grave: bool,
+    /// The gateway has read it from the admin partition, for exactly this call's content.
+    pub approval: Option<Approval>,
+    /// How often the gateway has been told that an approval is needed. It tells a late
+    /// [`Event::NeedsApproval`] from a new one.
+    pub round: u8,
+}
+
+/// What a partition knows of the operators' commands in the running epoch.
+#[derive(Debug, Default)]
+pub(crate) struct Mandates {
+    /// Each with whether its commands are barred.
+    by_origin: BTreeMap<u64, (Mandate, bool)>,
+    /// The places in the entry of the admin operations that have been passed on.
+    pub passed_on: Vec<usize>,
+    pub reports: Vec<Report>,
+}
+
+impl Mandates {
+    pub fn clear(&mut self) {
+        self.by_origin.clear();
+        self.passed_on.clear();
+    }
+
+    pub fn of(&self, origin: CallRef) -> Option<&Mandate> {
+        self.by_origin.get(&origin.0).map(|(mandate, _)| mandate)
+    }
+
+    #[inline]
+    pub fn bars(&self, origin: CallRef) -> bool {
+        !self.by_origin.is_empty() && self.by_origin.get(&origin.0).is_some_and(|it| it.1)
+    }
+
+    pub fn refusal(&self, origin: CallRef) -> Event {
+        Event::NeedsApproval(origin, self.of(origin).map_or(0, |mandate| mandate.round))
+    }
+
+    /// Has the audit log record the action, if this call is an operator's.
+    pub fn report(&mut self, origin: CallRef, action: impl FnOnce() -> Option<AuditAction>) {
+        if let Some(&Mandate { attribution, approval, .. }) = self.of(origin) {
+            self.reports.extend(action().map(|it| Report::Act((attribution, approval, it).into())));
+        }
+    }
+}
+
+/// The transfer or step that a command asks for. A funding's reservation is neither.
+fn step_of(command: &Command) -> Option<(CallRef, Option<PaymentStep>)> {
+    let plain = command.request().map(|it| {
+        (it.origin, Some(it.transfer).filter(|it| !it.is_reservation()).map(PaymentStep::from))
+    });
+    plain.or(command.step().map(|it| (it.origin, Some(it.step))))
+}
+
+impl Partition {
+    /// The first pass.
+    pub(crate) fn read_mandates(&mut self, entry: &Entry, votes: &mut [Votes]) {
+        if self.state.oversight.is_off() {
+            return;
+        }
+        for command in &entry.commands {
+            if let Command::Mandate(mandate) = command
+                && self.mandates.of(mandate.origin).is_none_or(|it| it.round < mandate.round)
+            {
+                let is_approved = mandate.approval.is_some_and(|it| self.time() < it.expires);
+                let is_barred = self.is_two_person() && mandate.is_grave && !is_approved;
+                self.mandates.by_origin.insert(mandate.origin.0, (**mandate, is_barred));
+            }
+        }
+        if self.mandates.by_origin.is_empty() {
+            return;
+        }
+        for (origin, step) in entry.commands.iter().filter_map(step_of) {
+            if let Some(PaymentStep { payment: Payment { id, debit, legs, .. }, action }) = step
+                && let Some(kind) = PaymentKind::of(action)
+                && self.mandates.of(origin).is_some()
+                && !self.mandates.bars(origin)
+            {
+                for &Leg { credit, amount } in legs.as_slice() {
+                    let mark = Directive::ByOperator(kind, Transfer { id, debit, credit, amount });
+                    for account in [debit, credit] {
+                        votes[self.placement().of_account(account).index()].directives.push(mark);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Begins the second pass. A gateway hears that it needs an approval before it hears that its
+    /// transfer has stayed undecided, or it would log that again at once.
+    pub(crate) fn begin_operators_steps(
+        &mut self,
+        entry: &Entry,
+        votes: &[&Votes],
+        events: &mut Vec<Event>,
+    ) {
+        for directive in votes.iter().flat_map(|votes| &votes.directives) {
+            if let Directive::ByOperator(kind, leg) = *directive {
+                self.state.oversight.operators_legs.insert((kind, leg));
+            }
+        }
+        if !self.mandates.by_origin.is_empty() {
+            let origins = entry.commands.iter().filter_map(step_of).map(|(origin, _)| origin);
+            let mut barred = Vec::from_iter(origins.filter(|&origin| self.mandates.bars(origin)));
+            barred.dedup();
+            events.extend(barred.into_iter().map(|origin| self.mandates.refusal(origin)));
+        }
+    }
+
+    /// Ends the second pass, which has given these answers.
+    pub(crate) fn report_operators_steps(&mut self, entry: &Entry, events: &[Event]) {
+        if self.mandates.by_origin.is_empty() {
+            return;
+        }
+        let paid = |StepDecision { step, outcome, .. }| {
+            Some(AuditAction::Paid(PaymentKind::of(step.action)?, step.payment.into(), outcome))
+        };
+        let mut openings = entry.commands.iter().filter_map(|command| match command {
+            Command::OpenOwn(_, opening) => Some(opening),
+            _ => None,
+        });
+        for event in events {
+            match *event {
+                Event::Decided(origin, it) if !it.transfer.is_reservation() => {
+                    self.mandates.report(origin, || paid(it.into()))
+                }
+                Event::StepDecided(origin, ref it) => self.mandates.report(origin, || paid(**it)),
+                Event::ChangedOwn(origin, change) => {
+                    let opened = openings.next().filter(|_| change == OwnChange::Made);
+                    self.mandates.report(origin, || {
+                        opened
+                            .map(|it| AuditAction::ChangedOwn(OwnAct::Open, it.member, it.account))
+                    });
+                }
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! `meridian approvals`
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use client::{AccountsFile, Proposal, Proposals};
+use ledger::{Change, ProposalNumber};
+use serde_json::json;
+use service::Role;
+
+use crate::admin_op::AdminOpArgs;
+use crate::arguments::ClientArgs;
+use crate::proposing::{ProposeArgs, acts_of, describe, report};
+use crate::report::Report;
+use crate::runtime::block_on;
+
+const EXAMPLE: &str = "\
+Example:
+  export MERIDIAN_CLUSTER=prod/cluster.json
+  meridian accounts import accounts.csv --propose --as alice
+  meridian approvals list
+  meridian approvals approve 17 --accounts accounts.csv --as bob
+  meridian accounts import accounts.csv --as alice";
+
+/// Approve what another operator has proposed, and turn the two-person rule on or off
+///
+/// While that rule is on, it takes two operators to create or withdraw money, to raise a limit, and to
+/// pay in a member's name. One runs the command with --propose, another approves it, and the first runs
+/// it again without --propose, all within 24 hours. Every step is safe to repeat.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLE)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// List the open proposals, and say whether the rule is on
+    #[command(after_help = EXAMPLE)]
+    List(ClientArgs),
+    /// Show every act of a proposal
+    #[command(after_help = EXAMPLE)]
+    Show(Target),
+    /// Allow exactly the acts of a proposal that another operator has made
+    #[command(after_help = EXAMPLE)]
+    Approve {
+        #[command(flatten)]
+        target: Target,
+        /// For an import, your own copy of its file. The proposal must be for exactly these rows
+        #[arg(long, value_name = "FILE.csv")]
+        accounts: Option<PathBuf>,
+    },
+    /// End a proposal, also one that has been approved. What has been carried out stays
+    #[command(after_help = EXAMPLE)]
+    Cancel(Target),
+    /// Turn the two-person rule on
+    #[command(after_help = "Example:\n  meridian approvals on --cluster prod/cluster.json")]
+    On(AdminOpArgs),
+    /// Turn the two-person rule off, which takes two operators
+    #[command(
+        after_help = "Example:\n  meridian approvals off --propose --cluster prod/cluster.json"
+    )]
+    Off {
+        #[command(flatten)]
+        operation: AdminOpArgs,
+        #[command(flatten)]
+        propose: ProposeArgs,
+    },
+}
+
+#[derive(clap::Args)]
+struct Target {
+    /// The proposal's number
+    proposal: ProposalNumber,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub fn run(Args { action }: Args) -> Result<Report> {
+    match action {
+        Action::List(client) => with(&client, Role::Viewer, async |it| {
+            report(it.list().await, |list| {
+                let (state, count) =
+                    (if list.two_person { "on" } else { "off" }, list.proposals.len());
+                let open: String = list.proposals.iter().map(describe).collect();
+                Report::new(
+                    &list,
+                    format!("The two-person rule is {state}. Open proposals: {count}\n{open}"),
+                )
+            })
+        }),
+        Action::Show(Target { proposal, client }) => {
+            with(&client, Role::Viewer, async |it| report(it.get(proposal).await, show))
+        }
+        Action::Approve { target: Target { proposal, client }, accounts } => {
+            with(&client, Role::Treasury, async |it| {
+                approve(it, proposal, accounts.as_deref()).await
+            })
+        }
+        Action::Cancel(Target { proposal, client }) => with(&client, Role::Treasury, async |it| {
+            let text = format!("Proposal {proposal} is cancelled.");
+            report(it.cancel(proposal).await, |cancelled| Report::new(&cancelled, text))
+        }),
+        Action::On(operation) => operation.submit_change(Change::SetTwoPerson(true)),
+        Action::Off { operation, propose } => {
+            operation.submit_or_propose(Change::SetTwoPerson(false), propose)
+        }
+    }
+}
+
+fn with(
+    client: &ClientArgs,
+    role: Role,
+    work: impl AsyncFnOnce(Proposals) -> Result<Report>,
+) -> Result<Report> {
+    anyhow::ensure!(client.member().is_none(), "proposals are for operators; leave out --member");
+    block_on(work(Proposals { cluster: &client.cluster_for(role)?, timeout: client.timeout() }))?
+}
+
+fn show(proposal: Proposal) -> Report {
+    Report::new(&proposal, describe(&proposal))
+}
+
+/// An import's acts show sums, but not who gets the money, so they are compared with the file.
+async fn approve(
+    proposals: Proposals<'_>,
+    number: ProposalNumber,
+    accounts: Option<&Path>,
+) -> Result<Report> {
+    let proposed = match proposals.get(number).await {
+        Ok(proposal) => BTreeSet::from_iter(proposal.acts),
+        refused => return report(refused, show),
+    };
+    let objection = match accounts {
+        Some(file) => {
+            let calls = AccountsFile::check(file, |_| {})?.calls()?;
+            let acts = BTreeSet::from_iter(acts_of(calls.map(|call| Ok(call?)))?);
+            (acts != proposed)
+                .then_some("the proposal is not for exactly this file's rows, in their order")
+        }
+        None => (proposed.iter().any(|act| service::is_import(act))).then_some(
+            "this is an import; check your own copy of its file, and give it with --accounts",
+        ),
+    };
+    let Some(objection) = objection else { return report(proposals.approve(number).await, show) };
+    let message = format!("nothing was approved: {objection}");
+    Ok(Report::new(&json!({ "reason": "refused", "message": message }), message).answer(false))
+}

@@ -1,0 +1,289 @@
+//! Tests that operators are held to account: the audit log, roles, and the two-person rule.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use service::Caller;
+
+use crate::harness::{TestDir, https, until};
+
+const HEADER: &str = "account,member,opening_balance,overdraft_limit\n";
+
+/// A lab in which member 7 has account 1 with 100, and member 8 has account 2.
+struct House(TestDir);
+
+fn id(number: u32) -> String {
+    format!("0c0ffee0-0000-4000-8000-{number:012}")
+}
+
+impl House {
+    fn start() -> Self {
+        let dir = TestDir::new();
+        fs::write(dir.path().join("first.csv"), format!("{HEADER}1,7,100,50\n2,8,0,0\n")).unwrap();
+        dir.succeed("lab up --dir . --accounts first.csv");
+        dir.succeed("certs issue --operator alice --operator bob --cluster lab.json");
+        Self(dir)
+    }
+
+    #[track_caller]
+    fn yes(&self, words: &str) -> Value {
+        self.0.succeed(&format!("{words} --cluster lab.json"))
+    }
+
+    #[track_caller]
+    fn no(&self, words: &str) -> Value {
+        let (status, report) = self.0.spawn(&format!("{words} --cluster lab.json")).finish();
+        assert_eq!(status, Some(1), "{words}: {report}");
+        report
+    }
+
+    fn https(&self, name: &str, node: &str, request: &str, body: Value) -> (u16, Value) {
+        let cluster = self.0.cluster().acting_as(name.parse().unwrap());
+        https(&cluster, Caller::Operator, node, request, &body).unwrap()
+    }
+
+    fn entries_of(&self, name: &str) -> Vec<Value> {
+        let Value::Array(mut entries) = self.yes("audit --timeout 60")["entries"].take() else {
+            panic!()
+        };
+        entries.retain(|entry| entry["operator"] == name);
+        entries
+    }
+
+    /// Alice's command is refused, and works once she has proposed it and Bob has approved it.
+    #[track_caller]
+    fn takes_two(&self, words: &str) -> Value {
+        let refusal = self.no(&format!("{words} --as alice"));
+        assert!(refusal.to_string().contains("approval_required"), "{words}: {refusal}");
+        let proposal = self.yes(&format!("{words} --as alice --propose"));
+        assert_eq!(self.yes(&format!("{words} --as alice --propose")), proposal);
+        self.no(&format!("{words} --as alice"));
+        self.yes(&format!("approvals approve {} --as bob", proposal["proposal"].as_str().unwrap()));
+        self.yes(&format!("{words} --as alice"))
+    }
+}
+
+fn actions(entries: &[Value]) -> Vec<&str> {
+    entries.iter().map(|entry| entry["action"].as_str().unwrap()).collect()
+}
+
+#[test]
+fn the_audit_log_has_each_act_once_with_its_sums_and_the_feed_marks_an_operators_payment() {
+    let house = House::start();
+    let transfer = format!("transfer --debit 1 --credit 2 --amount 30 --id {} --as alice", id(1));
+    house.yes("accounts open 3 --owner 8 --balance 4000 --limit 5 --as alice");
+    house.yes(&transfer);
+    house.yes(&transfer);
+    house.yes("transfer --debit 1 --credit 2 --amount 1 --member 7");
+    assert_eq!(house.https("alice", "b2", "POST /v1/members/8/accounts/3/block", json!({})).0, 200);
+    for words in [
+        "limits set 7 --reads 900",
+        "backup take --to vault",
+        "verify",
+        "drain a3",
+        "certs revoke --member 8",
+    ] {
+        house.yes(&format!("{words} --as alice"));
+    }
+    until(|| house.entries_of("alice").len() >= 10);
+    let entries = house.entries_of("alice");
+    let mut found = actions(&entries);
+    found[3..].sort_unstable();
+    // A revocation by name revokes a range, and the certificate that it knows.
+    assert_eq!(
+        found.join(" "),
+        "open pay block_for_member backup copy drain revoke revoke set_rate_limit verify"
+    );
+    let sums =
+        json!([{ "member": 8, "count": 1, "opening_balance": "4000", "overdraft_limit": "5" }]);
+    assert_eq!(entries[0]["members"], sums);
+    assert_eq!(
+        [&entries[1]["debit"], &entries[1]["amount"], &entries[1]["outcome"]],
+        ["1", "30", "settled"]
+    );
+    assert!(entries.iter().all(|entry| entry["recorded_at"].as_str() > Some("2")));
+
+    // The lab's own accounts were the very first call of a new ledger.
+    let first = house.entries_of("operator");
+    let balances =
+        first.iter().map(|it| it["opening_balance"].as_str().unwrap().parse::<i64>().unwrap());
+    assert_eq!(balances.sum::<i64>(), 100);
+    let feed = house.yes("feed --member 7");
+    assert_eq!([0, 1].map(|place| feed["postings"][place]["by_operator"] == true), [true, false]);
+}
+
+#[test]
+fn acts_while_the_ledger_cannot_commit_are_recorded_later_although_their_node_is_lost() {
+    let house = House::start();
+    for node in ["a2", "b2", "witness"] {
+        house.0.succeed(&format!("lab kill {node} --dir ."));
+    }
+    let (status, _) = house.0.spawn("cutoff take --timeout 2 --cluster lab.json").finish();
+    assert_eq!(status, Some(2), "the ledger still commits");
+    for reads in [5, 6] {
+        let limits = json!({ "limits": { "7": { "reads_per_s": reads } } });
+        assert_eq!(house.https("alice", "a3", "POST /v1/policy", limits).0, 200);
+        let saved =
+            || fs::read_to_string(house.0.cluster().node("b3").unwrap().data.join("policy"));
+        until(|| saved().is_ok_and(|text| text.contains(&format!("reads {reads}"))));
+    }
+    for step in ["kill a3", "wipe a3", "kill all", "start all"] {
+        house.0.succeed(&format!("lab {step} --dir ."));
+    }
+    until(|| house.entries_of("alice").len() >= 2);
+    let what =
+        Vec::from_iter(house.entries_of("alice").into_iter().map(|mut it| it["what"].take()));
+    assert_eq!(
+        what,
+        [5, 6].map(|it| format!("set the rate limits of member 7: transfers unset, reads {it}"))
+    );
+}
+
+#[test]
+fn an_id_that_only_the_archive_has_stays_used_after_a_restart() {
+    let house = House::start();
+    let (fund, cutoff) = (
+        format!("accounts fund 2 --amount 7 --id {}", id(1)),
+        format!("cutoff take --id {}", id(2)),
+    );
+    house.yes(&fund);
+    let first = house.yes(&cutoff);
+    house.yes("cutoff take");
+    let serials = Vec::from_iter((1..=600).map(|number| format!("{number:032}")));
+    assert_eq!(house.https("alice", "a1", "POST /v1/policy", json!({ "revoke": serials })).0, 200);
+    until(|| house.entries_of("alice").len() >= 600);
+    house.0.succeed("lab kill all --dir .");
+    house.0.succeed("lab start all --dir .");
+    assert_eq!(house.yes(&format!("{fund} --timeout 60"))["replayed"], true);
+    assert_eq!(house.yes(&cutoff), first);
+    assert_eq!(house.no(&format!("accounts block 2 --id {}", id(2)))["reason"], "id_already_used");
+    assert_eq!(house.yes("balance 2")["balance"], "7");
+    assert_eq!(house.entries_of("alice").len(), 600);
+}
+
+#[test]
+fn each_role_is_enough_for_its_commands_and_outlasts_a_rotation() {
+    let house = House::start();
+    let jobs = [
+        ("viewer", &["status", "audit", "balance 1", "certs list", "approvals list"][..]),
+        ("backup", &["backup take --to vault", "backup check vault"]),
+        ("cluster", &["verify", "limits set 7 --reads 900", "certs revoke --member 8", "upgrade"]),
+        ("treasury", &["accounts fund 1 --amount 1", "cutoff take"]),
+    ];
+    for (role, commands) in jobs {
+        house.yes(&format!("certs issue --operator {role} --role {role}"));
+        house.yes(&format!("certs rotate --operator {role}"));
+        commands.iter().for_each(|words| _ = house.yes(&format!("{words} --as {role}")));
+        let transfer = json!({ "id": id(1), "debit": "1", "credit": "2", "amount": "5" });
+        let status = house.https(role, "b1", "POST /v1/transfers", transfer).0;
+        assert_eq!(status, if role == "treasury" { 200 } else { 403 }, "{role}");
+    }
+    house.0.refuse(
+        "accounts fund 1 --amount 1 --as backup --cluster lab.json",
+        "needs the role treasury",
+    );
+    house.0.refuse(
+        "certs issue --operator viewer --role backup --cluster lab.json",
+        "has other roles",
+    );
+}
+
+#[test]
+fn every_grave_command_takes_two_operators_once_the_rule_is_on() {
+    let house = House::start();
+    assert_eq!(house.yes("approvals list")["two_person"], false);
+    house.yes("approvals on --as alice");
+    let rows = format!("id,debit,credit,amount\n{},1,2,1\n{},2,1,1\n", id(20), id(21));
+    fs::write(house.0.path().join("batch.csv"), rows).unwrap();
+    let pay = "transfer --debit 1 --credit 2 --amount 10";
+    house.yes(&format!("{pay} --hold-seconds 600 --member 7 --id {}", id(6)));
+    for words in [
+        format!("accounts fund 1 --amount 9 --id {}", id(1)),
+        format!("accounts withdraw 1 --amount 2 --id {}", id(2)),
+        format!("accounts set-limit 1 --limit 51 --id {}", id(3)),
+        format!("{pay} --id {}", id(4)),
+        format!("{pay} --hold-seconds 600 --id {}", id(5)),
+        format!("post {}", id(5)),
+        format!("void {}", id(6)),
+        format!("return {} --amount 3 --return-id {}", id(4), id(7)),
+        "batch batch.csv --ordered".into(),
+        "accounts open 3 --owner 7 --limit 1".into(),
+    ] {
+        house.takes_two(&words);
+    }
+    assert_eq!(house.yes("balance 1")["balance"], "90");
+    let entries = house.entries_of("alice");
+    let mut acts = entries.iter().skip(1).filter(|it| it["action"] != "propose");
+    assert_eq!(acts.clone().count(), 11);
+    assert!(acts.all(|it| it["proposed_by"] == "alice" && it["approved_by"] == "bob"));
+
+    // An approval is for one ID and one amount. What only lowers a risk needs none.
+    house.no("accounts fund 1 --amount 9 --as alice");
+    for words in [
+        "accounts set-limit 1 --limit 0",
+        "accounts block 2",
+        "accounts open 4 --owner 7",
+        "cutoff take",
+    ] {
+        house.yes(&format!("{words} --as alice"));
+    }
+    house.takes_two(&format!("approvals off --id {}", id(8)));
+    house.yes("accounts fund 1 --amount 9 --as alice");
+}
+
+#[test]
+fn an_import_is_approved_once_by_another_name_and_for_exactly_its_rows() {
+    let house = House::start();
+    house.yes("approvals on");
+    let rows: String = (10..25_000).map(|account| format!("{account},7,1,0\n")).collect();
+    fs::write(house.0.path().join("ours.csv"), format!("{HEADER}{rows}9,7,5,0\n")).unwrap();
+    fs::write(house.0.path().join("hers.csv"), format!("{HEADER}{rows}9,8,5,0\n")).unwrap();
+    let proposal = house.yes("accounts import ours.csv --propose --as alice");
+    let approve = format!("approvals approve {}", proposal["proposal"].as_str().unwrap());
+    house.yes("certs rotate --operator alice");
+    for words in ["--accounts ours.csv --as alice", "--as bob", "--accounts hers.csv --as bob"] {
+        house.no(&format!("{approve} {words}"));
+    }
+    house.yes(&format!("{approve} --accounts ours.csv --as bob"));
+    assert_eq!(house.no("accounts import hers.csv --as alice")["reason"], "approval_required");
+    assert_eq!(house.no("balance 9")["reason"], "unknown_account");
+    house.yes("accounts import ours.csv --as alice");
+    house.yes(&approve.replace("approve", "cancel"));
+    assert_eq!(house.yes("accounts import ours.csv --as alice")["already_open"], 24_991);
+}
+
+#[test]
+fn over_http_a_refusal_names_its_act_and_an_approval_expires() {
+    let house = House::start();
+    house.yes("approvals on");
+    let fund = || {
+        house.https(
+            "alice",
+            "a2",
+            "POST /v1/changes",
+            json!({ "id": id(1), "action": "fund", "account": "1", "amount": "5" }),
+        )
+    };
+    let propose = |body| house.https("alice", "b1", "POST /v1/proposals", body);
+    let (status, refusal) = fund();
+    assert_eq!(
+        (status, &refusal["act"]),
+        (403, &json!(format!("fund account 1 with 5, ID {}", id(1))))
+    );
+    for bad in [
+        json!({ "acts": [] }),
+        json!({ "acts": ["a\u{1b}[2K"] }),
+        json!({ "acts": ["a"], "seconds": 0 }),
+    ] {
+        assert_eq!(propose(bad).1["reason"], "invalid_proposal");
+    }
+    for (seconds, status) in [(2, 403), (600, 200)] {
+        let (_, proposal) = propose(json!({ "acts": [refusal["act"]], "seconds": seconds }));
+        let path = format!("/v1/proposals/{}", proposal["proposal"].as_str().unwrap());
+        house.https("bob", "b2", &format!("POST {path}/approve"), Value::Null);
+        until(|| {
+            status == 200 || house.https("bob", "a3", &format!("GET {path}"), Value::Null).0 == 404
+        });
+        assert_eq!(fund().0, status);
+    }
+}

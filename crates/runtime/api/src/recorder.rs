@@ -1,0 +1,65 @@
+//! Brings the notes that wait in this node's policy file into the audit log.
+//!
+//! Invariant: a note is forgotten only once the audit log has it, or if it never can: at the witness, whose
+//! notes every data node has too, and before the ledger has [`Rules::OVERSIGHT`](ledger::Rules::OVERSIGHT).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use config::PolicyFile;
+use futures_util::future::join_all;
+use ledger::Note;
+use service::{Call, Reply};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::Backend;
+use crate::backend::Session;
+use crate::callers::Callers;
+
+/// The file is written once for this many notes.
+const ROUND_LEN: usize = 1_024;
+const IN_FLIGHT: usize = 32;
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+pub(crate) async fn run(file: Arc<PolicyFile>, callers: Arc<Callers>, backend: Arc<dyn Backend>) {
+    loop {
+        let notes = file.unrecorded(ROUND_LEN).await;
+        save(file.clone()).await;
+        let recorded = match backend.certificate() {
+            _ if backend.is_witness() => notes.len(),
+            // Only revoking the node itself stops these calls.
+            Some(own) => {
+                record(&Session::of_node(&callers, own.serial, backend.clone()), &notes).await
+            }
+            None => 0,
+        };
+        file.forget_notes(recorded);
+        save(file.clone()).await;
+        if recorded < notes.len() {
+            sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+/// Returns how many of the first notes are done with. Only those of one instant go together, so that the
+/// log has a drain before its undoing.
+async fn record(session: &Session, notes: &[Note]) -> usize {
+    let mut recorded = 0;
+    let instants = notes.chunk_by(|one, next| one.attribution == next.attribution);
+    for together in instants.flat_map(|instant| instant.chunks(IN_FLIGHT)) {
+        let calls = together.iter().map(|note| session.call(Call::Note(note.clone().into())));
+        if !join_all(calls).await.iter().all(|it| matches!(it, Reply::Noted | Reply::NotEnabled)) {
+            break;
+        }
+        recorded += together.len();
+    }
+    recorded
+}
+
+/// A full disk stops no backup. The note is in memory, and the audit log is about to get it.
+pub(crate) async fn save(file: Arc<PolicyFile>) {
+    if let Ok(Err(error)) = spawn_blocking(move || file.save()).await {
+        tracing::warn!("{error}");
+    }
+}
