@@ -128,7 +128,10 @@ impl ExecutionStage {
                 Reply::Retry(RetryReason::OutcomeUnknown)
             }
             call => {
-                let Self { gateway, replicator, config, outbox, .. } = self;
+                let Self { gateway, replicator, replicas, config, outbox, .. } = self;
+                if caller == Caller::Operator {
+                    replicas.values().for_each(|it| gateway.note_rules(it.ledger().rules()));
+                }
                 let round = || replicator.round_of_arrival();
                 return gateway.call(id, caller, call, round, config, outbox);
             }
