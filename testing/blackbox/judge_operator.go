@@ -129,7 +129,7 @@ func (v *Verdict) judgeAuditLog() {
 		for _, entry := range page.Got.Entries {
 			count++
 			v.require(entry.Number == count && entry.Operator != "", "audit log: it is complete and in order", entry)
-			if f := v.fates[key{false, entry.ID}]; f != nil && f.acked != never {
+			if f := v.fates[entry.subject()]; !entry.subject().isTransfer && f != nil && f.acked != never {
 				logged[f]++
 				same := entry.Outcome == cmp.Or(f.Got.Outcome, "done") && entry.Reason == f.Got.Reason
 				v.require(same, "audit log: it has each admin operation once", entry, f)

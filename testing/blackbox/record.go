@@ -147,6 +147,15 @@ type Entry struct {
 	Lowest   uint64 `json:"lowest,string,omitempty"`
 }
 
+// subject tells an operator's payment from an admin operation, which may have the same ID.
+func (e Entry) subject() key {
+	switch e.Action {
+	case "pay", "hold", "post", "void", "return":
+		return key{true, e.ID}
+	}
+	return key{false, e.ID}
+}
+
 // Recovery describes one run of `meridian recover`, and what it said may be lost.
 type Recovery struct {
 	Old, New string   // ledger IDs

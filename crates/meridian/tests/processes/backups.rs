@@ -39,6 +39,10 @@ fn ask(dir: &TestDir, words: &str) -> Value {
     dir.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish().1
 }
 
+fn audit_log(dir: &TestDir, words: &str) -> Vec<Value> {
+    ask(dir, words)["entries"].as_array().unwrap().clone()
+}
+
 fn pay(dir: &TestDir, id: u8, amount: u64) -> Value {
     ask(dir, &format!("transfer --debit 1 --credit 2 --amount {amount} {ID}{id} --member 7"))
 }
@@ -59,7 +63,8 @@ fn a_restored_ledger_remembers_all_that_came_before_its_backup_and_nothing_after
     }
     dir.succeed("certs revoke --member 9 --cluster lab.json");
     dir.succeed("limits set 8 --reads 5000 --cluster lab.json");
-    let pasts = ["audit", "cutoff show 1", "statement 1", "balance 2", "balance 3"];
+    let audited = audit_log(&dir, "audit");
+    let pasts = ["cutoff show 1", "statement 1", "balance 2", "balance 3"];
     let (before, within) =
         (pasts.map(|it| ask(&dir, it)), ask(&dir, "feed --member 8")["next"].clone());
     let second = dir.succeed(TAKE);
@@ -73,6 +78,12 @@ fn a_restored_ledger_remembers_all_that_came_before_its_backup_and_nothing_after
     dir.succeed("lab wipe all --dir .");
     dir.succeed("lab restore --from backups --dir .");
     assert_eq!(pasts.map(|it| ask(&dir, it)), before);
+    let restored_log = || audit_log(&dir, "audit");
+    let count = |action: &str| restored_log().iter().filter(|it| it["action"] == action).count();
+    until(|| count("restore") == 1 && count("set_rate_limit") == 1);
+    assert!(restored_log().starts_with(&audited));
+    let notes = ["backup", "copy", "revoke", "set_rate_limit", "restore"].map(Value::from);
+    assert!(restored_log()[audited.len()..].iter().all(|it| notes.contains(&it["action"])));
     assert_eq!(ask(&dir, &format!("lookup {}3", &ID[5..]))["reason"], "unknown_transfer");
     let feed = |cursor: &Value| {
         ask(&dir, &format!("feed --member 8 --after {}", cursor.as_str().unwrap()))
@@ -112,7 +123,10 @@ fn a_restored_ledger_finishes_the_admin_operations_that_were_under_way_at_its_cu
         dir.succeed(TAKE);
         dir.succeed(CHECK)["contents"].clone()
     };
-    let (cluster, openings) = (dir.cluster(), count(&take(), "audit_entries"));
+    let audited = |words: &str| {
+        audit_log(&dir, words).iter().filter(|it| it["action"] == "fund").count() as u64
+    };
+    let cluster = dir.cluster();
     let (is_done, mut fundings) = (AtomicBool::new(false), 0);
     std::thread::scope(|scope| {
         let endpoint = Endpoint::new(&cluster, &cluster.nodes[0], Caller::Operator).unwrap();
@@ -129,15 +143,13 @@ fn a_restored_ledger_finishes_the_admin_operations_that_were_under_way_at_its_cu
         until(|| {
             let contents = take();
             fundings = count(&contents, "postings");
-            openings + fundings > count(&contents, "audit_entries")
+            fundings > audited(&format!("audit --limit {}", count(&contents, "audit_entries")))
         });
         is_done.store(true, SeqCst);
     });
 
     dir.succeed("lab restore --from backups --dir .");
-    let last = format!("GET /v1/audit?after={}", openings + fundings - 1);
-    let page = https(&dir.cluster(), Caller::Operator, "a1", &last, &Value::Null).unwrap().1;
-    assert_eq!(page["entries"].as_array().unwrap().len(), 1, "{page}");
+    assert_eq!(audited("audit"), fundings);
     assert_eq!(ask(&dir, "balance 2")["balance"], fundings.to_string());
 }
 

@@ -140,6 +140,24 @@ fn acts_while_the_ledger_cannot_commit_are_recorded_later_although_their_node_is
 }
 
 #[test]
+fn a_recovery_is_audited_and_keeps_the_two_person_rule() {
+    let house = House::start();
+    house.yes("approvals on");
+    house.https(
+        "alice",
+        "b1",
+        "POST /v1/machines",
+        json!({ "action": "remove", "name": "a3", "since": 0 }),
+    );
+    until(|| actions(&house.entries_of("alice")) == ["change_machines"]);
+
+    house.0.succeed("lab kill a --dir .");
+    house.yes("recover --lost a --yes --accept-loss --as bob");
+    until(|| actions(&house.entries_of("bob")).contains(&"recover"));
+    assert_eq!(house.no("accounts fund 1 --amount 1 --as bob")["reason"], "approval_required");
+}
+
+#[test]
 fn an_id_that_only_the_archive_has_stays_used_after_a_restart() {
     let house = House::start();
     let (fund, cutoff) = (
