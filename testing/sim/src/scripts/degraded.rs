@@ -348,7 +348,12 @@ fn returning_site_catches_up_within_its_rate_limit(world: &mut World) {
     // Each is sent once the last is decided. Its answer would also wait for the witness.
     for _ in 0..200 {
         let transfer = world.clients.workload.probe_transfer(P0);
-        world.call(A1.id(), Caller::Operator, Call::Transfer(transfer));
+        let payer = world.invariants.reference(P0).ledger().account(transfer.debit);
+        world.call(
+            A1.id(),
+            Caller::Member(payer.expect("it is open").member),
+            Call::Transfer(transfer),
+        );
         world.expect("the transfer is decided", |world| world.decision(transfer.id).is_some());
     }
     world.stop_load();
