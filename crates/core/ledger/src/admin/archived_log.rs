@@ -17,11 +17,11 @@ use crate::commit::dedup_window::{DedupWindow, Remembered};
 use crate::commit::message::Checksum;
 use crate::model::new_records::NewRecords;
 use crate::query::feed::Index;
-use crate::{AdminOutcome, ArchiveOffset, CallRef, CutoffReport, Record, StepKey};
+use crate::{AdminOutcome, ArchiveOffset, AuditEntry, CallRef, CutoffReport, Record, StepKey};
 
 const PIECE_LEN: usize = 64;
-/// A piece with its length, its kind of record, `is_first` and its checksum.
-const FRAMED_PIECE_LEN: u64 = PIECE_LEN as u64 + 7;
+/// A piece with its length, its kind of record, its two flags and its checksum.
+const FRAMED_PIECE_LEN: u64 = PIECE_LEN as u64 + 8;
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct ArchivedLog {
@@ -35,6 +35,15 @@ impl ArchivedLog {
     /// A test that shrinks the transfers' window shrinks this one too.
     pub fn new(transfers_window_len: usize) -> Self {
         Self { window: DedupWindow::new(transfers_window_len.clamp(8, 256)), ..Self::default() }
+    }
+
+    pub fn push_entry(&mut self, entry: &AuditEntry, records: &mut NewRecords) {
+        self.entries.push(entry, false, records);
+    }
+
+    pub fn push_cutoff(&mut self, report: CutoffReport, records: &mut NewRecords) {
+        self.cutoffs.push(&report, true, records);
+        self.latest_cutoff = Some(Arc::new(report));
     }
 }
 
@@ -62,6 +71,8 @@ impl Remembered for RecentOutcome {
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Piece {
     is_first: bool,
+    /// With this, whoever reads the archive from its start can find the cut-offs.
+    ends_a_cutoff: bool,
     bytes: [[u8; PIECE_LEN / 2]; 2],
 }
 
@@ -74,11 +85,12 @@ impl List {
         self.0.len()
     }
 
-    pub fn push(&mut self, value: &impl Serialize, records: &mut NewRecords) {
+    fn push(&mut self, value: &impl Serialize, is_cutoff: bool, records: &mut NewRecords) {
         let encoded = postcard::to_stdvec(value).expect("a vector takes any value");
         let last = encoded.len().div_ceil(PIECE_LEN) - 1;
         for (place, part) in encoded.chunks(PIECE_LEN).enumerate() {
-            let mut piece = Piece { is_first: place == 0, bytes: Default::default() };
+            let (is_first, ends_a_cutoff) = (place == 0, is_cutoff && place == last);
+            let mut piece = Piece { is_first, ends_a_cutoff, bytes: Default::default() };
             piece.bytes.as_flattened_mut()[..part.len()].copy_from_slice(part);
             if place == last {
                 self.0.write(&Record::Piece(piece), records);
@@ -96,7 +108,7 @@ impl List {
     ) -> Option<(T, usize)> {
         let (mut at, mut parts) = (self.0.offset_of(place, record_at)?, Vec::new());
         loop {
-            let Record::Piece(Piece { is_first, bytes }) = record_at(at)? else { return None };
+            let Record::Piece(Piece { is_first, bytes, .. }) = record_at(at)? else { return None };
             parts.push(bytes);
             if is_first {
                 break;

@@ -6,8 +6,6 @@
 //! What was written before [`Rules::OVERSIGHT`](crate::Rules::OVERSIGHT) stays in memory, in persistent
 //! collections, which a checkpoint shares instead of copying. The rest is in `archived_log`.
 
-use std::sync::Arc;
-
 use rpds::{RedBlackTreeMapSync, VectorSync};
 use serde::{Deserialize, Serialize};
 
@@ -108,8 +106,7 @@ impl Partition {
         let log = &mut state.oversight.log;
         let previous = log.latest_cutoff.as_ref().map(|it| &it.cutoff).or(in_memory.last());
         let report = CutoffReport::new(cutoff, previous).with_totals(totals.as_ref());
-        log.cutoffs.push(&report, &mut self.records);
-        log.latest_cutoff = Some(Arc::new(report));
+        log.push_cutoff(report, &mut self.records);
     }
 
     /// Stores an outcome under its ID. Its entry must be the next to be written.
@@ -141,7 +138,7 @@ impl Partition {
             self.state.admin.audit_log.entries.push_back_mut((number, attribution, action));
         } else {
             let entry = AuditEntry { number, attribution, action, recorded, approval };
-            self.state.oversight.log.entries.push(&entry, &mut self.records);
+            self.state.oversight.log.push_entry(&entry, &mut self.records);
         }
     }
 }
