@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 use service::Caller;
 
-use crate::harness::{TestDir, https, until};
+use crate::harness::{TestDir, https, https_once, until};
 
 const HEADER: &str = "account,member,opening_balance,overdraft_limit\n";
 
@@ -143,16 +143,14 @@ fn acts_while_the_ledger_cannot_commit_are_recorded_later_although_their_node_is
 fn a_recovery_is_audited_and_keeps_the_two_person_rule() {
     let house = House::start();
     house.yes("approvals on");
-    house.https(
-        "alice",
-        "b1",
-        "POST /v1/machines",
-        json!({ "action": "remove", "name": "a3", "since": 0 }),
+    let (alice, removal) = (
+        house.0.cluster().acting_as("alice".parse().unwrap()),
+        r#"{"action":"remove","name":"a3","since":0}"#,
     );
+    https_once(&alice, Caller::Operator, "b1", "POST /v1/machines", removal).unwrap();
     until(|| actions(&house.entries_of("alice")) == ["change_machines"]);
-
-    house.0.succeed("lab kill a --dir .");
-    house.yes("recover --lost a --yes --accept-loss --as bob");
+    house.0.succeed("lab kill all --dir .");
+    house.yes("recover --lost a --stopped a --yes --accept-loss --as bob");
     until(|| actions(&house.entries_of("bob")).contains(&"recover"));
     assert_eq!(house.no("accounts fund 1 --amount 1 --as bob")["reason"], "approval_required");
 }
