@@ -76,6 +76,20 @@ pub struct Piece {
     bytes: [[u8; PIECE_LEN / 2]; 2],
 }
 
+/// Puts the cut-offs together again, from all of an archive's pieces in their order.
+#[derive(Debug, Default)]
+pub(crate) struct CutoffReader(Vec<u8>);
+
+impl CutoffReader {
+    pub fn take(&mut self, piece: &Piece) -> Option<CutoffReport> {
+        if piece.is_first {
+            self.0.clear();
+        }
+        self.0.extend_from_slice(piece.bytes.as_flattened());
+        piece.ends_a_cutoff.then(|| postcard::from_bytes(&self.0).ok())?
+    }
+}
+
 /// A list of values of any length in the archive.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct List(Index);

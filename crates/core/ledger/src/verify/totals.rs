@@ -10,9 +10,10 @@ use std::mem;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::Report;
+use crate::admin::archived_log::CutoffReader;
 use crate::admin::totals::RunningTotals;
 use crate::partition::State;
-use crate::{CutoffNumber, MemberId, MemberTotals, Placement, Posting};
+use crate::{CutoffNumber, MemberId, MemberTotals, Piece, Placement, Posting};
 
 /// For each cut-off, the fingerprint of its postings less that of its totals, unless that is zero.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -53,6 +54,7 @@ pub(super) struct Recount {
     uncounted: UncountedPostings,
     cutoff: CutoffNumber,
     totals: RunningTotals,
+    archived: CutoffReader,
 }
 
 impl Recount {
@@ -74,7 +76,12 @@ impl Recount {
             running.is_partial,
             fingerprint(&*running.members, key),
         );
-        Self { uncounted, cutoff: CutoffNumber(0), totals: RunningTotals::default() }
+        Self {
+            uncounted,
+            cutoff: CutoffNumber(0),
+            totals: RunningTotals::default(),
+            archived: CutoffReader::default(),
+        }
     }
 
     pub fn take(&mut self, posting: &Posting, key: &Placement) {
@@ -83,6 +90,19 @@ impl Recount {
             self.cutoff = posting.cutoff;
         }
         self.totals.post(posting.member, posting.change, posting.counterparty.is_none());
+    }
+
+    /// From rules 4, the cut-offs' totals lie in the archive.
+    pub fn take_piece(&mut self, piece: &Piece, key: &Placement) {
+        if let Some(report) = self.archived.take(piece)
+            && let Some(totals) = &report.totals
+        {
+            self.uncounted.subtract(
+                report.number,
+                totals.is_partial,
+                fingerprint(&totals.members, key),
+            );
+        }
     }
 
     pub fn finish(mut self, key: &Placement) -> UncountedPostings {
