@@ -279,7 +279,7 @@ impl TryFrom<DetailLine> for PostingDetail {
 }
 
 impl From<&Notice> for NoticeLine {
-    fn from(Notice { account, hold, cutoff }: &Notice) -> Self {
+    fn from(Notice { account, hold, cutoff, .. }: &Notice) -> Self {
         Self {
             transfer: Uuid::from_u128(hold.transfer.0),
             account: Decimal(account.get()),
@@ -317,6 +317,11 @@ impl TryFrom<NoticeLine> for Notice {
             },
             time: line.time_unix_ms,
         };
-        Ok(Self { account: line.account.0.try_into()?, hold, cutoff: CutoffNumber(line.cutoff.0) })
+        Ok(Self {
+            by_operator: false,
+            account: line.account.0.try_into()?,
+            hold,
+            cutoff: CutoffNumber(line.cutoff.0),
+        })
     }
 }
