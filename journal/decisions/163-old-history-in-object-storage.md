@@ -147,6 +147,7 @@ Only a function that is given a `Remote` can wait for a store. The threads of th
 | The segment was read before the stores and the peer were asked | An outage cost 32 MiB of reads for each attempt | They are asked first, and attempts back off to 8 s |
 | Checkpoints came at their own pace | In the first lab, 200 MB of one partition had none, and nothing left | One is due after `keep_local` of records |
 | Deletion waited for the next whole image | That can be twelve checkpoints away. The first test on the faulty disk timed out, because its ledger was idle | It asks for one, if that writes at most half of what the archive has gained |
+| Scans read 8 KiB at a time | At 30 ms a request, a statement of 15,800 postings was stopped after 20 s, and would have taken minutes | They read 512 KiB while records lie close together. One of 16,800 took 4.4 s, in one run on a busy machine |
 | A scrub of every object | Ten years once a month is 800 MB/s, and billed | A sample, and the listing |
 
 We also considered deleting by the newest checkpoint file, which needs no whole image. One damaged increment would then cost the replica its whole archive.
@@ -156,7 +157,8 @@ We also considered deleting by the newest checkpoint file, which needs no whole 
 - The simulator has two stores with segments of 336 bytes, in 3 of 13 random runs, so uploads meet every other fault. Its stores fail, but are never wiped or damaged.
   It models the disk's conditions for an upload and a deletion, so only the store's own tests check those.
 - `testing/faultdisk/test_old_history.py` cuts the power of the nodes and the folders before seven calls, and then recovers one site with one store.
-- `./test.sh s3` runs the stores' contract against versitygw. No test has used a cloud provider.
+- `./test.sh s3` runs the stores' contract against versitygw. A whole lab has used it once, outside the tests, through a wiped node, a dead server, `verify`, a backup and a restore.
+  Nothing has used a cloud provider.
 
 ## What was measured, and what failed
 

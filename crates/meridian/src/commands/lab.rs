@@ -345,12 +345,11 @@ pub fn run(Args { action }: Args) -> Result<Report> {
             let rhythm = Rhythm { stopped, running };
             machines.apply(|lab, target| lab.stutter(target, rhythm), "began the stutter of")
         }
-        Action::StopStore(args) => args.apply(Lab::stop_store, "stopped the store of"),
-        Action::SlowStore { stores, delay_ms } => {
-            stores.apply(|lab, target| lab.slow_store(target, delay_ms), "slowed the store of")
-        }
-        Action::StartStore(args) => args.apply(Lab::start_store, "started the store of"),
-        Action::WipeStore(args) => args.apply(Lab::wipe_store, "wiped the store of"),
+        Action::StopStore(args) => args.apply(Lab::stop_store, "stopped the object storage of"),
+        Action::SlowStore { stores, delay_ms } => stores
+            .apply(|lab, target| lab.slow_store(target, delay_ms), "slowed the object storage of"),
+        Action::StartStore(args) => args.apply(Lab::start_store, "started the object storage of"),
+        Action::WipeStore(args) => args.apply(Lab::wipe_store, "wiped the object storage of"),
         Action::Repair { target, directory } => {
             TargetArgs { target, directory }.apply(Lab::repair, "repaired")
         }
