@@ -16,6 +16,7 @@ use std::mem;
 
 use serde::{Deserialize, Serialize};
 
+use super::runs_by_account::RunsByAccount;
 use crate::{AccountId, ArchiveOffset, CutoffNumber, Map};
 
 const STRETCH_LEN: u64 = 2 << 20;
@@ -31,7 +32,7 @@ pub(crate) struct SkipLinks {
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 struct Stretch {
     since: ArchiveOffset,
-    runs: Map<AccountId, Run>,
+    runs: RunsByAccount<Run>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -43,6 +44,16 @@ struct Run {
 }
 
 impl SkipLinks {
+    /// Brings the runs of these accounts, each given with its last record, into the CPU's cache.
+    pub fn prefetch(&self, accounts: impl Iterator<Item = (AccountId, ArchiveOffset)>) {
+        let mut busy = Vec::with_capacity(accounts.size_hint().1.unwrap_or(0));
+        busy.extend(accounts.filter(|it| it.1 >= self.older.since).map(|it| it.0));
+        for Stretch { runs, .. } in [&self.newer, &self.older] {
+            busy.iter().for_each(|&account| runs.prefetch_slot(account));
+            busy.iter().for_each(|&account| runs.prefetch_run(account));
+        }
+    }
+
     /// Notes a posting that is about to be written `here`, and returns its
     /// [`crate::Posting::skip_link`].
     pub fn for_posting(
@@ -62,10 +73,7 @@ impl SkipLinks {
             return 0;
         }
         let fresh = Run { cutoff_number, after: previous, until_next_link: SPACING };
-        let run = newer
-            .runs
-            .entry(account)
-            .or_insert_with(|| *older.runs.get(&account).unwrap_or(&fresh));
+        let run = newer.runs.get_or_insert(account, || *older.runs.get(account).unwrap_or(&fresh));
         if run.cutoff_number != cutoff_number {
             *run = fresh;
         }
@@ -104,7 +112,7 @@ impl Ladders {
         SkipLinks { newer, older }: &SkipLinks,
     ) -> u64 {
         if mem::replace(&mut self.swept, newer.since) != newer.since {
-            self.ladders.retain(|it, _| newer.runs.contains_key(it) || older.runs.contains_key(it));
+            self.ladders.retain(|&it, _| newer.runs.get(it).or(older.runs.get(it)).is_some());
         }
         let (ladder, start) =
             (self.ladders.entry(account).or_default(), ArchiveOffset(previous.0 - link));
