@@ -2,7 +2,7 @@
 //!
 //! A fixed limit would not work. A fast cluster needs thousands of calls to keep it busy, and on a
 //! cluster that is short of CPU that many would all wait behind each other. The limit is therefore
-//! about the number of calls that finished in the last few ticks. By Little's law a call then runs
+//! about the number of calls that finished in the last two ticks. By Little's law a call then runs
 //! for about that long, however many are offered, unless the limit is at its lower bound.
 //!
 //! That alone would cap the rate once a slow disk or link makes every call take longer, although the
@@ -12,7 +12,9 @@
 use crate::Time;
 
 /// The number of ticks over which calls are averaged.
-const TICKS: usize = 5;
+pub(super) const TICKS: usize = 5;
+/// The limit is what finishes in this many. All members wait behind the calls that run.
+const RUNNING_TICKS: usize = 2;
 /// A call may need two commits, such as a barrier's and its own, or wait for the one before it.
 const COMMITS_PER_CALL: f64 = 2.0;
 
@@ -28,7 +30,7 @@ pub(super) struct ConcurrencyLimit {
 impl ConcurrencyLimit {
     /// Returns the limit, which is never below `least`.
     pub fn len(&self, least: usize) -> usize {
-        (self.finished + self.committing).max(least)
+        (self.finished * RUNNING_TICKS / TICKS + self.committing).max(least)
     }
 
     pub fn note_arrived(&mut self, weight: usize) {
@@ -65,7 +67,7 @@ mod tests {
     #[test]
     fn the_limit_follows_the_pace_of_the_cluster_up_and_down() {
         let mut limit = ConcurrencyLimit::default();
-        assert!((4_900..=5_000).contains(&limit_after_ticks_of(&mut limit, 1_000)));
+        assert!((1_960..=2_000).contains(&limit_after_ticks_of(&mut limit, 1_000)));
         assert_eq!(limit_after_ticks_of(&mut limit, 10), 100);
     }
 

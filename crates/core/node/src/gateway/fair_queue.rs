@@ -16,6 +16,7 @@ use std::collections::VecDeque;
 use ledger::CallRef;
 use service::{Call, Caller, Handling};
 
+use super::concurrency_limit::TICKS;
 use crate::Map;
 
 /// One caller's running reads are capped at the concurrency limit's lower bound divided by one of
@@ -23,6 +24,10 @@ use crate::Map;
 /// and a flood of reads would raise its own cap.
 const READ_PARTS: usize = 4;
 const READ_PARTS_WHILE_OTHERS_PAY: usize = 16;
+
+/// A queue is long if it holds more calls than it starts in this many ticks, and more than `SHORT_LEN`.
+const LONG_TICKS: usize = 10;
+const SHORT_LEN: usize = 256;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(super) enum Kind {
@@ -72,6 +77,8 @@ struct CallerQueue {
     running: usize,
     /// How many turns the queue must sit out, because its last call counted as several.
     turns_owed: usize,
+    /// A decaying count of the calls that have started in the last [`TICKS`].
+    started: usize,
 }
 
 impl FairQueue {
@@ -101,11 +108,14 @@ impl FairQueue {
         waiting.front().copied()
     }
 
-    /// The first call of each queue that has any. It may have ended.
-    pub fn fronts(&self) -> impl Iterator<Item = ((Caller, Kind), CallRef)> {
+    /// The first call of each queue that has any. It may have ended. Also says whether the queue is
+    /// long for its pace.
+    pub fn fronts(&self) -> impl Iterator<Item = ((Caller, Kind), CallRef, bool)> {
         self.round_robin.iter().filter_map(|&QueueId(index, kind)| {
             let (&caller, queues) = self.queues.get_index(index)?;
-            Some(((caller, kind), *queues[kind as usize].waiting.front()?))
+            let CallerQueue { waiting, started, .. } = &queues[kind as usize];
+            let is_long = waiting.len() > SHORT_LEN.max(started * LONG_TICKS / TICKS);
+            Some(((caller, kind), *waiting.front()?, is_long))
         })
     }
 
@@ -145,6 +155,11 @@ impl FairQueue {
     /// Records that a call of this weight has had its queue's turn.
     pub fn charge(&mut self, queue: QueueId, weight: usize) {
         self.get(queue).turns_owed = weight - 1;
+        self.get(queue).started += 1;
+    }
+
+    pub fn tick(&mut self) {
+        self.queues.values_mut().flatten().for_each(|it| it.started -= it.started.div_ceil(TICKS));
     }
 
     /// Records that a call's weight among the running calls has changed from `before` to `after`.

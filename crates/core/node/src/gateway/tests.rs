@@ -104,6 +104,25 @@ fn the_api_is_told_to_refuse_only_the_calls_of_a_full_queue_and_only_while_it_is
 }
 
 #[test]
+fn a_long_queue_is_full_early_unless_it_moves_fast_enough() {
+    for (concurrency_min, is_full) in [(400, true), (1_600, false)] {
+        let mut fixture = Fixture::with_calls(0, LEADER);
+        fixture.config.tuning.concurrency_min = concurrency_min;
+        let (member, pay) = (Caller::Member(7.try_into().unwrap()), Call::Transfer(transfer(1, 5)));
+        for id in (0..2_000).map(CallId) {
+            let Fixture { gateway, config, outbox } = &mut fixture;
+            gateway.call(id, member, pay.clone(), Round::default, config, outbox);
+        }
+        let judged = fixture.config.tuning.queue_judged();
+        let refuses = [judged / 2, judged].map(|wait| {
+            fixture.run_until(wait);
+            fixture.gateway.full_queues(&fixture.config, wait).refuse(member, &pay)
+        });
+        assert_eq!(refuses, [false, is_full]);
+    }
+}
+
+#[test]
 fn the_wait_for_a_leader_is_not_held_against_a_call() {
     let mut fixture = Fixture::with_calls(10, Route::Pending);
     let Tuning { call_deadline, .. } = fixture.config.tuning;
