@@ -130,7 +130,8 @@ impl Workload {
         Self { surge: (span, rate as f64), ..self }
     }
 
-    /// Ends the shape's time-ordered IDs at this time.
+    /// Replaces the shape's time-ordered IDs by UUIDv4s from this time on. Of 128 random bits, one in
+    /// sixteen would pass for time-ordered.
     pub fn with_random_ids_from(self, random_ids_from: Duration) -> Self {
         Self { random_ids_from, ..self }
     }
@@ -220,12 +221,15 @@ impl Workload {
     /// twice on one cluster does not repeat an ID.
     fn id(&mut self, debit: u64) -> TransferId {
         let accounts = self.population.account(0).get();
-        if self.population.shape.ordered_ids && self.now < self.random_ids_from {
+        if self.population.shape.ordered_ids {
             let time = *self.population.first_stamped.get_or_init(SystemTime::now) + self.now;
             let stamp = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
             let random = (self.random.random::<u128>() ^ u128::from(accounts)).to_le_bytes();
-            let random = random.first_chunk().expect("there are enough bytes");
-            let id = uuid::Builder::from_unix_timestamp_millis(stamp as u64, random);
+            let tail = random.first_chunk().expect("there are enough bytes");
+            let mut id = uuid::Builder::from_unix_timestamp_millis(stamp as u64, tail);
+            if self.now >= self.random_ids_from {
+                id = uuid::Builder::from_random_bytes(random);
+            }
             return TransferId(id.as_uuid().as_u128());
         } else if !self.population.shape.structured {
             return TransferId(self.random.random::<u128>() ^ u128::from(accounts));
