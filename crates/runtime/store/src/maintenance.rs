@@ -26,9 +26,10 @@ const REPAIR_RETRY_GAP: Duration = Duration::from_secs(1);
 /// One thread serves every partition in turn, so a node writes to only one run at a time.
 pub fn maintain_indexes(storage: &Storage) -> io::Result<()> {
     loop {
-        let mut busy = false;
-        for partition_files in storage.all() {
-            busy |= partition_files.archive.maintain_index()?;
+        let (held, mut busy) = (storage.all(), false);
+        let share = storage.filter_bytes / held.len().max(1) as u64;
+        for partition_files in held {
+            busy |= partition_files.archive.maintain_index(share)?;
         }
         storage.control.pause(if busy { Duration::ZERO } else { INDEX_GAP })?;
     }

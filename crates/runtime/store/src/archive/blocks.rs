@@ -67,7 +67,7 @@ mod tests {
     fn a_record_that_was_appended_after_its_block_was_cached_is_not_taken_for_damage() {
         let dir = tempfile::tempdir().unwrap();
         let (data_dir, partition) = (DataDir::unlocked(dir.path()), PartitionId(0));
-        let runs = Runs::open(data_dir.index(partition), 0, Reaper::start().unwrap()).unwrap();
+        let runs = Runs::open(data_dir.index(partition), Reaper::start().unwrap()).unwrap();
         let archive = Archive::open(&data_dir, partition, ArchiveOffset(0), runs).unwrap();
         let mut blocks = Blocks::default();
         for number in 0..1_000 {

@@ -53,7 +53,7 @@ mod tests {
         for (path, _) in (1..100).map(|it| segments.place_of(it * SEGMENT_LEN)) {
             fs_err::File::create(path).unwrap().set_len(SEGMENT_LEN).unwrap();
         }
-        let runs = Runs::open(data_dir.index(partition), 0, Reaper::start().unwrap()).unwrap();
+        let runs = Runs::open(data_dir.index(partition), Reaper::start().unwrap()).unwrap();
         runs.add([].into_iter(), end, Timestamp(0)).unwrap();
 
         assert!(Archive::verify_len(&data_dir, partition, end).is_err());

@@ -39,7 +39,7 @@ fn fill(archive: &Archive) -> Vec<ArchiveOffset> {
             }
         }
         archive.append(&batch).unwrap();
-        archive.maintain_index().unwrap();
+        archive.maintain_index(u64::MAX).unwrap();
     }
     positions
 }
@@ -62,7 +62,7 @@ fn upload(archive: &Archive, stores: &Stores) -> Watermark {
 fn p2_an_id_that_has_left_the_index_is_found_and_never_looks_new() {
     let [dir, folder] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let (data_dir, reaper) = (DataDir::unlocked(dir.path()), Reaper::start().unwrap());
-    let runs = Runs::open(data_dir.index(PARTITION), u64::MAX, reaper.clone()).unwrap();
+    let runs = Runs::open(data_dir.index(PARTITION), reaper.clone()).unwrap();
     let archive = Archive::open(&data_dir, PARTITION, ArchiveOffset(0), runs).unwrap();
     let backend = Backend::open("a", Location::Folder(folder.path().into())).unwrap();
     let deadlines = Deadlines { read: Deadlines::default().bulk, ..Deadlines::default() };
@@ -70,7 +70,7 @@ fn p2_an_id_that_has_left_the_index_is_found_and_never_looks_new() {
     let positions = fill(&archive);
     archive.offload(&upload(&archive, &stores), &reaper).unwrap();
     for _ in 0..5_000 {
-        archive.maintain_index().unwrap();
+        archive.maintain_index(u64::MAX).unwrap();
     }
 
     let [up, down] = [Some(stores.into()), None].map(Remote::new);

@@ -205,9 +205,9 @@ impl Index {
         Ok(())
     }
 
-    pub fn merge(&self, watermark: ArchiveOffset) -> io::Result<()> {
+    pub fn merge(&self, watermark: ArchiveOffset, filter_bytes_max: u64) -> io::Result<()> {
         let new_ids = mem::take(&mut self.memtable.lock().unmerged);
-        self.runs.read().merge(new_ids, watermark)
+        self.runs.read().merge(new_ids, watermark, filter_bytes_max)
     }
 
     /// Asks the maintenance thread to discard the index and rebuild it. An error that is not

@@ -15,12 +15,12 @@ use crate::files::Reaper;
 const RUN_IDS: u64 = 700;
 const ALL_LOCAL: ArchiveOffset = ArchiveOffset(0);
 
-fn open(dir: &TempDir, filter_bytes_max: u64) -> Runs {
-    Runs::open(dir.path().into(), filter_bytes_max, Reaper::start().unwrap()).unwrap()
+fn open(dir: &TempDir) -> Runs {
+    Runs::open(dir.path().into(), Reaper::start().unwrap()).unwrap()
 }
 
 /// ID `n` is decided at position `n`.
-fn grow(runs: &Runs) {
+fn grow(runs: &Runs, filter_bytes_max: u64) {
     let numbers = runs.through().0..runs.through().0 + RUN_IDS;
     let through = ArchiveOffset(numbers.end);
     runs.add(
@@ -29,7 +29,7 @@ fn grow(runs: &Runs) {
         Timestamp(0),
     )
     .unwrap();
-    runs.merge(RUN_IDS, ALL_LOCAL).unwrap();
+    runs.merge(RUN_IDS, ALL_LOCAL, filter_bytes_max).unwrap();
 }
 
 fn expect_exactly(runs: &Runs, ids: u64) {
@@ -53,12 +53,12 @@ fn files(dir: &TempDir) -> Vec<std::path::PathBuf> {
 fn every_id_is_found_through_merges_and_crashes_whatever_the_memory() {
     for filter_bytes_max in [0, 30_000, u64::MAX] {
         let dir = TempDir::new().unwrap();
-        let mut runs = open(&dir, filter_bytes_max);
+        let mut runs = open(&dir);
         for count in 1..=300 {
-            grow(&runs);
+            grow(&runs, filter_bytes_max);
             if count % 17 == 0 {
                 expect_exactly(&runs, count * RUN_IDS);
-                runs = open(&dir, filter_bytes_max);
+                runs = open(&dir);
             }
         }
         expect_exactly(&runs, 300 * RUN_IDS);
@@ -75,9 +75,9 @@ fn every_id_is_found_through_merges_and_crashes_whatever_the_memory() {
 #[test]
 fn a_history_that_has_outgrown_memory_stays_in_few_runs() {
     let dir = TempDir::new().unwrap();
-    let runs = open(&dir, 0);
+    let runs = open(&dir);
     for _ in 0..1_000 {
-        grow(&runs);
+        grow(&runs, 0);
         let runs =
             files(&dir).into_iter().filter(|path| path.extension().is_some_and(|it| it == "run"));
         let merged = runs.filter(|path| Run::open(path.clone()).unwrap().header.level > 0);
@@ -93,8 +93,8 @@ fn a_history_that_has_outgrown_memory_stays_in_few_runs() {
 #[test]
 fn a_damaged_filter_on_disk_rules_nothing_out() {
     let dir = TempDir::new().unwrap();
-    let runs = open(&dir, 0);
-    grow(&runs);
+    let runs = open(&dir);
+    grow(&runs, 0);
     let file = std::fs::File::options().write(true).open(&files(&dir)[0]).unwrap();
     file.write_all_at(&[0; 4096], 4096).unwrap();
     assert!(!runs.rules_out_reading_filters(key(7)) && runs.search(key(7)).is_err());
@@ -103,21 +103,21 @@ fn a_damaged_filter_on_disk_rules_nothing_out() {
 #[test]
 fn a_lost_run_ends_the_chain() {
     let dir = TempDir::new().unwrap();
-    (0..3).for_each(|_| grow(&open(&dir, 0)));
+    (0..3).for_each(|_| grow(&open(&dir), 0));
     std::fs::remove_file(&files(&dir)[1]).unwrap();
-    expect_exactly(&open(&dir, 0), RUN_IDS);
+    expect_exactly(&open(&dir), RUN_IDS);
     assert_eq!(files(&dir).len(), 1);
 }
 
 #[test]
 fn a_cut_keeps_the_runs_before_it_and_no_other() {
     let dir = TempDir::new().unwrap();
-    let mut runs = open(&dir, 0);
-    (0..4).for_each(|_| grow(&runs));
+    let mut runs = open(&dir);
+    (0..4).for_each(|_| grow(&runs, 0));
     runs.truncate(ArchiveOffset(3 * RUN_IDS - 1)).unwrap();
     assert_eq!(files(&dir).len(), 2);
-    (0..9).for_each(|_| grow(&runs));
-    expect_exactly(&open(&dir, 0), 11 * RUN_IDS);
+    (0..9).for_each(|_| grow(&runs, 0));
+    expect_exactly(&open(&dir), 11 * RUN_IDS);
 }
 
 #[test]
@@ -155,10 +155,10 @@ fn stamped_history(
     step: fn() -> i64,
     stamp: fn(u64) -> u64,
 ) -> (Runs, Vec<StepKey>) {
-    let (mut runs, mut ids) = (open(dir, 0), Vec::new());
+    let (mut runs, mut ids) = (open(dir), Vec::new());
     for count in 0..200 {
         if count % 37 == 0 {
-            runs = open(dir, 0);
+            runs = open(dir);
             runs.clock = || CLOCK.get();
         }
         CLOCK.set(CLOCK.get().saturating_add_signed(step()));
@@ -166,7 +166,7 @@ fn stamped_history(
         ids.extend(numbers.clone().map(|number| stamped(stamp(CLOCK.get()), number)));
         let decisions = numbers.clone().map(|it| (ids[it as usize], ArchiveOffset(it)));
         runs.add(decisions, ArchiveOffset(numbers.end), Timestamp(CLOCK.get())).unwrap();
-        runs.merge(RUN_IDS, ALL_LOCAL).unwrap();
+        runs.merge(RUN_IDS, ALL_LOCAL, 0).unwrap();
     }
     (runs, ids)
 }
@@ -180,7 +180,7 @@ fn a_stamped_id_is_found_whatever_the_stamps_and_the_clock() {
     let start = CLOCK.get();
     for now in (0..12).map(|it| start - 90_000 + it * 30_000) {
         CLOCK.set(now);
-        runs.merge(0, ALL_LOCAL).unwrap();
+        runs.merge(0, ALL_LOCAL, 0).unwrap();
         for (position, &id) in (0..).zip(&ids).step_by(7) {
             assert!(!runs.rules_out(id) && !runs.rules_out_reading_filters(id));
             assert_eq!(runs.search(id).unwrap().0, [ArchiveOffset(position)]);
@@ -195,7 +195,7 @@ fn a_new_time_ordered_id_needs_no_read_although_others_have_sent_stamps_of_its_t
     let (runs, _) = stamped_history(&dir, || 1_000, half_are_early);
     for _ in 0..100 {
         CLOCK.set(CLOCK.get() + 10_000);
-        runs.merge(0, ALL_LOCAL).unwrap();
+        runs.merge(0, ALL_LOCAL, 0).unwrap();
         assert!((0..2_000).all(|age| runs.rules_out(stamped(CLOCK.get() - age, 1 << 50))));
     }
 }
@@ -205,6 +205,7 @@ fn a_new_time_ordered_id_needs_no_read_although_others_have_sent_stamps_of_its_t
 fn offloaded_history(
     runs: &mut Runs,
     dir: &TempDir,
+    filter_bytes_max: u64,
     id: fn(u64, u64) -> StepKey,
 ) -> (Vec<(StepKey, ArchiveOffset)>, [[u64; 2]; 4]) {
     const RUN_LEN: u64 = SEGMENT_LEN / 3;
@@ -216,7 +217,8 @@ fn offloaded_history(
         let new: Vec<_> = positions.map(|at| (id(CLOCK.get(), at), ArchiveOffset(at))).collect();
         let through = ArchiveOffset((count + 1) * RUN_LEN);
         runs.add(new.iter().copied(), through, Timestamp(CLOCK.get())).unwrap();
-        runs.merge(RUN_IDS, ArchiveOffset(count.saturating_sub(20) * RUN_LEN)).unwrap();
+        runs.merge(RUN_IDS, ArchiveOffset(count.saturating_sub(20) * RUN_LEN), filter_bytes_max)
+            .unwrap();
         ids.extend(new);
         let lens: Vec<_> = files(dir).iter().map(|it| it.metadata().unwrap().len()).collect();
         let [bytes, count] = &mut peaks[count as usize / 100];
@@ -234,9 +236,9 @@ fn an_id_is_listed_here_or_sought_in_its_segments_table_whatever_its_stamp() {
         2..5 => stamped(now - rand::random_range(0..400_000), number),
         _ => stamped(now - rand::random_range(0..10) * 1_000, number),
     };
-    let (ids, _) = offloaded_history(&mut open(&dir, 30_000), &dir, any);
-    let (runs, mut dropped) = (open(&dir, u64::MAX), 0);
-    runs.merge(0, ALL_LOCAL).unwrap();
+    let (ids, _) = offloaded_history(&mut open(&dir), &dir, 30_000, any);
+    let (runs, mut dropped) = (open(&dir), 0);
+    runs.merge(0, ALL_LOCAL, u64::MAX).unwrap();
     let local_from = ids[ids.len() - 21 * RUN_IDS as usize].1;
     for &(id, at) in ids.iter().step_by(7) {
         assert!(!runs.rules_out(id) && !runs.rules_out_reading_filters(id));
@@ -254,8 +256,8 @@ fn the_index_of_time_ordered_ids_levels_off_and_new_ones_need_no_table() {
     for filter_bytes_max in [0, u64::MAX] {
         let dir = TempDir::new().unwrap();
         let on_time = |now: u64, number| stamped(now - rand::random_range(0..60_000), number);
-        let mut runs = open(&dir, filter_bytes_max);
-        let (ids, peaks) = offloaded_history(&mut runs, &dir, on_time);
+        let mut runs = open(&dir);
+        let (ids, peaks) = offloaded_history(&mut runs, &dir, filter_bytes_max, on_time);
         let [_, [earlier_bytes, _], _, [bytes, files]] = peaks;
         assert!(bytes < earlier_bytes * 5 / 4 && bytes < 5 * ids.len() as u64, "{peaks:?}");
         assert!(files <= 20, "{peaks:?}");
