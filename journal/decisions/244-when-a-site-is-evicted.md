@@ -35,7 +35,8 @@ Those two changes were not measured by themselves. A candidate does not wait for
 campaigns at once when a neighbour with a shorter log asks for its vote, where it used to wait 65 ms.
 
 What failed: remembering a silence for a fixed 2 s missed cuts that came 2.1 s apart, so the memory is now a hundred times the silence. Without a second silence as a condition,
-the commits that had waited for a single stall of 107 ms evicted the site after it was over.
+the commits that had waited for a single stall of 107 ms evicted the site after it was over. And two stalls of 65 ms of a whole site's machines looked like a flapping link,
+so the link now counts as late only while two nodes of each site run without stalls.
 
 While one site serves alone, a node's link no longer counts against it. In one drill, the leader had been sidelined for a link that it did not need.
 

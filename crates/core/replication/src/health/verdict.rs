@@ -99,8 +99,10 @@ pub fn suspects(members: &[Member], me: NodeId) -> Vec<NodeId> {
 /// be far faster alone. Its calls would then wait for the witness, which is `to_witness` away.
 pub fn is_too_slow(members: &[Member], site: Site, to_witness: Duration) -> bool {
     let at = |site| members.iter().filter(move |it| it.site == site);
-    // One node's connections are not the link.
-    let is_link_late = members.iter().filter(|it| it.report[Part::Link].peak_ms > 0).count() >= 2;
+    // One node's connections are not the link, and a site whose machines stall is silent over any link.
+    let runs = |it: &&Member| it.is_current && it.report[Part::Stalls].peak_ms == 0;
+    let is_link_late = members.iter().filter(|it| it.report[Part::Link].peak_ms > 0).count() >= 2
+        && Site::BOTH.into_iter().all(|site| at(site).filter(runs).count() >= 2);
     let flaps = is_link_late && members.iter().any(|it| it.report.link_flaps);
     let is_late = is_link_late || second_best(members, site) >= Some(NOTICEABLE_US);
     let could_vote = at(site).filter(|it| it.report.commits < Excess::StayOver).count() >= 2;
