@@ -1,6 +1,6 @@
 # 183 Replicas with much to do execute on several threads
 
-**Status:** Current. It lifts [67](67-load-checkpoints-on-two-threads.md)'s limit on loading.
+**Status:** Current, with [another pool](231-one-cheaper-execution-thread.md). It lifts [67](67-load-checkpoints-on-two-threads.md)'s limit on loading.
 
 - A start of all nodes took 19 s with 30 million accounts. Most of it was the replay of six logs on one thread.
 - A node now loads each partition on a thread of its own, and replays them side by side.
