@@ -18,7 +18,11 @@ const GAP: &str = "archive/0/gap";
 const TRANSFERS: usize = 200_000;
 
 fn source() -> (Machine, Books, Vec<Settled>) {
-    let (mut source, books, decisions) = Machine::with_history(TRANSFERS);
+    let (mut source, mut books, mut decisions) = Machine::with_history(TRANSFERS / 2);
+    // A flush that is late would otherwise take both halves.
+    wait_until("it has a run", || !runs(&source).is_empty());
+    decisions.extend(source.settle(&mut books, TRANSFERS / 2));
+    source.checkpoint(&books, 10);
     wait_until("it has two runs", || runs(&source).len() >= 2);
     source.restart();
     (source, books, decisions.into_iter().step_by(97).collect())
