@@ -1,6 +1,6 @@
 # liveness-29: Since the fixes, drills sometimes miss their limits
 
-**Status:** Open. No answer was wrong.
+**Status:** Open for `rejoin` and `replace-machine`. No answer was wrong.
 
 **Found by:** The model who measured what the fixes cost, on real processes at full size.
 
@@ -14,7 +14,8 @@ Unknown. All the processes shared one machine and one disk. The failed run of `s
 After a cut, each answer now [waits for the witness](replication-6-the-side-without-the-witness-settled.md#cost), which leaves p99 only 3 or 4 ms under the limit. That may explain `link-cut`.
 
 ## Fix
-None.
+In part. A starting node read its log in pieces of 32 MiB, which held up every fsync on the shared disk. [248](../decisions/248-what-a-returning-node-costs.md) has that, and what remains.
+`site-loss`, `leader-kill` and `rolling-restart` each passed their last run at full size, which is too few runs to rule out a miss in one of nine.
 
 ## Tests
 **There is none.** The fault is a time on a full-size cluster, so a test of it would neither fail every time nor fit into CI. The drills show it.
