@@ -268,6 +268,20 @@ fn the_index_of_time_ordered_ids_levels_off_and_new_ones_need_no_table() {
     }
 }
 
+#[test]
+fn a_run_that_is_rewritten_alone_is_there_after_a_start() {
+    let dir = TempDir::new().unwrap();
+    let (runs, end) = (open(&dir), ArchiveOffset(2 * RUN_IDS));
+    for numbers in [0..RUN_IDS, RUN_IDS..end.0] {
+        let decisions = numbers.clone().map(|it| (stamped(it, it), ArchiveOffset(it)));
+        runs.add(decisions, ArchiveOffset(numbers.end), Timestamp(numbers.end)).unwrap();
+    }
+    runs.merge(RUN_IDS, end, 0).unwrap();
+    let runs = open(&dir);
+    assert_eq!(runs.through(), end);
+    assert_eq!(runs.search(stamped(RUN_IDS, RUN_IDS)).unwrap(), (Vec::new(), 0..1));
+}
+
 fn key(id: u128) -> StepKey {
     StepKey::first(TransferId(id))
 }
