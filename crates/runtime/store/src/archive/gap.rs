@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
 use fs_err::File;
-use ledger::{ArchiveBatch, ArchiveOffset, Record};
+use ledger::{ArchiveBatch, ArchiveOffset, Record, Watermark};
 use serde::{Deserialize, Serialize};
 
 use super::{Archive, Generation};
@@ -26,6 +26,9 @@ pub struct Gap {
     /// The log index of a checkpoint that reaches its end, unless the object stores have all of it. A
     /// disaster recovery needs a whole archive with such a checkpoint.
     pub checkpoint: Option<u64>,
+    /// The one on which the source had acted. It names the objects, even if a recovery cuts their uploads
+    /// off the log.
+    pub watermark: Watermark,
 }
 
 impl Gap {
@@ -61,6 +64,12 @@ impl Archive {
     /// The gap, once a checkpoint beyond it has confirmed that those records exist.
     pub fn gap(&self) -> Option<Range<ArchiveOffset>> {
         self.segments.gap().map(|gap| gap.bytes).filter(|gap| gap.end <= self.confirmed())
+    }
+
+    /// A watermark that would take the whole gap away, if the source had one.
+    pub fn watermark_above_gap(&self) -> Option<Watermark> {
+        let end = self.gap()?.end;
+        Some(self.segments.gap()?.watermark).filter(|it| end <= it.offset())
     }
 
     pub fn missing_len(&self) -> u64 {

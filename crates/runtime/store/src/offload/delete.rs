@@ -4,7 +4,7 @@
 //! after a checkpoint are compared with a replay, and may be replaced, which needs them on the disk.
 //!
 //! Invariant: it never passes the stored ID index either. A start would otherwise need the stores before
-//! it could call any ID new.
+//! it could call any ID new. The exception is a gap for which no peer has an index, which needs them anyway.
 
 use std::io;
 
@@ -37,6 +37,15 @@ pub fn delete(
     files.archive.offload(logged, &storage.reaper).map(Ok)
 }
 
+/// Closes a gap that lies wholly in the stores, and returns whether it did. The index is then rebuilt from
+/// them, which is far slower than copying a peer's, so call it only if no peer can help.
+pub fn leave_gap_to_stores(storage: &Storage, files: &PartitionFiles) -> io::Result<bool> {
+    match files.archive.watermark_above_gap().filter(|it| check(storage, files, it).is_ok()) {
+        Some(watermark) => files.archive.offload(&watermark, &storage.reaper).map(|()| true),
+        None => Ok(false),
+    }
+}
+
 fn check(storage: &Storage, files: &PartitionFiles, logged: &Watermark) -> Result<(), Deferred> {
     let (partition, stored) = (files.archive.partition, files.archive.watermark());
     // A start goes back as far as the lowest file, if those above it are damaged.
@@ -56,13 +65,21 @@ fn check(storage: &Storage, files: &PartitionFiles, logged: &Watermark) -> Resul
             || stored.uploader_of(segment) != logged.uploader_of(segment)
     };
     // The gap may have years of segments, and no copy of those is deleted here.
-    let (gap, count) =
-        (files.archive.gap().unwrap_or_default(), logged.offset().0.div_ceil(SEGMENT_LEN));
-    let absent = gap.start.0.div_ceil(SEGMENT_LEN)..(gap.end.0 / SEGMENT_LEN).min(count - 1);
-    for segment in (0..count).rev().take_while(is_new).filter(|it| !absent.contains(it)) {
+    let gap = files.archive.gap().unwrap_or_default();
+    let is_absent = |segment: u64| {
+        let bytes = stored.offset().0.max(segment * SEGMENT_LEN)
+            ..logged.offset().0.min((segment + 1) * SEGMENT_LEN);
+        !bytes.is_empty() && gap.start.0 <= bytes.start && bytes.end <= gap.end.0
+    };
+    let (stores, count) = (storage.remote.stores()?, logged.offset().0.div_ceil(SEGMENT_LEN));
+    let name = |segment| object_name(logged, partition, segment).ok_or(Deferred::Damaged);
+    for segment in (0..count).rev().take_while(is_new).filter(|&it| !is_absent(it)) {
         storage.control.check()?;
-        let name = object_name(logged, partition, segment).ok_or(Deferred::Damaged)?;
-        storage.remote.stores()?.probe(name)?;
+        stores.probe(name(segment)?)?;
+    }
+    // One store is enough for those, or no new machine could become whole after the loss of a site.
+    if is_absent(count - 1) {
+        stores.read(name(count - 1)?, 0..1)?;
     }
     Ok(())
 }

@@ -13,7 +13,7 @@ use super::Failure::{self, Disk, Peer};
 use super::{Holdings, Request, ask, receive_records};
 use crate::archive::{Archive, RunOffer};
 use crate::files::STEP_LEN;
-use crate::offload::delete::delete;
+use crate::offload::delete::{delete, leave_gap_to_stores};
 use crate::partitions::Storage;
 use crate::{Stream, frame};
 
@@ -42,6 +42,11 @@ pub fn backfill(storage: &Storage) -> io::Result<bool> {
                     tracing::debug!(partition = partition.0, from = source.0, %error, "could not copy old history")
                 }
             }
+        }
+    }
+    for files in &wanting {
+        if leave_gap_to_stores(storage, files)? {
+            return Ok(true);
         }
     }
     Ok(false)

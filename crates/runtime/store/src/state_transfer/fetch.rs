@@ -152,7 +152,8 @@ impl Fetch<'_> {
         let end = remote.max(deferred.unwrap_or_default());
         if end > self.agreed {
             let checkpoint = (end > remote).then_some(offered.applied.index);
-            let gap = Gap { bytes: self.agreed..end, checkpoint };
+            let gap =
+                Gap { bytes: self.agreed..end, checkpoint, watermark: theirs.watermark.clone() };
             let appended = self.partition_files.archive.append_gap(gap, self.generation);
             self.generation = appended.map_err(Disk)?.ok_or_else(|| Peer(overtaken()))?;
             self.progress.bytes_total =

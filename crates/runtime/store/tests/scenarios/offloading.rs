@@ -442,6 +442,43 @@ fn an_empty_disk_copies_the_index_and_no_segment_that_the_stores_have() {
     newcomer.expect_to_recall(&sites.decisions);
 }
 
+/// Has fetched the checkpoint and left out what the stores have. Its backfill finds no peer.
+fn newcomer_with_a_gap(sites: &Sites) -> Machine {
+    let mut newcomer = Machine::blank();
+    newcomer.stores = sites.machine.stores.clone();
+    newcomer.start();
+    newcomer.connect_to(&sites.machine);
+    newcomer.wire.hide_sources(true);
+    let fetch = Job::Fetch { partition: PARTITION, from: NodeId(2), may_defer_history: false };
+    assert!(matches!(newcomer.run(fetch), Done::MissingHistory(_, 1..)));
+    assert!(matches!(newcomer.next(), Ok(Done::Fetched(_))));
+    newcomer
+}
+
+#[test]
+fn an_empty_disk_becomes_whole_while_one_store_is_down() {
+    let sites = Sites::offloaded();
+    fs::remove_dir_all(sites.folder("a")).unwrap();
+    let newcomer = newcomer_with_a_gap(&sites);
+    let_it_backfill(&newcomer);
+    newcomer.expect_to_recall(&sites.decisions);
+}
+
+/// A recovery takes it for a whole copy, although its log may lack the uploads.
+#[test]
+fn a_replica_that_lacks_only_what_the_stores_have_becomes_whole_without_a_peer() {
+    let (mut sites, mut survivor) = (Sites::offloaded(), None);
+    sites.while_unmounted(|sites| survivor.insert(newcomer_with_a_gap(sites)).crash());
+    let mut survivor = survivor.unwrap();
+    sites.machine.crash();
+    fs::remove_dir_all(sites.folder("a")).unwrap();
+    assert!(offline::read(&survivor.path("")).unwrap().archive_gaps.is_empty());
+    survivor.start();
+    assert!(matches!(survivor.next(), Ok(Done::MissingHistory(_, 0))));
+    survivor.expect_to_recall(&sites.decisions);
+    survivor.expect_archive_end(sites.books.ledger.archive_end());
+}
+
 #[test]
 fn a_node_that_has_offloaded_does_not_start_without_its_stores() {
     let Sites { mut machine, stores: _kept, .. } = Sites::offloaded();
