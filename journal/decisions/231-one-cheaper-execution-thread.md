@@ -24,6 +24,18 @@ Cores at 250,000/s over all six nodes, with the busiest thread in brackets, by [
 That EPYC pair was the best. The old build's other run had a p99 of 837 ms, and the new one's had 102 on a busy host and 66 under the profiler. **With 30 million accounts the new build
 collapsed,** to 180,000/s with a p99 of 11 s. The floor's median was 8 ms in that run, so the one disk was probably full: six nodes write about 750 MB/s to it.
 
+## With every change
+
+At `4b8f2b14` on the EPYC, one run each. None had an election or a violation.
+
+| Rate; accounts; seconds | p50, p99, ms | CPU, µs | Floor p50, p99.9, ms | |
+|---|---|---|---|---|
+| 250,000/s; 30 million; 12 | 28, **758** | **60** | 4.7, 42 | The archive's appends took 2.1 cores, against 0.7 in the next row |
+| 250,000/s; 3 million; 5 | 10.4, 18.8 | **52** | 3.4, 9.8 | The leader's thread was at 0.94 |
+| 200,000/s; 30 million; 10 | 9.8, 15.7 | 63 | 3.5, 9.2 | |
+| 150,000/s; 30 million; 10 | 10.6, **107** | 72 | 3.9, 131 | The host was busy |
+| 40,000/s; a million; 6 | 5.7, 7.7 | **168** | 3.1, 5.0 | 1.86 floors, as before |
+
 ## The roofline
 
 A transfer needs two index buckets, two rows and two slots of the dedup window, which is about 0.2 µs if the misses overlap. It writes about 300 bytes, and its checksums are a chain of

@@ -32,7 +32,10 @@ The simulator has no API, so it runs only the gateway's refusal.
 **The slowest refusals got worse,** which I had not foreseen. They look like calls that met the queue's deadline of 500 ms. The largest member is served at a small part of the rate at which it sends, so when
 its oldest call has waited 80 ms, its newest will wait for many times that. A queue is therefore also full if its oldest call has waited 20 ms, and it holds over 256 calls and more than it starts in 100 ms.
 
+With that rule and 500,000/s offered, one run at `4b8f2b14` answered 362,000 a second with a p50 of 37 ms, and refusals took 0.7 and 3.7 ms. It had no election. We did not repeat it at 600,000/s.
+
 ## Bursts
 
 `standing-orders` had a p99 of 41 ms before 231, and 28 after. Leaving the shared thread at 4 ms of 10 gave 25, a least concurrency of 4,096 gave 25, sharing out small entries 24, and none 26.
-Never returning to the shared thread gave 34. These are single runs of 6 s, and only the first difference is clear. The aim of 20 ms is missed.
+Never returning to the shared thread gave 34. These are single runs of 6 s, and only the first difference is clear. With every change it had 20.0 ms,
+and over HTTP/2 21.3, so the aim is just missed. `ticket-sale` over HTTP/2 had 19.9.
