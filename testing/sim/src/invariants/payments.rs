@@ -1,10 +1,10 @@
-//! Judges each reply to a payment's call against the reference's decisions (P1, P2, P4).
+//! Judges each reply to a payment's call against the reference's decisions (P1, P2, P4, P10, P11, P13).
 //!
 //! A reply must be right for the payment as it stood at some instant during the call. What is right is
 //! worked out here from the steps alone, without the gateway's code.
 
-use ledger::StepAction::{Expire, Post, Return, Void};
-use ledger::StepOutcome::{Declined, Held, Settled};
+use ledger::StepAction::{Expire, Hold, Pay, Post, Return, Void};
+use ledger::StepOutcome::{Declined, Expired, Held, Settled};
 use ledger::{
     AccountId, BadStep, Epoch, FollowUp, LivePosition, MemberId, Partition, PaymentStep, Rules,
     StepDecision, StepKey, Timestamp, TransferId,
@@ -93,6 +93,32 @@ fn follow_up_reply(follow_up: FollowUp, steps: &[StepDecision]) -> Option<Reply>
     }
 }
 
+/// Checks the promises that a payment's steps must keep among themselves. The checker sees only the steps
+/// that some client was shown.
+fn check_steps(steps: &[StepDecision]) {
+    let mut return_ids = Vec::new();
+    for it in steps {
+        match it.step.action {
+            Pay(deadline) | Hold(deadline, _) => {
+                let is_late = deadline.get().is_some_and(|deadline| it.time >= deadline);
+                check!(!is_late || matches!(it.outcome, Declined(_)), "P13: {it:?} is too late");
+            }
+            Post | Void(_) | Expire => {
+                let is_overdue = steps[0].expires().map(|expires| it.time >= expires);
+                check!(
+                    is_overdue == Some(it.outcome == Expired),
+                    "P10: {it:?} ends {:?}",
+                    steps[0]
+                );
+            }
+            Return { label, .. } => {
+                check!(!return_ids.contains(&label.return_id), "P11: {it:?} is decided twice");
+                return_ids.push(label.return_id);
+            }
+        }
+    }
+}
+
 impl World<'_> {
     /// The steps of a payment that the logs have decided, each with its epoch.
     pub fn steps(&self, id: TransferId) -> (Vec<Epoch>, Vec<StepDecision>) {
@@ -123,6 +149,7 @@ impl World<'_> {
             _ => return check!(false, "{call:?} gets {reply:?}"),
         };
         let ((epochs, steps), mut as_replay) = (self.steps(id), Some(reply.clone()));
+        check_steps(&steps);
         if let Some((number, replayed)) = told_step(reply) {
             let key = StepKey { id, number };
             let place = steps
