@@ -85,6 +85,8 @@ impl Archive {
     /// Makes a whole copy the last run of the index, unless it no longer joins that.
     pub fn finish_run_copy(&self, copy: RunCopy) -> io::Result<()> {
         let _maintenance = self.index_maintenance.lock();
+        // The run may reach beyond the checkpoint, and a start trusts the segments under the whole index.
+        self.sync(self.confirmed())?;
         let mut runs = self.index.runs.write();
         let adopted = runs.adopt(copy.file.path());
         *self.index.memtable.lock() = Memtable::after(runs.through(), Memtable::room());
@@ -96,5 +98,38 @@ impl Archive {
 
     pub fn abandon_run_copy(&self) -> io::Result<()> {
         remove(&self.index.runs.read().path_of_copy()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::Ordering;
+
+    use ledger::{ArchiveBatch, PartitionId, Record};
+
+    use super::*;
+    use crate::archive::Runs;
+    use crate::data_dir::DataDir;
+    use crate::files::Reaper;
+
+    /// A start takes the segments for durable as far as the index reaches.
+    #[test]
+    fn the_records_that_a_copied_run_covers_are_synced() {
+        let mut batch = ArchiveBatch::at(ArchiveOffset(0));
+        batch.push(&Record::Index([1; _]));
+        let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [source, archive] = dirs.each_ref().map(|dir| {
+            let (data_dir, partition) = (DataDir::unlocked(dir.path()), PartitionId(0));
+            let runs = Runs::open(data_dir.index(partition), Reaper::start().unwrap()).unwrap();
+            let archive = Archive::open(&data_dir, partition, ArchiveOffset(0), runs).unwrap();
+            archive.append(&batch).map(|()| archive).unwrap()
+        });
+        assert!(source.store_index_through(batch.end()).unwrap());
+        let offer = source.offer_runs().unwrap().remove(0);
+        let mut copy = archive.begin_run_copy(&offer).unwrap();
+        copy.push(&source.read_run(offer.salt, 0)).unwrap();
+        archive.finish_run_copy(copy).unwrap();
+        assert_eq!(archive.index.stored_through(), batch.end());
+        assert_eq!(archive.synced.load(Ordering::SeqCst), batch.end().0);
     }
 }
