@@ -283,6 +283,22 @@ tests:
               summary: "a1 keeps being slow: disk."
               runbook: docs/runbook.md#meridianslowpart
 
+  - name: a node that is ready without the old history is a ticket, unless it soon has that
+    interval: 1m
+    input_series:
+      - series: 'meridian_peer_missing_history_bytes{node="b1", peer="a1"}'
+        values: 9000x20
+      - series: 'meridian_peer_missing_history_bytes{node="b1", peer="a2"}'
+        values: 9000x10 0x10
+    alert_rule_test:
+      - eval_time: 16m
+        alertname: MeridianHistoryMissing
+        exp_alerts:
+          - exp_labels: {severity: ticket, peer: a1}
+            exp_annotations:
+              summary: a1 lacks old history, which has one copy fewer meanwhile.
+              runbook: docs/runbook.md#meridianhistorymissing
+
   - name: trouble with old history is reported unless it passes by itself
     interval: 1m
     input_series:

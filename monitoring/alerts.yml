@@ -110,6 +110,14 @@ groups:
           summary: "{{ $labels.node }} runs, but is cut off or has not caught up."
           runbook: docs/runbook.md#meridiannodenotready
 
+      - alert: MeridianHistoryMissing
+        expr: max by (peer) (meridian_peer_missing_history_bytes) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.peer }} lacks old history, which has one copy fewer meanwhile."
+          runbook: docs/runbook.md#meridianhistorymissing
+
       - alert: MeridianOverloaded
         expr: sum by (node) (rate(meridian_retries_total{reason="overloaded"}[2m])) > 10
         for: 5m
