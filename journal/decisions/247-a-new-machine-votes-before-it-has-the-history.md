@@ -29,7 +29,7 @@ Any replica skips what the source has given to the object stores. That gap close
 
 - No replica of its group moves, and a move ends only once a *whole* neighbour has its last entry.
 - A dead machine is not replaced while its site has only partial copies. They fill across the link, and the replacement then goes through.
-- A recovery keeps it only if a whole survivor's checkpoint covers the gap. That survivor's log would often do, but it may be unable to execute it. Giving every partial copy up was simpler, and would have
+- A recovery keeps it only if a whole survivor's checkpoint covers the gap. Its log does too, if that has the receipts from which to replay it ([replication-78](../bugs/replication-78-a-recovery-gives-up-a-copy-that-it-could-fill.md)). Giving every partial copy up was simpler, and would have
   lost transfers that only that voter had in its site.
 
 ## What failed

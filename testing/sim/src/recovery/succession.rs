@@ -191,7 +191,7 @@ impl World<'_> {
     }
 
     /// Checks a refusal with `WouldNotAddUp`. It is justified only if every surviving log of the
-    /// partition lacks a committed entry.
+    /// partition lacks a committed entry, or follows old history that no survivor has.
     pub(super) fn check_refusal(&mut self, partition: PartitionId, folders: &Folders) {
         let with_data = || folders.values().filter(|folder| !folder.is_blank());
         let ledger =
@@ -203,8 +203,15 @@ impl World<'_> {
         let topology =
             topologies.max_by_key(|it| it.version()).expect("a directory with data has one");
         let replicas = topology.replicas(group(partition)).into_iter();
-        let mut logs =
-            replicas.filter_map(|node| folders.get(name(node))?.disk.logs.get(&group(partition)));
+        let copies = Vec::from_iter(replicas.filter_map(|node| {
+            let folder = folders.get(name(node))?;
+            let log = folder.disk.logs.get(&group(partition))?;
+            let gap = folder.archive_gaps.get(&group(partition)).copied();
+            Some((log, gap.filter(|&gap| gap <= log.base.index)))
+        }));
+        let whole = copies.iter().filter(|(_, gap)| gap.is_none());
+        let reached = whole.map(|(log, _)| log.committed.index).max();
+        let mut logs = copies.iter().filter(|&&(_, gap)| gap <= reached).map(|(log, _)| log);
         check!(
             !logs.any(|log| log.holds(last.unwrap_or_default())),
             "p{}: the recovery is refused, and yet a survivor has every commit",

@@ -22,8 +22,10 @@ scripts![
     node_without_the_old_history_calls_no_old_id_new,
     site_of_wiped_nodes_votes_only_with_a_whole_history,
     sites_only_whole_copy_is_not_replaced,
+    last_whole_copies_are_not_replaced_while_the_other_site_serves,
     sites_only_whole_copy_is_not_moved_away,
     recovery_keeps_a_copy_whose_gap_a_survivor_can_fill,
+    recovery_keeps_a_copy_whose_gap_a_survivors_log_reaches,
     recovery_is_refused_if_no_survivor_has_the_old_history,
 ];
 
@@ -126,6 +128,22 @@ fn sites_only_whole_copy_is_not_replaced(world: &mut World) {
     world.expect("the history has crossed the link", |it| has_the_whole_history(it, B1 | B2));
 }
 
+/// Site A has serving leaders, but none of its running machines has the old history.
+fn last_whole_copies_are_not_replaced_while_the_other_site_serves(world: &mut World) {
+    make_history(world);
+    wipe_and_catch_up(world, A1);
+    wipe_and_catch_up(world, A2);
+    expect_usual_voters(world);
+    world.kill(B);
+    world.expect_service();
+    world.kill(A3);
+    world.wait(2000..=2100);
+    let replacement = world.replacement_of(B1);
+    let answer = world.ask(ALL, &replacement);
+    check!(matches!(answer, Err(ChangeRefused::OnlyWholeCopy { .. })), "the answer is {answer:?}");
+    let_backfill_go_on(world);
+}
+
 /// The others are wiped just as a3 begins to leave.
 fn sites_only_whole_copy_is_not_moved_away(world: &mut World) {
     make_history(world);
@@ -150,6 +168,30 @@ fn recovery_keeps_a_copy_whose_gap_a_survivor_can_fill(world: &mut World) {
     check!(plan.start.emptied_at(A1.id()).next().is_none(), "a1's log is given up");
     world.expect_service_at(A1);
     let_backfill_go_on(world);
+}
+
+/// a1 has copied a2's checkpoint, and a3's is older. a1 votes, so it may have commits that a3 lacks.
+fn recovery_keeps_a_copy_whose_gap_a_survivors_log_reaches(world: &mut World) {
+    make_history(world);
+    world.setup.tuning.checkpoint_after_bytes = 1 << 30;
+    world.restart(A3);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.wait(2000..=2100);
+    world.cut(A1, A3);
+    wipe(world, A1);
+    world.reach("a1 has every checkpoint", |world| {
+        world.disk(A1).partitions.values().filter(|it| it.checkpoint.is_some()).count()
+            == world.partitions().count()
+    });
+    world.repair_links();
+    expect_usual_voters(world);
+    world.wait_about_a_second();
+    world.kill(A2 | B | W);
+    let plan = recover(world, A2 | B | W);
+    check!(plan.start.emptied_at(A1.id()).next().is_none(), "a1's log is given up");
+    let_backfill_go_on(world);
+    world.expect_service_at(A1);
+    world.expect("a3 has filled the gap", |world| has_the_whole_history(world, A1));
 }
 
 fn recovery_is_refused_if_no_survivor_has_the_old_history(world: &mut World) {

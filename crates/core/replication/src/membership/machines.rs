@@ -36,8 +36,8 @@ pub enum ChangeRefused {
     )]
     StillNeeded { name: String, group: u16 },
     #[error(
-        "{name} may have its site's only whole copy of partition {group}'s history: start it again, or wait \
-         until {copying} has copied that history. See `meridian status`"
+        "{name} may have its site's only whole copy of partition {group}'s history, or the last of all: start it \
+         again, or wait until {copying} has copied that history. See `meridian status`"
     )]
     OnlyWholeCopy { name: String, group: u16, copying: String },
     #[error("there is already a machine named {0}")]
@@ -135,20 +135,23 @@ fn identify(
 /// Checks that a machine can be replaced, which gives up its disk. Each of its groups must have a
 /// serving leader, which shows that the machine does not hold the last copy of a committed entry.
 ///
-/// Neighbours that vote without the old history must not be all that its site has left.
+/// That shows nothing of the old history. Replicas that vote without it must not be all that the machine's
+/// site, or the whole group, has left.
 fn check_dispensable(cluster: &ClusterView, node: NodeId) -> Result<(), ChangeRefused> {
     let (topology, name) = (cluster.topology(), cluster.topology().name(node).to_owned());
     if cluster.peers.alive().has(node) {
         return Err(ChangeRefused::StillAnswering(name));
     }
     for group in topology.groups().filter(|&it| topology.group_config(it).data().has(node)) {
-        let beside = topology.group_config(group).beside(node);
-        let partial = beside & cluster.lacking_history(group);
-        let has_whole_copy =
-            cluster.live_statuses(beside - partial, group).any(|(_, it)| it.has_cluster_data);
-        if let Some(copying) = partial.iter().next().filter(|_| !has_whole_copy) {
-            let copying = topology.name(copying).to_owned();
-            return Err(ChangeRefused::OnlyWholeCopy { name, group: group.0, copying });
+        let group_config = topology.group_config(group);
+        for others in [group_config.beside(node), group_config.data().without(node)] {
+            let partial = others & cluster.lacking_history(group);
+            let has_whole_copy =
+                cluster.live_statuses(others - partial, group).any(|(_, it)| it.has_cluster_data);
+            if let Some(copying) = partial.iter().next().filter(|_| !has_whole_copy) {
+                let copying = topology.name(copying).to_owned();
+                return Err(ChangeRefused::OnlyWholeCopy { name, group: group.0, copying });
+            }
         }
     }
     let waits = |&group: &_| {
