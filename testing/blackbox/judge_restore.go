@@ -130,6 +130,10 @@ func (r Restored) judgeOutcomes() {
 	known := map[string]bool{}
 	for _, c := range r.calls("lookup") {
 		f := r.fates[key{true, c.Ask.ID}]
+		if f == nil {
+			r.require(false, keepsOutcome, r.backup, c, "had no outcome in the original cluster")
+			continue
+		}
 		found, _ := r.legs(f)
 		r.require(found > 0 == (c.Got.Outcome == "settled"), isWhole, r.backup, c)
 		if known[c.Ask.ID] = c.HTTP == 200; c.HTTP != 200 {

@@ -89,7 +89,8 @@ func (v *Verdict) judgeRestoredTimes(times map[key]string) {
 		}
 	}
 	for _, c := range v.byKind["restored transfer"] {
-		if f := v.fates[key{true, c.Ask.ID}]; c.HTTP == 200 && f.acked < v.backup(c.Backup).Sent {
+		// judgeOutcomes reports an ID that has no fate.
+		if f := v.fates[key{true, c.Ask.ID}]; f != nil && c.HTTP == 200 && f.acked < v.backup(c.Backup).Sent {
 			v.require(c.Got.Time == f.Got.Time, timeIsRestored, c, f)
 		}
 	}
