@@ -45,6 +45,8 @@ func attack(dir string) bool {
 		{"bad input is refused, and uses up no ID", a.badInput},
 		{"a member cannot act as an operator", a.poseAsOperator},
 		{"a member cannot act for another", a.actForAnotherMember},
+		{"an operator can do only what its roles allow", a.exceedARole},
+		{"a grave act takes two operators, and takes effect once", a.actAlone},
 		{"a bad step of a payment is refused, and uses nothing up", a.badSteps},
 		{"a client without a member's certificate gets no answer", a.poseAsMember},
 		{"only a node can connect to the peer port", a.poseAsPeer},

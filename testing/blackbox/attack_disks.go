@@ -207,8 +207,7 @@ func (a *Attacker) damageBackups() {
 		first, second := meridian("backup", "check", "--cluster", a.file(), backups, "--backup", "1"), meridian("backup", "check", "--cluster", a.file(), backups, "--backup", "2")
 		a.ok(first.Status == 1 || second.Status == 1, how, first, second)
 		damaged, into := map[bool]string{true: "1", false: "2"}[first.Status == 1], filepath.Join(a.dir, "restored")
-		restore := meridian("restore", "--from", backups, "--backup", damaged, "--succeeds", a.file(), "--dir", into,
-			"--site-a", "127.0.2.1,127.0.2.2,127.0.2.3", "--site-b", "127.0.2.4,127.0.2.5,127.0.2.6", "--witness", "127.0.2.7")
+		restore := meridian(append([]string{"restore", "--from", backups, "--backup", damaged, "--succeeds", a.file(), "--dir", into}, spareSites()...)...)
 		_, err := os.Stat(into)
 		a.ok(restore.Status == 1 && os.IsNotExist(err), how, restore, err)
 		undo()

@@ -133,33 +133,36 @@ func (a *Attacker) badFrames() {
 	}
 }
 
-// These are well-formed requests that only an operator may send.
-var operatorsRequests = []string{
-	`POST /v1/accounts {"accounts":[{"account":"5","member":7,"opening_balance":"9","overdraft_limit":"0"}]}`,
-	`POST /v1/changes {"id":"00000000-0000-0000-0000-000000000001","action":"fund","account":"12","amount":"9"}`,
-	`POST /v1/cutoffs {"id":"00000000-0000-0000-0000-000000000002"}`,
-	`POST /v1/policy {"drain":{"a2":true}}`,
-	`POST /v1/policy {"evict":"b"}`,
-	`POST /v1/policy {"evict_over_ms":0}`,
-	`POST /v1/changes {"id":"00000000-0000-0000-0000-000000000003","action":"withdraw","account":"12","amount":"9"}`,
-	`POST /v1/verification {"id":1,"begin":true,"mb_per_s":1}`,
-	`POST /v1/backup/cuts {"tag":"1"}`,
-	`POST /v1/upgrade {"rules":2}`,
-	`POST /v1/machines {"action":"add","name":"a9","site":"a","api":"127.0.0.1:1","peer":"127.0.0.1:2"}`,
-	`POST /v1/machines {"action":"replace","name":"a2","since":0,"api":"127.0.0.1:1","peer":"127.0.0.1:2"}`,
-	`POST /v1/machines {"action":"remove","name":"a2","since":0}`,
-	"GET /v1/backup/partitions/0/snapshot",
-	"GET /v1/backup/partitions/0/records?from=0&to=99",
-	"GET /v1/policy",
-	"GET /v1/certificates",
-	"GET /v1/audit",
-	"GET /v1/proposals",
-	"GET /v1/proposals/1",
-	`POST /v1/proposals {"acts":["an act"]}`,
-	`POST /v1/proposals/1/approve {}`,
-	`POST /v1/proposals/1/cancel {}`,
-	`POST /v1/changes {"id":"00000000-0000-0000-0000-000000000004","action":"two_person_on"}`,
-	"GET /console/views",
+// operatorsRequests returns well-formed requests that only an operator may send.
+func operatorsRequests() []string {
+	spare := fmt.Sprintf(`"api":%q,"peer":%q`, spareAPI(), sparePeer())
+	return []string{
+		`POST /v1/accounts {"accounts":[{"account":"5","member":7,"opening_balance":"9","overdraft_limit":"0"}]}`,
+		`POST /v1/changes {"id":"00000000-0000-0000-0000-000000000001","action":"fund","account":"12","amount":"9"}`,
+		`POST /v1/cutoffs {"id":"00000000-0000-0000-0000-000000000002"}`,
+		`POST /v1/policy {"drain":{"a2":true}}`,
+		`POST /v1/policy {"evict":"b"}`,
+		`POST /v1/policy {"evict_over_ms":0}`,
+		`POST /v1/changes {"id":"00000000-0000-0000-0000-000000000003","action":"withdraw","account":"12","amount":"9"}`,
+		`POST /v1/verification {"id":1,"begin":true,"mb_per_s":1}`,
+		`POST /v1/backup/cuts {"tag":"1"}`,
+		`POST /v1/upgrade {"rules":2}`,
+		`POST /v1/machines {"action":"add","name":"a9","site":"a",` + spare + "}",
+		`POST /v1/machines {"action":"replace","name":"a2","since":0,` + spare + "}",
+		`POST /v1/machines {"action":"remove","name":"a2","since":0}`,
+		"GET /v1/backup/partitions/0/snapshot",
+		"GET /v1/backup/partitions/0/records?from=0&to=99",
+		"GET /v1/policy",
+		"GET /v1/certificates",
+		"GET /v1/audit",
+		"GET /v1/proposals",
+		"GET /v1/proposals/1",
+		`POST /v1/proposals {"acts":["an act"]}`,
+		`POST /v1/proposals/1/approve {}`,
+		`POST /v1/proposals/1/cancel {}`,
+		`POST /v1/changes {"id":"00000000-0000-0000-0000-000000000004","action":"two_person_on"}`,
+		"GET /console/views",
+	}
 }
 
 // Every path in the OpenAPI document must be in operatorsRequests, in requestsOfMember7, or under one of these prefixes. So a
@@ -167,14 +170,14 @@ var operatorsRequests = []string{
 var membersPaths = []string{"/v1/transfers", "/v1/accounts/", "/v1/cutoffs/", "/v1/status", "/livez", "/readyz", "/metrics", "/openapi.json"}
 
 func (a *Attacker) poseAsOperator() {
-	for _, request := range operatorsRequests {
+	for _, request := range operatorsRequests() {
 		a.expect(7, "a1", request, 403)
 		reply := a.ask(a.as(7), "witness", request)
 		a.ok(reply.Status == 403 || reply.Status == 503, "at the witness", request, reply)
 	}
 	for path := range a.expect(7, "a1", "GET /openapi.json", 200).Fields["paths"].(map[string]any) {
-		example := strings.NewReplacer("{partition}", "0", "{member}", "7", "{account}", "12").Replace(path)
-		tried := strings.Contains(strings.Join(slices.Concat(operatorsRequests, requestsOfMember7), " "), " "+example)
+		example := strings.NewReplacer("{partition}", "0", "{member}", "7", "{account}", "12", "{proposal}", "1").Replace(path)
+		tried := strings.Contains(strings.Join(slices.Concat(operatorsRequests(), requestsOfMember7), " "), " "+example)
 		a.ok(tried || slices.ContainsFunc(membersPaths, func(it string) bool { return strings.HasPrefix(path, it) }), "no attack covers the route", path)
 	}
 	a.expect(operator, "b1", "GET /v1/accounts/5", 404)
@@ -191,19 +194,19 @@ func (a *Attacker) badOrders() {
 		}
 	}
 	machine := func(action, name, more, peer string) string {
-		return fmt.Sprintf(`POST /v1/machines {"action":%q,"name":%q,%s,"api":"127.0.0.1:1","peer":%q}`, action, name, more, peer)
+		return fmt.Sprintf(`POST /v1/machines {"action":%q,"name":%q,%s,"api":%q,"peer":%q}`, action, name, more, spareAPI(), peer)
 	}
 	for _, name := range []string{"", "../../etc", "a1", "witness", "a b", "a\n", strings.Repeat("a", 5000)} {
-		requests = append(requests, machine("add", name, `"site":"a"`, "127.0.0.1:2"))
+		requests = append(requests, machine("add", name, `"site":"a"`, sparePeer()))
 	}
-	for _, peer := range []string{"", "nowhere", "x:99999", a.node("b1").Peer, "127.0.0.1:1"} {
+	for _, peer := range []string{"", "no address", sparePeer() + "99999", a.node("b1").Peer, spareAPI()} {
 		requests = append(requests, machine("add", "a9", `"site":"a"`, peer))
 	}
 	requests = append(requests,
-		machine("add", "w2", `"site":"witness"`, "127.0.0.1:2"),
-		machine("add", "c1", `"site":"c"`, "127.0.0.1:2"),
-		machine("replace", "a2", `"since":0`, "127.0.0.1:2"), // a2 is still running.
-		machine("replace", "a9", `"since":0`, "127.0.0.1:2"),
+		machine("add", "w2", `"site":"witness"`, sparePeer()),
+		machine("add", "c1", `"site":"c"`, sparePeer()),
+		machine("replace", "a2", `"since":0`, sparePeer()), // a2 is still running.
+		machine("replace", "a9", `"since":0`, sparePeer()),
 		`POST /v1/machines {"action":"remove","name":"a2","since":0}`, // Site A would have only two machines.
 		`POST /v1/machines {"action":"remove","name":"witness","since":0}`,
 		`POST /v1/policy {"drain":{"a1":true,"a2":true,"b1":true,"b2":true}}`,

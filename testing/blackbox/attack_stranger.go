@@ -14,7 +14,7 @@ import (
 
 func (a *Attacker) otherCluster() string {
 	dir := filepath.Join(a.dir, "other")
-	meridian("init", "--dir", dir, "--site-a", "127.0.1.1,127.0.1.2,127.0.1.3", "--site-b", "127.0.1.4,127.0.1.5,127.0.1.6", "--witness", "127.0.1.7")
+	meridian(append([]string{"init", "--dir", dir}, spareSites()...)...)
 	return filepath.Join(dir, "cluster.json")
 }
 
@@ -31,7 +31,7 @@ func (a *Attacker) foreign(pick func(clusterFile) Credentials) *tls.Config {
 func (a *Attacker) poseAsMember() {
 	foreigner := a.foreign(func(it clusterFile) Credentials { return it.Operator })
 	for name, stranger := range map[string]*tls.Config{"nobody": tlsConfig(a.file(), Credentials{}), "a node": a.asNode("a2"), "a foreigner": foreigner} {
-		for _, request := range append([]string{"GET /v1/status", "GET /metrics", a.pay(12, 34, 1)}, operatorsRequests...) {
+		for _, request := range append([]string{"GET /v1/status", "GET /metrics", a.pay(12, 34, 1)}, operatorsRequests()...) {
 			for _, node := range []string{"a1", "witness"} {
 				a.ok(a.ask(stranger, node, request).Status == 0, name, node, request)
 			}
