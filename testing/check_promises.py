@@ -21,7 +21,7 @@ HERE = Path(__file__).resolve().parent
 # These parts of ./test.sh cover promises that the checker cannot reach over HTTP.
 SUITES = ["python", "java", "guide", "alerts", "console", "faultdisk"]
 # Errors are planted in the records of these runs, to show that every rule can fail.
-PLANTED = ["upkeep-3", "disasters-3", "long-pause-3", "upgrade-3", "payments-3"]
+PLANTED = ["upkeep-3", "disasters-3", "long-pause-3", "upgrade-3", "payments-3", "history-3"]
 
 
 def parse_options():

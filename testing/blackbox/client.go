@@ -54,6 +54,9 @@ type clusterFile struct {
 	Operator Credentials
 	Members  map[int]Credentials
 	Nodes    []Node
+	History  struct {
+		Stores []struct{ Site, Folder string }
+	}
 }
 
 type Credentials struct{ Cert, Key string }

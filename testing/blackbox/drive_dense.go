@@ -26,7 +26,10 @@ var denseTraffic, heavyTraffic = denseWith(1500, 10_000), denseWith(100, 400)
 
 // denseWith is given the mean ms between the ordered batches of a stream, and between openings.
 func denseWith(batchMs, openingMs float64) Traffic {
-	start := func(d *Scene) { d.startDense(batchMs, openingMs) }
+	start := func(d *Scene) {
+		d.startDenseTransfers(batchMs)
+		d.every(openingMs, 1, d.openings())
+	}
 	return Traffic{accounts: denseAccounts, start: start, withoutHTTP2: 2, commandMax: 2 * time.Minute, answersMax: grace, verifyMax: 5 * time.Minute}
 }
 
@@ -81,7 +84,7 @@ func between(first uint64, count int) Ask {
 
 func fromHot() Ask { return transferOf(hot, hot+1+rand.Uint64N(sinks), 1+rand.Int64N(1000)) }
 
-func (d *Scene) startDense(batchMs, openingMs float64) {
+func (d *Scene) startDenseTransfers(batchMs float64) {
 	c := d.client
 	d.every(3, 500, func() { // A single payment, and then a question about it at the other site.
 		it := pick([]Ask{between(span, crowdSize), between(span, crowdSize), fromHot()})
@@ -110,7 +113,6 @@ func (d *Scene) startDense(batchMs, openingMs float64) {
 	for stream := range streams {
 		d.every(batchMs, 1, func() { d.sendOrderedBatch(stream) })
 	}
-	d.every(openingMs, 1, d.openings())
 }
 
 // sendOrderedBatch sends an ordered batch of 1,000 to both sites at once. Those of stream 0 are long runs of debits

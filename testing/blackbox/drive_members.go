@@ -246,7 +246,6 @@ func (d *Driver) follow(member int, name, cursor string, pageSize int) {
 }
 
 // reconcile fetches a member's position at a recent cut-off, and one account's statement up to it.
-// The statement's pages come from both sites, and are recorded as one answer.
 func (d *Driver) reconcile() {
 	d.memory.Lock()
 	account := pick(d.accounts[:min(len(d.accounts), 100)])
@@ -256,7 +255,11 @@ func (d *Driver) reconcile() {
 		return
 	}
 	d.tryOnce(Call{Kind: "positions", Who: account.member, Ask: Ask{Through: 1 + rand.IntN(through)}}, d.anyNode())
-	call := statement(account, 10+rand.IntN(100))
+	d.readPeriod(statement(account, 10+rand.IntN(100)), through)
+}
+
+// readPeriod reads a statement of one or two periods. Its pages come from both sites, and are recorded as one answer.
+func (d *Driver) readPeriod(call Call, through int) {
 	call.Ask.After, call.Ask.Through = max(0, through-1-rand.IntN(2)), through
 	whole := d.retrySerially(call, d.anyNode())
 	for whole.HTTP == 200 && whole.Got.Next != "" {

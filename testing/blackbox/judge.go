@@ -86,6 +86,9 @@ func judgeQuickly(calls []*Call, cuts []Cut) *Verdict {
 		if call.Label == "woken" && call.HTTP == 200 {
 			v.counts["answers of a node that was waking"]++
 		}
+		if call.Label == old {
+			v.counts[fmt.Sprint("old ", call.Kind, ": status ", call.HTTP)]++
+		}
 		v.isScenario = v.isScenario || call.Label == imported
 		v.hasPayments = v.hasPayments || call.Details != nil
 		v.judgeShape(call)
@@ -103,6 +106,7 @@ func judgeQuickly(calls []*Call, cuts []Cut) *Verdict {
 	// A scenario whose cluster is stuck reads no feeds, and their absence would bury the cause in other violations.
 	if !v.isScenario || v.require(len(v.byKind["log"]) > 0, everyNodeServes, "the final reads were never made, so no feed is judged") {
 		v.judgeFeeds()
+		v.judgeRereadFeeds()
 		v.judgeStatements()
 		if v.isScenario {
 			v.judgeOrderOfPostings()
@@ -117,6 +121,7 @@ func judgeQuickly(calls []*Call, cuts []Cut) *Verdict {
 	v.judgeCutoffs()
 	v.judgeChanges()
 	v.judgeAuditLog()
+	v.judgeLoggedPayments()
 	v.judgePolicy()
 	v.judgeUpkeep(cuts)
 	v.judgeUpgrade()

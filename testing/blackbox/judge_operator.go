@@ -179,3 +179,33 @@ func (v *Verdict) judgePolicy() {
 		}
 	}
 }
+
+const logsOperatorsPayments = "audit log: from rules 4 it has each payment of an operator once, and none of a member"
+
+func (v *Verdict) judgeLoggedPayments() {
+	byOperator, byMember, logged := map[key]bool{}, map[key]bool{}, map[key][]Entry{}
+	for _, c := range v.byKind["transfer"] {
+		if c.Who == operator {
+			byOperator[c.subject()] = true
+		}
+	}
+	for _, c := range v.byKind["transfer"] {
+		if c.Who != operator && byOperator[c.subject()] {
+			byMember[c.subject()] = true
+		}
+	}
+	for _, page := range v.byKind["log"] {
+		for _, entry := range page.Got.Entries {
+			if id := entry.subject(); id.isTransfer && v.fates[id] != nil {
+				logged[id] = append(logged[id], entry)
+				v.require(byOperator[id] && len(logged[id]) == 1, logsOperatorsPayments, logged[id], v.fates[id])
+			}
+		}
+	}
+	_, switched := v.switchOfRules()
+	for id := range byOperator {
+		if f := v.fates[id]; f != nil && f.acked != never && f.sent > switched && !byMember[id] && len(v.byKind["log"]) > 0 {
+			v.require(len(logged[id]) > 0 && logged[id][0].Outcome == f.Got.Outcome, logsOperatorsPayments, logged[id], f)
+		}
+	}
+}

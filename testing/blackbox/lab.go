@@ -20,6 +20,7 @@ const recoveryMax = 90 * time.Second
 
 const (
 	returnsToNormal = "P7: service resumes without an operator"
+	idleIsNormal    = "status: it says `normal` once the faults and the traffic have ended"
 	staysUp         = "P7: no node ends by itself"
 )
 
@@ -77,7 +78,7 @@ func (s clusterStatus) isNormal() bool {
 
 // startLab starts a lab with the given rows of an accounts file. The lab issues a certificate for each member that has
 // an account.
-func startLab(dir, accounts string, commandMax time.Duration) *Lab {
+func startLab(dir, accounts string, commandMax time.Duration, options ...string) *Lab {
 	check(os.MkdirAll(dir, 0o755))
 	faults := must(os.Create(filepath.Join(dir, faultsFile)))
 	lab := &Lab{Verdict: newVerdict(), dir: filepath.Join(dir, "lab"), faults: faults, random: rand.New(rand.NewPCG(*seed, 0))}
@@ -87,7 +88,7 @@ func startLab(dir, accounts string, commandMax time.Duration) *Lab {
 	csv := filepath.Join(dir, "accounts.csv")
 	check(os.WriteFile(csv, []byte(accountsHeader+accounts), 0o644))
 	cleanUp = func() { meridian("lab", "down", "--dir", lab.dir) }
-	lab.do("up", "--accounts", csv, "--machines", fmt.Sprint(*machines))
+	lab.do(append([]string{"up", "--accounts", csv, "--machines", fmt.Sprint(*machines)}, options...)...)
 	return lab
 }
 
@@ -150,6 +151,11 @@ func (l *Lab) logPeriod(period Cut) { l.log("period", string(must(json.Marshal(p
 func (l *Lab) status() (seen clusterStatus) {
 	json.Unmarshal([]byte(meridianWithin(l.statusMax, "status", "--json", "--cluster", l.file()).Output), &seen)
 	return seen
+}
+
+// requireNormal comes after the traffic, when no call can be late, and so makes no allowance for `degraded`.
+func (l *Lab) requireNormal() {
+	l.require(eventually(recoveryMax, func() bool { return l.status().Mode == "normal" }), idleIsNormal, l.status())
 }
 
 // leader waits until both sites serve and every node is ready, and returns the leader of a random partition.

@@ -159,6 +159,7 @@ func runWithScript(dir string, script func(lab *Lab, until time.Time)) bool {
 		func() { loadPassed = *load == 0 || lab.addLoad(dir, until) },
 	)
 	lab.require(loadPassed, loadPasses, "see load-*.txt")
+	lab.requireNormal()
 	lab.close()
 	restoreBackups(lab.file(), dir, *restores)
 	return lab.judgeRecord().print()

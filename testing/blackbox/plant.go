@@ -161,7 +161,7 @@ func (it Planting) plantIn(record *EditedRecord) (err error) {
 }
 
 // plant plants each error in turn, and reports whether all were caught. It uses paymentPlantings for a record of payments,
-// scenarioPlantings for another scenario's, upgradePlantings for an upgrade's, recoveryPlantings if a recovery in the record lost something, and plantings
+// historyPlantings for one of `history`, scenarioPlantings for another scenario's, upgradePlantings for an upgrade's, recoveryPlantings if a recovery in the record lost something, and plantings
 // otherwise. If an error has no place in the record, the others are still tried, and the program then ends with status 2.
 func plant(calls []*Call, cuts []Cut) bool {
 	clean := judgeQuickly(calls, cuts)
@@ -169,7 +169,7 @@ func plant(calls []*Call, cuts []Cut) bool {
 		return clean.print()
 	}
 	for rule := range clean.judged {
-		if !slices.ContainsFunc(slices.Concat(plantings, recoveryPlantings, scenarioPlantings, upgradePlantings, paymentPlantings), func(it Planting) bool { return it.rule == rule }) {
+		if !slices.ContainsFunc(slices.Concat(plantings, recoveryPlantings, scenarioPlantings, upgradePlantings, paymentPlantings, historyPlantings), func(it Planting) bool { return it.rule == rule }) {
 			fmt.Println("No error is planted for the rule", rule)
 			return false
 		}
@@ -177,6 +177,8 @@ func plant(calls []*Call, cuts []Cut) bool {
 	plantings := plantings
 	if clean.hasPayments {
 		plantings = paymentPlantings
+	} else if len(clean.byKind[reread+" feed"]) > 0 {
+		plantings = historyPlantings
 	} else if clean.isScenario {
 		plantings = scenarioPlantings
 	} else if len(clean.byKind["migrate"]) > 0 {

@@ -128,6 +128,11 @@ var plantings = []Planting{
 		entries[slices.IndexFunc(entries, isOrder)].ID = ""
 	}},
 	{"audit log: it is complete and in order", func(p *EditedRecord) { slices.Reverse(p.edit("log", logsAnOrder).Got.Entries) }},
+	{logsOperatorsPayments, func(p *EditedRecord) {
+		p.editAll("log", isAny, func(c *Call) {
+			c.Got.Entries = slices.DeleteFunc(c.Got.Entries, func(it Entry) bool { return it.subject().isTransfer })
+		})
+	}},
 	{"policy: every node accepts it", func(p *EditedRecord) { p.edit("policy", isAny).HTTP = 503 }},
 	{"policy: a revoked certificate is not served", func(p *EditedRecord) {
 		p.edit("read", func(c *Call) bool { return c.Who == revokedMember && p.followsACutoff(c.Sent) }).HTTP = 200

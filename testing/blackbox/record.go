@@ -41,6 +41,9 @@ const (
 	isolated    = "isolated"      // The question is asked while the site that serves alone reaches no witness.
 )
 
+// The label of a reader that begins a feed again whenever it has reached the end.
+const reread = "reread"
+
 // Call is one attempt at one node.
 type Call struct {
 	Kind           string
@@ -205,12 +208,12 @@ var statuses = map[string][]int{
 }
 
 // kind returns the group in which the checker puts the call. Calls to restored clusters, calls that examine a
-// recovery, and calls that must be refused get groups of their own, so that the ordinary rules do not see them.
+// recovery, calls that must be refused, and reread feeds get groups of their own, so that the ordinary rules do not see them.
 func (c *Call) kind() string {
 	if c.Backup > 0 && c.Kind != "backup" {
 		return "restored " + c.Kind
 	}
-	if c.Label == survey || c.Label == oldMachine || c.Label == oldCursor || c.Label == pastTheStop || c.Label == isolated {
+	if c.Label == survey || c.Label == oldMachine || c.Label == oldCursor || c.Label == pastTheStop || c.Label == isolated || c.Label == reread {
 		return c.Label + " " + c.Kind
 	}
 	return c.Kind

@@ -38,14 +38,13 @@ var scenarios = []struct {
 	{"payments", "holds, returns and linked legs, amid kills, freezes, cuts, empty disks and power losses", staged(paymentTraffic, mixedFaults)},
 	{"payments-slow", "the same traffic, amid the faults of `slow`", staged(paymentTraffic, slowParts)},
 	{"payments-upgrade", "the same traffic, amid the faults and the steps of `upgrade`", paymentsAcrossAnUpgrade},
+	{"history", "old records are only in object stores, which are stopped, slowed and wiped while nodes fail", staged(historyTraffic, failingStores)},
 	{"short", "one power loss, one cut without the witness, and one killed leader", staged(denseTraffic, short)},
 }
 
 // How long service may take to return after a failover, and after a restart. The limits are loose, so that only a
 // cluster that does not serve breaks them.
 const failoverWithin, replayWithin = 10 * time.Second, 60 * time.Second
-
-const idleIsNormal = "status: it says `normal` once the faults and the traffic have ended"
 
 // The label of an opening that `meridian lab up` made.
 const imported = "imported"
@@ -56,8 +55,9 @@ var sceneMembers = []int{1, 2, 3, 4}
 type Traffic struct {
 	accounts     []Ask
 	start        func(*Scene)
-	withoutHTTP2 int  // the caller that uses HTTP/1.1
-	hasDetails   bool // whether it has payments, and is judged by their rules
+	labOptions   []string // for `meridian lab up`
+	withoutHTTP2 int      // the caller that uses HTTP/1.1
+	hasDetails   bool     // whether it has payments, and is judged by their rules
 	// How long a command may take, the last open transfers, and the final verification.
 	commandMax, answersMax, verifyMax time.Duration
 }
@@ -86,7 +86,7 @@ func newScene(traffic Traffic) *Scene {
 	for _, it := range traffic.accounts {
 		rows += fmt.Sprintf("%d,%d,%d,%d\n", it.Account, it.Member, it.Opening, it.Limit)
 	}
-	d := &Scene{Lab: startLab(*dir, rows, traffic.commandMax)}
+	d := &Scene{Lab: startLab(*dir, rows, traffic.commandMax, traffic.labOptions...)}
 	d.nodes, d.statusMax = d.allBut("witness"), 10*time.Second
 	record, ledger := newRecord(*dir), readClusterFile(d.file()).ID
 	for _, it := range traffic.accounts {
@@ -118,7 +118,7 @@ func staged(traffic Traffic, faults func(*Scene)) func() bool {
 		}
 		if d.conclude(traffic); !isStuck && !d.gaveUp.Load() {
 			d.client.verify("last", traffic.verifyMax)
-			d.require(eventually(recoveryMax, func() bool { return d.status().Mode == "normal" }), idleIsNormal, d.status())
+			d.requireNormal()
 		}
 		stopRereading()
 		d.close()
