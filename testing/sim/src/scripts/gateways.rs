@@ -1,7 +1,11 @@
 //! Scripts about gateways. In a larger cluster, a gateway may hold no replica of the partitions
 //! that a call involves.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use ledger::PartitionId;
+use node::Message;
 use service::{Call, Caller, Reply};
 
 use super::helpers::{P0, P1, append};
@@ -9,12 +13,14 @@ use super::scripts;
 use crate::clock::{ms, us};
 use crate::failure::{check, fail};
 use crate::nodes::*;
+use crate::workload::open_new_accounts;
 use crate::world::World;
 
 scripts![
     one_transfer_at_two_gateways_at_once,
     new_calls_do_not_hold_up_a_transfer_that_is_logged,
     slow_commit_logs_a_transfer_once,
+    unanswered_opening_is_sent_ever_more_seldom,
     transfers_that_a_leader_drops_are_sent_again,
     slow_commits_do_not_cap_the_rate,
 ];
@@ -30,6 +36,24 @@ fn slow_commit_logs_a_transfer_once(world: &mut World) {
     world.expect("the transfer is answered", |world| world.is_answered(call));
     world.await_quiet();
     check!(logged(world) == before + 1, "it was logged {} times", logged(world) - before);
+}
+
+/// The copies could otherwise fill a slow leader's queue, until each waited for longer than its call.
+fn unanswered_opening_is_sent_ever_more_seldom(world: &mut World) {
+    world.quiesce();
+    let sent = Rc::new(Cell::new(0));
+    let counted = sent.clone();
+    world.hold(move |packet| {
+        let is_opening = packet.goes(B3, ALL) && matches!(packet.message, Message::Commands(..));
+        counted.set(counted.get() + u32::from(is_opening));
+        is_opening
+    });
+    let opening = world.openings()[0];
+    let call = world.call(B3.id(), Caller::Operator, open_new_accounts(vec![opening]));
+    world.expect("it is refused", |world| world.clients.reply(call).is_some());
+    let tuning = &world.setup.tuning;
+    let most = 2 + (tuning.call_deadline.as_millis() / tuning.resend_after.as_millis()).ilog2();
+    check!((2..=most).contains(&sent.get()), "it was sent {} times", sent.get());
 }
 
 /// Four calls at a time, of 80 ms or more each, would be a tenth of what arrives. They are reads that
