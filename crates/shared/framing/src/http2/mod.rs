@@ -2,7 +2,8 @@
 //!
 //! Invariant: whatever the peer sends, this holds only its open streams, and
 //! what [`Protocol::held_bytes`] counts. Nothing is remembered of a stream that has ended, so frames
-//! for one are dropped. The caller bounds the output, by not reading while there is much of it.
+//! for one are dropped, unless they begin a request. The caller bounds the output, by not reading while
+//! there is much of it.
 
 mod frame;
 mod hpack;

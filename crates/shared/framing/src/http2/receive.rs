@@ -103,7 +103,10 @@ impl Http2 {
             }
             self.streams.insert(id, Stream::new(self.first_credit));
         }
-        let Some(stream) = self.streams.get_mut(&id) else { return Ok(Event::Control) };
+        let Some(stream) = self.streams.get_mut(&id) else {
+            // Trailers may come late. The sender of a request would wait for ever if that were dropped.
+            return fields.get(":method").map_or(Ok(Event::Control), |_| Err(Code::Protocol));
+        };
         if stream.has_received_end {
             return Ok(self.reset(id, Code::StreamClosed));
         }

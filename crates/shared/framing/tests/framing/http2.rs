@@ -141,6 +141,17 @@ fn a_frame_that_breaks_the_protocol_ends_the_connection() {
 }
 
 #[test]
+fn a_request_on_a_stream_that_was_skipped_ends_the_connection_and_late_trailers_do_not() {
+    let mut server = Server::new();
+    server.hear(&frame(HEADERS, END_HEADERS, 3, POST));
+    server.0.respond(3, StatusCode::OK, [].into_iter(), None, true);
+    server.hear(&frame(HEADERS, END_HEADERS | END_STREAM, 3, b"\0\x01a\x01b"));
+    assert!(!server.0.is_finished());
+    assert!(server.hear(&frame(HEADERS, END_HEADERS, 1, POST)).is_empty());
+    assert_eq!(server.last_error(), Some((GOAWAY, 1)));
+}
+
+#[test]
 fn a_client_cannot_send_beyond_a_streams_window() {
     let mut server = Server::new();
     server.hear(&frame(HEADERS, END_HEADERS, 1, POST));
