@@ -317,4 +317,24 @@ mod tests {
         let all = futures_util::future::try_join_all(ends);
         tokio::time::timeout(Duration::from_secs(60), all).await.unwrap().unwrap();
     }
+
+    mod known_issues {
+        use super::*;
+
+        /// clients-84. The runtime's thread also watches the sockets, and hands out the node's replies.
+        #[tokio::test]
+        #[should_panic(expected = "long polls hold up the runtime's thread")]
+        async fn a_caller_whose_polls_are_all_long_holds_up_nobody_else() {
+            let (mut executor, mut held_up) = (FairExecutor::with_helpers(3), 0);
+            for _ in 0..10 {
+                let (tell, told) = oneshot::channel();
+                executor.execute(member(7), async move {
+                    thread::sleep(Duration::from_millis(20));
+                    tell.send(thread::current().id()).unwrap();
+                });
+                held_up += usize::from(told.await.unwrap() == thread::current().id());
+            }
+            assert!(held_up <= 1, "{held_up} long polls hold up the runtime's thread");
+        }
+    }
 }

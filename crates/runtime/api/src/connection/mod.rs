@@ -12,6 +12,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use framing::{Http1, Http2, Protocol, Socket, StreamId};
+use futures_util::FutureExt;
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
@@ -51,7 +52,9 @@ pub(crate) type Stream = Box<TlsStream<TcpStream>>;
 enum End {
     /// The protocol has written its last.
     Finished,
-    /// The client has gone, is idle, or may no longer call.
+    /// The client has closed the connection, or it has broken.
+    Left,
+    /// The client is idle, or may no longer call.
     Dropped,
     /// The client has gone beyond a limit.
     Abused(&'static str),
@@ -147,6 +150,9 @@ impl<P: Protocol> Connection<P> {
         if let End::Finished = end {
             drop(self.requests);
             let _ = close_gracefully(self.socket.into_inner(), b"").await;
+        } else if let End::Left = end {
+            // A client that has sent TLS's `close_notify` may be waiting for ours.
+            self.socket.into_inner().shutdown().now_or_never();
         }
         end
     }
@@ -167,7 +173,7 @@ impl<P: Protocol> Connection<P> {
         });
         if let Err(error) = socket.write(context, protocol.output()).and(read) {
             debug!(%error, "a connection has ended");
-            return Err(End::Dropped);
+            return Err(End::Left);
         }
         buffers.set(socket.unparsed_bytes() + protocol.held_bytes());
         if protocol.is_finished() && protocol.output().is_empty() {

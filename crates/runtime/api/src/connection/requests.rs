@@ -88,6 +88,13 @@ impl Requests {
             Event::Data { stream, bytes, ends } => {
                 self.take_data(stream, bytes, ends, protocol, now)
             }
+            Event::Unreadable(stream, _)
+                if let Some(Request::Arriving(_)) = self.open.get(&stream) =>
+            {
+                let problem =
+                    Problem::invalid("incomplete_body", "the request body was incomplete");
+                self.stop_reading(stream, Some(problem), protocol, now);
+            }
             Event::Unreadable(stream, flaw) => {
                 self.open.remove(&stream);
                 self.respond(stream, http::refuse_unreadable(flaw), None, protocol);

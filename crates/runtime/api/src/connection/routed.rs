@@ -22,6 +22,9 @@ use crate::backend::Session;
 use crate::memory::Charge;
 use crate::{ServedLedger, grpc, http};
 
+/// The gRPC service keeps the buffer of a response's longest message, and that grows by doubling.
+const BUFFER_FACTOR: usize = 2;
+
 pub(super) type Handler = BoxFuture<'static, Result<Response, Infallible>>;
 
 pub(super) struct Routed {
@@ -29,7 +32,9 @@ pub(super) struct Routed {
     stage: Stage,
     waker: Waker,
     wants_body: bool,
-    _charge: Charge,
+    charge: Charge,
+    /// The longest piece of the body so far.
+    longest: usize,
 }
 
 enum Stage {
@@ -68,7 +73,7 @@ pub(super) fn handler(
 impl Routed {
     pub fn new(handler: Handler, address: Address, wants_body: bool, charge: Charge) -> Self {
         let (stream, stage) = (address.stream, Stage::Handling(handler));
-        Self { stream, stage, waker: address.into_waker(), wants_body, _charge: charge }
+        Self { stream, stage, waker: address.into_waker(), wants_body, charge, longest: 0 }
     }
 
     /// Is ready once the response has ended. The next piece of a body is made only when the last has
@@ -104,6 +109,10 @@ impl Routed {
                 Some(Ok(ref frame)) if let Some(data) = frame.data_ref() => {
                     has_ended = body.is_end_stream();
                     protocol.send(stream, data, has_ended);
+                    if !has_ended && data.len() > self.longest {
+                        self.charge.add((data.len() - self.longest) * BUFFER_FACTOR);
+                        self.longest = data.len();
+                    }
                 }
                 Some(Ok(frame)) => protocol
                     .send_trailers(stream, frame.trailers_ref().into_iter().flat_map(headers_of)),

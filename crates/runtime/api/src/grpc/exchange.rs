@@ -64,6 +64,8 @@ pub(crate) struct Exchange {
     /// permit, so only a limit on this bounds them.
     taken: usize,
     answers: VecDeque<Answer>,
+    /// For that list while the stream is held back, because a refusal has no charge of its own.
+    answers_charge: Charge,
     batches: FuturesUnordered<BoxFuture<'static, proto::Reply>>,
 }
 
@@ -96,6 +98,7 @@ impl Exchange {
             unanswered: 0,
             taken: 0,
             answers: VecDeque::new(),
+            answers_charge: session.memory.charge(0),
             batches: FuturesUnordered::new(),
             session,
         }
@@ -156,6 +159,8 @@ impl Exchange {
                 }
             }
         }
+        let room = self.answers.capacity().saturating_sub(ANSWERS_KEPT);
+        self.answers_charge.set(room * size_of::<Answer>());
         Poll::Pending
     }
 

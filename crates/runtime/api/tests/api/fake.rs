@@ -283,7 +283,7 @@ impl State {
                     desk.behaviour = Behaviour::BelieveInLeader;
                     responder.send(self.book.lock().unwrap().answer(caller, call))
                 }
-                (_, Call::Feed(_)) => responder.send(self.empty_page()),
+                (_, Call::Feed(query)) => responder.send(self.feed_page(&query)),
                 (_, Call::Statement(query)) => responder.send(full_page(&query)),
                 (Behaviour::LoseReplies, call) => {
                     drop(self.book.lock().unwrap().answer(caller, call))
@@ -293,12 +293,12 @@ impl State {
         }
     }
 
-    /// The page's cursor is the node's name.
-    fn empty_page(&self) -> Reply {
+    /// The page is empty, except after the cursor `full`. Its own cursor is the node's name.
+    fn feed_page(&self, query: &service::FeedQuery) -> Reply {
         let (next, complete_through) = (Cursor(self.name.clone()), ledger::CutoffNumber(0));
         Reply::Feed(Box::new(FeedPage {
             notices: Vec::new(),
-            postings: Vec::new(),
+            postings: long_lines(account(1), if query.after.0 == "full" { query.limit } else { 0 }),
             next,
             more: false,
             complete_through,
@@ -335,18 +335,22 @@ impl State {
 }
 
 /// As many postings as the query allows.
-fn full_page(query: &service::StatementQuery) -> Reply {
+fn long_lines(account: AccountId, count: u16) -> Vec<ledger::Line> {
     let posting = ledger::Movement {
         transfer: TransferId(1),
-        account: query.account,
+        account,
         counterparty: None,
         change: i64::MAX,
         balance: Balance(i64::MAX),
         cutoff: ledger::CutoffNumber(1),
         time: TIME,
     };
+    vec![posting.into(); count.into()]
+}
+
+fn full_page(query: &service::StatementQuery) -> Reply {
     let (postings, rest) =
-        (vec![posting.into(); query.limit.into()], ledger::Rest::OpeningBalance(Balance(0)));
+        (long_lines(query.account, query.limit), ledger::Rest::OpeningBalance(Balance(0)));
     Reply::Statement(Box::new(service::StatementPage { postings, rest, is_final: false }))
 }
 

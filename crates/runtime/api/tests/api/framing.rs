@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::body::Body;
 use hyper::client::conn::http1;
 use serde_json::json;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
 use crate::cancelled::frame;
@@ -63,6 +63,32 @@ async fn the_response_to_head_has_a_length_and_no_body() {
         let response = requests.send_request(head).await.unwrap();
         assert_eq!(response.status(), status);
         assert_ne!(response.headers()["content-length"], "0");
+    }
+}
+
+#[tokio::test]
+async fn a_transfer_with_a_malformed_chunk_gets_an_outcome() {
+    let world = World::start();
+    let mut stream = secure(&world, member(7), b"http/1.1").await.into_inner();
+    let (order, mut response) = (order(1, 1, 2, 5).to_string(), String::new());
+    let head = "POST /v1/transfers HTTP/1.1\r\ntransfer-encoding: chunked";
+    let request = format!("{head}\r\n\r\n{:x}\r\n{order}\r\nzz\r\n", order.len());
+    stream.write_all(request.as_bytes()).await.unwrap();
+    stream.read_to_string(&mut response).await.unwrap();
+    for part in ["HTTP/1.1 400", r#""outcome":"invalid""#, "incomplete_body"] {
+        assert!(response.contains(part), "{response}");
+    }
+    assert_eq!(world.balance(1), 1_000);
+}
+
+/// A client that waits for TLS's `close_notify` reports an error if that does not come.
+#[tokio::test]
+async fn a_client_that_ends_tls_in_good_order_is_answered_in_kind() {
+    let world = World::start();
+    for protocol in ["h2", "http/1.1"] {
+        let mut stream = secure(&world, member(7), protocol.as_bytes()).await.into_inner();
+        stream.shutdown().await.unwrap();
+        stream.read_to_end(&mut Vec::new()).await.expect(protocol);
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 
+use ::framing::grpc::encode;
 use axum::body::Body;
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
@@ -142,6 +143,63 @@ async fn replies_that_a_member_does_not_read_count_against_its_budget() {
         assert!(unread.len() < 500, "the node holds any number of unread replies");
         let long = request("GET", "/openapi.json").body(Body::empty()).unwrap();
         unread.push(deaf.0.send_request(long).await.unwrap());
+    }
+}
+
+/// Whether too little is left for a new stream, which is then ended and so never takes the rest.
+async fn is_full(probe: &Connection) -> bool {
+    let heavy = request("POST", "/v1/transfers").header("x-filler", "x".repeat(20_000));
+    probe.send(heavy.body("{}".into()).unwrap()).await.1["reason"] == "too_much_memory"
+}
+
+/// About 10 MiB of the budget are left. Each stream takes 48 KB, and keeps 999 refusals of over 64 bytes.
+#[tokio::test]
+async fn refusals_that_wait_on_a_stream_count_against_its_members_budget() {
+    let world = World::start();
+    let (_held, probe) = (hold(&world, 240).await, Connection::open(&world, member(7)).await);
+    let message = |count| encode(&proto::Calls { calls: reads(count) });
+    let calls = Bytes::from([message(999), message(1_000)].concat());
+    let (deaf, mut unread) = (deaf(&world).await, Vec::new());
+    while !is_full(&probe).await {
+        assert!(unread.len() < 100, "the node holds refusals that no budget pays for");
+        let body = stream::iter([calls.clone()]).chain(stream::pending());
+        unread.push(open_stream(&deaf, body).await);
+    }
+}
+
+/// About 10 MiB of the budget are left, and each feed keeps the buffer of a page of over 50 KB.
+#[tokio::test]
+async fn a_live_feed_is_charged_for_its_longest_page() {
+    let world = World::start();
+    let (_held, mut bank) = (hold(&world, 240).await, Connection::open(&world, member(7)).await);
+    let query = encode(&proto::FeedQuery { member: 7, after: "full".into(), limit: 0 });
+    let mut feeds = Vec::new();
+    while !is_full(&bank).await {
+        assert!(feeds.len() < 150, "the node holds buffers that no budget pays for");
+        let follow = request("POST", "/meridian.v1.Ledger/FollowFeed")
+            .header("content-type", "application/grpc")
+            .body(query.clone().into());
+        let feed = bank.0.send_request(follow.unwrap()).await.unwrap().into_body();
+        let (mut feed, mut read) = (Body::new(feed).into_data_stream(), 0);
+        while read < 50_000
+            && let Some(piece) = feed.next().await
+        {
+            read += piece.unwrap().len();
+        }
+        feeds.push(feed);
+    }
+}
+
+#[tokio::test]
+async fn a_stream_is_charged_for_its_longest_message_however_its_bytes_are_split() {
+    let world = World::start();
+    let (bank, mut open) = (Connection::open(&world, member(7)).await, Vec::new());
+    let bytes = [&encode(&proto::Calls::default())[..], &LONG_PREFIX].concat();
+    while !is_full(&bank).await {
+        assert!(open.len() < 270, "some streams are charged less than 1 MiB");
+        let pieces = bytes.chunks(1 + open.len() % bytes.len()).map(Bytes::copy_from_slice);
+        let body = stream::iter(Vec::from_iter(pieces)).chain(stream::pending());
+        open.push(open_stream(&bank, body).await);
     }
 }
 
