@@ -74,7 +74,8 @@ impl World<'_> {
                 read.extend(list.accounts.iter().map(|it| it.id));
                 read.sort();
                 let kept = self.openings();
-                let is_kept = |it| kept.iter().any(|open| open.account == it);
+                let is_kept =
+                    |it| !self.ledgers.is_successor() || kept.iter().any(|open| open.account == it);
                 let given = || parties().filter(|&it| owner(it) == member && is_kept(it));
                 let opened = self.own_openings().filter(|it| it.1 == member).map(|it| it.0);
                 let is_true = given().chain(opened.filter(|it| read.contains(it))).eq(read.clone())

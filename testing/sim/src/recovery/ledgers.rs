@@ -81,6 +81,11 @@ impl Ledgers {
         }
     }
 
+    /// Whether a recovery has made the active ledger.
+    pub fn is_successor(&self) -> bool {
+        self.active != FIRST_LEDGER
+    }
+
     /// Whether machines may be installed or removed. No operator does that for a ledger that is
     /// being given up.
     pub fn machines_may_change(&self) -> bool {
