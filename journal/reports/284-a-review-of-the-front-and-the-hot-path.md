@@ -30,6 +30,7 @@ Both fronts share two faults. Over HTTP/2 neither sends `100 Continue`, so Java 
 
 ## Tests
 - `a_stream_is_charged_for_its_longest_message_however_its_bytes_are_split` had gone with the earlier front. It is back, over sockets.
+- `a_caller_with_one_job_does_not_wait_for_all_of_anothers` failed 17 of 100 runs, because about 1,000 empty jobs now fit in a time slice. Each job now takes a hundredth of a slice at least, and the limit is 100.
 - The simulator's check of a listing had come to excuse any account that its reference ledger lacks. It now does so only after a recovery.
 
 ## Not done

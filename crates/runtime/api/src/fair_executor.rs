@@ -266,11 +266,15 @@ mod tests {
         let mut executor = FairExecutor::with_helpers(0);
         let done = Arc::new(AtomicUsize::new(0));
         for done in std::iter::repeat_n(done.clone(), 10_000) {
-            executor.execute(member(7), async move { _ = done.fetch_add(1, Ordering::Relaxed) });
+            executor.execute(member(7), async move {
+                // Otherwise the machine's speed would decide how many fit in a time slice.
+                thread::sleep(TIME_SLICE / 100);
+                done.fetch_add(1, Ordering::Relaxed);
+            });
         }
         let (tell, told) = oneshot::channel();
         executor.execute(member(8), async move { _ = tell.send(done.load(Ordering::Relaxed)) });
-        assert!(told.await.unwrap() < 1_000);
+        assert!(told.await.unwrap() <= 100);
     }
 
     #[tokio::test]
