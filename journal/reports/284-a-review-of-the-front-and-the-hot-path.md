@@ -10,6 +10,7 @@ This is model-reviewed, by a model that wrote none of [the new front](../decisio
 | [clients-82](../bugs/clients-82-close-notify-was-not-answered.md) | A client's `close_notify` was not answered | Fixed |
 | [clients-83](../bugs/clients-83-a-request-out-of-order-was-never-answered.md) | A request on a skipped stream was never answered | Fixed |
 | [clients-84](../bugs/clients-84-costly-messages-delay-other-members.md) | A member's costly messages delay the others | Open |
+| [clients-85](../bugs/clients-85-large-cold-pools-displace-their-own-handshakes.md) | Large cold pools at one address displace their own handshakes | Open |
 
 ## The two fronts side by side
 A lab of each got 42 hand-written HTTP/1 exchanges, and calls from `curl`, `httpx`, `grpcio`, Go and Java 17, with a good and a revoked certificate.
