@@ -8,7 +8,7 @@
 //! no burst, and waiting in it gains nothing. Whatever misses its turn is then handed out as expired at
 //! once, so that its call can go to another disk, or be refused.
 //!
-//! Invariant: every read is handed out exactly once, unless the queue is closed first.
+//! Invariant: every read is handed out or refused exactly once, unless the queue is closed first.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -20,6 +20,10 @@ use service::Caller;
 /// A queue stands after this part of a read's patience, and then sheds it after that part: 83 and 2 ms.
 const STANDING_PARTS: u32 = 3;
 const SHEDDING_PARTS: u32 = 125;
+/// In [`ReadQueue::offer`], a caller has this many places, which is a tenth of the calls that a gateway always
+/// runs. Each read that the threads begin adds a few until the queue is empty, so quick reads need no limit.
+const PLACES_MIN: usize = 128;
+const PLACES_PER_READ: usize = 4;
 
 /// When a read was submitted, and how long it may wait.
 #[derive(Clone, Copy)]
@@ -56,6 +60,8 @@ struct State<T> {
     served: Caller,
     /// Since when every round has left reads behind.
     behind_since: Option<Instant>,
+    /// How many reads have begun since the queue was last empty.
+    begun: usize,
     is_closed: bool,
 }
 
@@ -71,6 +77,7 @@ impl<T> Default for ReadQueue<T> {
             waiting: BTreeMap::new(),
             served: Caller::Operator,
             behind_since: None,
+            begun: 0,
             is_closed: false,
         };
         Self { state: Mutex::new(state), has_work: Condvar::new() }
@@ -84,6 +91,24 @@ impl<T> ReadQueue<T> {
             state.waiting.entry(caller).or_default().push_back((patience, read));
         }
         self.wake_one(&state);
+    }
+
+    /// Like [`Self::push`], for threads that may all be stuck, and so shed nothing. Returns the reads for which
+    /// their caller has no place.
+    pub fn offer(&self, reads: impl IntoIterator<Item = (Caller, Patience, T)>) -> Vec<T> {
+        let (mut state, mut refused) = (self.state.lock(), Vec::new());
+        if state.waiting.is_empty() {
+            state.begun = 0;
+        }
+        let places = PLACES_MIN + PLACES_PER_READ * state.begun;
+        for (caller, patience, read) in reads {
+            match state.waiting.entry(caller).or_default() {
+                own if own.len() < places => own.push_back((patience, read)),
+                _ => refused.push(read),
+            }
+        }
+        self.wake_one(&state);
+        refused
     }
 
     /// Waits for work, and takes up to `len` fresh reads and all the expired ones. Returns `None` once
@@ -167,6 +192,7 @@ impl<T> State<T> {
             }
             self.served = caller;
         }
+        self.begun += fresh.len();
         Round { fresh, expired }
     }
 }

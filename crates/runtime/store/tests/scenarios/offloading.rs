@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Instant;
 
 use ledger::{
     ArchiveOffset, CallRef, FeedCursor, FeedItem, FeedRequest, Line, Proof, Rest, Scan, ScanResult,
@@ -111,6 +112,14 @@ impl Sites {
         fs::rename(self.stores.path(), &away).unwrap();
         work(self);
         fs::rename(away, self.stores.path()).unwrap();
+    }
+
+    /// Opening a pipe that has no writer blocks in the kernel, as a dead NFS mount does.
+    fn replace_objects_with_pipes(&self) -> Vec<PathBuf> {
+        let pipes = [self.objects("a"), self.objects("b")].concat();
+        pipes.iter().for_each(|pipe| fs::remove_file(pipe).unwrap());
+        assert!(Command::new("mkfifo").args(&pipes).status().unwrap().success());
+        pipes
     }
 
     fn upload(&self, logged: &Watermark, ledger: u128) -> Result<Watermark, String> {
@@ -283,7 +292,6 @@ fn without_the_stores_a_node_starts_and_old_records_are_unreadable_but_not_damag
     sites.machine.expect_to_recall(&sites.decisions);
 }
 
-/// Opening a pipe that has no writer blocks in the kernel, as a dead NFS mount does.
 #[test]
 fn stores_that_hang_delay_only_the_reads_of_old_records() {
     const CALLS: u64 = 100;
@@ -291,9 +299,7 @@ fn stores_that_hang_delay_only_the_reads_of_old_records() {
     let watermark = sites.upload_both();
     sites.offload(&watermark).unwrap();
     sites.machine.expect_archive_end(sites.books.ledger.archive_end());
-    let pipes = [sites.objects("a"), sites.objects("b")].concat();
-    pipes.iter().for_each(|pipe| fs::remove_file(pipe).unwrap());
-    assert!(Command::new("mkfifo").args(&pipes).status().unwrap().success());
+    let pipes = sites.replace_objects_with_pipes();
     for token in 0..CALLS {
         let (key, caller) = (StepKey::first(sites.decisions[0].0.transfer.id), Caller::Operator);
         sites.machine.submit(Job::LookUp(vec![Lookup {
@@ -321,6 +327,24 @@ fn stores_that_hang_delay_only_the_reads_of_old_records() {
             other => panic!("{other:?}"),
         }
     }
+}
+
+#[test]
+fn a_flood_of_old_lookups_does_not_wait_for_stores_that_hang() {
+    let sites = Sites::offloaded();
+    let pipes = sites.replace_objects_with_pipes();
+    let (key, caller) = (StepKey::first(sites.decisions[0].0.transfer.id), Caller::Operator);
+    let flood = (0..2_000).map(|token| Lookup { partition: PARTITION, key, caller, token });
+    let (began, mut refused) = (Instant::now(), 0);
+    sites.machine.submit(Job::LookUp(flood.collect()));
+    while refused < 1_700 {
+        let Ok(Done::LookedUp(done)) = sites.machine.next() else { break };
+        assert!(done.iter().all(|(_, result)| *result == LookupResult::Unreachable));
+        refused += done.len();
+    }
+    let open = |pipe| File::options().read(true).write(true).open(pipe).unwrap();
+    let _writers: Vec<_> = pipes.iter().map(open).collect();
+    assert!(refused >= 1_700 && began.elapsed() < PATIENCE / 2, "they waited for a deadline");
 }
 
 #[test]
