@@ -5,7 +5,7 @@
 **Found by:** A model's review of the deletion of local history, by asking what a merge of one run is called.
 
 ## How it showed
-Not at all while a node ran, because it kept the file open. In a lab with object storage and 70 s of time-ordered IDs, both nodes that we looked at had lost the index's first run.
+Not at all while a node ran, because it kept the file open. In a lab with object storage and 70 s of time-ordered IDs, all six nodes had lost the index's first run.
 A start then discards every later run too, and must copy a peer's index or read the whole history from the stores. After a restart of all nodes, no ID counts as new until that has ended.
 No answer was wrong, since a lost run only shortens what the index vouches for.
 

@@ -1,6 +1,6 @@
 # storage-96: One member's old retries delayed everyone while the stores hung
 
-**Status:** Fixed, before any release had it.
+**Status:** Fixed, before any release had it. A limit remains: see the cost.
 
 **Found by:** A model's review of the deletion of local history, on real processes.
 
