@@ -347,3 +347,90 @@ tests:
             exp_annotations:
               summary: Old history does not leave the disk of a1.
               runbook: docs/runbook.md#meridianhistorybehind
+
+  - name: the duty backup is missed once it is overdue at every node, and until one has seen another
+    interval: 1m
+    input_series:
+      # The test's clock starts at 0, so this falls due after ten minutes.
+      - series: 'meridian_last_begun_seconds{node="a1", duty="backup"}'
+        values: -93000x30 1860x5
+      - series: 'meridian_last_begun_seconds{node="b1", duty="backup"}'
+        values: -9000000x36
+      - series: 'meridian_last_begun_seconds{node="a1", duty="another"}'
+        values: 0x36
+    alert_rule_test:
+      - eval_time: 24m
+        alertname: MeridianBackupMissed
+      - eval_time: 26m
+        alertname: MeridianBackupMissed
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: No backup has begun for 26 hours.
+              runbook: docs/runbook.md#meridianbackupmissed
+      - eval_time: 32m
+        alertname: MeridianBackupMissed
+
+  - name: the duty cutoff is missed once it is overdue at every node, and until one has seen another
+    interval: 1m
+    input_series:
+      # The test's clock starts at 0, so this falls due after ten minutes.
+      - series: 'meridian_last_begun_seconds{node="a1", duty="cutoff"}'
+        values: -93000x30 1860x5
+      - series: 'meridian_last_begun_seconds{node="b1", duty="cutoff"}'
+        values: -9000000x36
+      - series: 'meridian_last_begun_seconds{node="a1", duty="another"}'
+        values: 0x36
+    alert_rule_test:
+      - eval_time: 24m
+        alertname: MeridianCutoffMissed
+      - eval_time: 26m
+        alertname: MeridianCutoffMissed
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: No cut-off has been taken for 26 hours.
+              runbook: docs/runbook.md#meridiancutoffmissed
+      - eval_time: 32m
+        alertname: MeridianCutoffMissed
+
+  - name: the duty verify is missed once it is overdue at every node, and until one has seen another
+    interval: 1m
+    input_series:
+      # The test's clock starts at 0, so this falls due after ten minutes.
+      - series: 'meridian_last_begun_seconds{node="a1", duty="verify"}'
+        values: -690600x30 1860x5
+      - series: 'meridian_last_begun_seconds{node="b1", duty="verify"}'
+        values: -9000000x36
+      - series: 'meridian_last_begun_seconds{node="a1", duty="another"}'
+        values: 0x36
+    alert_rule_test:
+      - eval_time: 24m
+        alertname: MeridianVerifyMissed
+      - eval_time: 26m
+        alertname: MeridianVerifyMissed
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: No verification has begun for eight days.
+              runbook: docs/runbook.md#meridianverifymissed
+      - eval_time: 32m
+        alertname: MeridianVerifyMissed
+
+  - name: a member's certificate is expiring until any node has seen its successor
+    interval: 1m
+    input_series:
+      - series: 'meridian_caller_certificate_expiry_seconds{node="a1", holder="member 7"}'
+        values: 2500000x20
+      - series: 'meridian_caller_certificate_expiry_seconds{node="a1", holder="member 8"}'
+        values: 2500000x20
+      - series: 'meridian_caller_certificate_expiry_seconds{node="b1", holder="member 8"}'
+        values: 2700000x20
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: MeridianCallerCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: ticket, holder: member 7}
+            exp_annotations:
+              summary: The certificate of member 7 ends within 30 days.
+              runbook: docs/runbook.md#meridiancallercertificateexpiring

@@ -180,3 +180,35 @@ groups:
         annotations:
           summary: The certificate of {{ $labels.node }} ends within 14 days, and the node is then shut out.
           runbook: docs/runbook.md#meridiancertificateexpiring
+
+      - alert: MeridianBackupMissed
+        expr: time() - max(meridian_last_begun_seconds{duty="backup"}) > 26 * 3600
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: No backup has begun for 26 hours.
+          runbook: docs/runbook.md#meridianbackupmissed
+
+      - alert: MeridianCutoffMissed
+        expr: time() - max(meridian_last_begun_seconds{duty="cutoff"}) > 26 * 3600
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: No cut-off has been taken for 26 hours.
+          runbook: docs/runbook.md#meridiancutoffmissed
+
+      - alert: MeridianVerifyMissed
+        expr: time() - max(meridian_last_begun_seconds{duty="verify"}) > 8 * 86400
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: No verification has begun for eight days.
+          runbook: docs/runbook.md#meridianverifymissed
+
+      - alert: MeridianCallerCertificateExpiring
+        expr: max by (holder) (meridian_caller_certificate_expiry_seconds) - time() < 30 * 86400
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The certificate of {{ $labels.holder }} ends within 30 days.
+          runbook: docs/runbook.md#meridiancallercertificateexpiring

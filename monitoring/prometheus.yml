@@ -13,8 +13,9 @@ scrape_configs:
     scheme: https
     tls_config:
       ca_file: ca.pem
-      # This member owns no account, so its key can neither move money nor read a balance.
-      cert_file: 65535.pem
-      key_file: 65535.key
+      # An operator with only the role `viewer`. A member's certificate gets no figures of members, backups,
+      # cut-offs or verifications, so their alerts would never fire.
+      cert_file: prometheus.pem
+      key_file: prometheus.key
     file_sd_configs:
       - files: [targets.json]

@@ -6,7 +6,7 @@ use std::{fs, thread};
 use serde_json::{Value, json};
 use service::Caller;
 
-use crate::harness::{TIMEOUT, TestDir, https, https_once};
+use crate::harness::{TIMEOUT, TestDir, https, https_once, member};
 
 fn get(dir: &TestDir, node: &str, path: &str) -> (u16, String) {
     https_once(&dir.cluster(), Caller::Operator, node, &format!("GET {path}"), "")
@@ -55,6 +55,58 @@ fn each_answer_is_counted_once_at_the_node_that_gave_it() {
 }
 
 #[test]
+fn each_members_calls_are_counted_and_only_operators_see_that() {
+    let dir = TestDir::new();
+    let accounts = "account,member,opening_balance,overdraft_limit\n1,7,10,0\n2,8,0,0\n";
+    fs::write(dir.path().join("two.csv"), accounts).unwrap();
+    dir.succeed("lab up --dir . --accounts two.csv");
+    for (id, payer, amount) in [(1, 7, "4"), (2, 7, "4"), (3, 7, "4"), (4, 8, "1")] {
+        let id = format!("00000000-0000-0000-0000-{id:012}");
+        let order = json!({ "id": id, "debit": "1", "credit": "2", "amount": amount });
+        https(&dir.cluster(), member(payer), "b2", "POST /v1/transfers", &order).unwrap();
+    }
+    let count = |series| metric(&dir, "b2", &format!("meridian_member_{series}"));
+    // A transfer that had to be sent again may have been decided the first time.
+    let replayed = count(r#"transfers_total{member="7",outcome="replayed"}"#);
+    let settled = count(r#"transfers_total{member="7",outcome="settled"}"#);
+    let declined = count(r#"transfers_total{member="7",outcome="declined"}"#);
+    assert!(settled <= 2.0 && declined <= 1.0 && settled + declined + replayed == 3.0);
+    assert_eq!(count(r#"transfers_total{member="8",outcome="settled"}"#), 0.0);
+    assert_eq!(count(r#"refusals_total{member="8",reason="forbidden"}"#), 1.0);
+    assert_eq!(count(r#"refusals_total{member="7",reason="forbidden"}"#), 0.0);
+
+    let (_, shown) = https_once(&dir.cluster(), member(8), "b2", "GET /metrics", "").unwrap();
+    assert!(shown.contains("meridian_transfers_total"));
+    assert!(
+        !["member=", "holder=\"member", "duty="].iter().any(|it| shown.contains(it)),
+        "{shown}"
+    );
+}
+
+#[test]
+fn a_node_knows_when_each_duty_was_last_begun_even_after_a_restart() {
+    let dir = TestDir::with_lab();
+    let begun = |node, duty| {
+        let series = format!("meridian_last_begun_seconds{{duty=\"{duty}\"}} ");
+        let (_, metrics) = get(&dir, node, "/metrics");
+        metrics.lines().find_map(|line| line.strip_prefix(&series)?.parse::<f64>().ok())
+    };
+    let duties =
+        [("backup", "backup take --to backups"), ("cutoff", "cutoff take"), ("verify", "verify")];
+    for (duty, command) in duties {
+        eventually(|| begun("a1", duty) == Some(0.0));
+        let before = telemetry::unix_time().as_secs() as f64;
+        dir.succeed(&format!("{command} --cluster lab.json"));
+        eventually(|| begun("a1", duty) >= Some(before));
+    }
+    dir.succeed("lab kill b3 --dir .");
+    dir.succeed("lab start b3 --dir .");
+    for (duty, _) in duties {
+        eventually(|| begun("b3", duty).is_some_and(|at| Some(at) == begun("a1", duty)));
+    }
+}
+
+#[test]
 fn a_node_is_not_ready_until_it_has_caught_up() {
     let dir = TestDir::with_lab();
     for words in ["wipe b1", "cut b1:all", "start b1"] {
@@ -99,13 +151,23 @@ fn the_metrics_and_the_log_tell_of_a_lost_site_and_its_return() {
 
 /// An alert on a metric that does not exist would never fire, and nobody would know.
 #[test]
-fn every_alert_uses_metrics_that_exist_and_links_to_its_section_of_the_runbook() {
+fn the_alerts_and_the_dashboard_use_metrics_that_exist_and_each_alert_links_to_the_runbook() {
     let (rules, runbook) = (
         include_str!("../../../../monitoring/alerts.yml"),
         include_str!("../../../../docs/runbook.md"),
     );
-    let (_, metrics) = get(&TestDir::with_lab(), "a1", "/metrics");
-    let words = rules.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    let dashboard = include_str!("../../../../monitoring/dashboard.json");
+    serde_json::from_str::<Value>(dashboard).unwrap();
+    let (dir, mut metrics) = (TestDir::with_lab(), String::new());
+    eventually(|| {
+        // A member has counters once it has connected.
+        let _ = https_once(&dir.cluster(), member(1), "a1", "GET /livez", "");
+        metrics = get(&dir, "a1", "/metrics").1;
+        metrics.contains("duty=") && metrics.contains("member=")
+    });
+    let words = [rules, dashboard]
+        .into_iter()
+        .flat_map(|text| text.split(|letter: char| !letter.is_alphanumeric() && letter != '_'));
     for name in words.filter(|word| word.starts_with("meridian_")) {
         assert!(metrics.lines().any(|line| line.split(['{', ' ']).next() == Some(name)), "{name}");
     }

@@ -104,6 +104,18 @@ impl Callers {
         self.known().values().flat_map(|it| it.certificates.values().cloned()).collect()
     }
 
+    /// For each holder, the latest expiry of its unrevoked certificates, in Unix seconds.
+    pub fn expiries(&self) -> BTreeMap<String, i64> {
+        let mut seen = Vec::from_iter(self.sightings().into_iter().map(|it| it.certificate));
+        seen.retain(|it| !self.policy.current().is_revoked(it.serial));
+        let mut latest = BTreeMap::new();
+        for Certificate { identity, expires, .. } in seen {
+            let at = latest.entry(identity.to_string()).or_default();
+            *at = expires.unix_timestamp().max(*at);
+        }
+        latest
+    }
+
     pub fn apply_policy(&self) {
         self.known().iter().for_each(|(&caller, known)| self.apply_limit(caller, &known.share));
     }

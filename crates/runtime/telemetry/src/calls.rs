@@ -10,7 +10,7 @@ use prometheus::{
 };
 use service::{Call, PaymentReply, Reply, RetryReason};
 
-use crate::hottest;
+use crate::{MemberCounts, hottest};
 
 /// The latency histogram's bucket bounds. They are closely spaced up to the 20 ms latency target.
 /// That target is itself a bound, so the share of calls above it is exact.
@@ -22,16 +22,59 @@ pub(crate) const BOUNDS_MS: [u16; 26] = [
 pub(crate) static COUNTS: LazyLock<Counts> =
     LazyLock::new(|| Counts::register().expect("names are unique"));
 
+/// What a transfer or a step was answered with.
+#[derive(Clone, Copy)]
+pub(crate) enum Answer {
+    Settled,
+    Declined,
+    Held,
+    Voided,
+    Invalid,
+    Replayed,
+    Conflict,
+    Forbidden,
+    Retry,
+}
+
+impl Answer {
+    /// The values of the label `outcome`, in the order of the variants.
+    pub const NAMES: [&str; 9] = [
+        "settled",
+        "declined",
+        "held",
+        "voided",
+        "invalid",
+        "replayed",
+        "conflict",
+        "forbidden",
+        "retry",
+    ];
+
+    fn of(reply: &Reply) -> Self {
+        match reply {
+            Reply::Decided { replayed: true, .. } => Self::Replayed,
+            Reply::Decided { outcome: Outcome::Settled, .. } => Self::Settled,
+            Reply::Decided { .. } => Self::Declined,
+            Reply::Payment(reply) => match **reply {
+                PaymentReply::Decided { replayed: true, .. } => Self::Replayed,
+                PaymentReply::Decided { result, .. } => match result.outcome {
+                    StepOutcome::Settled => Self::Settled,
+                    StepOutcome::Declined(_) => Self::Declined,
+                    StepOutcome::Held => Self::Held,
+                    StepOutcome::Voided | StepOutcome::Expired => Self::Voided,
+                },
+                _ => Self::Invalid,
+            },
+            Reply::NotEnabled => Self::Invalid,
+            Reply::Conflict => Self::Conflict,
+            Reply::Retry(_) => Self::Retry,
+            _ => Self::Forbidden,
+        }
+    }
+}
+
 pub(crate) struct Counts {
-    pub settled: IntCounter,
-    pub declined: IntCounter,
-    held: IntCounter,
-    voided: IntCounter,
-    invalid: IntCounter,
-    replayed: IntCounter,
-    conflict: IntCounter,
-    forbidden: IntCounter,
-    pub retry: IntCounter,
+    transfers: [IntCounter; Answer::NAMES.len()],
     pub transfer_time: Histogram,
     pub read_time: Histogram,
     retries: IntCounterVec,
@@ -45,19 +88,8 @@ impl Counts {
             "Well-formed transfers and steps answered here. A repeat of a decided ID counts as replayed.",
             &["outcome"]
         )?;
-        let [settled, declined, replayed, conflict, forbidden, retry] =
-            ["settled", "declined", "replayed", "conflict", "forbidden", "retry"]
-                .map(|outcome| transfers.with_label_values(&[outcome]));
         Ok(Self {
-            settled,
-            declined,
-            held: transfers.with_label_values(&["held"]),
-            voided: transfers.with_label_values(&["voided"]),
-            invalid: transfers.with_label_values(&["invalid"]),
-            replayed,
-            conflict,
-            forbidden,
-            retry,
+            transfers: Answer::NAMES.map(|outcome| transfers.with_label_values(&[outcome])),
             transfer_time: register_histogram!(
                 "meridian_transfer_duration_seconds",
                 "Time from a transfer's arrival at this node to its final answer.",
@@ -76,26 +108,8 @@ impl Counts {
         })
     }
 
-    fn transfers(&self, reply: &Reply) -> &IntCounter {
-        match reply {
-            Reply::Decided { replayed: true, .. } => &self.replayed,
-            Reply::Decided { outcome: Outcome::Settled, .. } => &self.settled,
-            Reply::Decided { .. } => &self.declined,
-            Reply::Payment(reply) => match **reply {
-                PaymentReply::Decided { replayed: true, .. } => &self.replayed,
-                PaymentReply::Decided { result, .. } => match result.outcome {
-                    StepOutcome::Settled => &self.settled,
-                    StepOutcome::Declined(_) => &self.declined,
-                    StepOutcome::Held => &self.held,
-                    StepOutcome::Voided | StepOutcome::Expired => &self.voided,
-                },
-                _ => &self.invalid,
-            },
-            Reply::NotEnabled => &self.invalid,
-            Reply::Conflict => &self.conflict,
-            Reply::Retry(_) => &self.retry,
-            _ => &self.forbidden,
-        }
+    pub fn transfers(&self, answer: Answer) -> &IntCounter {
+        &self.transfers[answer as usize]
     }
 
     pub fn retries(&self, reason: RetryReason) -> IntCounter {
@@ -109,6 +123,7 @@ impl Counts {
 pub struct Timer {
     kind: Kind,
     arrived: Instant,
+    member: Option<&'static MemberCounts>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -120,7 +135,7 @@ enum Kind {
 }
 
 impl Timer {
-    pub fn start(call: &Call, arrived: Instant) -> Self {
+    pub fn start(call: &Call, arrived: Instant, member: Option<&'static MemberCounts>) -> Self {
         let kind = match call {
             Call::Transfer(_) | Call::Chain(_) => {
                 call.transfers().iter().for_each(hottest::consider);
@@ -133,7 +148,7 @@ impl Timer {
             Call::Balance(_) => Kind::Read,
             _ => Kind::Other,
         };
-        Self { kind, arrived }
+        Self { kind, arrived, member }
     }
 
     /// Counts the call. Each transfer of a chain counts as a call of its own.
@@ -147,8 +162,12 @@ impl Timer {
 
     fn count(self, reply: &Reply) {
         let counts = &*COUNTS;
-        if matches!(self.kind, Kind::Transfers(_)) {
-            counts.transfers(reply).inc();
+        let transfer = matches!(self.kind, Kind::Transfers(_)).then(|| Answer::of(reply));
+        if let Some(answer) = transfer {
+            counts.transfers(answer).inc();
+        }
+        if let Some(member) = self.member {
+            member.count(transfer, reply);
         }
         // A `retry` is not timed. Refusals are fast, so they would make the latency look best when
         // the node is overloaded.

@@ -12,6 +12,7 @@ mod hottest;
 mod log;
 mod log_queue;
 mod lookups;
+mod members;
 mod metrics;
 mod recent;
 
@@ -19,7 +20,8 @@ pub use calls::Timer;
 pub use log::{LOG_FILTER_VARIABLE, OPERATOR_TARGET, log_to_stderr};
 pub use log_queue::log_has_room;
 pub use lookups::DiskLookup;
-pub use metrics::metrics;
+pub use members::MemberCounts;
+pub use metrics::{Business, metrics};
 pub use recent::{Recent, recent, record_every_second};
 
 use std::time::{Duration, SystemTime};

@@ -4,6 +4,8 @@
 //! The gauges are computed for each scrape, so they are never stale and cost nothing between
 //! scrapes.
 
+use std::collections::BTreeMap;
+
 use prometheus::{GaugeVec, Opts, Registry, TextEncoder};
 use service::{Mode, NodeStatus, RetryReason, Status};
 
@@ -16,7 +18,16 @@ const MODES: [(&str, Mode); 4] = [
     ("unavailable", Mode::Unavailable),
 ];
 
-pub fn metrics(status: Option<&Status>) -> String {
+/// What only operators are shown, besides each member's counters.
+pub struct Business {
+    /// When each duty was last begun, in Unix milliseconds.
+    pub duties: Vec<(&'static str, u64)>,
+    /// When each member's or operator's certificate expires, in Unix seconds.
+    pub expiries: BTreeMap<String, i64>,
+}
+
+/// Without `business`, the result names no member.
+pub fn metrics(status: Option<&Status>, business: Option<&Business>) -> String {
     // Create these counters at zero. If one first appeared with a nonzero value, Prometheus's `rate`
     // would miss that increase.
     COUNTS.retries(RetryReason::Overloaded);
@@ -28,7 +39,12 @@ pub fn metrics(status: Option<&Status>) -> String {
         gauges.of_partitions(status);
         gauges.of_history(status);
     }
-    let families = [gauges.0.gather(), prometheus::gather()].concat();
+    let of_members = business.map_or_else(Vec::new, |business| {
+        gauges.of_business(business);
+        crate::members::REGISTRY.gather()
+    });
+    let families = [gauges.0.gather(), prometheus::gather(), of_members];
+    let families = Vec::from_iter(families.into_iter().flatten());
     TextEncoder::new().encode_to_string(&families).expect("a registry yields no empty family")
 }
 
@@ -70,6 +86,25 @@ impl Gauges {
             self.add("grant", "1 for the site that holds the witness's grant.", &["holder"]);
         for site in ["a", "b"] {
             grant.with_label_values(&[site]).set((status.grant.as_deref() == Some(site)).into());
+        }
+    }
+
+    fn of_business(&self, Business { duties, expiries }: &Business) {
+        let begun = self.add(
+            "last_begun_seconds",
+            "When the duty was last begun, in Unix time, or 0 if not for over a month.",
+            &["duty"],
+        );
+        for &(duty, at_ms) in duties {
+            begun.with_label_values(&[duty]).set(at_ms as f64 / 1e3);
+        }
+        let expiry = self.add(
+            "caller_certificate_expiry_seconds",
+            "When the last of the holder's unrevoked certificates that this node has seen expires.",
+            &["holder"],
+        );
+        for (holder, &at) in expiries {
+            expiry.with_label_values(&[holder]).set(at as f64);
         }
     }
 

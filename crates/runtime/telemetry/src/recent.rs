@@ -14,7 +14,7 @@ use prometheus::register_int_gauge;
 use serde::Serialize;
 use service::Status;
 
-use crate::calls::{BOUNDS_MS, COUNTS};
+use crate::calls::{Answer, BOUNDS_MS, COUNTS};
 use crate::hottest::{self, Hot, Sample};
 use crate::log::{self, Event};
 use crate::unix_time;
@@ -65,9 +65,9 @@ impl Second {
         let within = times.get_bucket().iter().map(|bucket| bucket.cumulative_count());
         Self {
             at: unix_time().as_secs(),
-            settled: COUNTS.settled.get(),
-            declined: COUNTS.declined.get(),
-            retry: COUNTS.retry.get(),
+            settled: COUNTS.transfers(Answer::Settled).get(),
+            declined: COUNTS.transfers(Answer::Declined).get(),
+            retry: COUNTS.transfers(Answer::Retry).get(),
             reads: COUNTS.read_time.get_sample_count(),
             within: within.chain([times.get_sample_count()]).collect(),
         }

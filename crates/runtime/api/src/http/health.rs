@@ -1,14 +1,20 @@
 //! The liveness, readiness and metrics routes, for supervisors, load balancers and Prometheus. Any
-//! caller may use them, because they reveal nothing about individual members.
+//! caller may use them, but only an operator's metrics say anything about individual members.
+
+use std::sync::Arc;
 
 use axum::Json;
+use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use serde_json::{Value, json};
 use service::{Call, DrainState, Reply, RetryReason};
+use telemetry::Business;
+use tokio::task::spawn_blocking;
 use wire::{Class, Problem};
 
-use super::{Caller, ErrorResponse, status};
+use super::{Caller, ErrorResponse, Shared, status};
+use crate::duties::Duties;
 
 /// The liveness probe. It fails only when a restart would help, so a node that is busy, behind or
 /// cut off is still live.
@@ -42,10 +48,17 @@ pub(super) async fn ready(session: Caller) -> Result<Json<Value>, ErrorResponse>
 
 /// Returns the Prometheus metrics. A node that is too busy to report its status still returns its
 /// counters, which are most useful at such a time.
-pub(super) async fn metrics(session: Caller) -> impl IntoResponse {
-    let status = status(session).await.ok();
-    (
-        [(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")],
-        telemetry::metrics(status.as_deref()),
-    )
+pub(super) async fn metrics(
+    State(shared): State<Arc<Shared>>,
+    session: Caller,
+) -> Result<impl IntoResponse, ErrorResponse> {
+    let status = status(session.clone()).await.ok();
+    let business = session.operator().is_some_and(|it| it.may_watch()).then(|| Business {
+        duties: shared.duties.latest(&session).into_iter().flat_map(Duties::times).collect(),
+        expiries: shared.callers.expiries(),
+    });
+    // Writing thousands of series here would hold up the transfers that share this thread.
+    let text = spawn_blocking(move || telemetry::metrics(status.as_deref(), business.as_ref()));
+    let text = text.await.map_err(|_| RetryReason::Draining)?;
+    Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
 }

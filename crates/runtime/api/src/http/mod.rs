@@ -47,6 +47,7 @@ use self::response::{BatchResults, refusal};
 pub(crate) use self::unparsed::{refuse_unreadable, tls_required};
 use crate::backend::Session;
 use crate::callers::Callers;
+use crate::duties::DutyReader;
 use crate::served_ledger::Mismatch;
 use crate::{batch, recorder};
 
@@ -64,6 +65,7 @@ type Caller = Extension<Session>;
 struct Shared {
     policy: Arc<PolicyFile>,
     callers: Arc<Callers>,
+    duties: DutyReader,
     /// An amendment that would shut a node out holds this from its check until it has taken effect.
     /// Two could otherwise each pass the check, and stop the ledger between them.
     amendment_turn: Mutex<()>,
@@ -101,6 +103,7 @@ pub(crate) fn router(policy: Arc<PolicyFile>, callers: Arc<Callers>) -> Router {
     let shared = Shared {
         policy,
         callers,
+        duties: DutyReader::new(),
         amendment_turn: Mutex::default(),
         noted: Mutex::default(),
         next_backup_read: Arc::new(Mutex::new(Instant::now())),

@@ -10,6 +10,7 @@ use wire::{Class, Problem};
 
 use super::{Caller, ErrorResponse, SMALL_BYTES_MAX, Shared, request};
 use crate::backend::Operator;
+use crate::duties;
 
 pub(super) async fn verify(
     State(shared): State<Arc<Shared>>,
@@ -20,7 +21,7 @@ pub(super) async fn verify(
     let body = request::body(request, SMALL_BYTES_MAX).await?;
     let asked: VerifyRequest = request::object(&body)?;
     if asked.begin {
-        shared.note(&session, "verify", asked.id.0, "begin a verification").await;
+        shared.note(&session, duties::VERIFY, asked.id.0, "begin a verification").await;
     }
     backend.verify(asked).map(Json).map_err(|OtherVerification| {
         let message =

@@ -284,6 +284,7 @@ impl State {
                     responder.send(self.book.lock().unwrap().answer(caller, call))
                 }
                 (_, Call::Feed(query)) => responder.send(self.feed_page(&query)),
+                (_, Call::Audit { .. }) => responder.send(Reply::Audit(Vec::new())),
                 (_, Call::Statement(query)) => responder.send(full_page(&query)),
                 (Behaviour::LoseReplies, call) => {
                     drop(self.book.lock().unwrap().answer(caller, call))

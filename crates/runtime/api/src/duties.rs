@@ -1,0 +1,224 @@
+//! Finds the latest backup, cut-off and verification in the audit log, for the metrics and the console.
+//!
+//! Invariant: no request waits for the audit log, because the metrics matter most when the ledger does
+//! not answer. A request gets what is known, and starts a reading in the background.
+
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use ledger::{AuditAction, AuditEntry, Rules};
+use serde::Serialize;
+use service::{Call, Reply};
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
+use crate::backend::Session;
+
+/// The kinds of the notes with which a backup and a verification begin.
+pub(crate) const BACKUP: &str = "backup";
+pub(crate) const VERIFY: &str = "verify";
+
+const BETWEEN_READINGS: Duration = Duration::from_secs(2);
+/// A reading goes back by this many entries at a time, and rests in between.
+const STRIDE: u64 = 200;
+const BETWEEN_STRIDES: Duration = Duration::from_millis(50);
+/// It stops at entries that are 35 days old, so a duty that is never done does not cost the whole log.
+const HORIZON_MS: u64 = 35 * 86_400_000;
+
+/// When each duty was last begun, in Unix milliseconds, or 0 if none was found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub(crate) struct Duties {
+    /// The length of the audit log.
+    entries: u64,
+    cutoff_ms: u64,
+    /// These two are `None` before [`Rules::OVERSIGHT`], when the log does not record them.
+    backup_ms: Option<u64>,
+    verify_ms: Option<u64>,
+}
+
+impl Duties {
+    pub fn times(self) -> impl Iterator<Item = (&'static str, u64)> {
+        [("cutoff", Some(self.cutoff_ms)), (BACKUP, self.backup_ms), (VERIFY, self.verify_ms)]
+            .into_iter()
+            .filter_map(|(duty, at_ms)| Some((duty, at_ms?)))
+    }
+
+    fn take(&mut self, entry: &AuditEntry) {
+        let latest = match &entry.action {
+            AuditAction::CutOff { .. } => &mut self.cutoff_ms,
+            AuditAction::Noted { kind, .. } if &**kind == BACKUP => self.backup_ms.get_or_insert(0),
+            AuditAction::Noted { kind, .. } if &**kind == VERIFY => self.verify_ms.get_or_insert(0),
+            _ => return,
+        };
+        *latest = entry.attribution.at_unix_ms.max(*latest);
+    }
+
+    /// Reads the entries that are new, from the end backwards, until the rest are too old to matter.
+    async fn updated(mut self, log: &impl Log, now_ms: u64) -> Option<Self> {
+        let known = self.entries;
+        self.entries = length(log, known).await?;
+        let mut end = self.entries;
+        while end > known {
+            let start = end.saturating_sub(STRIDE).max(known);
+            let (mut after, mut oldest_ms) = (start, u64::MAX);
+            while after < end {
+                let page = log.page(after, (end - after) as u32).await?;
+                after = page.last()?.number;
+                for entry in &page {
+                    self.take(entry);
+                    let written_ms = entry.recorded.map_or(entry.attribution.at_unix_ms, |it| it.0);
+                    oldest_ms = oldest_ms.min(written_ms);
+                }
+            }
+            if oldest_ms < now_ms.saturating_sub(HORIZON_MS)
+                || self.times().all(|(_, at_ms)| at_ms >= oldest_ms)
+            {
+                break;
+            }
+            end = start;
+            sleep(BETWEEN_STRIDES).await;
+        }
+        Some(self)
+    }
+}
+
+trait Log {
+    /// A page may be shorter than `limit`, but is empty only at the log's end.
+    async fn page(&self, after: u64, limit: u32) -> Option<Vec<AuditEntry>>;
+}
+
+impl Log for Session {
+    async fn page(&self, after: u64, limit: u32) -> Option<Vec<AuditEntry>> {
+        let Reply::Audit(page) = self.call(Call::Audit { after, limit }).await else { return None };
+        Some(page)
+    }
+}
+
+/// Finds the log's length by an exponential search, which takes one read if nothing is new.
+async fn length(log: &impl Log, mut at_least: u64) -> Option<u64> {
+    let (mut step, mut has_overshot) = (1, false);
+    while step > 0 {
+        if log.page(at_least + step - 1, 1).await?.is_empty() {
+            has_overshot = true;
+        } else {
+            at_least += step;
+        }
+        step = if has_overshot { step / 2 } else { step * 2 };
+    }
+    Some(at_least)
+}
+
+pub(crate) struct DutyReader {
+    known: Arc<Mutex<Option<Duties>>>,
+    turn: Arc<Semaphore>,
+}
+
+impl DutyReader {
+    pub fn new() -> Self {
+        Self { known: Arc::default(), turn: Semaphore::new(1).into() }
+    }
+
+    /// Returns the result of the last reading that succeeded. `session` must be an operator's.
+    pub fn latest(&self, session: &Session) -> Option<Duties> {
+        let turn = self.turn.clone().try_acquire_owned();
+        let latest = *self.known.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Ok(turn) = turn {
+            let (session, known) = (session.clone(), self.known.clone());
+            let mut duties = latest.unwrap_or_default();
+            // A node that has just started may not know the rules yet. Once it does, it reads anew.
+            if session.rules() >= Rules::OVERSIGHT
+                && duties.backup_ms.and(duties.verify_ms).is_none()
+            {
+                duties = Duties { backup_ms: Some(0), verify_ms: Some(0), ..Duties::default() };
+            }
+            tokio::spawn(async move {
+                let now_ms = telemetry::unix_time().as_millis() as u64;
+                if let Some(duties) = duties.updated(&session, now_ms).await {
+                    *known.lock().unwrap_or_else(PoisonError::into_inner) = Some(duties);
+                }
+                drop(session);
+                sleep(BETWEEN_READINGS).await;
+                drop(turn);
+            });
+        }
+        latest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use ledger::{Attribution, CutoffNumber, Timestamp, TransferId};
+
+    use super::*;
+
+    const MINUTE_MS: u64 = 60_000;
+
+    /// A log with one entry a minute, and pages of at most seven.
+    struct Minutes {
+        len: u64,
+        backups: Vec<u64>,
+        cutoff: u64,
+        verify: u64,
+        entries_read: Cell<u64>,
+    }
+
+    impl Log for Minutes {
+        async fn page(&self, after: u64, limit: u32) -> Option<Vec<AuditEntry>> {
+            let noted = |kind: &str| AuditAction::Noted { kind: kind.into(), what: "".into() };
+            let entry = |number| {
+                self.entries_read.set(self.entries_read.get() + 1);
+                let action = match number {
+                    it if self.backups.contains(&it) => noted(BACKUP),
+                    it if it == self.verify => noted(VERIFY),
+                    it if it == self.cutoff => {
+                        AuditAction::CutOff { id: TransferId(1), cutoff: CutoffNumber(1) }
+                    }
+                    _ => noted("drain"),
+                };
+                let at_unix_ms = number * MINUTE_MS;
+                let attribution = Attribution { operator: Default::default(), at_unix_ms };
+                let recorded = Some(Timestamp(at_unix_ms));
+                AuditEntry { number, attribution, action, recorded, approval: None }
+            };
+            Some((after + 1..=self.len).take(limit.min(7) as usize).map(entry).collect())
+        }
+    }
+
+    fn duties(entries: u64, [backup, cutoff, verify]: [u64; 3]) -> Duties {
+        let [backup_ms, verify_ms] = [backup, verify].map(|it| Some(it * MINUTE_MS));
+        Duties { entries, cutoff_ms: cutoff * MINUTE_MS, backup_ms, verify_ms }
+    }
+
+    async fn read(known: Duties, log: &Minutes) -> Duties {
+        known.updated(log, log.len * MINUTE_MS).await.unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_latest_of_each_duty_is_found_without_reading_a_long_log() {
+        let mut log = Minutes {
+            len: 1_000_000,
+            backups: vec![5, 999_100, 999_990, 1_000_001],
+            cutoff: 999_800,
+            verify: 999_001,
+            entries_read: 0.into(),
+        };
+        let first = read(duties(0, [0; 3]), &log).await;
+        assert_eq!(first, duties(1_000_000, [999_990, 999_800, 999_001]));
+        assert!(log.entries_read.take() < 1_100);
+        assert_eq!((read(first, &log).await, log.entries_read.take()), (first, 0));
+        log.len += 500;
+        assert_eq!(read(first, &log).await, duties(1_000_500, [1_000_001, 999_800, 999_001]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_duty_that_is_never_done_is_sought_only_up_to_the_horizon() {
+        for len in [0, 1, 2, 3, 200, 201, 1_000_000] {
+            let log =
+                Minutes { len, backups: vec![], cutoff: 0, verify: 0, entries_read: 0.into() };
+            assert_eq!(read(duties(0, [0; 3]), &log).await, duties(len, [0; 3]));
+            assert!(log.entries_read.get() < HORIZON_MS / MINUTE_MS + 2 * STRIDE);
+        }
+    }
+}
