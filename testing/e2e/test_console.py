@@ -8,6 +8,7 @@ import subprocess
 import threading
 import urllib.error
 import urllib.request
+import uuid
 from contextlib import contextmanager
 
 import pytest
@@ -169,6 +170,49 @@ def test_transfers_and_accounts_are_looked_up_to_the_last_digit(browser, lab, tm
         expect(page.locator("#cutoff")).to_contain_text("cut-off 1, over 2 members")
 
 
+def test_the_business_is_shown_and_users_text_stays_text(browser, lab, tmp_path):
+    markup = "<img src=x><b>bold</b>"
+    accounts = tmp_path / "accounts.csv"
+    accounts.write_text("account,member,opening_balance,overdraft_limit\n1,7,5000,0\n2,8,0,0\n")
+    lab.run("up", "--accounts", accounts)
+    lab.ask("a", "POST", "/v1/transfers", {**TRANSFER, "amount": "1200", "reference": markup})
+    lab.operate("cutoff", "take")
+    for _ in range(50):
+        lab.ask("a", "POST", "/v1/transfers", {**TRANSFER, "id": str(uuid.uuid4())})
+    with door_to(lab) as link, visit(browser, link[0]) as page:
+        members, statement, approvals = map(page.locator, ["#members", "#statement", "#approvals"])
+        seven = members.locator("tr", has_text="member 7").locator("td")
+        at_first = ["member 7", "0", "1,200", "0", "0", "5,000", "0", "3,800"]
+        expect(seven).to_have_text(at_first)
+        lab.operate("cutoff", "take")
+        expect(page.locator("#cutoff b")).to_have_text("Cut-off 2")
+        expect(seven).to_have_text(["member 7", "3,800", "50", "0", "0", "0", "0", "3,750"])
+        page.locator("#cutoffs").get_by_role("button", name="1").click()
+        expect(seven).to_have_text(at_first)
+        press(page, "member 8")
+        expect(page.locator("#found b")).to_have_text("1,250")
+
+        look_up(page, "1")
+        expect(statement.locator("tbody tr")).to_have_count(50)
+        press(page, "Older postings")
+        expect(statement.locator("tr", has_text=markup)).to_contain_text("-1,200")
+
+        last_backup = page.locator("#duties dd").first
+        expect(last_backup).to_contain_text("none")
+        lab.operate("backup", "take", "--to", tmp_path / "backups")
+        expect(last_backup).to_have_text(re.compile(r"^\d{4}-\d\d-\d\d"))
+        expect(page.locator("#disks tbody tr").first).to_contain_text(re.compile(r"\d GB"))
+
+        expect(approvals).to_contain_text("The two-person rule is off")
+        proposal = lab.ask("a", "POST", "/v1/proposals", {"acts": [markup]})["proposal"]
+        expect(approvals.locator("li", has_text=f"Proposal {proposal}")).to_contain_text(markup)
+        expect(page.locator("#audit")).to_contain_text(f"propose: {markup}")
+        expect(page.locator("main img")).to_have_count(0)
+        page.screenshot(path=tmp_path / "console.png", full_page=True, caret="initial")
+        lab.ask("a", "POST", f"/v1/proposals/{proposal}/cancel")
+        expect(approvals).to_contain_text("Nothing is waiting")
+
+
 def test_a_node_serves_the_console_itself_to_operators_alone_even_at_the_refusing_site(browser, lab):
     def as_caller(member, site):
         origin, (_, cert, key) = f"https://{lab.addresses(site)[0]}", lab.files(member)
@@ -225,6 +269,7 @@ def test_without_the_key_there_is_nothing_and_with_it_no_money_moves(browser, la
         assert status_of(link, "GET", "/console/views", key=link[2]) == 200
         for path in ["/v1/transfers", "/v1/transfers/batch", "/v1/cutoffs", "/v1/changes", "/v1/machines"]:
             assert status_of(link, "POST", path, TRANSFER, link[2]) in (404, 405)
+        assert status_of(link, "POST", "/v1/proposals", {"acts": ["any"]}, link[2]) == 405
 
         page.goto(link[0])
         expect(page.locator("#verdict")).to_contain_text("Both sites serve")

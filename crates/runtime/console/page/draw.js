@@ -53,3 +53,6 @@ export function duration(ms) {
   if (ms >= 1000) return `${Number((ms / 1000).toFixed(1))} s`;
   return `${ms < 10 ? Number(ms.toFixed(1)) : Math.round(ms)} ms`;
 }
+
+/** Takes Unix milliseconds, or a time as the API writes it. */
+export const moment = (time) => `${day(time)} ${clock(time)}`;

@@ -1,20 +1,10 @@
-// The console's panels about money: the hottest accounts, the last cut-off, and lookups.
+// The console's panels about money: the hottest accounts, lookups and statements.
 
-import { byId, clock, count, day, html, money, sentence, show, svg } from "./draw.js";
+import { byId, clock, count, html, moment, money, sentence, show, svg } from "./draw.js";
+import { account, badge, cannotSay, facts, note, table } from "./parts.js";
 import { request } from "./request.js";
 
-const note = (words, tone) => html("p", { class: "note", "data-tone": tone }, words);
-const account = (number) => html("button", { class: "account", "data-account": number }, number);
-const badge = (words, tone) =>
-  html("span", { class: "badge", "data-tone": tone }, words.replaceAll("_", " "));
-const facts = (pairs) =>
-  html(
-    "dl",
-    {},
-    Object.entries(pairs).map(
-      ([name, value]) => value != null && [html("dt", {}, name), html("dd", {}, value)],
-    ),
-  );
+const POSTINGS_SHOWN = 50;
 
 export function showHottest(hottest) {
   const share = (rate) => `${(100 * rate) / hottest[0].total}%`;
@@ -42,46 +32,78 @@ export function showHottest(hottest) {
   );
 }
 
-export async function showCutoff(node) {
-  const { ok, status, body } = await request("/v1/cutoffs/latest", { node });
-  if (!ok)
-    return show(
-      "cutoff",
-      note(status === 404 ? "None has been taken yet." : `${node} cannot say: ${body.message}.`),
-    );
-  const [balances, at] = [BigInt(body.total) === 0n, Date.parse(body.asked_at)];
-  show(
-    "cutoff",
-    html(
-      "p",
-      { class: "total" },
-      html("b", {}, money(body.total)),
-      balances ? badge("the books balance", "good") : badge("out of balance", "bad"),
-    ),
-    note(
-      `The sum of every balance at cut-off ${body.cutoff}, over ${count(body.positions.length)} members and the issuer. ${day(at)} ${clock(at)} UTC.`,
-    ),
-  );
-}
-
 let lookups = 0;
 
 export async function lookUp(what, node) {
   const [turn, isAccount] = [++lookups, /^\d+$/.test(what)];
   byId("lookup").elements.what.value = what;
-  if (!/^[\w-]+$/.test(what))
-    return show("found", note("That is neither a transfer's ID nor an account's number.", "bad"));
+  byId("statement-panel").hidden = true;
+  const member = /^member\s*(\d+)$/i.exec(what)?.[1];
+  if (!member && !/^[\w-]+$/.test(what))
+    return show("found", note("That is neither a transfer's ID, an account's number nor a member.", "bad"));
   show("found", note(`Asking ${node}…`));
-  const { ok, status, body } = await request(`/v1/${isAccount ? "accounts" : "transfers"}/${what}`, { node });
+  const [path, describe] = member
+    ? [`members/${member}/position`, ofMember]
+    : isAccount
+      ? [`accounts/${what}`, ofAccount]
+      : [`transfers/${what}`, ofTransfer];
+  const { ok, status, body } = await request(`/v1/${path}`, { node });
   if (turn !== lookups) return;
   // Only a 400 or a 404 is shown as the ledger's answer. A node that could not answer must never look like a
   // transfer that did not happen.
   const answer = ok
-    ? (isAccount ? ofAccount : ofTransfer)(body)
+    ? describe(body)
     : status === 400 || status === 404
       ? note(`${sentence(body.message)}.`, "warn")
-      : note(`${node} cannot say: ${body.message}.`, "bad");
+      : cannotSay(node, body);
   show("found", answer, html("small", {}, `Asked of ${node} at ${clock(Date.now())} UTC.`));
+  if (ok && isAccount) await showStatement(what, node);
+}
+
+/** Shows one page of an account's postings: the newest, or those from `cursor` on. */
+export async function showStatement(number, node, cursor = "") {
+  const turn = ++lookups;
+  const query = new URLSearchParams({ limit: POSTINGS_SHOWN, cursor });
+  const { ok, body } = await request(`/v1/accounts/${number}/statement?${query}`, { node });
+  if (turn !== lookups) return;
+  show("statement-title", `Statement of account ${number}`);
+  show("statement", ok ? ofStatement(number, body) : cannotSay(node, body));
+  byId("statement-panel").hidden = false;
+  byId("statement").scrollTop = 0;
+}
+
+function ofStatement(number, { postings, next, opening_balance }) {
+  const columns = {
+    Time: "",
+    Transfer: "",
+    "Other account": "",
+    Reference: "words",
+    Amount: "figure",
+    Balance: "figure",
+  };
+  const row = (it) => [
+    moment(it.time),
+    it.transfer,
+    it.funding ? "the issuer" : it.counterparty && account(it.counterparty),
+    it.reference,
+    money(it.amount),
+    money(it.balance),
+  ];
+  return [
+    postings.length > 0 && table(columns, postings.map(row)),
+    next
+      ? html("button", { "data-statement": number, "data-cursor": next }, "Older postings")
+      : note(`The opening balance was ${money(opening_balance)}.`),
+  ];
+}
+
+function ofMember({ balance, held, overdraft_limit, available }) {
+  return facts({
+    Position: html("b", {}, money(balance)),
+    Held: money(held),
+    "Overdraft limits": money(overdraft_limit),
+    Available: money(available),
+  });
 }
 
 function ofAccount({ member, balance, overdraft_limit, status }) {

@@ -3,16 +3,18 @@
 // Invariant: a display that is out of date says so and is greyed out, because a stale green status would
 // mislead the operator.
 
+import { chooseCutoff, showBooks } from "./books.js";
 import { followPointer, showCharts } from "./charts.js";
 import { Cluster, siteName } from "./cluster.js";
 import { byId, clock, html, sentence, show } from "./draw.js";
-import { lookUp, showCutoff, showHottest } from "./ledger.js";
+import { lookUp, showHottest, showStatement } from "./ledger.js";
 import { showCluster, showVerdict } from "./map.js";
+import { showApprovals, showAuditLog, showDisks, showDuties } from "./oversight.js";
 import { request } from "./request.js";
 import { showTimeline, degradedPeriods, mergeEvents } from "./timeline.js";
 
 const VIEWS_EVERY_MS = 400;
-const CUTOFF_EVERY_MS = 3000;
+const LEDGER_EVERY_MS = 3000;
 const SWITCHES = {
   link: ["Cut the link", "Heal the link"],
   a: ["Kill site A", "Start site A"],
@@ -57,6 +59,8 @@ function draw() {
   drawCharts();
   showTimeline(cluster, incidents);
   showHottest(cluster.hottest);
+  showDuties(cluster.view);
+  showDisks(cluster.status.nodes);
 }
 
 function drawCharts() {
@@ -123,7 +127,12 @@ async function repeat(work, pauseMs) {
 
 addEventListener("click", ({ target: { dataset } }) => {
   if (dataset.part) flip(dataset.part);
-  if (dataset.account) lookUp(dataset.account, viewpoint());
+  if (dataset.cutoff) chooseCutoff(dataset.cutoff);
+  if (dataset.statement) showStatement(dataset.statement, viewpoint(), dataset.cursor);
+  if (dataset.find) {
+    lookUp(dataset.find, viewpoint());
+    byId("lookup").scrollIntoView({ block: "nearest" });
+  }
 });
 byId("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
@@ -135,4 +144,6 @@ byId("viewpoint").addEventListener("change", ({ target }) => {
 followPointer(drawCharts);
 
 await repeat(refresh, VIEWS_EVERY_MS);
-await repeat(() => viewpoint() && showCutoff(viewpoint()), CUTOFF_EVERY_MS);
+repeat(() => viewpoint() && showBooks(viewpoint()), LEDGER_EVERY_MS);
+repeat(() => viewpoint() && showApprovals(viewpoint()), LEDGER_EVERY_MS);
+repeat(() => viewpoint() && showAuditLog(viewpoint(), cluster.view.duties), LEDGER_EVERY_MS);

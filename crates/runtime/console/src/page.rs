@@ -13,16 +13,19 @@ const POLICY: &str =
     "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 11] = [
+const FILES: [(&str, &str, &str); 14] = [
     ("", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
     ("style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
+    ("books.js", SCRIPT, include_str!("../page/books.js")),
     ("charts.js", SCRIPT, include_str!("../page/charts.js")),
     ("cluster.js", SCRIPT, include_str!("../page/cluster.js")),
     ("draw.js", SCRIPT, include_str!("../page/draw.js")),
     ("ledger.js", SCRIPT, include_str!("../page/ledger.js")),
     ("main.js", SCRIPT, include_str!("../page/main.js")),
     ("map.js", SCRIPT, include_str!("../page/map.js")),
+    ("oversight.js", SCRIPT, include_str!("../page/oversight.js")),
+    ("parts.js", SCRIPT, include_str!("../page/parts.js")),
     ("request.js", SCRIPT, include_str!("../page/request.js")),
     ("timeline.js", SCRIPT, include_str!("../page/timeline.js")),
 ];

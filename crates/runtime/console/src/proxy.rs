@@ -100,6 +100,11 @@ fn router(shared: Arc<Shared>) -> Router {
         .route("/console/views", get(views))
         .route("/v1/accounts/{account}", get(read))
         .route("/v1/transfers/{id}", get(read))
+        .route("/v1/accounts/{account}/statement", get(read))
+        .route("/v1/members/{member}/position", get(read))
+        .route("/v1/audit", get(read))
+        .route("/v1/proposals", get(read))
+        .route("/v1/cutoffs", get(read))
         .route("/v1/cutoffs/latest", get(read));
     if let Some(switches) = &shared.switches {
         authenticated =
@@ -189,6 +194,7 @@ fn of_witness(name: &str, view: &RawValue) -> Result<Box<RawValue>> {
         bail!("it poses as another node, so its key may have been stolen");
     }
     (view["hottest"], view["seconds"]) = (json!([]), json!([]));
+    view["duties"] = Value::Null;
     Ok(serde_json::value::to_raw_value(&view)?)
 }
 
@@ -206,7 +212,8 @@ async fn read(State(shared): State<Arc<Shared>>, headers: HeaderMap, uri: Uri) -
     if upstream.node.site == Site::Witness {
         return problem(StatusCode::SERVICE_UNAVAILABLE, "witness", RetryReason::Witness.message());
     }
-    match upstream.get(uri.path(), READ_TIMEOUT).await {
+    let path = uri.path_and_query().map_or(uri.path(), |it| it.as_str());
+    match upstream.get(path, READ_TIMEOUT).await {
         Ok(answer) => {
             let ledger =
                 answer.headers().get(LEDGER_HEADER).map(|id| [(LEDGER_HEADER, id.clone())]);
@@ -253,12 +260,13 @@ mod tests {
         let shown = |seen_by: &str| {
             let status =
                 json!({ "seen_by": seen_by, "nodes": [{ "name": "w", "site": "witness" }] });
-            let view = json!({ "status": status, "hottest": [1], "seconds": [2] });
+            let view = json!({ "status": status, "hottest": [1], "seconds": [2], "duties": {} });
             let view = of_witness("w", &serde_json::value::to_raw_value(&view).unwrap()).ok()?;
             serde_json::from_str::<Value>(view.get()).ok()
         };
         assert_eq!(shown("a1"), None);
         let view = shown("w").unwrap();
         assert_eq!([&view["hottest"], &view["seconds"]], [&json!([]); 2]);
+        assert!(view["duties"].is_null());
     }
 }
