@@ -21,6 +21,9 @@ pub use protobuf::{
 /// The types and stubs that are generated from `proto/meridian/v1/ledger.proto`.
 pub mod proto {
     tonic::include_proto!("meridian.v1");
+
+    /// The encoded `FileDescriptorSet`, for reflection.
+    pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 }
 
 /// The most calls in one message of a stream, and the most transfers in one batch.

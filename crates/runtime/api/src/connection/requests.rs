@@ -1,7 +1,7 @@
 //! A connection's requests, from their first bytes to the end of their responses.
 //!
-//! A request is read whole, and then takes a [`Shortcut`] or is [`Routed`]. Only a stream of calls
-//! begins sooner.
+//! A request is read whole, and then takes a [`Shortcut`] or is [`Routed`]. Only a stream of calls,
+//! or of reflection, begins sooner.
 //!
 //! Invariant: whichever way it takes, no request reaches the node before it has passed the checks of
 //! its member's memory and of the ledger that it names.
@@ -21,7 +21,7 @@ use super::mailbox::{Mail, Mailbox};
 use super::routed::{self, Handler, Routed};
 use super::shortcut::Shortcut;
 use crate::backend::{REPLY_TIMEOUT, Session};
-use crate::grpc::{self, Exchange};
+use crate::grpc::{self, Exchange, reflection};
 use crate::memory::{Charge, Memory, too_much_memory};
 use crate::{ServedLedger, http};
 
@@ -56,6 +56,7 @@ enum Request {
     Called(Shortcut, Instant),
     Routed(Box<Routed>),
     Exchange(Box<Exchange>),
+    Reflection(Box<Routed>, reflection::Input),
 }
 
 struct Arriving {
@@ -172,7 +173,10 @@ impl Requests {
             self.memory.charge(fixed + head.allocated_bytes() + head.count() * HEADER_BYTES);
         let deadline = (!is_grpc).then(|| now + BODY_TIMEOUT);
         let request = Arriving { head, body: Vec::new(), deadline, charge };
-        if is_grpc && Exchange::is_opened_by(&request.head) {
+        if is_grpc
+            && (Exchange::is_opened_by(&request.head)
+                || P::IS_MULTIPLEXED && reflection::is_opened_by(&request.head))
+        {
             self.start(stream, request, None, protocol, now);
             self.take_data(stream, &[], ends, protocol, now);
         } else if ends {
@@ -195,6 +199,14 @@ impl Requests {
             Some(Request::Exchange(exchange)) => {
                 exchange.take_data(bytes, ends);
                 return self.advance(stream, protocol);
+            }
+            Some(Request::Reflection(_, input)) => {
+                protocol.release(stream);
+                if !input.take(bytes, ends) {
+                    self.open.remove(&stream);
+                    protocol.abort(stream);
+                }
+                return;
             }
             _ => return protocol.release(stream),
         };
@@ -249,13 +261,21 @@ impl Requests {
         {
             let exchange = Exchange::open(session.clone(), address, charge, &self.ledger, protocol);
             self.open.insert(stream, Request::Exchange(exchange.into()));
+        } else if is_grpc && P::IS_MULTIPLEXED && reflection::is_opened_by(&head) {
+            charge.add(reflection::STREAM_BYTES);
+            let (input, body) = reflection::Input::new();
+            let handler = routed::handler(session, router, &head, body, None);
+            let mut routed = Routed::new(handler, address, true, charge);
+            if routed.advance(&self.ledger, protocol).is_pending() {
+                self.open.insert(stream, Request::Reflection(routed.into(), input));
+            }
         } else if cut_short.is_none()
             && let Some((shortcut, call)) = Shortcut::find(&head, &body, is_grpc)
         {
             session.submit_to([(0, call)].into_iter(), &address);
             self.open.insert(stream, Request::Called(shortcut, now + REPLY_TIMEOUT));
         } else {
-            let handler = routed::handler(session, router, &head, body, cut_short);
+            let handler = routed::handler(session, router, &head, body.into(), cut_short);
             self.run(stream, handler, Some(&head), charge, protocol);
         }
     }
@@ -296,7 +316,9 @@ impl Requests {
 
     fn advance(&mut self, stream: StreamId, protocol: &mut impl Protocol) {
         let polled = match self.open.get_mut(&stream) {
-            Some(Request::Routed(routed)) => routed.advance(&self.ledger, protocol),
+            Some(Request::Routed(routed) | Request::Reflection(routed, _)) => {
+                routed.advance(&self.ledger, protocol)
+            }
             Some(Request::Exchange(exchange)) => exchange.advance(protocol),
             _ => return,
         };
@@ -311,7 +333,7 @@ impl Request {
         match self {
             Self::Arriving(request) => request.deadline,
             Self::Called(_, deadline) => Some(*deadline),
-            Self::Routed(_) | Self::Exchange(_) => None,
+            Self::Routed(_) | Self::Exchange(_) | Self::Reflection(..) => None,
         }
     }
 }

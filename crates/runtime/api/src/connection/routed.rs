@@ -12,8 +12,8 @@ use axum::http::header::CONTENT_LENGTH;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use framing::{Fields, Flaw, Header, Protocol, StreamId};
+use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use futures_util::{FutureExt, TryFutureExt};
 use tower::ServiceExt;
 use wire::Problem;
 
@@ -47,7 +47,7 @@ pub(super) fn handler(
     session: &Session,
     router: &axum::Router,
     head: &Fields,
-    body: Vec<u8>,
+    body: Body,
     cut_short: Option<Problem>,
 ) -> Handler {
     let request = head.iter().fold(Request::builder(), |request, (name, value)| match name {
@@ -56,12 +56,11 @@ pub(super) fn handler(
         [b':', ..] => request,
         _ => request.header(name, value),
     });
-    let Ok(mut request) = request.body(Body::from(body)) else {
+    let Ok(mut request) = request.body(body) else {
         return std::future::ready(Ok(http::refuse_unreadable(Flaw::Malformed))).boxed();
     };
     if grpc::is_grpc(head) {
-        let handling = grpc::service(session.clone()).oneshot(request);
-        return handling.map_ok(|response| response.map(Body::new)).boxed();
+        return grpc::handle(session.clone(), head, request);
     }
     request.extensions_mut().insert(session.clone());
     if let Some(problem) = cut_short {

@@ -5,6 +5,13 @@ use futures_util::stream;
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use service::{Call, Caller};
 use tonic::{Code, Streaming};
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_client::HealthClient;
+use tonic_reflection::pb::v1::ServerReflectionRequest;
+use tonic_reflection::pb::v1::server_reflection_client::ServerReflectionClient;
+use tonic_reflection::pb::v1::server_reflection_request::MessageRequest;
+use tonic_reflection::pb::v1::server_reflection_response::MessageResponse;
 use wire::proto::ledger_client::LedgerClient;
 use wire::proto::{self, call, reply};
 
@@ -13,12 +20,15 @@ use crate::{Connection, order};
 
 /// The generated client, as a bank would use it.
 macro_rules! ledger {
-    ($connection:expr) => {{
+    ($connection:expr) => {
+        ledger!($connection, LedgerClient)
+    };
+    ($connection:expr, $client:ident) => {{
         let mut requests = $connection.0.clone();
         let transport = tower::service_fn(move |request: hyper::Request<_>| {
             requests.send_request(request.map(Body::new))
         });
-        LedgerClient::with_origin(transport, "https://a1".try_into().unwrap())
+        $client::with_origin(transport, "https://a1".try_into().unwrap())
     }};
 }
 
@@ -39,6 +49,41 @@ fn tagged(tag: u64, call: Call) -> proto::Call {
 
 pub fn reads(count: usize) -> Vec<proto::Call> {
     vec![tagged(0, Call::Balance(account(1))); count]
+}
+
+#[tokio::test]
+async fn the_health_service_agrees_with_the_readiness_probe() {
+    let world = World::start();
+    let connection = Connection::open(&world, member(7)).await;
+    let mut health = ledger!(connection, HealthClient);
+    let of = |service: &str| HealthCheckRequest { service: service.into() };
+    let mut changes = health.watch(of("")).await.unwrap().into_inner();
+    assert_eq!(changes.message().await.unwrap().unwrap().status(), ServingStatus::Serving);
+    world.nodes[0].behave(Behaviour::Refuse(service::RetryReason::NoQuorum));
+    assert_eq!(changes.message().await.unwrap().unwrap().status(), ServingStatus::NotServing);
+    let checked = health.check(of("meridian.v1.Ledger")).await.unwrap();
+    assert_eq!(checked.get_ref().status(), ServingStatus::NotServing);
+    assert_eq!(health.check(of("another")).await.unwrap_err().code(), Code::NotFound);
+}
+
+#[tokio::test]
+async fn reflection_answers_on_an_open_stream_but_not_without_end() {
+    let world = World::start();
+    let connection = Connection::open(&world, member(7)).await;
+    let mut reflection = ledger!(connection, ServerReflectionClient);
+    let symbol = MessageRequest::FileContainingSymbol("meridian.v1.Ledger".into());
+    let question = ServerReflectionRequest { host: String::new(), message_request: Some(symbol) };
+    let endless = async {
+        let answers = reflection.server_reflection_info(stream::repeat(question.clone())).await?;
+        answers.into_inner().take(5_000).try_for_each(async |_| Ok(())).await
+    };
+    assert!(endless.await.is_err());
+
+    let open = stream::iter([question]).chain(stream::pending());
+    let mut answers = reflection.server_reflection_info(open).await.unwrap().into_inner();
+    let answer = answers.message().await.unwrap().unwrap().message_response;
+    let Some(MessageResponse::FileDescriptorResponse(files)) = answer else { panic!("{answer:?}") };
+    assert!(String::from_utf8_lossy(&files.file_descriptor_proto[0]).contains("SubmitTransfer"));
 }
 
 #[tokio::test]
