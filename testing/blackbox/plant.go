@@ -273,7 +273,7 @@ func isLive(c *Call) bool        { return c.Label == "live" && c.HTTP == 200 }
 func isPeriod(c *Call) bool      { return c.Ask.Through > 0 && len(c.Got.Postings) > 0 }
 func isNewest(c *Call) bool      { return c.Ask.Through == 0 && len(c.Got.Postings) > 1 }
 func isOfTheSink(c *Call) bool   { return c.Got.Balance>>55 == 1 }
-func isOrder(it Entry) bool      { return it.ID != "" }
+func isOrder(it Entry) bool      { return it.ID != "" && !it.subject().isTransfer }
 func logsAnOrder(c *Call) bool {
 	return len(c.Got.Entries) > 1 && slices.ContainsFunc(c.Got.Entries, isOrder)
 }
