@@ -67,6 +67,13 @@ pub struct Amendment {
     pub at_ms: Option<u64>,
 }
 
+impl Amendment {
+    pub fn only_revokes(&self) -> bool {
+        let Self { revoke: _, force: _, limits, drain, evict, evict_over_ms, at_ms: _ } = self;
+        limits.is_empty() && drain.is_empty() && evict.is_none() && evict_over_ms.is_none()
+    }
+}
+
 /// A value with the stamp of the change that set it. A later change compares as greater.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Versioned<T> {

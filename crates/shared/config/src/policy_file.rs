@@ -18,7 +18,8 @@ use crate::error::OfFile;
 use crate::files::{PUBLIC, replace};
 use crate::{Error, Policy, Serial};
 
-/// Twice as many as there can be revocations.
+/// While this many notes wait, a node takes no act but a revocation. It is twice as many as there can be
+/// of those.
 const UNRECORDED_MAX: usize = 100_000;
 
 #[derive(Clone, Default, PartialEq, Serialize)]
@@ -87,12 +88,25 @@ impl PolicyFile {
     /// Applies a change, and blocks until it is on disk. The change takes effect before it is
     /// written, and stays in effect even if the write fails.
     pub fn change(&self, change: impl FnOnce(&mut Policy)) -> Result<Arc<Policy>, Error> {
-        self.enforce(change);
+        self.apply(change, |note| self.add_note(note));
         self.save()
     }
 
-    /// Applies a change without waiting for the disk. The caller must see to [`Self::save`].
+    /// Applies a peer's change without waiting for the disk. The caller must see to [`Self::save`].
+    ///
+    /// It cannot be refused, so without room its notes are left to the node that made it.
     pub fn enforce(&self, change: impl FnOnce(&mut Policy)) {
+        self.apply(change, |note| {
+            if self.has_room_for_notes() {
+                self.add_note(note);
+            } else {
+                let (operator, what) = (note.attribution.operator, note.what);
+                tracing::warn!(%operator, %what, "too many acts wait for the audit log, so this node keeps no note of a peer's");
+            }
+        });
+    }
+
+    fn apply(&self, change: impl FnOnce(&mut Policy), keep: impl FnMut(Note)) {
         self.current.send_if_modified(|current| {
             let mut policy = Policy::clone(current);
             change(&mut policy);
@@ -101,7 +115,7 @@ impl PolicyFile {
             }
             let (revoked, limits) = (policy.revoked.len(), policy.limits.len());
             tracing::info!(revoked, limits, "the policy changed");
-            policy.notes_since(current).into_iter().for_each(|note| self.add_note(note));
+            policy.notes_since(current).into_iter().for_each(keep);
             *current = policy.into();
             true
         });
@@ -109,14 +123,13 @@ impl PolicyFile {
 
     /// Keeps a note until [`Self::forget_notes`]. The next [`Self::save`] writes it.
     pub fn add_note(&self, note: Note) {
-        self.unrecorded.send_modify(|notes| {
-            if notes.len() < UNRECORDED_MAX {
-                notes.push(note);
-            } else {
-                let (operator, what) = (note.attribution.operator, note.what);
-                tracing::warn!(%operator, %what, "too many acts wait for the audit log, so this one is left out");
-            }
-        });
+        self.unrecorded.send_modify(|notes| notes.push(note));
+    }
+
+    /// Without room an act must be refused. If its note were dropped instead, an operator could hide it
+    /// behind a flood of others.
+    pub fn has_room_for_notes(&self) -> bool {
+        self.unrecorded.borrow().len() < UNRECORDED_MAX
     }
 
     /// Waits until there are notes, and returns up to this many of the oldest.

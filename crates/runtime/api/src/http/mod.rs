@@ -79,7 +79,13 @@ struct Shared {
 impl Shared {
     /// Saves a note of an act that takes many requests. Those with one key make one entry in each hour
     /// of the clock, so reusing a key hides nothing for longer.
-    async fn note(&self, session: &Session, kind: &str, key: u64, what: &str) {
+    async fn note(
+        &self,
+        session: &Session,
+        kind: &str,
+        key: u64,
+        what: &str,
+    ) -> Result<(), Problem> {
         let stamp = session.stamp();
         let hour = stamp.at_ms / 3_600_000;
         let note = config::note(kind, format!("{} {hour} {key}", stamp.by), stamp, what.into());
@@ -87,10 +93,15 @@ impl Shared {
         if noted.0 != hour {
             *noted = (hour, BTreeSet::new());
         }
-        if noted.1.insert(note.id) {
+        if !noted.1.contains(&note.id) {
+            if !self.policy.has_room_for_notes() {
+                return Err(RetryReason::Overloaded.into());
+            }
+            noted.1.insert(note.id);
             self.policy.add_note(note);
             recorder::save(self.policy.clone()).await;
         }
+        Ok(())
     }
 }
 

@@ -21,7 +21,7 @@ pub(super) async fn verify(
     let body = request::body(request, SMALL_BYTES_MAX).await?;
     let asked: VerifyRequest = request::object(&body)?;
     if asked.begin {
-        shared.note(&session, duties::VERIFY, asked.id.0, "begin a verification").await;
+        shared.note(&session, duties::VERIFY, asked.id.0, "begin a verification").await?;
     }
     backend.verify(asked).map(Json).map_err(|OtherVerification| {
         let message =

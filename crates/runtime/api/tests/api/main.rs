@@ -1,5 +1,6 @@
 //! What callers see of the API, through real sockets and mutual TLS.
 
+mod audit;
 mod batches;
 mod cancelled;
 mod console;

@@ -1,0 +1,34 @@
+//! An operator cannot hide an act behind a flood of others.
+
+use serde_json::{Map, json};
+use service::Caller;
+
+use crate::Connection;
+use crate::fake::World;
+
+/// The fake ledger records no note, so they all wait.
+#[tokio::test]
+async fn while_too_many_notes_wait_only_a_revocation_is_made_and_it_is_noted() {
+    let world = World::start();
+    let operator = Connection::open(&world, Caller::Operator).await;
+    let limits = Map::from_iter((1..=35_000).map(|member: u32| (member.to_string(), json!({}))));
+    for _ in 0..3 {
+        assert_eq!(operator.post("/v1/policy", json!({ "limits": limits })).await.0, 200);
+    }
+    let serial = format!("{:032}", 4711);
+    for (path, body) in [
+        ("/v1/policy", json!({ "limits": { "7": { "transfers_per_s": 1 } } })),
+        ("/v1/policy", json!({ "evict_over_ms": 0, "revoke": [serial] })),
+        ("/v1/backup/cuts", json!({ "tag": "1" })),
+        ("/v1/verification", json!({ "id": 1, "begin": true, "mb_per_s": 64 })),
+        ("/v1/machines", json!({ "action": "remove", "name": "a3", "since": 0 })),
+    ] {
+        let (status, answer) = operator.post(path, &body).await;
+        assert_eq!((status, &answer["reason"]), (503, &json!("overloaded")), "{path} {body}");
+    }
+    assert_eq!(operator.get("/v1/backup/partitions/0/snapshot?tag=1").await.0, 503);
+
+    assert_eq!(operator.post("/v1/policy", json!({ "revoke": [serial] })).await.0, 200);
+    let saved = std::fs::read_to_string(world.cluster.nodes[0].data.join("policy")).unwrap();
+    assert!(saved.contains(&format!("revoke certificate {serial}")));
+}
