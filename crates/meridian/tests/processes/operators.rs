@@ -140,6 +140,14 @@ fn acts_while_the_ledger_cannot_commit_are_recorded_later_although_their_node_is
 }
 
 #[test]
+fn a_backup_from_a_drained_node_is_audited() {
+    let house = House::start();
+    house.yes("drain a3");
+    assert_eq!(house.https("alice", "a3", "POST /v1/backup/cuts", json!({ "tag": "1" })).0, 200);
+    until(|| actions(&house.entries_of("alice")) == ["backup"]);
+}
+
+#[test]
 fn a_recovery_is_audited_and_keeps_the_two_person_rule() {
     let house = House::start();
     house.yes("approvals on");

@@ -122,7 +122,10 @@ impl ExecutionStage {
             _ if self.replicator.topology().location(self.config.me) == Location::Witness => {
                 Reply::Retry(RetryReason::Witness)
             }
-            _ if self.replicator.is_draining() => Reply::Retry(RetryReason::Draining),
+            // A drained node still serves backups, which would otherwise stay out of the audit log.
+            _ if self.replicator.is_draining() && !matches!(call, Call::Note(_)) => {
+                Reply::Retry(RetryReason::Draining)
+            }
             _ if CheckValue::of_call(&call) != check => {
                 tracing::warn!("refused a corrupt transfer; check this machine's memory");
                 Reply::Retry(RetryReason::OutcomeUnknown)
