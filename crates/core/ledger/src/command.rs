@@ -158,6 +158,7 @@ impl Command {
             Self::Step(it) | Self::ChainedStep(it) => 1 + 2 * it.step.payment.legs.as_slice().len(),
             Self::Expire(most) => 1 + 2 * usize::from(*most),
             Self::Position(..) | Self::OpenOwn(..) => 4,
+            Self::Proposal(_, asked) => 1 + asked.1.len_in_bytes() / 1024,
             _ => 1,
         }
     }

@@ -60,6 +60,16 @@ pub enum ProposalStep {
     Cancel(ProposalNumber),
 }
 
+impl ProposalStep {
+    /// The length of its acts.
+    pub fn len_in_bytes(&self) -> usize {
+        match self {
+            Self::Propose { acts, .. } => acts.iter().map(String::len).sum(),
+            Self::Approve(_) | Self::Cancel(_) => 0,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum ProposalQuery {
     One(ProposalNumber),

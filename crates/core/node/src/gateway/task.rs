@@ -4,7 +4,9 @@ use ledger::{
     AccountId, AuditLog, CallRef, Command, MemberId, Opening, OpeningBatch, OpeningResult,
     PartitionId, Rules,
 };
-use service::{Call, Caller, MemberCall, MemberReply, PaymentCall, Reply, RetryReason};
+use service::{
+    Call, Caller, MemberCall, MemberReply, PaymentCall, ProposalCall, Reply, RetryReason,
+};
 
 use super::admin::{AdminTask, Write};
 use super::funding::FundingTask;
@@ -19,6 +21,8 @@ use crate::outbox::Outbox;
 
 /// This many account openings take about as much memory and work as one transfer.
 const OPENINGS_PER_WEIGHT: usize = 8;
+/// The largest proposal then weighs about as much as the largest batch of openings.
+const PROPOSAL_BYTES_PER_WEIGHT: usize = 2048;
 
 pub(super) enum Task {
     Transfer(TransferTask),
@@ -163,6 +167,9 @@ impl Task {
         match self {
             Self::Transfer(task) => task.len(),
             Self::Open { results, .. } => 1 + results.len() / OPENINGS_PER_WEIGHT,
+            Self::Admin(AdminTask::Proposal(call)) if let ProposalCall::Step(_, step) = &**call => {
+                1 + step.len_in_bytes() / PROPOSAL_BYTES_PER_WEIGHT
+            }
             Self::Gated(_, Some(task)) => task.weight(),
             Self::Operator(it) => it.task.weight(),
             _ => 1,

@@ -123,6 +123,26 @@ fn a_long_queue_is_full_early_unless_it_moves_fast_enough() {
 }
 
 #[test]
+fn large_proposals_go_to_the_log_one_at_a_time_and_once_and_each_fills_an_entry() {
+    let mut fixture = Fixture::with_calls(0, LEADER);
+    fixture.config.tuning = Tuning::default();
+    fixture.gateway.note_rules(Rules::NEWEST);
+    let acts = std::sync::Arc::new((0..10_000).map(|it| format!("{it:190}")).collect());
+    let call = Call::from(ledger::ProposalStep::Propose { acts, seconds: 1 });
+    for id in (0..8).map(CallId) {
+        let Fixture { gateway, config, outbox } = &mut fixture;
+        gateway.call(id, Caller::Operator, call.clone(), Round::default, config, outbox);
+    }
+    fixture.run_until(fixture.config.tuning.resend_after * 3);
+    fixture.outbox.send_batches();
+    let Some(Effect::Send(_, Message::Commands(_, batch, _))) = fixture.outbox.effects.pop() else {
+        panic!("nothing is logged");
+    };
+    assert_eq!(batch.len(), 1);
+    assert!(batch[0].weight() >= fixture.config.tuning.bounds.full_entry_weight);
+}
+
+#[test]
 fn the_wait_for_a_leader_is_not_held_against_a_call() {
     let mut fixture = Fixture::with_calls(10, Route::Pending);
     let Tuning { call_deadline, .. } = fixture.config.tuning;

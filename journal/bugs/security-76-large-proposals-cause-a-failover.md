@@ -1,0 +1,20 @@
+# security-76: Large proposals cause a failover
+
+**Status:** Fixed. **Found by:** [A model's review](../reports/283-review-of-the-audit-log-and-approvals.md).
+
+## How it showed
+One operator sent a proposal of 2 MB twelve times to each data node of a lab, on a busy machine. Partition 0 had no leader for 499 ms, site B was evicted,
+and nodes grew to 620 MB.
+
+## Cause
+A proposal weighed as much as one transfer, whatever its size. So a gateway started all of them at once, and logged each again every 200 ms,
+and the leader put them all into one entry.
+
+## Fix
+It is weighed by its length, at the gateway and in the log. The largest runs alone among a node's operators' reads, is not repeated on a timer, and fills an entry.
+
+## Test
+`large_proposals_go_to_the_log_one_at_a_time_and_once_and_each_fills_an_entry`. Without the fix, its eight calls logged 32 copies in 600 ms.
+
+## Cost
+If the command of a proposal over 2 KB is lost, its client repeats it after 1.5 s, as for a batch of openings.
