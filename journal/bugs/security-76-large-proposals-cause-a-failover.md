@@ -1,6 +1,6 @@
 # security-76: Large proposals cause a failover
 
-**Status:** Fixed. **Found by:** [A model's review](../reports/283-review-of-the-audit-log-and-approvals.md).
+**Status:** The cause is fixed. The effect has yet to be shown on a quiet machine. **Found by:** [A model's review](../reports/283-review-of-the-audit-log-and-approvals.md).
 
 ## How it showed
 One operator sent a proposal of 2 MB twelve times to each data node of a lab, on a busy machine. Partition 0 had no leader for 499 ms, site B was evicted,
@@ -12,6 +12,9 @@ and the leader put them all into one entry.
 
 ## Fix
 It is weighed by its length, at the gateway and in the log. The largest runs alone among a node's operators' reads, is not repeated on a timer, and fills an entry.
+
+In one run with the fix, no site was evicted, a partition lacked a leader for at most 40 ms, and nodes grew to 234 MB. **There were still 12 elections.**
+The machine's load was 150 on 32 cores, so we do not know whether the entries of 2 MB caused them.
 
 ## Test
 `large_proposals_go_to_the_log_one_at_a_time_and_once_and_each_fills_an_entry`. Without the fix, its eight calls logged 32 copies in 600 ms.
