@@ -167,7 +167,7 @@ impl Command {
 /// Identifies the client call that started some work, so that the answer can be routed back to it.
 /// The ledger only carries it along. It plays no part in deduplication.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
-pub struct CallRef(#[serde(with = "postcard::fixint::le")] pub u64);
+pub struct CallRef(#[serde(with = "crate::encoding::fixed::word")] pub u64);
 
 /// A transfer whose caller has already been authorized to make it.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]

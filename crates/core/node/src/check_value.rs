@@ -66,9 +66,7 @@ impl CheckValue {
     }
 
     fn of_encoded(value: &impl Serialize) -> Self {
-        let mut buffer = [0; size_of::<StepRequest>()];
-        let bytes = postcard::to_slice(value, &mut buffer).expect("a step's parts are bounded");
-        Self::mix([crc32fast::hash(bytes).into()])
+        Self::mix([ledger::crc_of_encoded(value).into()])
     }
 
     /// Each step is a bijection, so a change to any one word always changes the result.

@@ -4,6 +4,7 @@
 //! variants to an enum, and give a struct new fields only under a new version.
 
 mod encoder;
+pub(crate) mod fixed;
 mod frame;
 mod rows;
 
@@ -81,6 +82,14 @@ impl<'a> Decoder<'a> {
             extra => Err(UnknownFormat(format!("{extra} bytes follow its end"))),
         }
     }
+}
+
+/// The CRC-32 of a value's encoding, which must be shorter than 256 bytes. It allocates nothing.
+pub fn crc_of_encoded(value: &impl Serialize) -> u32 {
+    let mut frame = Frame { room: &mut [0; FRAME_ROOM], len: 0 };
+    encode(value, &mut frame);
+    assert!(frame.len < 256, "the value is too long for a frame");
+    crc32fast::hash(&frame.room[..frame.len])
 }
 
 /// Appends the same bytes that `postcard::to_stdvec` returns, in a fraction of the time.

@@ -19,7 +19,7 @@ use crate::{
 
 /// A hash of a decision. It is keyed, so that no member can make two decisions that share one.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct StepDigest(#[serde(with = "postcard::fixint::le")] u64);
+pub struct StepDigest(#[serde(with = "crate::encoding::fixed::word")] u64);
 
 impl StepDecision {
     pub fn digest(&self, placement: &Placement) -> StepDigest {

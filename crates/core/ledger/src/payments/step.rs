@@ -36,26 +36,11 @@ impl StepKey {
 /// The money that a step moves, holds or releases.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Payment {
-    #[serde(with = "bare_id")]
+    #[serde(with = "crate::encoding::fixed::bare_id")]
     pub id: TransferId,
     pub debit: AccountId,
     pub legs: LinkedLegs,
     pub reference: Reference,
-}
-
-/// Leaves out the length that a [`TransferId`] is stored with. The longest record has no room for it.
-mod bare_id {
-    use serde::{Deserializer, Serializer};
-
-    use crate::TransferId;
-
-    pub fn serialize<S: Serializer>(id: &TransferId, serializer: S) -> Result<S::Ok, S::Error> {
-        postcard::fixint::le::serialize(&id.0, serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<TransferId, D::Error> {
-        postcard::fixint::le::deserialize(deserializer).map(TransferId)
-    }
 }
 
 impl Payment {

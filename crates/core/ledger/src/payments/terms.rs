@@ -5,7 +5,7 @@
 
 use std::{fmt, str};
 
-use serde::de::Error;
+use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{AccountId, Amount, Timestamp};
@@ -47,10 +47,12 @@ struct Text<const N: usize> {
 }
 
 impl<const N: usize> Text<N> {
-    fn new(text: &str) -> Option<Self> {
+    #[inline]
+    fn new(text: &[u8]) -> Option<Self> {
         let mut bytes = [0; N];
-        bytes.get_mut(..text.len())?.copy_from_slice(text.as_bytes());
-        let is_printable = text.bytes().all(|byte| (b' '..=b'~').contains(&byte));
+        bytes.get_mut(..text.len())?.copy_from_slice(text);
+        // Without an early exit, the compiler tests many bytes at once.
+        let is_printable = text.iter().fold(true, |all, byte| all & (b' '..=b'~').contains(byte));
         is_printable.then_some(Self { len: text.len() as u8, bytes })
     }
 
@@ -71,15 +73,28 @@ impl<const N: usize> fmt::Debug for Text<N> {
     }
 }
 
+/// Postcard stores bytes as it does a string, and the check for UTF-8 is slow.
 impl<const N: usize> Serialize for Text<N> {
+    #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(self.as_str())
+        if serializer.is_human_readable() {
+            return serializer.serialize_str(self.as_str());
+        }
+        // A record with other text could not be read again.
+        assert!(self.bytes.is_ascii(), "the text is ASCII");
+        serializer.serialize_bytes(&self.bytes[..self.len.into()])
     }
 }
 
 impl<'de, const N: usize> Deserialize<'de> for Text<N> {
+    #[inline]
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::new(Deserialize::deserialize(deserializer)?)
+        let text = if deserializer.is_human_readable() {
+            <&str>::deserialize(deserializer)?.as_bytes()
+        } else {
+            <&[u8]>::deserialize(deserializer)?
+        };
+        Self::new(text)
             .ok_or_else(|| D::Error::custom("the text is too long, or is not printable ASCII"))
     }
 }
@@ -98,7 +113,7 @@ impl str::FromStr for Reference {
     type Err = BadStep;
 
     fn from_str(text: &str) -> Result<Self, BadStep> {
-        Text::new(text).filter(|_| !text.is_empty()).map(Self).ok_or(BadStep::Reference)
+        Text::new(text.as_bytes()).filter(|_| !text.is_empty()).map(Self).ok_or(BadStep::Reference)
     }
 }
 
@@ -117,7 +132,7 @@ impl str::FromStr for ReasonCode {
 
     fn from_str(text: &str) -> Result<Self, BadStep> {
         let is_code = text.len() == 4 && text.bytes().all(|byte| byte.is_ascii_alphanumeric());
-        Text::new(text).filter(|_| is_code).map(Self).ok_or(BadStep::Code)
+        Text::new(text.as_bytes()).filter(|_| is_code).map(Self).ok_or(BadStep::Code)
     }
 }
 
@@ -177,8 +192,7 @@ pub struct Leg {
 }
 
 /// One to four legs, which settle together or not at all. Their total is an [`Amount`] too.
-#[derive(Clone, Copy, Deserialize, Eq, PartialEq)]
-#[serde(try_from = "Vec<Leg>")]
+#[derive(Clone, Copy, Eq, PartialEq)]
 pub struct LinkedLegs {
     len: u8,
     /// The unused places repeat the first leg.
@@ -231,6 +245,36 @@ impl TryFrom<Vec<Leg>> for LinkedLegs {
 impl Serialize for LinkedLegs {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         self.as_slice().serialize(serializer)
+    }
+}
+
+/// Reads a list of legs without allocating.
+impl<'de> Deserialize<'de> for LinkedLegs {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(LegsVisitor)
+    }
+}
+
+struct LegsVisitor;
+
+impl<'de> Visitor<'de> for LegsVisitor {
+    type Value = LinkedLegs;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a list of legs")
+    }
+
+    #[inline]
+    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<LinkedLegs, A::Error> {
+        let invalid = || A::Error::custom(BadStep::Legs);
+        let mut linked = LinkedLegs::from(list.next_element::<Leg>()?.ok_or_else(invalid)?);
+        while let Some(leg) = list.next_element()? {
+            *linked.legs.get_mut(usize::from(linked.len)).ok_or_else(invalid)? = leg;
+            linked.len += 1;
+        }
+        sum(linked.as_slice().iter()).ok_or_else(invalid)?;
+        Ok(linked)
     }
 }
 
