@@ -35,7 +35,7 @@ The medians differ by 0.7% in CPU. `52faf3d6` already had the ledger's code for 
 
 ## Leads for the miss
 
-None has been tried.
+[287](287-cheaper-steps-of-payments.md) tried the first.
 
 - A profile at 25,000 a second, on a busy machine, was flat. Copying (6% of all samples) and the codecs of `Payment` led it. Legs are decoded through a `Vec`, an ID byte by byte, and a
   reference is checked as UTF-8 whenever it is encoded.
