@@ -168,7 +168,9 @@ impl World<'_> {
                 2 * (tuning.checkpoint_after_bytes + image) + tuning.replication.retain_bytes_max;
             self.replicas_of(partition).iter().all(|node| {
                 let (used, idle) = self.machine(node).disk.contents.log_bytes(group(partition));
-                used <= bound && idle <= IDLE_BYTES_MAX
+                // Each upload of one partition puts an empty entry into every other's log.
+                let is_idle_counted = tuning.offloading.is_some() && used + idle <= bound;
+                used <= bound && (idle <= IDLE_BYTES_MAX || is_idle_counted)
             })
         })
     }
