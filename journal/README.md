@@ -50,6 +50,10 @@ These ten decisions explain the system, and are best read in this order.
 - [179 Nodes that share no group exchange a third of the heartbeats](decisions/179-fewer-heartbeats-between-strangers.md)
 - [193 Each node times the commit's path, and the least that explains a delay is removed](decisions/193-one-judgement-of-health.md)
 - [194 A long freeze still counts as a crash](decisions/194-a-long-freeze-still-counts-as-a-crash.md)
+- [243 A node is slow only if the load does not explain its delay](decisions/243-slow-or-only-busy.md)
+- [244 The surer the cause, the shorter the wait that evicts a site](decisions/244-when-a-site-is-evicted.md)
+- [247 A new machine votes before it has the old history](decisions/247-a-new-machine-votes-before-it-has-the-history.md)
+- [248 What a returning node costs the others](decisions/248-what-a-returning-node-costs.md)
 
 ### Transfers and reads
 
@@ -68,6 +72,8 @@ These ten decisions explain the system, and are best read in this order.
 - [182 Pack the receipts and the entries, and keep the receipts' bodies](decisions/182-pack-receipts-and-keep-their-bodies.md)
 - [183 Replicas with much to do execute on several threads](decisions/183-replay-on-several-threads.md)
 - [184 One partition decides an ordered batch, from quotes of the other partitions' funds](decisions/184-an-ordered-batch-in-one-epoch.md)
+- [263 The checker explains each payment by one first step, and `verify` recounts the totals](decisions/263-checking-payments-from-outside.md)
+- [264 A post is sent when its hold is answered](decisions/264-timing-confirmed-payments.md)
 
 ### Feeds, lookups, cut-offs and account changes
 
@@ -96,6 +102,9 @@ These ten decisions explain the system, and are best read in this order.
 - [173 Queueing the log's writes gains nothing](decisions/173-queued-writes-gain-nothing.md)
 - [174 A start writes again only what can be unsynced](decisions/174-a-start-rewrites-only-what-can-be-unsynced.md)
 - [213 Time-ordered IDs skip old runs](decisions/213-time-ordered-ids-skip-old-runs.md)
+- [258 Shed the lookups that a disk has no time for](decisions/258-shed-lookups-that-the-disk-has-no-time-for.md)
+- [259 Time-ordered IDs leave the index for a table in each object](decisions/259-time-ordered-ids-leave-the-index.md)
+- [260 A start looks only at recent segments](decisions/260-a-start-looks-only-at-recent-segments.md)
 
 ### Threads and latency
 
@@ -116,6 +125,10 @@ These ten decisions explain the system, and are best read in this order.
 - [204 A cheaper front, on the same libraries](decisions/204-a-cheaper-front.md)
 - [190 Pacing epochs and wake-ups](decisions/190-pacing-epochs-and-wake-ups.md)
 - [226 What another member's use of payments may change for you](decisions/226-what-other-members-can-do-to-you.md)
+- [231 Execution stays on one thread, and costs less](decisions/231-one-cheaper-execution-thread.md)
+- [232 Short queues in an overload, and refusals at the API](decisions/232-short-queues-in-an-overload.md)
+- [273 Cheaper messages in a large cluster](decisions/273-cheaper-messages-in-a-large-cluster.md)
+- [287 Steps of payments are encoded faster, to the same bytes](decisions/287-cheaper-steps-of-payments.md)
 
 ### Overload and fairness
 
@@ -142,6 +155,12 @@ These ten decisions explain the system, and are best read in this order.
 - [209 Payments in the protocol: new calls, old answers, and one path for a first step](decisions/209-payments-in-the-protocol.md)
 - [210 One gate at the gateway refuses every call that needs later rules](decisions/210-one-gate-before-the-switch.md)
 - [211 Declines are listed for every member](decisions/211-declines-are-listed-for-every-member.md)
+- [237 One state machine for a connection, on one thread until that falls behind](decisions/237-one-state-machine-for-a-connection.md)
+- [238 Stalls while connections open](decisions/238-stalls-while-connections-open.md)
+- [239 The time of the clients, and two build options](decisions/239-the-time-of-the-clients.md)
+- [268 The audit log lies in the archive, and has every act](decisions/268-the-audit-log-lies-in-the-archive.md)
+- [269 Roles lie in the certificate](decisions/269-roles-lie-in-the-certificate.md)
+- [270 An approval allows lines of text, and carries nothing out](decisions/270-approvals-are-lines-of-text.md)
 
 ### Operating a cluster
 
@@ -162,6 +181,8 @@ These ten decisions explain the system, and are best read in this order.
 - [199 Each gray failure has a drill, whose seed draws its size](decisions/199-a-drill-for-each-gray-failure.md)
 - [200 A reserve of disk, which the gateways keep](decisions/200-a-reserve-of-disk.md)
 - [201 `meridian doctor` needs no running node, and says what it cannot tell](decisions/201-doctor-needs-no-running-node.md)
+- [274 A release is one script, and its package starts nothing](decisions/274-a-release-is-one-script.md)
+- [286 Watching the business](decisions/286-watching-the-business.md)
 
 ### Backup and disaster recovery
 
@@ -270,6 +291,10 @@ These ten decisions explain the system, and are best read in this order.
 - [227 A review of payments, before rules 3 are released](reports/227-a-review-of-payments.md)
 - [228 A review of the judgement of health, and of the fault tests that were changed](reports/228-a-review-of-the-judgement-of-health.md)
 - [230 The redesigned node at full size, run by run](reports/230-the-redesigned-node-at-full-size.md)
+- [282 A review of the deletion of local history](reports/282-review-of-the-deletion-of-local-history.md)
+- [283 Review of the audit log, roles and the two-person rule](reports/283-review-of-the-audit-log-and-approvals.md)
+- [284 A review of the front and the hot path](reports/284-a-review-of-the-front-and-the-hot-path.md)
+- [285 A review of gaps in the history, the judgement of health, and the payments' tests](reports/285-review-of-gaps-health-and-the-payments-tests.md)
 
 ## Experiments
 
@@ -282,6 +307,12 @@ These patches are not part of the product.
 - [A thread that touches free memory before the node needs it](experiments/warm-memory/README.md)
 - [Other ways to pace a node](experiments/pacing/README.md)
 - [A series of benchmarks and drills](experiments/series/README.md)
+- [Two changes for confirmed payments whose gain is not shown](experiments/confirmed-payments/README.md)
+- [Execution at 250,000 a second](experiments/execution-at-speed/README.md)
+- [Timing the front](experiments/front/README.md)
+- [Power losses without object stores, under time-ordered IDs](experiments/history-restarts/README.md)
+- [Waiting for a change of voters before evicting a site](experiments/wait-for-a-change-of-voters/README.md)
+- [Which threads write during a drill](experiments/writers/README.md)
 
 ## Bugs
 
@@ -331,11 +362,19 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [clients-54](bugs/clients-54-a-member-cannot-use-the-commands.md) | A member could not use the commands with its three files | Fixed |
 | [clients-55](bugs/clients-55-a-typo-makes-a-member.md) | A mistyped `--owner` made a permanent new member | Fixed |
 | [clients-60](bugs/clients-60-a-payment-passed-for-a-title.md) | A payment above a file's header passed for a title | Fixed |
-| [clients-61](bugs/clients-61-an-outage-delays-the-next-failover.md) | An outage delays the next large batch's failover | Open |
+| [clients-61](bugs/clients-61-an-outage-delays-the-next-failover.md) | An outage delays the next large batch's failover | Fixed |
 | [clients-62](bugs/clients-62-a-paid-row-was-reported-as-stopped.md) | A row that was paid could be reported as `batch_stopped` | Fixed |
 | [clients-63](bugs/clients-63-half-an-amount-hid-in-an-ignored-column.md) | The end of an amount could hide in an ignored column | Fixed |
 | [clients-70](bugs/clients-70-an-earlier-library-read-a-posted-hold-as-declined.md) | An earlier library read a posted hold as declined | Fixed |
 | [clients-71](bugs/clients-71-another-member-could-widen-a-statements-csv.md) | Another member could widen a statement's CSV | Fixed |
+| [clients-72](bugs/clients-72-a-backlog-escaped-the-limit-on-a-turn.md) | A stream's backlog escaped the limit on a turn | Fixed |
+| [clients-73](bugs/clients-73-a-growing-pool-had-every-handshake-displaced.md) | A growing pool had every handshake displaced | Fixed |
+| [clients-80](bugs/clients-80-two-buffers-escaped-the-budget.md) | Two buffers of the new front escaped the member's budget | Fixed |
+| [clients-81](bugs/clients-81-a-malformed-chunk-got-no-outcome.md) | A transfer with a malformed chunk got no outcome | Fixed |
+| [clients-82](bugs/clients-82-close-notify-was-not-answered.md) | A client's `close_notify` was not answered | Fixed |
+| [clients-83](bugs/clients-83-a-request-out-of-order-was-never-answered.md) | An HTTP/2 request on a skipped stream was never answered | Fixed |
+| [clients-84](bugs/clients-84-costly-messages-delay-other-members.md) | A member's costly messages delay the others at that node | Open |
+| [clients-85](bugs/clients-85-large-cold-pools-displace-their-own-handshakes.md) | Large cold pools at one address displace their own handshakes | Open |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -358,6 +397,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [ledger-60](bugs/ledger-60-a-displaced-row-made-an-account-seem-unknown.md) | A displaced row made an account seem unknown | Fixed |
 | [ledger-61](bugs/ledger-61-no-check-value-covered-how-a-transfer-is-logged.md) | No check value covered how a transfer is logged | Fixed |
 | [ledger-65](bugs/ledger-65-a-payer-could-cancel-its-hold.md) | A payer could cancel its hold by blocking its own account | Fixed |
+| [ledger-73](bugs/ledger-73-confirmed-payments-miss-their-aims.md) | Confirmed payments miss their aims at 40,000 a second | Open |
 | [liveness-1](bugs/liveness-1-old-retries-stop-all-old-lookups.md) | One member's old retries on a cold disk stopped all old lookups at that node | Fixed |
 | [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Fixed |
 | [liveness-3](bugs/liveness-3-a-returning-site-never-voted-again.md) | A site that returned never voted again, if only the usual leader lacked one link | Fixed |
@@ -383,17 +423,19 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-38](bugs/liveness-38-one-congested-machine-stops-the-ledger.md) | A long queue into one machine can stop the ledger | Fixed |
 | [liveness-39](bugs/liveness-39-ordinary-hosts-stop-a-node.md) | Ordinary signals and limits stop a node | Fixed |
 | [liveness-40](bugs/liveness-40-a-call-overtakes-a-drain.md) | A call overtakes a drain or a stop | Fixed |
-| [liveness-41](bugs/liveness-41-an-overload-sidelines-busy-nodes.md) | An overload sidelines busy nodes | Open |
+| [liveness-41](bugs/liveness-41-an-overload-sidelines-busy-nodes.md) | An overload sidelines busy nodes | Fixed |
 | [liveness-55](bugs/liveness-55-catching-up-starved-on-a-longer-link.md) | Catching up starved on a link that had become longer or uneven | Fixed |
 | [liveness-56](bugs/liveness-56-members-opened-accounts-within-the-reserve.md) | Members could open accounts within the reserve of disk | Fixed |
 | [liveness-60](bugs/liveness-60-a-drained-site-was-left-to-serve-alone.md) | A drained site was left to serve alone | Fixed |
 | [liveness-61](bugs/liveness-61-slow-nodes-fell-out-of-the-reserve.md) | Slow nodes fell out of the reserve's count | Fixed |
-| [liveness-62](bugs/liveness-62-a-large-slow-site-is-evicted-late.md) | A large site with slow disks is evicted late | Open |
+| [liveness-62](bugs/liveness-62-a-large-slow-site-is-evicted-late.md) | A large site with slow disks is evicted late | Fixed |
 | [liveness-63](bugs/liveness-63-the-judgement-of-health-misses-three-aims.md) | The judgement of health misses three aims | Open |
 | [liveness-64](bugs/liveness-64-a-healthy-site-waited-beside-a-slow-one.md) | A healthy site stayed evicted beside a slow one | Fixed |
 | [liveness-65](bugs/liveness-65-one-eviction-counted-as-many-relapses.md) | One eviction counted as many relapses | Fixed |
 | [liveness-66](bugs/liveness-66-the-fast-site-was-evicted.md) | The fast site was evicted, and the slow one kept | Fixed |
 | [liveness-67](bugs/liveness-67-a-deferred-call-missed-its-deadline.md) | A deferred call missed its deadline | Fixed |
+| [liveness-77](bugs/liveness-77-repeated-openings-fill-a-slow-leaders-queue.md) | Repeated openings fill a slow leader's queue | Fixed |
+| [liveness-78](bugs/liveness-78-two-gray-scripts-fail-on-some-seeds.md) | Two gray scripts fail on some seeds | Open |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -525,6 +567,11 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [replication-66](bugs/replication-66-freezes-in-turn-make-a-lone-site-wait.md) | Freezes in turn make a lone site wait for the dead one | Open |
 | [replication-67](bugs/replication-67-a-leader-was-slow-to-notice-a-fetched-checkpoint.md) | A leader was slow to notice that a follower had fetched a checkpoint | Fixed |
 | [replication-68](bugs/replication-68-a-stall-made-the-link-look-congested.md) | One stall made the link look congested for as long as a replica caught up | Fixed |
+| [replication-77](bugs/replication-77-the-last-whole-copy-is-replaced.md) | The last whole copy of the history can be replaced | Fixed |
+| [replication-78](bugs/replication-78-a-recovery-gives-up-a-copy-that-it-could-fill.md) | A recovery gives up a copy whose gap it could fill | Fixed |
+| [replication-79](bugs/replication-79-a-copied-run-covers-unsynced-records.md) | A copied run of the index covers records that are not synced | Fixed |
+| [replication-80](bugs/replication-80-no-alert-for-missing-history.md) | No alert fires while the history has fewer copies | Fixed |
+| [replication-81](bugs/replication-81-a-slow-disk-hides-among-busy-nodes.md) | A slow disk hides among busy nodes | Open |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
@@ -578,6 +625,9 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [security-64](bugs/security-64-a-stale-file-gives-a-revoked-certificate.md) | A former ledger's file gives a certificate that is revoked from the start | Fixed |
 | [security-65](bugs/security-65-revoking-a-misspelt-name-succeeds.md) | Revoking a misspelt name succeeds | Fixed |
 | [security-66](bugs/security-66-a-revocation-waited-behind-a-drain.md) | A revocation waited behind a drain | Fixed |
+| [security-74](bugs/security-74-a-flood-of-notes-hides-an-act.md) | A flood of notes hides an act from the audit log | Fixed |
+| [security-75](bugs/security-75-a-backup-from-a-drained-node-is-not-audited.md) | A backup from a drained node is not audited | Fixed |
+| [security-76](bugs/security-76-large-proposals-cause-a-failover.md) | Large proposals cause a failover | The |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
@@ -586,7 +636,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [storage-10](bugs/storage-10-small-files-have-no-checksum.md) | One flipped bit could unseal a data directory, or change the news that its ledger was replaced | Fixed |
 | [storage-11](bugs/storage-11-a-read-error-in-the-scrub-stops-the-node.md) | A read error in the scrub stopped the node, so a bad sector was never repaired | Fixed |
 | [storage-12](bugs/storage-12-the-scrub-misses-damage.md) | The scrub skipped checkpoints, and began again after each start | Fixed |
-| [storage-13](bugs/storage-13-the-audit-log-stays-in-memory.md) | The audit log and the cut-offs stay in memory for ever | Open |
+| [storage-13](bugs/storage-13-the-audit-log-stays-in-memory.md) | The audit log and the cut-offs stay in memory for ever | Fixed |
 | [storage-14](bugs/storage-14-a-salvage-splices-two-logs.md) | A salvage replaced a damaged entry with one from before the log was cleared | Fixed |
 | [storage-15](bugs/storage-15-one-sector-costs-two-writes.md) | One bad sector across the last two writes passed for a torn write | Fixed |
 | [storage-16](bugs/storage-16-a-stranded-log-joins-another-history.md) | A node with lost commits and a damaged checkpoint gave them up, or joined them to the other history | Fixed |
@@ -604,12 +654,17 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [storage-40](bugs/storage-40-the-status-asked-for-the-wrong-sites-disks.md) | The status asked for the disks of the wrong site | Fixed |
 | [storage-41](bugs/storage-41-a-test-of-the-scrub-depended-on-timing.md) | A test of the scrub failed now and then | Fixed |
 | [storage-42](bugs/storage-42-a-checkpoint-hid-an-old-disk.md) | A peer's checkpoint hid that a damaged disk was also old, so a transfer could be lost | Fixed |
-| [storage-46](bugs/storage-46-the-scrub-falls-behind.md) | At full load the scrub falls ever further behind the archives | Open |
+| [storage-46](bugs/storage-46-the-scrub-falls-behind.md) | At full load the scrub falls ever further behind the archives | Fixed |
 | [storage-47](bugs/storage-47-overwritten-entries-came-back.md) | A start brought overwritten entries back, if all the others had been compacted | Fixed |
 | [storage-50](bugs/storage-50-a-migration-strands-a-recovery.md) | A migration strands an interrupted recovery | Open |
 | [storage-60](bugs/storage-60-another-format-passed-for-damage.md) | Another release's files passed for damage | Fixed |
 | [storage-61](bugs/storage-61-a-dropped-writes-entries-come-back.md) | Entries of a dropped write come back | Fixed |
 | [storage-76](bugs/storage-76-an-idle-node-kept-its-compacted-log.md) | An idle node kept the files of its compacted log | Fixed |
+| [storage-92](bugs/storage-92-a-run-that-was-rewritten-alone-deleted-itself.md) | A run that was rewritten alone deleted its own file | Fixed |
+| [storage-93](bugs/storage-93-a-deletion-waited-for-a-whole-checkpoint-for-ever.md) | A deletion waited for a whole checkpoint that never came | Fixed |
+| [storage-94](bugs/storage-94-a-gap-stayed-open-while-one-store-was-down.md) | A new machine never became whole while one store was down | Fixed |
+| [storage-95](bugs/storage-95-a-gap-in-the-stores-needed-a-peer.md) | A gap that lay wholly in the stores could be closed only with a peer | Fixed |
+| [storage-96](bugs/storage-96-old-retries-held-a-gateways-room-while-the-stores-hung.md) | One member's old retries delayed everyone while the stores hung | Fixed |
 
 ## How to read an entry
 

@@ -1,4 +1,4 @@
-# Watching the business
+# 286 Watching the business
 
 No metric named a member, nothing noticed a backup job that had stopped, and the console showed machines but hardly any money.
 
