@@ -164,13 +164,13 @@ impl World<'_> {
         self.partitions().all(|partition| {
             let image =
                 bytes_of(self.invariants.reference(partition).ledger().image()).len() as u64;
-            let bound =
-                2 * (tuning.checkpoint_after_bytes + image) + tuning.replication.retain_bytes_max;
+            let uncheckpointed = 2 * (tuning.checkpoint_after_bytes + image);
+            let bound = uncheckpointed + tuning.replication.retain_bytes_max;
+            // Each upload of one partition puts an empty entry into every other's log.
+            let idle_max = IDLE_BYTES_MAX + tuning.offloading.map_or(0, |_| uncheckpointed);
             self.replicas_of(partition).iter().all(|node| {
                 let (used, idle) = self.machine(node).disk.contents.log_bytes(group(partition));
-                // Each upload of one partition puts an empty entry into every other's log.
-                let is_idle_counted = tuning.offloading.is_some() && used + idle <= bound;
-                used <= bound && (idle <= IDLE_BYTES_MAX || is_idle_counted)
+                used <= bound && idle <= idle_max
             })
         })
     }
