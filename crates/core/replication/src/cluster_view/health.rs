@@ -317,6 +317,7 @@ impl ClusterView {
             || self.has_traffic()
                 && self.health.stepped_at.is_none_or(|at| now >= at + CONFIRM_FOR)
                 && verdict::suspects(&members, self.me).is_empty();
+        let threshold = self.maintenance.eviction_threshold.unwrap_or_default();
         let is_too_slow = |&site: &Site| {
             // Drained nodes may be about to be switched off, so the only copy must not depend on them.
             let staying = members
@@ -326,7 +327,7 @@ impl ClusterView {
             let staying = staying.filter(|it| self.echo_overdue(it.node).is_zero());
             let mut trips: Vec<_> = staying.map(|it| self.present_round_trip(it.node)).collect();
             trips.sort_unstable();
-            trips.get(1).is_some_and(|&trip| verdict::is_too_slow(&members, site, trip))
+            trips.get(1).is_some_and(|&trip| verdict::is_too_slow(&members, site, trip, threshold))
         };
         let holder = self.grant.holder();
         let mut sites = self.sites_by_drain_state().into_iter().rev();

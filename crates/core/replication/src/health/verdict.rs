@@ -97,14 +97,25 @@ pub fn suspects(members: &[Member], me: NodeId) -> Vec<NodeId> {
 
 /// Whether `site` holds commits up beyond the threshold, or would if it voted, and the other would
 /// be far faster alone. Its calls would then wait for the witness, which is `to_witness` away.
-pub fn is_too_slow(members: &[Member], site: Site, to_witness: Duration) -> bool {
+pub fn is_too_slow(
+    members: &[Member],
+    site: Site,
+    to_witness: Duration,
+    threshold: Duration,
+) -> bool {
     let at = |site| members.iter().filter(move |it| it.site == site);
     // One node's connections are not the link, and a site whose machines stall is silent over any link.
     let runs = |it: &&Member| it.is_current && it.report[Part::Stalls].peak_ms == 0;
     let is_link_late = members.iter().filter(|it| it.report[Part::Link].peak_ms > 0).count() >= 2
         && Site::BOTH.into_iter().all(|site| at(site).filter(runs).count() >= 2);
     let flaps = is_link_late && members.iter().any(|it| it.report.link_flaps);
-    let is_late = is_link_late || second_best(members, site) >= Some(NOTICEABLE_US);
+    // A change of leader takes several writes, so it stops commits for long even on disks that are under the threshold.
+    let is_under = |it: &&Member| {
+        LOCAL.iter().all(|&part| u128::from(it.report[part].peak_ms) < threshold.as_millis())
+    };
+    let is_site_late = second_best(members, site) >= Some(NOTICEABLE_US)
+        && at(site).filter(|it| it.is_current).filter(is_under).count() < 2;
+    let is_late = is_link_late || is_site_late;
     let could_vote = at(site).filter(|it| it.report.commits < Excess::StayOver).count() >= 2;
     // Commits also stop for the failure of one node, which the failure detector mends at less cost. So a
     // short wait suffices only if there is another sign of its cause.
@@ -163,6 +174,8 @@ pub fn are_both_sites_slow(members: &[Member]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const THRESHOLD: Duration = Duration::from_millis(100);
 
     /// Six nodes, of which the first leads. Each delay is a node's number, its part and milliseconds.
     fn cluster(delays: &[(u8, Part, u16)]) -> Vec<Member> {
@@ -247,7 +260,12 @@ mod tests {
     fn an_overloaded_leader_gets_no_site_evicted() {
         let members =
             cluster(&[(1, Part::Commits, 300), (1, Part::Stalls, 150), (2, Part::Stalls, 40)]);
-        assert!(!Site::BOTH.iter().any(|&site| is_too_slow(&members, site, Duration::ZERO)));
+        assert!(!Site::BOTH.iter().any(|&site| is_too_slow(
+            &members,
+            site,
+            Duration::ZERO,
+            THRESHOLD
+        )));
     }
 
     #[test]
@@ -267,7 +285,11 @@ mod tests {
         for (case, commits, a, b, witness, expected) in cases {
             let delays = [vec![(1, Commits, commits)], each(1..=3, Disk, a), each(4..=6, Disk, b)];
             let (members, witness) = (cluster(&delays.concat()), Duration::from_millis(witness));
-            assert_eq!(Site::BOTH.map(|it| is_too_slow(&members, it, witness)), expected, "{case}");
+            assert_eq!(
+                Site::BOTH.map(|it| is_too_slow(&members, it, witness, THRESHOLD)),
+                expected,
+                "{case}"
+            );
         }
     }
 }
