@@ -261,6 +261,7 @@ These ten decisions explain the system, and are best read in this order.
 - [105 The audit after a recovery began to require a witness](reports/105-audit-after-the-witness-rule.md)
 - [120 The audit of the commit in epochs](reports/120-audit-of-the-epoch-commit.md)
 - [159 The checks of the promises, run by run](reports/159-the-checks-of-the-promises-run-by-run.md)
+- [280 The check of old history and approvals](reports/280-the-check-of-old-history-and-approvals.md)
 
 ### Simulator runs
 
@@ -436,6 +437,8 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-67](bugs/liveness-67-a-deferred-call-missed-its-deadline.md) | A deferred call missed its deadline | Fixed |
 | [liveness-77](bugs/liveness-77-repeated-openings-fill-a-slow-leaders-queue.md) | Repeated openings fill a slow leader's queue | Fixed |
 | [liveness-78](bugs/liveness-78-two-gray-scripts-fail-on-some-seeds.md) | Two gray scripts fail on some seeds | Open |
+| [liveness-79](bugs/liveness-79-a-hand-over-on-slow-disks-evicted-a-site.md) | A hand-over on slow disks evicted a site | Fixed |
+| [liveness-80](bugs/liveness-80-idle-disks-passed-for-healthy.md) | Idle disks passed for healthy ones | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |

@@ -12,6 +12,7 @@ use crate::health::report::{Meter, Report, Samples};
 use crate::health::verdict::{self, Member};
 use crate::liveness::clock::Time;
 use crate::topology::drain::DrainState;
+use crate::topology::group_config::REPLICAS_PER_SITE;
 use crate::topology::voters::NodeSet;
 use crate::topology::{Location, NodeId, Site};
 
@@ -32,6 +33,8 @@ pub struct Waits {
     pub commit: Option<Duration>,
     /// How long entries have waited without any commit.
     pub stopped: Duration,
+    /// Whether more have kept coming meanwhile.
+    pub has_a_stream: bool,
     pub is_busy: bool,
 }
 
@@ -47,6 +50,7 @@ impl Waits {
             commit: leading().filter_map(|it| it.commit).max(),
             stopped: leading().map(|it| it.stopped).max().unwrap_or_default(),
             is_busy: replicas.iter().any(|it| it.is_busy),
+            has_a_stream: replicas.iter().any(|it| it.has_a_stream),
         }
     }
 }
@@ -245,6 +249,9 @@ impl ClusterView {
             link: across.map(beyond).unwrap_or_default(),
             commits: commits.map(beyond).unwrap_or_default(),
             stopped: waits.stopped,
+            // The leaders of a larger site log only two epochs ahead, so no stream can be awaited there.
+            has_a_stream: waits.has_a_stream
+                || self.topology.at(Location::Site(site)).len() as usize > REPLICAS_PER_SITE,
             silence,
             has_silence_ended,
             overdue,

@@ -128,6 +128,12 @@ impl Lag {
         self.standstill.map_or(Duration::ZERO, |(_, since)| now - since)
     }
 
+    /// Whether the index ahead has gone on in several samples since.
+    pub fn has_a_stream(&self) -> bool {
+        const MARKS_MIN: usize = 4;
+        self.marks.len() >= MARKS_MIN
+    }
+
     /// The longest wait that has ended since the last sample, or is still going on.
     pub fn sample(&mut self, reached: u64, ahead: u64, now: Duration) -> Duration {
         self.follow(reached, ahead, now);

@@ -53,6 +53,8 @@ pub enum Excess {
     /// The node leads, and has had no commit at all for 1.4 times the threshold. An eviction then just has
     /// time to end the pause within twice the threshold.
     Stopped,
+    /// Entries have also kept coming, so a disk that reports no delay has been tried since.
+    StoppedInAStream,
     StayOver,
 }
 
@@ -111,6 +113,7 @@ pub struct Samples {
     pub commits: Duration,
     /// How long a leader has had no commit.
     pub stopped: Duration,
+    pub has_a_stream: bool,
     /// How long the whole other site has been silent.
     pub silence: Duration,
     /// Whether a node of the other site has just been heard again.
@@ -155,7 +158,10 @@ impl Meter {
         self.over_threshold.note(commits, span, threshold.unwrap_or(Duration::MAX));
         self.commits = match threshold {
             Some(_) if self.over_threshold.is_slow_now() => Excess::StayOver,
-            Some(threshold) if samples.stopped >= threshold * 7 / 5 => Excess::Stopped,
+            Some(threshold) if samples.stopped >= threshold * 7 / 5 => match samples.has_a_stream {
+                true => Excess::StoppedInAStream,
+                false => Excess::Stopped,
+            },
             Some(threshold) if commits >= threshold => Excess::Over,
             // Calls wait for a silence, and then for what was lost to be sent again.
             Some(threshold) if samples.silence >= threshold * 3 / 4 => Excess::Over,

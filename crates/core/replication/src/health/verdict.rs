@@ -115,13 +115,14 @@ pub fn is_too_slow(
     };
     let is_site_late = second_best(members, site) >= Some(NOTICEABLE_US)
         && at(site).filter(|it| it.is_current).filter(is_under).count() < 2;
-    let is_late = is_link_late || is_site_late;
+    let do_both_serve = members.iter().all(|it| !it.is_excluded);
     let could_vote = at(site).filter(|it| it.report.commits < Excess::StayOver).count() >= 2;
     // Commits also stop for the failure of one node, which the failure detector mends at less cost. So a
     // short wait suffices only if there is another sign of its cause.
     let suffices = match flaps {
         true => Excess::Over,
-        false if is_late && members.iter().all(|it| !it.is_excluded) => Excess::Stopped,
+        false if is_link_late && do_both_serve => Excess::Stopped,
+        false if is_site_late && do_both_serve => Excess::StoppedInAStream,
         false => Excess::StayOver,
     };
     let is_evidence = |it: &&Member| match it.is_excluded {

@@ -122,6 +122,7 @@ impl Replica {
             is_busy,
             commit,
             stopped: self.health.uncommitted.stopped_for(now),
+            has_a_stream: self.health.uncommitted.has_a_stream(),
         }
     }
 

@@ -344,6 +344,8 @@ fn a_flood_of_old_lookups_does_not_wait_for_stores_that_hang() {
     }
     let open = |pipe| File::options().read(true).write(true).open(pipe).unwrap();
     let _writers: Vec<_> = pipes.iter().map(open).collect();
+    // A read that began after the writers had gone would block for ever, and so would the store's end.
+    pipes.iter().for_each(|pipe| fs::remove_file(pipe).unwrap());
     assert!(refused >= 1_700 && began.elapsed() < PATIENCE / 2, "they waited for a deadline");
 }
 

@@ -1,0 +1,11 @@
+# liveness-80: Idle disks passed for healthy ones
+
+**Status:** Fixed for three machines in a site.
+
+**How it showed.** `stall_of_every_disk_causes_no_grant` and `site_dies_during_a_stall_of_every_disk` each failed 3 of CI's 12 runs. The disks hung a few milliseconds apart, and no entry
+reached the second site afterwards. Its disks reported no delay, so the first site was evicted after 140 ms.
+
+**Fix.** A stop that is blamed on a site needs a stream of entries again, as it did before the rule was shortened. One that is blamed on the link does not. Nor does one in a larger site,
+whose leaders log only two epochs ahead, so this can still happen there.
+
+**Test.** Those scripts, unchanged.
