@@ -53,7 +53,11 @@ fn an_archive_with_a_gap_never_passes_for_a_whole_one() {
     let (source, mut books, decisions) = source();
     let (mut machine, missing) = newcomer_with_a_gap(&source);
     let end = books.ledger.archive_end();
-    assert!(missing > end.0 / 2 && machine.wire.take_count() < end.0);
+    let received = machine.wire.take_count();
+    assert!(
+        missing > end.0 / 2 && received < end.0,
+        "{missing} missing, {received} received of {end:?}"
+    );
     assert_eq!(machine.restart().missing_history, [(PARTITION, missing)]);
     let batch = books.settle(100).0;
     for it in [&source, &machine] {
