@@ -46,6 +46,7 @@ split_program() {
 }
 
 # The package neither starts nor restarts a node, because machines must be upgraded in a set order.
+# Its revision is the time, so that apt takes a later build of the same version for an upgrade.
 package_for_debian() {
   local root=$work/debian/meridian libraries
   install -D -m 755 "$program" "$root/usr/bin/meridian"
@@ -57,7 +58,7 @@ package_for_debian() {
   echo "Source: meridian" >"$work/debian/control"
   libraries=$(cd "$work" && dpkg-shlibdeps -O debian/meridian/usr/bin/meridian)
   cat deploy/debian/control - >"$root/DEBIAN/control" <<END
-Version: $version
+Version: $version-$(date -u +%Y%m%d.%H%M%S)
 Architecture: $(dpkg --print-architecture)
 Depends: ${libraries#*=}, passwd
 Installed-Size: $(du -sk "$root" | cut -f 1)

@@ -8,4 +8,7 @@ reached the second site afterwards. Its disks reported no delay, so the first si
 **Fix.** A stop that is blamed on a site needs a stream of entries again, as it did before the rule was shortened. One that is blamed on the link does not. Nor does one in a larger site,
 whose leaders log only two epochs ahead, so this can still happen there.
 
+**Cost.** Under sparse traffic, stops of 140 to 250 ms that are seconds apart evict nothing. A model's review also noted that a stream proves only that the leader has appended,
+and is taken from any of the node's replicas.
+
 **Test.** Those scripts, unchanged.

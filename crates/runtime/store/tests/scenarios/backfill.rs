@@ -21,9 +21,11 @@ fn source() -> (Machine, Books, Vec<Settled>) {
     let (mut source, mut books, mut decisions) = Machine::with_history(TRANSFERS / 2);
     // A flush that is late would otherwise take both halves.
     wait_until("it has a run", || !runs(&source).is_empty());
-    decisions.extend(source.settle(&mut books, TRANSFERS / 2));
-    source.checkpoint(&books, 10);
+    decisions.extend(source.settle(&mut books, TRANSFERS / 2 - 1_000));
     wait_until("it has two runs", || runs(&source).len() >= 2);
+    // A gap ends before the checkpoint does, so a run that reached that far could not be deferred.
+    decisions.extend(source.settle(&mut books, 1_000));
+    source.checkpoint(&books, 10);
     source.restart();
     (source, books, decisions.into_iter().step_by(97).collect())
 }
