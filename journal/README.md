@@ -296,6 +296,7 @@ These ten decisions explain the system, and are best read in this order.
 - [283 Review of the audit log, roles and the two-person rule](reports/283-review-of-the-audit-log-and-approvals.md)
 - [284 A review of the front and the hot path](reports/284-a-review-of-the-front-and-the-hot-path.md)
 - [285 A review of gaps in the history, the judgement of health, and the payments' tests](reports/285-review-of-gaps-health-and-the-payments-tests.md)
+- [290 Speed and long history at full size, run by run](reports/290-speed-and-long-history-at-full-size.md)
 
 ## Experiments
 
