@@ -170,7 +170,8 @@ impl World<'_> {
             let idle_max = IDLE_BYTES_MAX + tuning.offloading.map_or(0, |_| uncheckpointed);
             self.replicas_of(partition).iter().all(|node| {
                 let (used, idle) = self.machine(node).disk.contents.log_bytes(group(partition));
-                used <= bound && idle <= idle_max
+                used <= bound
+                    && (idle <= IDLE_BYTES_MAX || idle <= idle_max && used + idle <= bound)
             })
         })
     }
