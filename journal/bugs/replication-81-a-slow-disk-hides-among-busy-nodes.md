@@ -1,6 +1,6 @@
 # replication-81: A slow disk hides among busy nodes
 
-**Status:** Open.
+**Status:** Fixed for one slow disk. Stalls and queues keep the excuse, by design.
 
 **Found by:** A model that read the code.
 
@@ -15,8 +15,10 @@ Busy nodes count as 100 ms slow, and a removal must gain three times. That excus
 
 ## Fix
 
-None yet. In bursts a healthy disk was up to 78 ms late, so a smaller excuse would bring [liveness-41](liveness-41-an-overload-sidelines-busy-nodes.md) back. The excuse for a disk could end once that disk alone has been slow for some seconds. That needs measurements at full load.
+The excuse ends once a node's disk has averaged 15 ms, and three times any delay of any other node, for 3 s. In bursts a healthy disk was up to 78 ms late, for up to 2 s, and the readings
+remember that for another second. So a shorter wait would bring [liveness-41](liveness-41-an-overload-sidelines-busy-nodes.md) back, and the 500 ms stay missed under such a load.
+Stalls do not get the same rule, because on a starved machine the leader really does stall more than the others.
 
 ## Tests
 
-The script `slow_disk_among_busy_nodes_is_sidelined`, which is expected to fail.
+The script `slow_disk_among_busy_nodes_is_sidelined`, unchanged, which was expected to fail until then.

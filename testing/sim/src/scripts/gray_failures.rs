@@ -45,6 +45,7 @@ scripts![
     distance_is_no_fault,
     bursts_hiccups_and_silences_remove_nothing,
     bursts_that_keep_all_nodes_busy_remove_nothing,
+    slow_disk_among_busy_nodes_is_sidelined,
     machines_that_starve_together_remove_nothing,
     drained_site_is_not_left_to_serve_alone,
     sidelined_node_serves_when_it_is_needed,
@@ -317,6 +318,15 @@ fn bursts_that_keep_all_nodes_busy_remove_nothing(world: &mut World) {
     }
     world.slow_turns(busiest, longest);
     world.expect("the slow node is sidelined", |world| world.sidelined() == busiest);
+}
+
+/// The others execute most of the time, but keep up with ease.
+fn slow_disk_among_busy_nodes_is_sidelined(world: &mut World) {
+    world.slow_turns(DATA, ms(3));
+    world.wait(3000..=3100);
+    world.slow_disks(A1, ms(80));
+    world.wait(5000..=5100);
+    check!(world.sidelined() == A1, "a1 keeps its roles, although each of its writes takes 80 ms");
 }
 
 /// All wait for a core, and one has the bad luck to wait far longer.

@@ -56,17 +56,7 @@ known_issues![
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     only_site_and_the_witness_freeze_in_turn => "partitions settle transfers",
     two_very_slow_voters_of_a_site_do_not_cost_the_second_copy => "a site was evicted",
-    slow_disk_among_busy_nodes_is_sidelined => "a1 keeps its roles",
 ];
-
-/// The others execute most of the time, but keep up with ease.
-fn slow_disk_among_busy_nodes_is_sidelined(world: &mut World) {
-    world.slow_turns(DATA, ms(3));
-    world.wait(3000..=3100);
-    world.slow_disks(A1, ms(80));
-    world.wait(5000..=5100);
-    check!(world.sidelined() == A1, "a1 keeps its roles, although each of its writes takes 80 ms");
-}
 
 /// The site's third node is healthy.
 fn two_very_slow_voters_of_a_site_do_not_cost_the_second_copy(world: &mut World) {

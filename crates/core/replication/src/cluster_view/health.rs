@@ -19,6 +19,8 @@ use crate::topology::{Location, NodeId, Site};
 /// A node must suspect itself for this long before it acts. By then the peers that have shared its
 /// stall have said so, or are no longer fresh.
 const CONFIRM_FOR: Duration = Duration::from_millis(50);
+/// How long the others' load excuses the only slow disk. That outlasts a burst, and the readings' memory of it.
+const DISK_EXCUSED_FOR: Duration = Duration::from_secs(3);
 /// The cluster counts as idle once no log has grown for this long.
 const IDLE_AFTER: Duration = Duration::from_secs(1);
 /// No distance between two sites explains a longer round trip.
@@ -68,6 +70,7 @@ pub(super) struct Health {
     /// The sum of the logs' lengths, and when that last changed.
     logged: (u64, Option<Time>),
     suspected_since: Option<Time>,
+    only_slow_disk_since: Option<Time>,
     own: Probation,
     is_sidelined: bool,
     /// The sidelined peers, and the peers that led a group, as of the last tick.
@@ -285,9 +288,15 @@ impl ClusterView {
     fn judge_self(&mut self) {
         let (me, now, was_sidelined) = (self.me, self.now(), self.health.is_sidelined);
         if !was_sidelined && self.health.report.slow_parts().next().is_none() {
-            return self.health.suspected_since = None;
+            (self.health.suspected_since, self.health.only_slow_disk_since) = (None, None);
+            return;
         }
-        let members = self.members();
+        let mut members = self.members();
+        let since = &mut self.health.only_slow_disk_since;
+        *since = verdict::has_the_only_slow_disk(&members, me).then(|| since.unwrap_or(now));
+        if since.is_some_and(|since| now >= since + DISK_EXCUSED_FOR) {
+            members.iter_mut().for_each(|it| it.report.busy_us = 0);
+        }
         let suspects = verdict::suspects(&members, me);
         let is_next = suspects.first() == Some(&me) && self.has_traffic();
         let health = &mut self.health;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::gauge::LATE_FROM;
 use super::report::{Excess, Part, Report};
 use crate::topology::{NodeId, Site};
 
@@ -58,6 +59,16 @@ pub fn is_far_behind(members: &[Member], node: NodeId) -> bool {
     let own = members.iter().find(|it| it.node == node);
     let others = members.iter().filter(|it| it.node != node && it.is_judged());
     own.and_then(|it| it.slowness(&[Part::Execution])) >= Some(GAIN_MIN * delay_from_load(others))
+}
+
+/// Whether the node's disk is late on average, and far slower than any part of any other node. No load
+/// explains that for long, as every node writes about the same.
+pub fn has_the_only_slow_disk(members: &[Member], node: NodeId) -> bool {
+    let own = members.iter().find(|it| it.node == node && it.is_judged());
+    let others = members.iter().filter(|it| it.node != node && it.is_judged());
+    let rest = others.map(|it| GAIN_MIN * it.delay(CAUSES));
+    let least = rest.max().unwrap_or(u64::MAX).max(LATE_FROM.as_micros() as u64);
+    own.and_then(|it| it.slowness(&[Part::Disk])) >= Some(least)
 }
 
 /// How many nodes may be sidelined. The rest must be the majority, or they prove nothing.
