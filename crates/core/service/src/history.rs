@@ -1,9 +1,10 @@
 //! What `status` shows of old history's way to object storage.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// The state of a node that has object stores.
-#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 pub struct HistoryStatus {
     /// How much of its archives is on its disk, and how much should be.
     pub local_bytes: u64,
@@ -16,7 +17,7 @@ pub struct HistoryStatus {
 }
 
 /// What a node has found in the stores. Each looks after the objects of the partitions that it leads.
-#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 pub struct ObjectsStatus {
     pub stores: Vec<StoreStatus>,
     /// How many objects some store is known to lack, or to have damaged.
@@ -27,7 +28,7 @@ pub struct ObjectsStatus {
     pub example: Option<String>,
 }
 
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Debug, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 pub struct StoreStatus {
     pub name: String,
     /// Why the node cannot use it, if it cannot.

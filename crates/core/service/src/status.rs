@@ -1,23 +1,28 @@
 //! The cluster as one node sees it. Serialised as JSON, this is `meridian status --json`.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::Versions;
 
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Debug, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 pub struct Status {
     /// The node that reports this status.
     pub seen_by: String,
+    /// `degraded` without a grant means that both sites serve, and a slow part makes calls late.
     pub mode: Mode,
-    /// The site that holds the witness's grant: "a" or "b".
+    /// The site that the witness has chosen to serve alone.
+    #[schemars(extend("enum" = ["a", "b", null]))]
     pub grant: Option<String>,
     /// The number of the latest grant. It increases with each one.
     pub grant_number: u64,
     /// The site that an operator has evicted. The eviction has taken effect once the other site
     /// holds the grant.
+    #[schemars(extend("enum" = ["a", "b", null]))]
     pub evicted: Option<String>,
     /// The site that the witness has evicted because commits took too long with it, or is about to.
     #[serde(default)]
+    #[schemars(extend("enum" = ["a", "b", null]))]
     pub slow_site: Option<String>,
     /// Whether the reporting node sends callers elsewhere, because it is starting, stopping,
     /// drained, sidelined or evicted.
@@ -41,7 +46,7 @@ pub struct Status {
 }
 
 /// The holds in the partitions of which the reporting node has a replica.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 pub struct OpenHolds {
     pub open: u64,
     /// For how long, by the ledger's time, the earliest has been expired without being released.
@@ -72,7 +77,7 @@ impl Status {
     }
 }
 
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Mode {
     /// Every partition commits in both sites.
@@ -86,16 +91,16 @@ pub enum Mode {
     Unavailable,
 }
 
-#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 pub struct NodeStatus {
     pub name: String,
-    /// "a", "b" or "witness".
+    #[schemars(extend("enum" = ["a", "b", "witness"]))]
     pub site: String,
     #[serde(flatten)]
     pub machine: MachineStatus,
     pub up: bool,
     /// Whether the node is up, and has finished restart recovery in all its partitions. Unlike
-    /// `ready`, this stays true during an election.
+    /// `ready`, this stays true during an election. Until then the node does not vote.
     #[serde(default)]
     pub rejoined: bool,
     /// Whether the node is up, has finished restart recovery, and is caught up in all its
@@ -105,8 +110,9 @@ pub struct NodeStatus {
     /// Whether it has given up its roles and its clients, because it was far slower than the others.
     #[serde(default)]
     pub sidelined: bool,
-    /// Its parts of the commit's path that are slow, by their names in [`Self::PARTS`].
+    /// Its parts of the commit's path that are slow.
     #[serde(default)]
+    #[schemars(extend("items" = { "enum": NodeStatus::PARTS }))]
     pub slow: Vec<String>,
     /// The release that the node ran when it last connected to the reporting node, if it ever has.
     pub release: Option<String>,
@@ -130,12 +136,12 @@ pub struct NodeStatus {
     pub clock_offset_ms: Option<i64>,
     /// While the reporting node hears it. The witness neither has such a figure nor reports any.
     pub disk_space: Option<DiskSpace>,
-    /// Likewise, if the node has object stores.
+    /// While the reporting node hears it, if the node has object stores.
     pub history: Option<crate::HistoryStatus>,
 }
 
 /// The space on the disk of a node's data directory.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 pub struct DiskSpace {
     pub size_bytes: u64,
     pub free_bytes: u64,
@@ -187,7 +193,7 @@ impl NodeStatus {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DrainState {
     #[default]
@@ -201,7 +207,7 @@ pub enum DrainState {
 }
 
 /// Identifies the machine that has a node's name at present. A replacement keeps the name.
-#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 pub struct MachineStatus {
     /// The version of the topology in which the machine joined. It is 0 for the cluster's initial
     /// nodes.
@@ -215,13 +221,13 @@ pub struct MachineStatus {
     pub leaving: bool,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 pub struct CatchUp {
     pub percent: u8,
     pub seconds_left: Option<u64>,
 }
 
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Debug, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 pub struct PartitionStatus {
     pub id: u16,
     pub leader: Option<String>,

@@ -6,11 +6,14 @@
 use std::num::NonZeroU16;
 
 use ledger::{Evidence, PartitionId, VerifyId};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Deserialize, JsonSchema, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct VerifyRequest {
+    /// Chosen at random for each run.
+    #[schemars(with = "u64", range(min = 1))]
     pub id: VerifyId,
     /// Whether to write the verification's marker to the log. Every node must have had the request
     /// before that, because a node drops the images of a verification that it was not asked for.
@@ -19,6 +22,7 @@ pub struct VerifyRequest {
     pub mb_per_s: NonZeroU16,
     /// The partitions whose records in object storage this node need not read.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schemars(with = "Vec<u16>")]
     pub skip_old: Vec<PartitionId>,
 }
 
@@ -27,15 +31,18 @@ pub struct VerifyRequest {
 pub struct OtherVerification;
 
 /// One node's progress and results.
-#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, JsonSchema, Serialize)]
 pub struct Verification {
     /// The node's replicas that have not reached the verification's marker in their logs.
+    #[schemars(with = "Vec<u16>")]
     pub awaited: Vec<PartitionId>,
     /// How many replicas have reached the marker and are still being checked.
     pub under_way: usize,
     pub archive_bytes_read: u64,
     pub archive_bytes: u64,
     /// The results so far. They are large, so they are sent only while no check is under way.
+    /// Only the same release of `meridian verify` can read them.
+    #[schemars(with = "Vec<()>", extend("items" = { "type": "object" }))]
     pub replicas: Vec<ReplicaCheck>,
 }
 

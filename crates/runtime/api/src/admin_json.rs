@@ -2,55 +2,119 @@
 
 use std::time::{Duration, SystemTime};
 
-use ledger::{AdminOpId, Change, CutoffNumber, CutoffReport, Refusal};
-use serde_json::{Value, json};
-use wire::text;
+use ledger::{AdminOpId, Change, CutoffNumber, CutoffReport, Refusal, Timestamp};
+use schemars::JsonSchema;
+use serde::Serialize;
+use serde_json::Value;
+
+use crate::json::{
+    AccountNumber, Amount, Count, Member, OrderId, OverdraftLimit, Sum, Time, sorted,
+};
 
 /// The last instant that RFC 3339 can write.
 const UNIX_MS_MAX: u64 = 253_402_300_799_999;
 
-pub fn cutoff(cutoff: &CutoffReport) -> Value {
-    let positions = cutoff.positions.iter().map(|(member, position)| {
-        let mut json = json!({
-            "member": member.get(),
-            "balance": position.balance.to_string(),
-            "opening_balance": position.opening_balance.to_string(),
-            "previous_balance": cutoff.previous_balances[member].to_string(),
+#[derive(JsonSchema, Serialize)]
+pub(crate) struct Cutoff {
+    cutoff: Count,
+    /// When the cut-off was requested, by the clock of the node that received the request.
+    asked_at: Time,
+    /// The sum of every balance, including the issuer's. It is 0 when the books balance.
+    total: Sum,
+    /// The other side of all opening balances and fundings. Null for a member.
+    issuer: Option<Sum>,
+    positions: Vec<CutoffPosition>,
+    /// Present if the positions have totals, as they do from rules 3. True if the period began
+    /// under earlier rules, whose postings are not counted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    totals_partial: Option<bool>,
+}
+
+/// Sums over the member's accounts. `opening_balance` plus the member's postings up to this cut-off
+/// equals `balance`. `previous_balance` is its `balance` in the cut-off before, or 0 if it had no
+/// position there.
+#[derive(JsonSchema, Serialize)]
+struct CutoffPosition {
+    member: Member,
+    balance: Sum,
+    opening_balance: Sum,
+    previous_balance: Sum,
+    #[serde(flatten)]
+    totals: Option<Totals>,
+}
+
+#[derive(JsonSchema, Serialize)]
+struct Totals {
+    /// The sum of its open holds. That money is still part of `balance`.
+    held: Sum,
+    /// `credits` - `debits`, since the cut-off before. The members' nets add up to 0.
+    net: Sum,
+    debits: Sum,
+    credits: Sum,
+    /// Each leg counts by itself.
+    debit_count: u64,
+    credit_count: u64,
+    /// Its fundings less its withdrawals, which are not part of `net`.
+    issued: Sum,
+}
+
+impl From<&CutoffReport> for Cutoff {
+    fn from(cutoff: &CutoffReport) -> Self {
+        let totals = |member| {
+            let totals = cutoff.totals.as_ref()?.members.get(member)?;
+            Some(Totals {
+                held: Sum::of(totals.held),
+                net: Sum::of(totals.net()),
+                debits: Sum::of(totals.debits.sum),
+                credits: Sum::of(totals.credits.sum),
+                debit_count: totals.debits.count,
+                credit_count: totals.credits.count,
+                issued: Sum::of(totals.issued),
+            })
+        };
+        let positions = cutoff.positions.iter().map(|(member, position)| CutoffPosition {
+            member: (*member).into(),
+            balance: Sum::of(position.balance),
+            opening_balance: Sum::of(position.opening_balance),
+            previous_balance: Sum::of(cutoff.previous_balances[member]),
+            totals: totals(member),
         });
-        if let Some(totals) = cutoff.totals.as_ref().and_then(|it| it.members.get(member)) {
-            json["held"] = totals.held.to_string().into();
-            json["net"] = totals.net().to_string().into();
-            json["debits"] = totals.debits.sum.to_string().into();
-            json["credits"] = totals.credits.sum.to_string().into();
-            json["debit_count"] = totals.debits.count.into();
-            json["credit_count"] = totals.credits.count.into();
-            json["issued"] = totals.issued.to_string().into();
+        Self {
+            cutoff: Count::of(cutoff.number),
+            asked_at: Timestamp(cutoff.asked_at_unix_ms).into(),
+            total: Sum::of(cutoff.total),
+            issuer: cutoff.issuer.map(Sum::of),
+            positions: positions.collect(),
+            totals_partial: cutoff.totals.as_ref().map(|it| it.is_partial),
         }
-        json
-    });
-    let mut json = json!({
-        "cutoff": cutoff.number.to_string(),
-        "asked_at": time(cutoff.asked_at_unix_ms),
-        "total": cutoff.total.to_string(),
-        "issuer": cutoff.issuer.map(|issuer| issuer.to_string()),
-        "positions": positions.collect::<Vec<_>>(),
-    });
-    if let Some(totals) = &cutoff.totals {
-        json["totals_partial"] = totals.is_partial.into();
     }
-    json
+}
+
+pub fn cutoff(cutoff: &CutoffReport) -> Value {
+    sorted(Cutoff::from(cutoff))
+}
+
+#[derive(JsonSchema, Serialize)]
+pub(crate) struct CutoffList {
+    cutoffs: Vec<Cutoff>,
+    next: Count,
 }
 
 /// Formats a page of cut-offs. `after` is the number that the page was requested from.
 pub fn cutoffs(cutoffs: &[CutoffReport], after: CutoffNumber) -> Value {
-    let next = cutoffs.last().map_or(after, |last| last.number);
-    json!({ "cutoffs": cutoffs.iter().map(cutoff).collect::<Vec<_>>(), "next": next.to_string() })
+    let next = Count::of(cutoffs.last().map_or(after, |last| last.number));
+    sorted(CutoffList { cutoffs: cutoffs.iter().map(Cutoff::from).collect(), next })
+}
+
+#[derive(JsonSchema, Serialize)]
+pub(crate) struct ChangeResult {
+    #[serde(flatten)]
+    change: ChangeAndOutcome,
+    replayed: bool,
 }
 
 pub fn changed(id: AdminOpId, change: Change, refusal: Option<Refusal>, replayed: bool) -> Value {
-    let mut json = change_and_outcome(id, change, refusal);
-    json["replayed"] = replayed.into();
-    json
+    sorted(ChangeResult { change: ChangeAndOutcome::new(id, change, refusal), replayed })
 }
 
 pub fn time(unix_ms: u64) -> String {
@@ -58,34 +122,66 @@ pub fn time(unix_ms: u64) -> String {
     humantime::format_rfc3339_millis(instant).to_string()
 }
 
-pub(crate) fn change_and_outcome(id: AdminOpId, change: Change, refusal: Option<Refusal>) -> Value {
-    let mut json = match change {
-        Change::Block(_) => json!({ "action": "block" }),
-        Change::Unblock(_) => json!({ "action": "unblock" }),
-        Change::Close(_) => json!({ "action": "close" }),
-        Change::SetLimit(_, limit) => {
-            json!({ "action": "set_limit", "overdraft_limit": limit.get().to_string() })
+#[derive(JsonSchema, Serialize)]
+#[schemars(extend("enum" = [
+    "block", "unblock", "close", "set_limit", "fund", "suspend", "reinstate", "withdraw",
+    "set_quota", "two_person_on", "two_person_off",
+]))]
+pub(crate) struct ChangeAction(pub &'static str);
+
+#[derive(JsonSchema, Serialize)]
+pub(crate) struct ChangeAndOutcome {
+    pub id: OrderId,
+    pub action: ChangeAction,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub account: Option<AccountNumber>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub member: Option<Member>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub overdraft_limit: Option<OverdraftLimit>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub amount: Option<Amount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub quota: Option<u32>,
+    #[schemars(extend("enum" = ["done", "refused"]))]
+    pub outcome: &'static str,
+    pub reason: Option<Refusal>,
+    /// For people, if it was refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub message: Option<String>,
+}
+
+impl ChangeAndOutcome {
+    pub fn new(id: AdminOpId, change: Change, refusal: Option<Refusal>) -> Self {
+        let plain = |action| Self {
+            id: id.into(),
+            action: ChangeAction(action),
+            account: change.account().map(Into::into),
+            member: None,
+            overdraft_limit: None,
+            amount: None,
+            quota: None,
+            outcome: if refusal.is_some() { "refused" } else { "done" },
+            reason: refusal,
+            message: refusal.map(|it| it.to_string()),
+        };
+        let of_member = |action, it| Self { member: Some(Member::from(it)), ..plain(action) };
+        match change {
+            Change::Block(_) => plain("block"),
+            Change::Unblock(_) => plain("unblock"),
+            Change::Close(_) => plain("close"),
+            Change::SetLimit(_, it) => {
+                Self { overdraft_limit: Some(it.into()), ..plain("set_limit") }
+            }
+            Change::Fund(_, it) => Self { amount: Some(it.into()), ..plain("fund") },
+            Change::Withdraw(_, it) => Self { amount: Some(it.into()), ..plain("withdraw") },
+            Change::Suspend(member) => of_member("suspend", member),
+            Change::Reinstate(member) => of_member("reinstate", member),
+            Change::SetQuota(member, it) => {
+                Self { quota: Some(it), ..of_member("set_quota", member) }
+            }
+            Change::SetTwoPerson(true) => plain("two_person_on"),
+            Change::SetTwoPerson(false) => plain("two_person_off"),
         }
-        Change::Fund(_, amount) => json!({ "action": "fund", "amount": amount.get().to_string() }),
-        Change::Suspend(member) => json!({ "action": "suspend", "member": member.get() }),
-        Change::Reinstate(member) => json!({ "action": "reinstate", "member": member.get() }),
-        Change::SetTwoPerson(true) => json!({ "action": "two_person_on" }),
-        Change::SetTwoPerson(false) => json!({ "action": "two_person_off" }),
-        Change::Withdraw(_, amount) => {
-            json!({ "action": "withdraw", "amount": amount.get().to_string() })
-        }
-        Change::SetQuota(member, quota) => {
-            json!({ "action": "set_quota", "member": member.get(), "quota": quota })
-        }
-    };
-    if let Some(account) = change.account() {
-        json["account"] = account.to_string().into();
     }
-    json["id"] = text::of_id(id).into();
-    json["outcome"] = if refusal.is_some() { "refused" } else { "done" }.into();
-    json["reason"] = json!(refusal);
-    if let Some(refusal) = refusal {
-        json["message"] = refusal.to_string().into();
-    }
-    json
 }

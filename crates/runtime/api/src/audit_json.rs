@@ -2,89 +2,251 @@
 
 use ledger::{
     Approval, AuditAction, AuditEntry, OpenedRange, OpenedSums, OwnAct, Payment, PaymentKind,
-    StepOutcome,
+    Refusal, StepOutcome, Timestamp,
 };
-use serde_json::{Value, json};
+use schemars::JsonSchema;
+use serde::Serialize;
+use serde_json::Value;
 use wire::text;
 
-use crate::admin_json::{change_and_outcome, time};
+use crate::admin_json::ChangeAndOutcome;
+use crate::json::{AccountNumber, Act, Amount, Count, Member, OrderId, Sum, Time, sorted};
 use crate::outcome_and_reason;
+
+#[derive(JsonSchema, Serialize)]
+pub(crate) struct AuditPage {
+    entries: Vec<Entry>,
+    next: Count,
+}
+
+/// A call that opens accounts leaves one entry for each partition, with `count`, `lowest` and
+/// `highest`. From rules 4 it also has the sums of their balances and limits, in all and for each
+/// member.
+#[derive(Default, JsonSchema, Serialize)]
+#[schemars(rename = "AuditEntry")]
+struct Entry {
+    number: Count,
+    /// The name in the certificate.
+    operator: String,
+    /// When the operation was requested, by the clock of the node that received the request.
+    asked_at: Time,
+    /// The settlement time at which the entry was written. From rules 4.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    recorded_at: Option<Time>,
+    #[schemars(extend("enum" = [
+        "block", "unblock", "close", "set_limit", "fund", "suspend", "reinstate", "open", "cutoff",
+        "upgrade", "withdraw", "set_quota", "two_person_on", "two_person_off", "pay", "hold",
+        "post", "void", "return", "open_for_member", "block_for_member", "unblock_for_member",
+        "propose", "approve", "cancel", "revoke", "set_rate_limit", "drain", "undrain", "evict",
+        "end_eviction", "set_eviction_threshold", "change_machines", "backup", "copy", "verify",
+        "recover", "restore",
+    ]))]
+    action: String,
+    /// The act in words. Its wording may change.
+    what: String,
+    #[schemars(extend("enum" = ["done", "refused", "settled", "declined", "held", "voided"]))]
+    outcome: &'static str,
+    #[serde(flatten)]
+    reason: Option<Reason>,
+    /// For people, if it was refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    message: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    id: Option<OrderId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    account: Option<AccountNumber>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    member: Option<Member>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    amount: Option<Amount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    opening_balance: Option<Sum>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    overdraft_limit: Option<Sum>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    quota: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cutoff: Option<Count>,
+    /// The version of the rules to which an upgrade switched the ledger.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rules: Option<u8>,
+    #[serde(flatten)]
+    opened: Option<Opened>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    members: Option<Vec<OpenedFor>>,
+    #[serde(flatten)]
+    paid: Option<Paid>,
+    /// Those of a new proposal, which has this entry's number.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    acts: Option<Vec<Act>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires: Option<Time>,
+    /// The one that was approved or cancelled, or that allowed the act.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    proposal: Option<Count>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    proposed_by: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    approved_by: Option<String>,
+}
+
+#[derive(JsonSchema, Serialize)]
+struct Reason {
+    /// Why a change was refused, or a payment declined.
+    #[schemars(extend("nullable" = true))]
+    reason: Option<RefusalOrDecline>,
+}
+
+#[derive(JsonSchema, Serialize)]
+#[serde(untagged)]
+enum RefusalOrDecline {
+    Refusal(Refusal),
+    #[schemars(extend("enum" = [
+        "insufficient_funds", "unknown_account", "account_blocked", "account_closed", "overflow",
+        "deadline_passed", "too_many_holds",
+    ]))]
+    Decline(&'static str),
+}
+
+#[derive(JsonSchema, Serialize)]
+struct Opened {
+    count: u64,
+    lowest: AccountNumber,
+    highest: AccountNumber,
+}
+
+#[derive(JsonSchema, Serialize)]
+struct OpenedFor {
+    member: Member,
+    count: u64,
+    opening_balance: Sum,
+    overdraft_limit: Sum,
+}
+
+#[derive(JsonSchema, Serialize)]
+struct Paid {
+    debit: AccountNumber,
+    /// A payment's credits, which add up to its `amount`.
+    legs: Vec<Credit>,
+    #[schemars(extend("nullable" = true))]
+    reference: Option<String>,
+}
+
+#[derive(JsonSchema, Serialize)]
+struct Credit {
+    credit: AccountNumber,
+    amount: Amount,
+}
 
 /// Formats a page of the audit log. `after` is the entry number that the page was requested from.
 pub fn page(entries: &[AuditEntry], after: u64) -> Value {
-    let next = entries.last().map_or(after, |last| last.number);
-    json!({ "entries": entries.iter().map(entry).collect::<Vec<_>>(), "next": next.to_string() })
+    let next = Count::of(entries.last().map_or(after, |last| last.number));
+    sorted(AuditPage { entries: entries.iter().map(entry).collect(), next })
 }
 
-fn entry(AuditEntry { number, attribution, action, recorded, approval }: &AuditEntry) -> Value {
-    let mut json = fields(action);
-    if json.get("outcome").is_none() {
-        json["outcome"] = "done".into();
-    }
-    json["number"] = number.to_string().into();
-    json["operator"] = attribution.operator.to_string().into();
-    json["asked_at"] = time(attribution.at_unix_ms).into();
-    json["what"] = describe(action).into();
-    if let Some(recorded) = recorded {
-        json["recorded_at"] = time(recorded.0).into();
-    }
+fn entry(AuditEntry { number, attribution, action, recorded, approval }: &AuditEntry) -> Entry {
+    let mut entry = Entry {
+        number: Count::of(number),
+        operator: attribution.operator.to_string(),
+        asked_at: Timestamp(attribution.at_unix_ms).into(),
+        recorded_at: recorded.map(Into::into),
+        what: describe(action),
+        ..fields(action)
+    };
     if let Some(Approval { proposal, proposed_by, approved_by, .. }) = approval {
-        json["proposal"] = proposal.to_string().into();
-        (json["proposed_by"], json["approved_by"]) = (json!(proposed_by), json!(approved_by));
+        entry.proposal = Some(Count::of(proposal));
+        entry.proposed_by = Some(proposed_by.to_string());
+        entry.approved_by = Some(approved_by.to_string());
     }
-    json
+    entry
 }
 
-fn fields(action: &AuditAction) -> Value {
+fn done(action: &str) -> Entry {
+    Entry { action: action.into(), outcome: "done", ..Entry::default() }
+}
+
+fn fields(action: &AuditAction) -> Entry {
     match action {
-        &AuditAction::Changed { id, change, refusal } => change_and_outcome(id, change, refusal),
-        AuditAction::CutOff { id, cutoff } => {
-            json!({ "action": "cutoff", "id": text::of_id(*id), "cutoff": cutoff.to_string() })
+        &AuditAction::Changed { id, change, refusal } => {
+            changed(ChangeAndOutcome::new(id, change, refusal))
         }
-        AuditAction::Opened(range) => opened(range),
+        &AuditAction::CutOff { id, cutoff } => {
+            Entry { id: Some(id.into()), cutoff: Some(Count::of(cutoff)), ..done("cutoff") }
+        }
+        AuditAction::Opened(range) => opened(range, range.count.into()),
         AuditAction::OpenedFor(range, members) => {
-            let mut json = with_sums(opened(range), members.values().copied().sum());
-            let members =
-                members.iter().map(|(of, &sums)| with_sums(json!({ "member": of.get() }), sums));
-            json["members"] = members.collect();
-            json
+            let OpenedSums { count, balance, limit } = members.values().copied().sum();
+            let members = members.iter().map(|(&member, sums)| OpenedFor {
+                member: member.into(),
+                count: sums.count,
+                opening_balance: Sum::of(sums.balance),
+                overdraft_limit: Sum::of(sums.limit),
+            });
+            Entry {
+                opening_balance: Some(Sum::of(balance)),
+                overdraft_limit: Some(Sum::of(limit)),
+                members: Some(members.collect()),
+                ..opened(range, count)
+            }
         }
-        AuditAction::Upgraded { rules } => json!({ "action": "upgrade", "rules": rules }),
+        &AuditAction::Upgraded { rules } => Entry { rules: Some(rules.get()), ..done("upgrade") },
         AuditAction::Paid(kind, payment, outcome) => paid(*kind, payment, *outcome),
-        AuditAction::ChangedOwn(act, member, account) => json!({
-            "action": format!("{}_for_member", verb(*act)), "member": member.get(), "account": account.to_string(),
-        }),
-        AuditAction::Noted { kind, .. } => json!({ "action": kind }),
-        AuditAction::Proposed { acts, expires } => {
-            json!({ "action": "propose", "acts": acts, "expires": time(expires.0) })
-        }
-        AuditAction::Approved(it) => json!({ "action": "approve", "proposal": it.to_string() }),
-        AuditAction::Cancelled(it) => json!({ "action": "cancel", "proposal": it.to_string() }),
+        &AuditAction::ChangedOwn(act, member, account) => Entry {
+            member: Some(member.into()),
+            account: Some(account.into()),
+            ..done(&format!("{}_for_member", verb(act)))
+        },
+        AuditAction::Noted { kind, .. } => done(kind),
+        AuditAction::Proposed { acts, expires } => Entry {
+            acts: Some(acts.iter().cloned().map(Act).collect()),
+            expires: Some((*expires).into()),
+            ..done("propose")
+        },
+        AuditAction::Approved(it) => Entry { proposal: Some(Count::of(it)), ..done("approve") },
+        AuditAction::Cancelled(it) => Entry { proposal: Some(Count::of(it)), ..done("cancel") },
     }
 }
 
-fn opened(OpenedRange { count, lowest, highest }: &OpenedRange) -> Value {
-    json!({ "action": "open", "count": count, "lowest": lowest.to_string(), "highest": highest.to_string() })
+fn changed(it: ChangeAndOutcome) -> Entry {
+    Entry {
+        id: Some(it.id),
+        account: it.account,
+        member: it.member,
+        overdraft_limit: it.overdraft_limit.map(|limit| Sum::of(limit.0)),
+        amount: it.amount,
+        quota: it.quota,
+        outcome: it.outcome,
+        reason: Some(Reason { reason: it.reason.map(RefusalOrDecline::Refusal) }),
+        message: it.message,
+        ..done(it.action.0)
+    }
 }
 
-fn with_sums(mut json: Value, OpenedSums { count, balance, limit }: OpenedSums) -> Value {
-    json["count"] = count.into();
-    json["opening_balance"] = balance.to_string().into();
-    json["overdraft_limit"] = limit.to_string().into();
-    json
+fn opened(range: &OpenedRange, count: u64) -> Entry {
+    let opened = Opened { count, lowest: range.lowest.into(), highest: range.highest.into() };
+    Entry { opened: Some(opened), ..done("open") }
 }
 
-fn paid(kind: PaymentKind, payment: &Payment, outcome: StepOutcome) -> Value {
-    let (Payment { id, debit, legs, reference }, (outcome, reason)) =
+fn paid(kind: PaymentKind, payment: &Payment, outcome: StepOutcome) -> Entry {
+    let (&Payment { id, debit, legs, reference }, (outcome, reason)) =
         (payment, outcome_and_reason(outcome));
-    let legs = legs.as_slice().iter().map(
-        |leg| json!({ "credit": leg.credit.to_string(), "amount": leg.amount.get().to_string() }),
-    );
-    json!({
-        "action": kind, "outcome": outcome, "reason": reason, "id": text::of_id(*id),
-        "debit": debit.to_string(), "amount": payment.legs.total().get().to_string(),
-        "legs": Vec::from_iter(legs), "reference": reference.get(),
-    })
+    let credits = legs
+        .as_slice()
+        .iter()
+        .map(|it| Credit { credit: it.credit.into(), amount: it.amount.into() });
+    let reference = reference.get().map(Into::into);
+    Entry {
+        outcome,
+        reason: Some(Reason { reason: reason.map(RefusalOrDecline::Decline) }),
+        id: Some(id.into()),
+        amount: Some(legs.total().into()),
+        paid: Some(Paid { debit: debit.into(), legs: credits.collect(), reference }),
+        ..done(&name(kind))
+    }
+}
+
+fn name(kind: PaymentKind) -> String {
+    format!("{kind:?}").to_lowercase()
 }
 
 fn verb(act: OwnAct) -> &'static str {
@@ -118,8 +280,7 @@ pub fn describe(action: &AuditAction) -> String {
             format!("{} for {owners}: balance {balance}, limit {limit}", accounts(range))
         }
         AuditAction::Paid(kind, payment, outcome) => {
-            let (kind, (outcome, reason)) =
-                (format!("{kind:?}").to_lowercase(), outcome_and_reason(*outcome));
+            let (kind, (outcome, reason)) = (name(*kind), outcome_and_reason(*outcome));
             let reason = reason.map(|it| format!(": {it}")).unwrap_or_default();
             let (terms, id) = (service::describe_payment(payment), text::of_id(payment.id));
             format!("{kind} {terms}, ID {id} ({outcome}{reason})")

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use rustls::CommonState;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use service::{Role, Roles};
 use time::OffsetDateTime;
@@ -16,15 +17,21 @@ use crate::{Error, Identity, Serial};
 
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Debug, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 pub struct Certificate {
+    /// Such as `member 7`, `operator alice` or `node a1`.
     #[serde(rename = "holder")]
+    #[schemars(with = "String")]
     pub identity: Identity,
+    #[schemars(with = "String")]
     pub serial: Serial,
+    /// Written in Unix seconds.
     #[serde(with = "time::serde::timestamp")]
+    #[schemars(with = "i64")]
     pub expires: OffsetDateTime,
     /// Only an operator's mean anything. They are the words of the subject's organisational unit.
     #[serde(default, skip_serializing_if = "Roles::are_all")]
+    #[schemars(with = "Vec<service::Role>")]
     pub roles: Roles,
 }
 

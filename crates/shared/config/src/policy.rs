@@ -15,6 +15,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use ledger::{MemberId, OperatorName};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{Serial, Site};
@@ -27,11 +28,16 @@ pub const REVOCATION_SPREADS_WITHIN: Duration = Duration::from_secs(4);
 /// there is always room for another change to follow it.
 const AT_MS_MAX: u64 = 1 << 52;
 
-#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 #[serde(default)]
 pub struct Policy {
-    /// Some of these are ranges, so ask [`Self::is_revoked`] about a certificate.
+    // Some of these are ranges, so ask `is_revoked` about a certificate.
+    /// By serial number. One that begins with 9, A, B or C is a range, which covers the
+    /// certificates that a holder had when it was revoked by name.
+    #[schemars(with = "BTreeMap<String, Stamp>")]
     pub revoked: BTreeMap<Serial, Stamp>,
+    /// By member's number, or `default`.
+    #[schemars(with = "BTreeMap<String, LimitSet>")]
     pub limits: BTreeMap<Limited, LimitSet>,
     /// Whether each node is drained, by the node's name.
     pub drained: BTreeMap<String, Versioned<bool>>,
@@ -43,9 +49,11 @@ pub struct Policy {
 }
 
 /// An operator's change to the policy. It is safe to repeat.
-#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, JsonSchema, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Amendment {
+    /// The serial numbers of the certificates to revoke. A revocation is permanent.
+    #[schemars(with = "Vec<String>", inner(pattern("^[0-9A-Fa-f]{32}$")))]
     pub revoke: Vec<Serial>,
     // Forcing lets an operator shut out stolen keys at any price. It is off because a mistaken
     // revocation can stop the ledger until the offline key issues new certificates. Use it when a
@@ -54,15 +62,21 @@ pub struct Amendment {
     /// Whether to revoke nodes' certificates even if the remaining nodes could not serve.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub force: bool,
+    /// The limits, by member number or `default`. Each replaces that member's previous limits.
+    #[schemars(with = "BTreeMap<String, Limit>")]
     pub limits: BTreeMap<Limited, Limit>,
     /// The nodes to drain, by name. `false` undoes a drain.
     pub drain: BTreeMap<String, bool>,
+    /// `none` undoes it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub evict: Option<Eviction>,
+    /// The witness evicts a site with which commits stay over this time: 50 to 5000, or 0 for never.
+    /// It is 100 until it is set.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub evict_over_ms: Option<EvictionThreshold>,
     /// The time with which every node stamps the limits, the drains and the eviction. Without it, a node
     /// uses the time of arrival, so a request that was delayed undoes the changes that overtook it.
+    /// It is in Unix milliseconds, and should be later than every `set` that you have read.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub at_ms: Option<u64>,
 }
@@ -75,13 +89,18 @@ impl Amendment {
 }
 
 /// A value with the stamp of the change that set it. A later change compares as greater.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[derive(
+    Clone, Copy, Debug, Deserialize, Eq, JsonSchema, Ord, PartialEq, PartialOrd, Serialize,
+)]
+#[schemars(inline)]
 pub struct Versioned<T> {
     pub set: Stamp,
     pub value: T,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[derive(
+    Clone, Copy, Debug, Deserialize, Eq, JsonSchema, Ord, PartialEq, PartialOrd, Serialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Eviction {
     A,
@@ -91,8 +110,11 @@ pub enum Eviction {
 
 /// How many milliseconds commits must keep taking before the witness evicts a site. It is written as
 /// that number, or as 0 for never.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[derive(
+    Clone, Copy, Debug, Deserialize, Eq, JsonSchema, Ord, PartialEq, PartialOrd, Serialize,
+)]
 #[serde(try_from = "u64")]
+#[schemars(extend("maximum" = 5000))]
 pub struct EvictionThreshold(u64);
 
 impl EvictionThreshold {
@@ -115,9 +137,13 @@ impl TryFrom<u64> for EvictionThreshold {
 }
 
 /// When a change was made, in Unix milliseconds by some node's clock, and by which operator.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[derive(
+    Clone, Copy, Debug, Deserialize, Eq, JsonSchema, Ord, PartialEq, PartialOrd, Serialize,
+)]
 pub struct Stamp {
     pub at_ms: u64,
+    /// The operator's name.
+    #[schemars(with = "String")]
     pub by: OperatorName,
 }
 
@@ -127,7 +153,9 @@ pub struct Stamp {
 // journal/decisions/54-fair-queueing-without-quotas.md.
 /// Rate limits, in calls a second at each node. If a member has no rate of its own, the default
 /// rate applies, if one is set.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[derive(
+    Clone, Copy, Debug, Default, Deserialize, Eq, JsonSchema, Ord, PartialEq, PartialOrd, Serialize,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Limit {
     pub transfers_per_s: Option<NonZeroU32>,
@@ -136,7 +164,9 @@ pub struct Limit {
 }
 
 /// A limit with the stamp of the change that set it. A later change compares as greater.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[derive(
+    Clone, Copy, Debug, Deserialize, Eq, JsonSchema, Ord, PartialEq, PartialOrd, Serialize,
+)]
 pub struct LimitSet {
     pub set: Stamp,
     pub limit: Limit,

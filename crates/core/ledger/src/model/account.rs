@@ -4,6 +4,7 @@ use std::fmt;
 use std::num::{NonZeroU16, NonZeroU64};
 use std::ops::Deref;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{Amount, Balance, DeclineReason, Invalid, OverdraftLimit};
@@ -105,7 +106,7 @@ impl Deref for AccountReport {
     }
 }
 
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AccountStatus {
     Open,

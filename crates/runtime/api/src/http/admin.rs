@@ -5,6 +5,7 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, RawQuery, Request};
 use axum::http::Uri;
 use ledger::{AdminAction, AdminOp, AdminOpId, Change, CutoffNumber};
+use schemars::JsonSchema;
 use serde::Deserialize;
 use serde_json::Value;
 use service::{Call, Reply};
@@ -15,19 +16,22 @@ use super::pages::parameters;
 use super::request::{self, Field, object, string};
 use super::response::refusal;
 use super::{Caller, ErrorResponse, SMALL_BYTES_MAX};
+use crate::json::{AccountNumber, Amount, Count, Member, OrderId, OverdraftLimit, PageLimit};
 use crate::{admin_json, audit_json};
 
 type Response = Result<Json<Value>, ErrorResponse>;
 
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct CutoffRequest<'a> {
+    #[serde(borrow)]
+    #[schemars(with = "Option<OrderId>")]
+    id: Field<'a>,
+}
+
 pub(super) async fn take_cutoff(session: Caller, request: Request) -> Response {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Fields<'a> {
-        #[serde(borrow)]
-        id: Field<'a>,
-    }
     let body = request::body(request, SMALL_BYTES_MAX).await?;
-    let fields: Fields = request::object_or_empty(&body)?;
+    let fields: CutoffRequest = request::object_or_empty(&body)?;
     let id = match fields.id {
         Some(_) => string("id", fields.id, text::id)?,
         None => ledger::TransferId(Uuid::new_v4().as_u128()),
@@ -45,14 +49,18 @@ pub(super) async fn cutoff(
     show_cutoff(session.call(Call::Cutoff(number)).await)
 }
 
+#[derive(Default, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct PageParameters {
+    /// The number of the last one already seen, which is the last page's `next`.
+    #[schemars(with = "Count")]
+    after: CutoffNumber,
+    #[schemars(with = "PageLimit")]
+    limit: u64,
+}
+
 pub(super) async fn cutoffs(session: Caller, uri: Uri) -> Response {
-    #[derive(Default, Deserialize)]
-    #[serde(default, deny_unknown_fields)]
-    struct Parameters {
-        after: CutoffNumber,
-        limit: u64,
-    }
-    let Parameters { after, limit } = parameters(&uri)?;
+    let PageParameters { after, limit } = parameters(&uri)?;
     match session.call(Call::Cutoffs { after, limit: wire::page_limit(limit) }).await {
         Reply::Cutoffs(cutoffs) => Ok(Json(admin_json::cutoffs(&cutoffs, after))),
         other => Err(refusal(other).into()),
@@ -76,21 +84,44 @@ pub(super) async fn make_change(session: Caller, request: Request) -> Response {
     }
 }
 
+/// `suspend` and `reinstate` take `member`, and the other actions take `account`. `set_limit` also
+/// takes `overdraft_limit`, and `fund` also takes `amount`. No money moves in or out of a blocked
+/// account, or of a suspended member's accounts. Only an account with a balance of zero can be
+/// closed, and closing is permanent. From rules 3, `withdraw` takes `amount` of an account's
+/// available funds to the issuer, and `set_quota` lets `member` open `quota` accounts by itself,
+/// for all time. From rules 4, `two_person_on` and `two_person_off` switch the two-person rule, and
+/// take no field.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(rename = "Change")]
+pub(super) struct ChangeFields<'a> {
+    #[serde(borrow)]
+    #[schemars(with = "OrderId")]
+    id: Field<'a>,
+    #[schemars(with = "admin_json::ChangeAction")]
+    action: Field<'a>,
+    #[schemars(with = "Option<AccountNumber>")]
+    account: Field<'a>,
+    #[schemars(with = "Option<Member>")]
+    member: Field<'a>,
+    #[schemars(with = "Option<OverdraftLimit>")]
+    overdraft_limit: Field<'a>,
+    #[schemars(with = "Option<Amount>")]
+    amount: Field<'a>,
+    #[schemars(with = "Option<u32>")]
+    quota: Field<'a>,
+}
+
 fn change(json: &[u8]) -> Result<(AdminOpId, Change), Problem> {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Fields<'a> {
-        #[serde(borrow)]
-        id: Field<'a>,
-        action: Field<'a>,
-        account: Field<'a>,
-        member: Field<'a>,
-        overdraft_limit: Field<'a>,
-        amount: Field<'a>,
-        quota: Field<'a>,
-    }
-    let Fields { id, action, mut account, mut member, mut overdraft_limit, mut amount, mut quota } =
-        object(json)?;
+    let ChangeFields {
+        id,
+        action,
+        mut account,
+        mut member,
+        mut overdraft_limit,
+        mut amount,
+        mut quota,
+    } = object(json)?;
     let mut the_account = || string("account", account.take(), text::account);
     let mut the_member = || text::member(member.take().map_or("", |number| number.get()));
     let change = match string("action", action, |name| Ok(name.to_owned()))?.as_str() {

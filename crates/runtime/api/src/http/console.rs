@@ -6,10 +6,19 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::Uri;
 use axum::{Extension, Json};
-use serde_json::{Value, json};
+use schemars::JsonSchema;
+use serde::Serialize;
+use serde_json::Value;
 
 use super::{Caller, ErrorResponse, Shared, status};
 use crate::backend::Operator;
+use crate::json::sorted;
+
+#[derive(JsonSchema, Serialize)]
+pub(super) struct ConsoleViews {
+    #[schemars(extend("items" = { "type": "object" }))]
+    views: Vec<Value>,
+}
 
 /// Returns this node's view as a list of one, which is the format in which the console's proxy
 /// returns all nodes' views.
@@ -18,14 +27,14 @@ pub(super) async fn views(
     session: Caller,
     operator: Extension<Operator>,
     uri: Uri,
-) -> Result<Json<Value>, ErrorResponse> {
+) -> Result<Json<ConsoleViews>, ErrorResponse> {
     let since =
         uri.query().and_then(|query| query.strip_prefix("since=")?.parse().ok()).unwrap_or(0);
     let view = telemetry::recent(status(session.clone()).await?, since);
     if !operator.may_watch() {
-        return Ok(Json(json!({ "views": [view.without_accounts()] })));
+        return Ok(Json(ConsoleViews { views: vec![sorted(view.without_accounts())] }));
     }
-    let mut view = json!(view);
-    view["duties"] = json!(shared.duties.latest(&session));
-    Ok(Json(json!({ "views": [view] })))
+    let mut view = sorted(view);
+    view["duties"] = sorted(shared.duties.latest(&session));
+    Ok(Json(ConsoleViews { views: vec![view] }))
 }

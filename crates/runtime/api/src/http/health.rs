@@ -7,7 +7,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use serde_json::{Value, json};
+use schemars::JsonSchema;
+use serde::Serialize;
 use service::{Call, DrainState, Reply, RetryReason};
 use telemetry::Business;
 use tokio::task::spawn_blocking;
@@ -16,9 +17,19 @@ use wire::{Class, Problem};
 use super::{Caller, ErrorResponse, Shared, status};
 use crate::duties::Duties;
 
+#[derive(JsonSchema, Serialize)]
+pub(super) struct Liveness {
+    live: bool,
+}
+
+#[derive(JsonSchema, Serialize)]
+pub(super) struct Readiness {
+    ready: bool,
+}
+
 /// The liveness probe. It fails only when a restart would help, so a node that is busy, behind or
 /// cut off is still live.
-pub(super) async fn live(session: Caller) -> Result<Json<Value>, ErrorResponse> {
+pub(super) async fn live(session: Caller) -> Result<Json<Liveness>, ErrorResponse> {
     if session.call(Call::Status).await == Reply::Retry(RetryReason::OutcomeUnknown) {
         return Err(Problem::new(
             Class::Retry,
@@ -27,14 +38,14 @@ pub(super) async fn live(session: Caller) -> Result<Json<Value>, ErrorResponse> 
         )
         .into());
     }
-    Ok(Json(json!({ "live": true })))
+    Ok(Json(Liveness { live: true }))
 }
 
 /// The readiness probe, which says whether a load balancer should send transfers to this node.
-pub(super) async fn ready(session: Caller) -> Result<Json<Value>, ErrorResponse> {
+pub(super) async fn ready(session: Caller) -> Result<Json<Readiness>, ErrorResponse> {
     let status = status(session).await?;
     if status.is_ready() {
-        return Ok(Json(json!({ "ready": true })));
+        return Ok(Json(Readiness { ready: true }));
     }
     let own = status.nodes.iter().find(|node| node.name == status.seen_by);
     let state = match own.map(|node| node.drain_state) {

@@ -5,8 +5,9 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Request};
 use axum::http::Uri;
 use ledger::{AccountId, Decline, MemberId};
-use serde::Deserialize;
-use serde_json::{Value, json};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use service::{Call, MemberCall, MemberReply, Reply};
 use wire::{Problem, text};
 
@@ -14,7 +15,9 @@ use super::pages::{Segment, parameters, segment, time_span};
 use super::request::{self, Field, no_parameters, object, object_or_empty, string};
 use super::response::{decline_reason, refusal};
 use super::{AccountJson, Caller, ErrorResponse, SMALL_BYTES_MAX};
-use crate::admin_json::time;
+use crate::json::{
+    AccountNumber, Amount, Member, PageLimit, SettlementTime, Sum, Time, Uuid, sorted,
+};
 
 type Response = Result<Json<Value>, ErrorResponse>;
 type MemberAndAccount = Result<Path<(String, String)>, PathRejection>;
@@ -24,42 +27,54 @@ pub(super) async fn position(session: Caller, member: Segment, uri: Uri) -> Resp
     ask(session, &segment(member), MemberCall::Position).await
 }
 
+#[derive(Default, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct AccountsParameters {
+    /// The previous page's `next`.
+    after: String,
+    #[schemars(with = "PageLimit")]
+    limit: u64,
+}
+
 pub(super) async fn accounts(session: Caller, member: Segment, uri: Uri) -> Response {
-    #[derive(Default, Deserialize)]
-    #[serde(default, deny_unknown_fields)]
-    struct Parameters {
-        after: String,
-        limit: u64,
-    }
-    let Parameters { after, limit } = parameters(&uri)?;
+    let AccountsParameters { after, limit } = parameters(&uri)?;
     let call = MemberCall::Accounts { after: wire::cursor(after)?, limit: wire::page_limit(limit) };
     ask(session, &segment(member), call).await
 }
 
+#[derive(Default, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct DeclinesParameters {
+    /// From rules 3: return only what has this time or a later one. Write + as %2B.
+    #[schemars(with = "Option<Time>")]
+    from: Option<String>,
+    /// From rules 3: return only what has an earlier time.
+    #[schemars(with = "Option<Time>")]
+    to: Option<String>,
+    /// The previous page's `next`.
+    after: String,
+    #[schemars(with = "PageLimit")]
+    limit: u64,
+}
+
 pub(super) async fn declines(session: Caller, member: Segment, uri: Uri) -> Response {
-    #[derive(Default, Deserialize)]
-    #[serde(default, deny_unknown_fields)]
-    struct Parameters {
-        from: Option<String>,
-        to: Option<String>,
-        after: String,
-        limit: u64,
-    }
-    let Parameters { from, to, after, limit } = parameters(&uri)?;
+    let DeclinesParameters { from, to, after, limit } = parameters(&uri)?;
     let (after, limit) = (wire::cursor(after)?, wire::page_limit(limit));
     let call = MemberCall::Declines { span: time_span(from, to)?, after, limit };
     ask(session, &segment(member), call).await
 }
 
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct OwnOpeningRequest<'a> {
+    #[serde(borrow)]
+    #[schemars(with = "AccountNumber")]
+    account: Field<'a>,
+}
+
 pub(super) async fn open(session: Caller, member: Segment, request: Request) -> Response {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Fields<'a> {
-        #[serde(borrow)]
-        account: Field<'a>,
-    }
     let body = request::body(request, SMALL_BYTES_MAX).await?;
-    let account = string("account", object::<Fields>(&body)?.account, text::account)?;
+    let account = string("account", object::<OwnOpeningRequest>(&body)?.account, text::account)?;
     ask(session, &segment(member), MemberCall::Open(account)).await
 }
 
@@ -75,18 +90,21 @@ pub(super) async fn unblock(session: Caller, path: MemberAndAccount, request: Re
     ask(session, &member, MemberCall::Unblock(account, seen)).await
 }
 
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct BlockRequest<'a> {
+    /// The account's, as the member last saw it.
+    #[serde(borrow)]
+    #[schemars(with = "Option<u32>")]
+    block_revision: Field<'a>,
+}
+
 async fn block_request(
     path: MemberAndAccount,
     request: Request,
 ) -> Result<(String, AccountId, Option<u32>), Problem> {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Fields<'a> {
-        #[serde(borrow)]
-        block_revision: Field<'a>,
-    }
     let body = request::body(request, SMALL_BYTES_MAX).await?;
-    let Fields { block_revision } = object_or_empty(&body)?;
+    let BlockRequest { block_revision } = object_or_empty(&body)?;
     let seen = block_revision.map(|it| request::number("block_revision", Some(it), text::count));
     let (member, account) = path.map(|path| path.0).unwrap_or_default();
     Ok((member, text::account(&account)?, seen.transpose()?))
@@ -100,47 +118,105 @@ async fn ask(session: Caller, member: &str, call: MemberCall) -> Response {
     }
 }
 
+/// Sums over the member's accounts, whatever their status.
+#[derive(JsonSchema, Serialize)]
+pub(super) struct Position {
+    member: Member,
+    balance: Sum,
+    opening_balance: Sum,
+    held: Sum,
+    overdraft_limit: Sum,
+    available: Sum,
+    /// The sums include no step with a later time.
+    time: SettlementTime,
+}
+
+#[derive(JsonSchema, Serialize)]
+pub(super) struct AccountList {
+    accounts: Vec<AccountJson>,
+    /// Null on the last page. A page may be short before that.
+    next: Option<String>,
+    /// How many accounts the member may open by itself, for all time.
+    quota: u32,
+    quota_used: u32,
+}
+
+#[derive(JsonSchema, Serialize)]
+pub(super) struct DeclineList {
+    declines: Vec<DeclineJson>,
+    /// Null on the last page. A page may be short before that.
+    next: Option<String>,
+    /// When the ledger was switched to rules 3. No decline up to that time is listed.
+    listed_after: Time,
+    /// True if the ledger's time has reached `to`, so that there will be no more.
+    r#final: bool,
+}
+
+#[derive(JsonSchema, Serialize)]
+#[schemars(rename = "Decline")]
+struct DeclineJson {
+    transfer: Uuid,
+    step: u8,
+    debit: AccountNumber,
+    credit: AccountNumber,
+    amount: Amount,
+    total: Amount,
+    reference: Option<String>,
+    reason: &'static str,
+    time: SettlementTime,
+}
+
+#[derive(JsonSchema, Serialize)]
+pub(super) struct OwnChangeResult {
+    #[schemars(extend("enum" = ["done"]))]
+    outcome: &'static str,
+    /// True if the account was so already.
+    replayed: bool,
+    /// The revision that a block or an unblock has made.
+    block_revision: Option<u32>,
+}
+
 /// The JSON form of a reply to a member, unless that is a refusal.
 pub fn member_json(member: MemberId, reply: &MemberReply) -> Result<Value, Problem> {
     Ok(match reply {
-        MemberReply::Position(sums, at) => json!({
-            "member": member.get(),
-            "balance": sums.balance.to_string(),
-            "opening_balance": sums.opening_balance.to_string(),
-            "held": sums.held.to_string(),
-            "overdraft_limit": sums.overdraft_limit.to_string(),
-            "available": sums.available().to_string(),
-            "time": time(at.0),
+        MemberReply::Position(sums, at) => sorted(Position {
+            member: member.into(),
+            balance: Sum::of(sums.balance),
+            opening_balance: Sum::of(sums.opening_balance),
+            held: Sum::of(sums.held),
+            overdraft_limit: Sum::of(sums.overdraft_limit),
+            available: Sum::of(sums.available()),
+            time: (*at).into(),
         }),
-        MemberReply::Accounts(list) => json!({
-            "accounts": Vec::from_iter(list.accounts.iter().copied().map(AccountJson::from)),
-            "next": list.next.as_ref().map(|it| &it.0),
-            "quota": list.quota.allowed,
-            "quota_used": list.quota.used,
+        MemberReply::Accounts(list) => sorted(AccountList {
+            accounts: list.accounts.iter().copied().map(AccountJson::from).collect(),
+            next: list.next.as_ref().map(|it| it.0.clone()),
+            quota: list.quota.allowed,
+            quota_used: list.quota.used,
         }),
-        MemberReply::Declines(list) => json!({
-            "declines": Vec::from_iter(list.declines.iter().map(decline)),
-            "next": list.next.as_ref().map(|it| &it.0),
-            "listed_after": time(list.listed_after.0),
-            "final": list.is_final,
+        MemberReply::Declines(list) => sorted(DeclineList {
+            declines: list.declines.iter().map(decline).collect(),
+            next: list.next.as_ref().map(|it| it.0.clone()),
+            listed_after: list.listed_after.into(),
+            r#final: list.is_final,
         }),
-        MemberReply::Changed { replayed, block_revision } => {
-            json!({ "outcome": "done", "replayed": replayed, "block_revision": block_revision })
+        &MemberReply::Changed { replayed, block_revision } => {
+            sorted(OwnChangeResult { outcome: "done", replayed, block_revision })
         }
         &MemberReply::Refused(why) => return Err(why.into()),
     })
 }
 
-fn decline(it: &Decline) -> Value {
-    json!({
-        "transfer": text::of_id(it.key.id),
-        "step": it.key.number,
-        "debit": it.debit.to_string(),
-        "credit": it.first.credit.to_string(),
-        "amount": it.first.amount.get().to_string(),
-        "total": it.total.get().to_string(),
-        "reference": it.reference.get(),
-        "reason": decline_reason(it.reason),
-        "time": time(it.time.0),
-    })
+fn decline(it: &Decline) -> DeclineJson {
+    DeclineJson {
+        transfer: it.key.id.into(),
+        step: it.key.number,
+        debit: it.debit.into(),
+        credit: it.first.credit.into(),
+        amount: it.first.amount.into(),
+        total: it.total.into(),
+        reference: it.reference.get().map(Into::into),
+        reason: decline_reason(it.reason),
+        time: it.time.into(),
+    }
 }

@@ -9,6 +9,8 @@ mod certificates;
 mod console;
 mod health;
 pub(crate) mod members;
+#[cfg(test)]
+mod openapi;
 mod pages;
 mod payments;
 mod policy;
@@ -32,7 +34,6 @@ use axum::{Extension, Json, Router};
 use config::PolicyFile;
 use framing::Fields;
 use ledger::{AdminOpId, Invalid};
-use serde_json::Value;
 use service::{Call, PaymentCall, Reply, RetryReason, Status};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -43,7 +44,7 @@ use self::request::{Batch, ParsedTransfer};
 pub(crate) use self::request::{CutShort, transfer as parse_transfer};
 pub(crate) use self::response::ErrorResponse;
 pub use self::response::{AccountJson, TransferResult, outcome_and_reason};
-use self::response::{BatchResults, refusal};
+use self::response::{BatchResults, OpeningResults, refusal};
 pub(crate) use self::unparsed::{refuse_unreadable, tls_required};
 use crate::backend::Session;
 use crate::callers::Callers;
@@ -199,10 +200,13 @@ pub(crate) fn account_json(reply: Reply) -> Result<AccountJson, ErrorResponse> {
     }
 }
 
-async fn open_accounts(session: Caller, request: Request) -> Result<Json<Value>, ErrorResponse> {
+async fn open_accounts(
+    session: Caller,
+    request: Request,
+) -> Result<Json<OpeningResults>, ErrorResponse> {
     let call = request::openings(&request::body(request, OPENINGS_BYTES_MAX).await?)?;
     match session.call(call).await {
-        Reply::Opened(results) => Ok(Json(response::opened(results))),
+        Reply::Opened(results) => Ok(Json(OpeningResults::of(results))),
         other => Err(refusal(other).into()),
     }
 }

@@ -2,6 +2,7 @@
 
 use axum::extract::Request;
 use ledger::FollowUp;
+use schemars::JsonSchema;
 use serde::Deserialize;
 use service::PaymentCall;
 use wire::{Problem, text};
@@ -9,46 +10,57 @@ use wire::{Problem, text};
 use super::pages::{Segment, segment};
 use super::request::{self, Field, object_or_empty, optional, string};
 use super::{Caller, SMALL_BYTES_MAX, TransferResult};
+use crate::json::{Amount, Code, Uuid};
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct PostRequest<'a> {
+    /// The default is all.
+    #[serde(borrow)]
+    #[schemars(with = "Option<Amount>")]
+    amount: Field<'a>,
+}
 
 pub(super) async fn post(session: Caller, id: Segment, request: Request) -> TransferResult {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Fields<'a> {
-        #[serde(borrow)]
-        amount: Field<'a>,
-    }
     let read = |json: &[u8]| {
-        let Fields { amount } = object_or_empty(json)?;
+        let PostRequest { amount } = object_or_empty(json)?;
         optional("amount", amount, text::amount).map(FollowUp::Post)
     };
     follow_up(session, id, request, read).await
 }
 
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct VoidRequest<'a> {
+    #[serde(borrow)]
+    #[schemars(with = "Option<Code>")]
+    code: Field<'a>,
+}
+
 pub(super) async fn void(session: Caller, id: Segment, request: Request) -> TransferResult {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Fields<'a> {
-        #[serde(borrow)]
-        code: Field<'a>,
-    }
     let read = |json: &[u8]| {
-        let Fields { code } = object_or_empty(json)?;
+        let VoidRequest { code } = object_or_empty(json)?;
         Ok(FollowUp::Void(optional("code", code, text::code)?.unwrap_or_default()))
     };
     follow_up(session, id, request, read).await
 }
 
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ReturnRequest<'a> {
+    /// The idempotency key. It need be unique only among this transfer's returns.
+    #[serde(borrow)]
+    #[schemars(with = "Uuid")]
+    return_id: Field<'a>,
+    #[schemars(with = "Amount")]
+    amount: Field<'a>,
+    #[schemars(with = "Option<Code>")]
+    code: Field<'a>,
+}
+
 pub(super) async fn give_back(session: Caller, id: Segment, request: Request) -> TransferResult {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Fields<'a> {
-        #[serde(borrow)]
-        return_id: Field<'a>,
-        amount: Field<'a>,
-        code: Field<'a>,
-    }
     let read = |json: &[u8]| {
-        let Fields { return_id, amount, code } = object_or_empty(json)?;
+        let ReturnRequest { return_id, amount, code } = object_or_empty(json)?;
         Ok(FollowUp::Return(
             string("return_id", return_id, text::return_id)?,
             string("amount", amount, text::amount)?,

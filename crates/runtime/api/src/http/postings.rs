@@ -5,32 +5,51 @@ use std::fmt::Write;
 use ledger::{
     HoldEvent, Line, Notice, PaymentStep, PostingCause, Rest, StepAction, StepOutcome, Transfer,
 };
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
 use service::{FeedPage, PaymentHistory, StatementPage, StepKind, StepResult};
 use wire::text;
 
 use super::response::outcome_and_reason;
 use crate::admin_json::time;
+use crate::json::{
+    AccountNumber, Amount, Balance, Count, Outcome, SettlementTime, Sum, Time, Uuid,
+};
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, JsonSchema, Serialize)]
+#[schemars(rename = "Decision")]
 pub struct DecisionJson {
-    pub id: String,
-    pub debit: String,
-    pub credit: String,
-    /// These four are those of [`PaymentHistory::outcome`].
-    pub amount: String,
-    pub outcome: &'static str,
-    pub reason: Option<&'static str>,
-    pub time: String,
-    pub reference: Option<String>,
-    deadline: Option<String>,
+    id: Uuid,
+    debit: AccountNumber,
+    credit: AccountNumber,
+    amount: Amount,
+    /// That of a hold's post if it has one, and otherwise step 0's, like `amount`, `reason` and
+    /// `time`. So `held` means that no money has moved, and `state` says whether the hold has
+    /// ended.
+    #[schemars(extend("enum" = ["settled", "declined", "held"]))]
+    outcome: &'static str,
+    /// Why it was declined.
+    reason: Option<&'static str>,
+    time: SettlementTime,
+    reference: Option<String>,
+    deadline: Option<Time>,
     hold_seconds: Option<u32>,
-    expires: Option<String>,
-    linked: Vec<Value>,
-    pub state: &'static str,
-    steps: Vec<Value>,
-    returned: String,
+    expires: Option<Time>,
+    linked: Vec<LegJson>,
+    /// How the hold ended, or else `outcome`.
+    state: Outcome,
+    /// In order, from step 0. Only the payee sees a declined return.
+    steps: Vec<Step>,
+    /// The sum of the settled returns.
+    returned: Sum,
+}
+
+#[derive(Clone, Debug, JsonSchema, Serialize)]
+#[schemars(rename = "Leg")]
+struct LegJson {
+    amount: Amount,
+    credit: AccountNumber,
+    debit: AccountNumber,
 }
 
 impl From<&PaymentHistory> for DecisionJson {
@@ -38,31 +57,46 @@ impl From<&PaymentHistory> for DecisionJson {
         let (PaymentStep { payment, action }, first) = (history.terms, history.steps[0].1);
         let (Transfer { id, debit, credit, .. }, result) = (payment.first_leg(), history.outcome());
         let (outcome, reason) = outcome_and_reason(result.outcome);
-        let linked = payment.legs.as_slice()[1..].iter().map(|leg| {
-            let (credit, amount) = (leg.credit.to_string(), leg.amount.get().to_string());
-            json!({ "debit": debit.to_string(), "credit": credit, "amount": amount })
+        let linked = payment.legs.as_slice()[1..].iter().map(|leg| LegJson {
+            amount: leg.amount.into(),
+            credit: leg.credit.into(),
+            debit: debit.into(),
         });
         Self {
-            id: text::of_id(id),
-            debit: debit.to_string(),
-            credit: credit.to_string(),
-            amount: result.amount.get().to_string(),
+            id: id.into(),
+            debit: debit.into(),
+            credit: credit.into(),
+            amount: result.amount.into(),
             outcome,
             reason,
-            time: time(result.time.0),
+            time: result.time.into(),
             reference: payment.reference.get().map(Into::into),
-            deadline: history.terms.deadline().map(|it| time(it.0)),
+            deadline: history.terms.deadline().map(Into::into),
             hold_seconds: if let StepAction::Hold(_, it) = action { Some(it.get()) } else { None },
-            expires: first.expires.map(|it| time(it.0)),
+            expires: first.expires.map(Into::into),
             linked: linked.collect(),
-            state: outcome_and_reason(history.state().outcome).0,
+            state: history.state().outcome.into(),
             steps: history.steps.iter().map(step).collect(),
-            returned: history.returned().to_string(),
+            returned: Sum::of(history.returned()),
         }
     }
 }
 
-fn step((kind, result): &(StepKind, StepResult)) -> Value {
+#[derive(Clone, Debug, JsonSchema, Serialize)]
+struct Step {
+    /// On the first leg.
+    amount: Amount,
+    code: Option<String>,
+    #[schemars(extend("enum" = ["pay", "hold", "post", "void", "expire", "return"]))]
+    kind: &'static str,
+    outcome: Outcome,
+    reason: Option<&'static str>,
+    return_id: Option<String>,
+    step: u8,
+    time: SettlementTime,
+}
+
+fn step((kind, result): &(StepKind, StepResult)) -> Step {
     let (name, return_id, code) = match kind {
         StepKind::Pay => ("pay", None, None),
         StepKind::Hold => ("hold", None, None),
@@ -71,34 +105,50 @@ fn step((kind, result): &(StepKind, StepResult)) -> Value {
         StepKind::Expire => ("expire", None, None),
         StepKind::Return(id, code) => ("return", Some(text::of_return_id(*id)), code.get()),
     };
-    let (outcome, reason) = outcome_and_reason(result.outcome);
-    json!({
-        "step": result.number,
-        "kind": name,
-        "amount": result.amount.get().to_string(),
-        "outcome": outcome,
-        "reason": reason,
-        "time": time(result.time.0),
-        "return_id": return_id,
-        "code": code,
-    })
+    Step {
+        step: result.number,
+        kind: name,
+        amount: result.amount.into(),
+        outcome: result.outcome.into(),
+        reason: outcome_and_reason(result.outcome).1,
+        time: result.time.into(),
+        return_id,
+        code: code.map(Into::into),
+    }
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, JsonSchema, Serialize)]
+#[schemars(rename = "Posting")]
 struct PostingJson {
+    #[schemars(with = "Uuid")]
     transfer: String,
+    #[schemars(with = "AccountNumber")]
     account: String,
+    /// Negative for a debit.
+    #[schemars(pattern("^-?[0-9]+$"))]
     amount: String,
+    #[schemars(with = "Balance")]
     balance: String,
+    /// The first cut-off that includes this posting, which may not have been taken yet. Near a
+    /// cut-off, postings from before and after it can be interleaved.
+    #[schemars(with = "Count")]
     cutoff: String,
+    /// True if the money came from the issuer, or went to it. `transfer` is then the ID of the
+    /// operator's change.
     funding: bool,
+    /// The transfer's other account, or null for a funding.
     counterparty: Option<String>,
+    #[schemars(with = "SettlementTime")]
     time: String,
+    /// 0 for a transfer, 1 for a post, and from 2 for a return. A posting's key is (`transfer`,
+    /// `step`, `leg`, `account`).
     step: u8,
+    /// 0 for the payee's leg, and from 1 for the linked ones.
     leg: u8,
     reference: Option<String>,
     return_id: Option<String>,
     code: Option<String>,
+    /// Present and true in a feed, if an operator did this in a member's name. From rules 4.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     by_operator: bool,
 }
@@ -127,33 +177,58 @@ impl From<&Line> for PostingJson {
     }
 }
 
-fn notice(Notice { account, hold, cutoff, by_operator }: &Notice) -> Value {
+/// Tells the payer and the payee that a hold has opened, or has ended without a posting.
+#[derive(Clone, Debug, JsonSchema, Serialize)]
+#[schemars(rename = "Notice")]
+struct NoticeJson {
+    /// The reader's own, which is `debit` or `credit`.
+    account: AccountNumber,
+    /// The first leg's. For a declined post, the post's.
+    amount: Amount,
+    /// Present and true in a feed, if an operator did this in a member's name. From rules 4.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    by_operator: bool,
+    code: Option<String>,
+    credit: AccountNumber,
+    /// The first cut-off after it.
+    cutoff: Count,
+    debit: AccountNumber,
+    expires: Option<Time>,
+    /// `declined` means that the post was declined, which has released all the funds.
+    #[schemars(extend("enum" = ["held", "voided", "expired", "declined"]))]
+    outcome: &'static str,
+    reason: Option<&'static str>,
+    reference: Option<String>,
+    time: SettlementTime,
+    /// The sum of all the legs.
+    total: Amount,
+    transfer: Uuid,
+}
+
+fn notice(Notice { account, hold, cutoff, by_operator }: &Notice) -> NoticeJson {
     let (outcome, expires, code) = match &hold.event {
-        HoldEvent::Held { expires } => (StepOutcome::Held, Some(time(expires.0)), None),
+        HoldEvent::Held { expires } => (StepOutcome::Held, Some((*expires).into()), None),
         HoldEvent::Voided(code) => (StepOutcome::Voided, None, code.get()),
         HoldEvent::Expired => (StepOutcome::Expired, None, None),
         HoldEvent::PostDeclined(reason) => (StepOutcome::Declined(*reason), None, None),
     };
     let (outcome, reason) = outcome_and_reason(outcome);
-    let mut json = json!({
-        "transfer": text::of_id(hold.transfer),
-        "account": account.to_string(),
-        "outcome": outcome,
-        "reason": reason,
-        "debit": hold.debit.to_string(),
-        "credit": hold.first.credit.to_string(),
-        "amount": hold.first.amount.get().to_string(),
-        "total": hold.total.get().to_string(),
-        "reference": hold.reference.get(),
-        "expires": expires,
-        "code": code,
-        "cutoff": cutoff.to_string(),
-        "time": time(hold.time.0),
-    });
-    if *by_operator {
-        json["by_operator"] = true.into();
+    NoticeJson {
+        transfer: hold.transfer.into(),
+        account: (*account).into(),
+        outcome,
+        reason,
+        debit: hold.debit.into(),
+        credit: hold.first.credit.into(),
+        amount: hold.first.amount.into(),
+        total: hold.total.into(),
+        reference: hold.reference.get().map(Into::into),
+        expires,
+        code: code.map(Into::into),
+        cutoff: Count::of(cutoff),
+        time: hold.time.into(),
+        by_operator: *by_operator,
     }
-    json
 }
 
 /// Asks for the columns of payments in CSV. They are off, because a reader that goes by position would
@@ -197,13 +272,21 @@ fn csv_text(text: Option<String>) -> String {
     format!("\"{}{}\"", if needs_guard { "'" } else { "" }, text.replace('"', "\"\""))
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, JsonSchema, Serialize)]
+#[schemars(rename = "FeedPage")]
 pub struct FeedJson {
-    notices: Vec<Value>,
+    /// Read these before this page's postings. They share its cursor and its limit.
+    notices: Vec<NoticeJson>,
     postings: Vec<PostingJson>,
+    /// The cursor for the next page. Store it in the same database transaction as the effects of
+    /// this page's postings.
     next: String,
+    /// True if more postings may be available immediately.
     more: bool,
-    complete_through: String,
+    /// This page and the earlier pages contain every posting up to and including this cut-off. The
+    /// value is 0 while `more` is true, and another node may briefly report a lower one, so keep
+    /// the highest that you have seen.
+    complete_through: Count,
 }
 
 impl From<&FeedPage> for FeedJson {
@@ -213,16 +296,20 @@ impl From<&FeedPage> for FeedJson {
             postings: page.postings.iter().map(PostingJson::from).collect(),
             next: page.next.0.clone(),
             more: page.more,
-            complete_through: page.complete_through.to_string(),
+            complete_through: Count::of(page.complete_through),
         }
     }
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, JsonSchema, Serialize)]
+#[schemars(rename = "StatementPage")]
 pub struct StatementJson {
     postings: Vec<PostingJson>,
+    /// Null on the last page.
     next: Option<String>,
+    /// On the last page: the balance before the statement's oldest posting.
     opening_balance: Option<String>,
+    /// True if the statement's end, by cut-off or by time, had passed when its first page was read.
     r#final: bool,
 }
 

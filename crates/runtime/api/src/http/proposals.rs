@@ -9,8 +9,9 @@ use axum::http::Uri;
 use ledger::{
     Proposal, ProposalAnswer, ProposalNumber, ProposalQuery, ProposalRefusal, ProposalStep,
 };
-use serde::Deserialize;
-use serde_json::{Value, json};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use service::{
     ACT_BYTES_MAX, ACTS_MAX, Call, PROPOSAL_BYTES_MAX, PROPOSAL_SECONDS, PROPOSAL_SECONDS_MAX,
     Reply,
@@ -20,19 +21,23 @@ use wire::{Class, Problem, text};
 use super::pages::parameters;
 use super::response::refusal;
 use super::{Caller, ErrorResponse, SMALL_BYTES_MAX, request};
-use crate::admin_json::time;
+use crate::json::{Act, Count, Time, sorted};
 
 type Response = Result<Json<Value>, ErrorResponse>;
 type Number = Result<Path<String>, PathRejection>;
 
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ProposalRequest {
+    #[schemars(with = "Vec<Act>", length(min = 1, max = ACTS_MAX))]
+    acts: BTreeSet<String>,
+    /// How long it lasts.
+    #[schemars(range(min = 1, max = PROPOSAL_SECONDS_MAX), extend("default" = PROPOSAL_SECONDS))]
+    seconds: Option<u32>,
+}
+
 pub(super) async fn propose(session: Caller, request: Request) -> Response {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Fields {
-        acts: BTreeSet<String>,
-        seconds: Option<u32>,
-    }
-    let Fields { acts, seconds } =
+    let ProposalRequest { acts, seconds } =
         request::object(&request::body(request, PROPOSAL_BYTES_MAX).await?)?;
     let seconds = seconds.unwrap_or(PROPOSAL_SECONDS);
     let is_line = |act: &String| {
@@ -66,13 +71,16 @@ pub(super) async fn show(session: Caller, path: Number, uri: Uri) -> Response {
     answer(session, ProposalQuery::One(number(path)?).into()).await
 }
 
+#[derive(Default, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct ListParameters {
+    /// The last proposal of the page before.
+    #[schemars(with = "Count")]
+    after: ProposalNumber,
+}
+
 pub(super) async fn list(session: Caller, uri: Uri) -> Response {
-    #[derive(Default, Deserialize)]
-    #[serde(default, deny_unknown_fields)]
-    struct Parameters {
-        after: ProposalNumber,
-    }
-    let Parameters { after } = parameters(&uri)?;
+    let ListParameters { after } = parameters(&uri)?;
     answer(session, ProposalQuery::After(after).into()).await
 }
 
@@ -95,10 +103,10 @@ async fn answer(session: Caller, call: Call) -> Response {
         other => return Err(refusal(other).into()),
     };
     match answer {
-        ProposalAnswer::One(proposal) => Ok(Json(json_of(&proposal))),
+        ProposalAnswer::One(proposal) => Ok(Json(sorted(json_of(&proposal)))),
         ProposalAnswer::List { is_two_person, proposals } => {
             let proposals = Vec::from_iter(proposals.iter().map(json_of));
-            Ok(Json(json!({ "two_person": is_two_person, "proposals": proposals })))
+            Ok(Json(sorted(ProposalList { two_person: is_two_person, proposals })))
         }
         ProposalAnswer::Refused(why) => {
             let (class, reason) = match why {
@@ -111,11 +119,31 @@ async fn answer(session: Caller, call: Call) -> Response {
     }
 }
 
-fn json_of(
-    Proposal { number, acts, count, proposed_by, approved_by, expires }: &Proposal,
-) -> Value {
-    json!({
-        "proposal": number.to_string(), "acts": acts, "count": count,
-        "proposed_by": proposed_by, "approved_by": approved_by, "expires": time(expires.0),
-    })
+#[derive(JsonSchema, Serialize)]
+pub(super) struct ProposalList {
+    two_person: bool,
+    proposals: Vec<ProposalJson>,
+}
+
+#[derive(JsonSchema, Serialize)]
+#[schemars(rename = "Proposal")]
+pub(super) struct ProposalJson {
+    proposal: Count,
+    acts: Vec<Act>,
+    /// How many acts it has. A list shows only the first ten.
+    count: usize,
+    proposed_by: String,
+    approved_by: Option<String>,
+    expires: Time,
+}
+
+fn json_of(it: &Proposal) -> ProposalJson {
+    ProposalJson {
+        proposal: Count::of(it.number),
+        acts: it.acts.iter().cloned().map(Act).collect(),
+        count: it.count,
+        proposed_by: it.proposed_by.to_string(),
+        approved_by: it.approved_by.map(|name| name.to_string()),
+        expires: it.expires.into(),
+    }
 }

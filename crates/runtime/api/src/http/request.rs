@@ -7,10 +7,13 @@ use axum::extract::Request;
 use axum::http::Uri;
 use axum::http::header::{CONTENT_TYPE, ORIGIN};
 use ledger::{AccountId, Leg, Opening, PaymentStep, Transfer};
+use schemars::JsonSchema;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use service::Call;
 use wire::{BATCH_MAX, Problem, Terms, text};
+
+use crate::json::{AccountNumber, Amount, Balance, Member, OverdraftLimit, Time, Uuid};
 
 /// A request has this if its body is incomplete, and it says why.
 #[derive(Clone)]
@@ -76,21 +79,40 @@ fn check_content_type(request: &Request) -> Result<(), Problem> {
 
 pub(super) type Field<'a> = Option<&'a RawValue>;
 
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(rename = "Transfer")]
+pub(super) struct TransferFields<'a> {
+    /// The idempotency key: any 128 bits. The client chooses it, and the ledger remembers it
+    /// permanently.
+    #[serde(borrow)]
+    #[schemars(with = "Uuid")]
+    id: Field<'a>,
+    #[schemars(with = "AccountNumber")]
+    debit: Field<'a>,
+    #[schemars(with = "AccountNumber")]
+    credit: Field<'a>,
+    /// Minor units, from 1 to 2^63 - 1.
+    #[schemars(with = "Amount")]
+    amount: Field<'a>,
+    /// From rules 3, like the fields below. What it is for. Both parties see it on every posting
+    /// and notice. It is stored permanently, so it must hold no personal data.
+    #[schemars(with = "Option<String>", pattern("^[ -~]{1,35}$"))]
+    reference: Field<'a>,
+    /// It is declined if its time is at or after this, and a hold expires no later.
+    #[schemars(with = "Option<Time>")]
+    deadline: Field<'a>,
+    /// Hold the funds for this long, instead of moving them. The payee can post or void the hold
+    /// until it expires. The payer cannot cancel it.
+    #[schemars(with = "Option<u32>", range(min = 1, max = 604_800))]
+    hold_seconds: Field<'a>,
+    /// More legs, such as fees. All the legs settle together, or none does.
+    #[schemars(with = "Option<Vec<LegFields>>", length(max = 3))]
+    linked: Option<Vec<&'a RawValue>>,
+}
+
 pub(crate) fn transfer(json: &[u8]) -> ParsedTransfer {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Fields<'a> {
-        #[serde(borrow)]
-        id: Field<'a>,
-        debit: Field<'a>,
-        credit: Field<'a>,
-        amount: Field<'a>,
-        reference: Field<'a>,
-        deadline: Field<'a>,
-        hold_seconds: Field<'a>,
-        linked: Option<Vec<&'a RawValue>>,
-    }
-    let read = |fields: Fields| ParsedTransfer {
+    let read = |fields: TransferFields| ParsedTransfer {
         id: string("id", fields.id, |id| text::id(id).map(|_| id.to_owned())).ok(),
         transfer: (|| {
             let transfer = Transfer::new(
@@ -115,37 +137,48 @@ pub(crate) fn transfer(json: &[u8]) -> ParsedTransfer {
     object(json).map_or_else(ParsedTransfer::unreadable, read)
 }
 
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(rename = "Leg")]
+pub(super) struct LegFields<'a> {
+    /// It must be the transfer's own.
+    #[serde(borrow)]
+    #[schemars(with = "AccountNumber")]
+    debit: Field<'a>,
+    #[schemars(with = "AccountNumber")]
+    credit: Field<'a>,
+    #[schemars(with = "Amount")]
+    amount: Field<'a>,
+}
+
 fn leg(json: &RawValue) -> Result<(AccountId, Leg), Problem> {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Fields<'a> {
-        #[serde(borrow)]
-        debit: Field<'a>,
-        credit: Field<'a>,
-        amount: Field<'a>,
-    }
-    let fields: Fields = object(json.get().as_bytes())?;
+    let fields: LegFields = object(json.get().as_bytes())?;
     let debit = string("debit", fields.debit, text::account)?;
     let credit = string("credit", fields.credit, text::account)?;
     Ok((debit, Leg { credit, amount: string("amount", fields.amount, text::amount)? }))
 }
 
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct BatchRequest<'a> {
+    #[serde(borrow)]
+    #[schemars(with = "Vec<TransferFields>", length(max = BATCH_MAX))]
+    transfers: Vec<&'a RawValue>,
+    // Order lets a transfer rely on the earlier ones in its batch. It is off because each
+    // change of the debit account costs a round, about 4 ms in a lab. A payroll of 1,000 from
+    // one account took about twice one transfer's wait, in order or not. Turn it on when it
+    // matters which transfers get the funds. See
+    // journal/decisions/111-batches-are-independent-and-chains-keep-order.md and
+    // journal/bugs/clients-10-ordered-batch-overtakes.md.
+    /// Make the transfers take effect as if they had been sent one after another. Successive debits
+    /// of one account are decided together, so a payroll is about as fast as without this. Any
+    /// other transfer waits for the answer to the one before it.
+    #[serde(default)]
+    ordered: bool,
+}
+
 pub(super) fn batch(json: &[u8]) -> Result<Batch, Problem> {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Fields<'a> {
-        #[serde(borrow)]
-        transfers: Vec<&'a RawValue>,
-        // Order lets a transfer rely on the earlier ones in its batch. It is off because each
-        // change of the debit account costs a round, about 4 ms in a lab. A payroll of 1,000 from
-        // one account took about twice one transfer's wait, in order or not. Turn it on when it
-        // matters which transfers get the funds. See
-        // journal/decisions/111-batches-are-independent-and-chains-keep-order.md and
-        // journal/bugs/clients-10-ordered-batch-overtakes.md.
-        #[serde(default)]
-        ordered: bool,
-    }
-    let Fields { transfers, ordered } = object(json)?;
+    let BatchRequest { transfers, ordered } = object(json)?;
     if transfers.len() > BATCH_MAX {
         return Err(Problem::too_many("transfers", BATCH_MAX));
     }
@@ -155,27 +188,35 @@ pub(super) fn batch(json: &[u8]) -> Result<Batch, Problem> {
     })
 }
 
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct OpeningsRequest<'a> {
+    #[serde(borrow)]
+    #[schemars(with = "Vec<OpeningFields>", length(max = service::OPENINGS_MAX))]
+    accounts: Vec<&'a RawValue>,
+}
+
 pub(super) fn openings(json: &[u8]) -> Result<Call, Problem> {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Fields<'a> {
-        #[serde(borrow)]
-        accounts: Vec<&'a RawValue>,
-    }
-    wire::open_accounts(object::<Fields>(json)?.accounts, opening)
+    wire::open_accounts(object::<OpeningsRequest>(json)?.accounts, opening)
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(rename = "Opening")]
+pub(super) struct OpeningFields<'a> {
+    #[serde(borrow)]
+    #[schemars(with = "AccountNumber")]
+    account: Field<'a>,
+    #[schemars(with = "Member")]
+    member: &'a RawValue,
+    #[schemars(with = "Balance")]
+    opening_balance: Field<'a>,
+    #[schemars(with = "OverdraftLimit")]
+    overdraft_limit: Field<'a>,
 }
 
 fn opening(json: &RawValue) -> Result<Opening, Problem> {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Fields<'a> {
-        #[serde(borrow)]
-        account: Field<'a>,
-        member: &'a RawValue,
-        opening_balance: Field<'a>,
-        overdraft_limit: Field<'a>,
-    }
-    let fields: Fields = object(json.get().as_bytes())?;
+    let fields: OpeningFields = object(json.get().as_bytes())?;
     Ok(Opening::new(
         string("account", fields.account, text::account)?,
         text::member(fields.member.get())?,

@@ -5,30 +5,52 @@ use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
 use axum::response::{IntoResponse, Response};
 use ledger::{AccountReport, AccountStatus, DeclineReason, OpeningResult, StepOutcome, Timestamp};
+use schemars::JsonSchema;
 use serde::Serialize;
-use serde_json::{Value, json};
 use service::{PaymentReply, Reply, RetryReason, StepResult};
 use wire::{Class, Problem};
 
 use crate::admin_json;
+use crate::json::{
+    AccountNumber, Act, Amount, Balance, LedgerId, Member, OverdraftLimit, SettlementTime, Sum,
+    Time, sorted,
+};
 use crate::served_ledger::{LEDGER_CHANGED, Mismatch, with_loss};
 
 /// A transfer's outcome, or the reason why it has none.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, JsonSchema, Serialize)]
 pub struct TransferResult {
     #[serde(skip)]
     status: StatusCode,
+    /// The ID as it was sent, or null if it could not be parsed.
     pub id: Option<String>,
+    #[schemars(extend("enum" = [
+        "settled", "declined", "held", "voided", "expired", "conflict", "invalid", "forbidden",
+        "retry",
+    ]))]
     pub outcome: &'static str,
+    /// Null if settled, held, voided or expired. Declined: insufficient_funds, unknown_account,
+    /// account_blocked, account_closed, overflow, deadline_passed, too_many_holds. Conflict:
+    /// id_already_used. Forbidden: forbidden, batch_stopped, approval_required. Retry: overloaded,
+    /// other_site_serves, no_quorum, outcome_unknown, witness, draining, rate_limited,
+    /// body_too_slow, not_started, disk_full. Invalid: invalid_ledger, invalid_parameter,
+    /// malformed_json, missing_field, not_a_string, invalid_id, invalid_account, invalid_amount,
+    /// same_account, batch_too_large, body_too_large, incomplete_body, wrong_content_type,
+    /// not_enabled, bad_reference, bad_legs, bad_time, bad_code, unknown_transfer, not_held,
+    /// not_settled, exceeds_hold, exceeds_original, too_many_returns.
     pub reason: Option<&'static str>,
+    /// An explanation for people. It is absent with a stored outcome.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub message: Option<String>,
     /// What an operator must propose, if the reason is `approval_required`.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Act")]
     act: Option<Box<str>>,
-    /// The settlement time of a stored outcome.
+    /// It is present only with a stored outcome, which has status 200.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "SettlementTime")]
     pub time: Option<String>,
+    /// True if an earlier request had already decided this ID, and this is the stored outcome.
     pub replayed: bool,
     /// A plain transfer has none.
     #[serde(flatten)]
@@ -36,11 +58,17 @@ pub struct TransferResult {
 }
 
 /// What a step's result has besides the fields of a plain transfer's.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, JsonSchema, Serialize)]
 pub struct StepJson {
+    /// 0 pays or holds, 1 ends a hold, and 2 to 65 are returns. A plain transfer has neither this
+    /// nor `amount`.
     pub step: u8,
+    /// What the step moved, held or released on the first leg, or would have.
+    #[schemars(with = "Amount")]
     pub amount: String,
+    /// From this time on, a hold cannot be posted.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Time")]
     pub expires: Option<String>,
 }
 
@@ -133,50 +161,73 @@ pub(super) fn decline_reason(reason: DeclineReason) -> &'static str {
     }
 }
 
-#[derive(Serialize)]
+#[derive(JsonSchema, Serialize)]
 pub(super) struct BatchResults {
     /// Set if the batch achieved nothing.
     #[serde(flatten)]
+    #[schemars(skip)]
     pub refusal: Option<TransferResult>,
+    /// One result for each transfer, in order.
     pub results: Vec<TransferResult>,
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, JsonSchema, Serialize)]
+#[schemars(rename = "Account")]
 pub struct AccountJson {
-    account: String,
-    member: u16,
-    balance: String,
-    overdraft_limit: String,
+    account: AccountNumber,
+    member: Member,
+    balance: Balance,
+    overdraft_limit: OverdraftLimit,
     status: AccountStatus,
-    held: String,
-    available: String,
+    /// The sum of its open holds. That money is still part of `balance`.
+    held: Sum,
+    /// `balance` + `overdraft_limit` - `held`.
+    available: Sum,
+    /// How often its member has blocked or unblocked it. It is odd while the member's block holds.
     block_revision: u32,
 }
 
 impl From<AccountReport> for AccountJson {
     fn from(account: AccountReport) -> Self {
         Self {
-            account: account.id.to_string(),
-            member: account.member.get(),
-            balance: account.balance.0.to_string(),
-            overdraft_limit: account.limit.get().to_string(),
+            account: account.id.into(),
+            member: account.member.into(),
+            balance: account.balance.into(),
+            overdraft_limit: account.limit.into(),
             status: account.status,
-            held: account.held.to_string(),
-            available: account.available().to_string(),
+            held: Sum::of(account.held),
+            available: Sum::of(account.available()),
             block_revision: account.block_revision,
         }
     }
 }
 
-pub(super) fn opened(results: Vec<OpeningResult>) -> Value {
-    let name = |result| match result {
-        OpeningResult::Opened => "opened",
-        OpeningResult::AlreadyOpen => "already_open",
-        OpeningResult::Conflict => "conflict",
-        OpeningResult::MemberSuspended => "member_suspended",
-        OpeningResult::TooManyMembers => "too_many_members",
-    };
-    json!({ "results": results.into_iter().map(name).collect::<Vec<_>>() })
+#[derive(JsonSchema, Serialize)]
+pub(super) struct OpeningResults {
+    results: Vec<OpeningOutcome>,
+}
+
+#[derive(JsonSchema, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum OpeningOutcome {
+    Opened,
+    AlreadyOpen,
+    Conflict,
+    MemberSuspended,
+    TooManyMembers,
+}
+
+impl OpeningResults {
+    pub fn of(results: Vec<OpeningResult>) -> Self {
+        let outcome = |result| match result {
+            OpeningResult::Opened => OpeningOutcome::Opened,
+            OpeningResult::AlreadyOpen => OpeningOutcome::AlreadyOpen,
+            OpeningResult::Conflict => OpeningOutcome::Conflict,
+            OpeningResult::MemberSuspended => OpeningOutcome::MemberSuspended,
+            OpeningResult::TooManyMembers => OpeningOutcome::TooManyMembers,
+        };
+        Self { results: results.into_iter().map(outcome).collect() }
+    }
 }
 
 /// Converts a reply that is not a success into the problem to report.
@@ -213,6 +264,42 @@ fn status_of(class: Class) -> StatusCode {
     }
 }
 
+#[derive(JsonSchema, Serialize)]
+#[schemars(rename = "Problem")]
+pub(super) struct ProblemJson {
+    /// A stable code for programs.
+    reason: &'static str,
+    /// An explanation for people. Its wording may change.
+    message: String,
+    /// What an operator must propose, if the reason is `approval_required`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    act: Option<Act>,
+}
+
+#[derive(JsonSchema, Serialize)]
+pub(super) struct LedgerChanged {
+    #[schemars(extend("const" = LEDGER_CHANGED))]
+    reason: &'static str,
+    message: String,
+    /// The ledger that this node serves.
+    #[schemars(with = "LedgerId")]
+    ledger: uuid::Uuid,
+    #[serde(flatten)]
+    loss: Option<LossJson>,
+}
+
+#[derive(JsonSchema, Serialize)]
+struct LossJson {
+    /// Which of the transfers acknowledged by the ledger that the request named may be missing. It
+    /// is `unknown` unless that ledger is the direct predecessor, and it is absent if this node's
+    /// ledger is the older one.
+    #[schemars(extend("enum" = ["nothing", "since", "unknown"]))]
+    loss: &'static str,
+    /// If `loss` is `since`: resend every transfer that was acknowledged at or after this time.
+    #[schemars(with = "Option<Time>", extend("nullable" = true))]
+    resend_since: Option<String>,
+}
+
 /// A [`Problem`] as an HTTP response: its class is the status, and the rest is the JSON body.
 pub(crate) struct ErrorResponse(pub Problem);
 
@@ -224,14 +311,10 @@ impl<P: Into<Problem>> From<P> for ErrorResponse {
 
 impl IntoResponse for ErrorResponse {
     fn into_response(self) -> Response {
-        let Self(problem @ Problem { class, reason, message }) = &self;
-        match problem.act() {
-            Some(act) => respond(
-                status_of(*class),
-                json!({ "reason": reason, "message": message, "act": act }),
-            ),
-            None => respond(status_of(*class), problem),
-        }
+        let act = self.0.act().map(|it| Act(it.into()));
+        let Self(Problem { class, reason, message }) = self;
+        let (status, body) = (status_of(class), ProblemJson { reason, message, act });
+        if body.act.is_some() { respond(status, sorted(body)) } else { respond(status, body) }
     }
 }
 
@@ -261,12 +344,13 @@ impl IntoResponse for Mismatch {
         match self {
             Self::Malformed(problem) => ErrorResponse(problem).into_response(),
             Self::Other { ledger, loss, message } => {
-                let mut body =
-                    json!({ "reason": LEDGER_CHANGED, "message": message, "ledger": ledger });
-                if let Some(loss) = loss {
-                    body["loss"] = loss.name().into();
-                    body["resend_since"] = loss.resend_since().into();
-                }
+                let body = sorted(LedgerChanged {
+                    reason: LEDGER_CHANGED,
+                    message,
+                    ledger,
+                    loss: loss
+                        .map(|it| LossJson { loss: it.name(), resend_since: it.resend_since() }),
+                });
                 with_loss((StatusCode::PRECONDITION_FAILED, Json(body)).into_response(), loss)
             }
         }

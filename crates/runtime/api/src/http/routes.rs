@@ -1,4 +1,4 @@
-//! Every HTTP route, with the [`Operation`] that it performs.
+//! Every HTTP route, with the [`Operation`] that it performs, and the types that it takes and gives.
 //!
 //! Invariant: no handler checks a permission. A route that makes a call is checked when the call is
 //! admitted, as a gRPC call is. Every other route is behind [`guard`], which gives its handler the
@@ -14,59 +14,120 @@ use axum::http::{Method, Uri};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::MethodRouter;
-use config::PolicyFile;
-use service::{Handling, Operation, Reply};
+use config::{Amendment, Policy, PolicyFile, Sightings};
+use schemars::{JsonSchema, Schema, SchemaGenerator};
+use service::{Handling, MachineChange, Operation, Reply, Status, Verification, VerifyRequest};
 use wire::{Class, Problem};
 
+use super::postings::{DecisionJson, FeedJson, StatementJson};
+use super::proposals::ProposalJson;
 use super::{
-    Caller, ErrorResponse, OPENAPI, Shared, admin, backup, certificates, console, health, members,
-    pages, payments, policy, proposals, refuse, upgrade, verification,
+    AccountJson, BatchResults, Caller, ErrorResponse, OPENAPI, OpeningResults, Shared,
+    TransferResult, admin, backup, certificates, console, health, members, pages, payments, policy,
+    proposals, refuse, request, upgrade, verification,
 };
+use crate::admin_json::{ChangeResult, Cutoff, CutoffList};
+use crate::audit_json::AuditPage;
 
-type Route = (Method, &'static str, Operation, MethodRouter<Arc<Shared>>);
+#[cfg_attr(not(test), expect(dead_code, reason = "a test generates the OpenAPI document"))]
+pub(super) struct Route {
+    pub method: Method,
+    pub path: &'static str,
+    pub operation: Operation,
+    handler: MethodRouter<Arc<Shared>>,
+    pub request: fn(&mut SchemaGenerator) -> Schema,
+    pub answer: fn(&mut SchemaGenerator) -> Schema,
+}
 
-fn all() -> Vec<Route> {
+impl Route {
+    fn new(
+        method: Method,
+        path: &'static str,
+        operation: Operation,
+        handler: MethodRouter<Arc<Shared>>,
+    ) -> Self {
+        let none = SchemaGenerator::subschema_for::<()>;
+        Self { method, path, operation, handler, request: none, answer: none }
+    }
+
+    /// `Request` is the body of a POST, or the query of a GET. `Answer` is the JSON of a success.
+    /// `()` stands for none.
+    fn types<Request: JsonSchema, Answer: JsonSchema>(self) -> Self {
+        Self {
+            request: SchemaGenerator::subschema_for::<Request>,
+            answer: SchemaGenerator::subschema_for::<Answer>,
+            ..self
+        }
+    }
+}
+
+pub(super) fn all() -> Vec<Route> {
     use Operation::*;
     vec![
-        post("/v1/transfers", Transfer, super::transfer),
-        post("/v1/transfers/batch", Transfer, super::transfers),
-        get("/v1/transfers/{id}", LookUpTransfer, pages::look_up),
-        post("/v1/transfers/{id}/post", FollowUpPayment, payments::post),
-        post("/v1/transfers/{id}/void", FollowUpPayment, payments::void),
-        post("/v1/transfers/{id}/returns", FollowUpPayment, payments::give_back),
-        get("/v1/members/{member}/feed", ReadFeed, pages::feed),
-        get("/v1/members/{member}/position", ReadPosition, members::position),
-        get("/v1/members/{member}/declines", ListDeclines, members::declines),
-        get("/v1/members/{member}/accounts", ListAccounts, members::accounts),
-        post("/v1/members/{member}/accounts", ChangeOwnAccount, members::open),
-        post("/v1/members/{member}/accounts/{account}/block", ChangeOwnAccount, members::block),
-        post("/v1/members/{member}/accounts/{account}/unblock", ChangeOwnAccount, members::unblock),
-        post("/v1/accounts", OpenAccounts, super::open_accounts),
-        get("/v1/accounts/{account}", ReadAccount, super::account),
-        get("/v1/accounts/{account}/statement", ReadStatement, pages::statement),
-        post("/v1/cutoffs", AdminOp, admin::take_cutoff),
-        get("/v1/cutoffs", ListCutoffs, admin::cutoffs),
-        get("/v1/cutoffs/{cutoff}", ReadCutoff, admin::cutoff),
-        post("/v1/changes", AdminOp, admin::make_change),
-        get("/v1/audit", ReadAuditLog, admin::audit),
-        get("/v1/proposals", ReadProposals, proposals::list),
-        post("/v1/proposals", Propose, proposals::propose),
-        get("/v1/proposals/{proposal}", ReadProposals, proposals::show),
-        post("/v1/proposals/{proposal}/approve", Propose, proposals::approve),
-        post("/v1/proposals/{proposal}/cancel", Propose, proposals::cancel),
-        post("/v1/machines", ChangeMachines, super::change_machines),
-        get("/v1/policy", ReadPolicy, policy::read),
-        post("/v1/policy", AmendPolicy, policy::amend),
-        post("/v1/upgrade", Upgrade, upgrade::upgrade),
-        post("/v1/verification", Verify, verification::verify),
-        post("/v1/backup/cuts", BeginBackupCut, backup::begin_cut),
+        post("/v1/transfers", Transfer, super::transfer)
+            .types::<request::TransferFields, TransferResult>(),
+        post("/v1/transfers/batch", Transfer, super::transfers)
+            .types::<request::BatchRequest, BatchResults>(),
+        get("/v1/transfers/{id}", LookUpTransfer, pages::look_up).types::<(), DecisionJson>(),
+        post("/v1/transfers/{id}/post", FollowUpPayment, payments::post)
+            .types::<payments::PostRequest, TransferResult>(),
+        post("/v1/transfers/{id}/void", FollowUpPayment, payments::void)
+            .types::<payments::VoidRequest, TransferResult>(),
+        post("/v1/transfers/{id}/returns", FollowUpPayment, payments::give_back)
+            .types::<payments::ReturnRequest, TransferResult>(),
+        get("/v1/members/{member}/feed", ReadFeed, pages::feed)
+            .types::<pages::FeedParameters, FeedJson>(),
+        get("/v1/members/{member}/position", ReadPosition, members::position)
+            .types::<(), members::Position>(),
+        get("/v1/members/{member}/declines", ListDeclines, members::declines)
+            .types::<members::DeclinesParameters, members::DeclineList>(),
+        get("/v1/members/{member}/accounts", ListAccounts, members::accounts)
+            .types::<members::AccountsParameters, members::AccountList>(),
+        post("/v1/members/{member}/accounts", ChangeOwnAccount, members::open)
+            .types::<members::OwnOpeningRequest, members::OwnChangeResult>(),
+        post("/v1/members/{member}/accounts/{account}/block", ChangeOwnAccount, members::block)
+            .types::<members::BlockRequest, members::OwnChangeResult>(),
+        post("/v1/members/{member}/accounts/{account}/unblock", ChangeOwnAccount, members::unblock)
+            .types::<members::BlockRequest, members::OwnChangeResult>(),
+        post("/v1/accounts", OpenAccounts, super::open_accounts)
+            .types::<request::OpeningsRequest, OpeningResults>(),
+        get("/v1/accounts/{account}", ReadAccount, super::account).types::<(), AccountJson>(),
+        get("/v1/accounts/{account}/statement", ReadStatement, pages::statement)
+            .types::<pages::StatementParameters, StatementJson>(),
+        post("/v1/cutoffs", AdminOp, admin::take_cutoff).types::<admin::CutoffRequest, Cutoff>(),
+        get("/v1/cutoffs", ListCutoffs, admin::cutoffs)
+            .types::<admin::PageParameters, CutoffList>(),
+        get("/v1/cutoffs/{cutoff}", ReadCutoff, admin::cutoff).types::<(), Cutoff>(),
+        post("/v1/changes", AdminOp, admin::make_change)
+            .types::<admin::ChangeFields, ChangeResult>(),
+        get("/v1/audit", ReadAuditLog, admin::audit).types::<admin::PageParameters, AuditPage>(),
+        get("/v1/proposals", ReadProposals, proposals::list)
+            .types::<proposals::ListParameters, proposals::ProposalList>(),
+        post("/v1/proposals", Propose, proposals::propose)
+            .types::<proposals::ProposalRequest, ProposalJson>(),
+        get("/v1/proposals/{proposal}", ReadProposals, proposals::show).types::<(), ProposalJson>(),
+        post("/v1/proposals/{proposal}/approve", Propose, proposals::approve)
+            .types::<(), ProposalJson>(),
+        post("/v1/proposals/{proposal}/cancel", Propose, proposals::cancel)
+            .types::<(), ProposalJson>(),
+        post("/v1/machines", ChangeMachines, super::change_machines)
+            .types::<MachineChange, Status>(),
+        get("/v1/policy", ReadPolicy, policy::read).types::<(), Policy>(),
+        post("/v1/policy", AmendPolicy, policy::amend).types::<Amendment, Policy>(),
+        post("/v1/upgrade", Upgrade, upgrade::upgrade)
+            .types::<upgrade::UpgradeRequest, upgrade::Upgraded>(),
+        post("/v1/verification", Verify, verification::verify)
+            .types::<VerifyRequest, Verification>(),
+        post("/v1/backup/cuts", BeginBackupCut, backup::begin_cut)
+            .types::<backup::CutRequest, backup::Accepted>(),
         get("/v1/backup/partitions/{partition}/snapshot", ReadBackupSnapshot, backup::snapshot),
-        get("/v1/backup/partitions/{partition}/records", ReadBackupRecords, backup::records),
-        get("/v1/certificates", ReadCertificates, certificates::sightings),
-        get("/console/views", ViewConsole, console::views),
-        get("/v1/status", ReadStatus, super::show_status),
-        get("/livez", ReadStatus, health::live),
-        get("/readyz", ReadStatus, health::ready),
+        get("/v1/backup/partitions/{partition}/records", ReadBackupRecords, backup::records)
+            .types::<backup::RangeParameters, ()>(),
+        get("/v1/certificates", ReadCertificates, certificates::sightings).types::<(), Sightings>(),
+        get("/console/views", ViewConsole, console::views).types::<(), console::ConsoleViews>(),
+        get("/v1/status", ReadStatus, super::show_status).types::<(), Status>(),
+        get("/livez", ReadStatus, health::live).types::<(), health::Liveness>(),
+        get("/readyz", ReadStatus, health::ready).types::<(), health::Readiness>(),
         get("/metrics", ReadStatus, health::metrics),
         get("/openapi.json", ReadOpenApi, ([(CONTENT_TYPE, "application/json")], OPENAPI)),
     ]
@@ -77,7 +138,7 @@ fn get<T: 'static>(
     operation: Operation,
     handler: impl Handler<T, Arc<Shared>>,
 ) -> Route {
-    (Method::GET, path, operation, axum::routing::get(handler))
+    Route::new(Method::GET, path, operation, axum::routing::get(handler))
 }
 
 fn post<T: 'static>(
@@ -85,13 +146,13 @@ fn post<T: 'static>(
     operation: Operation,
     handler: impl Handler<T, Arc<Shared>>,
 ) -> Route {
-    (Method::POST, path, operation, axum::routing::post(handler))
+    Route::new(Method::POST, path, operation, axum::routing::post(handler))
 }
 
 pub(super) fn guarded(policy: &Arc<PolicyFile>) -> Router<Arc<Shared>> {
     let routes = all()
         .into_iter()
-        .map(|(_, path, operation, handler)| (operation, Router::new().route(path, handler)))
+        .map(|it| (it.operation, Router::new().route(it.path, it.handler)))
         .chain([(Operation::ViewConsole, ::console::page())]);
     routes.fold(Router::new(), |router, (operation, route)| {
         router.merge(match operation.spec().handling {
@@ -140,20 +201,7 @@ fn refusal(reply: Reply, operation: Operation, uri: &Uri) -> Problem {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
     use std::fs;
-
-    use super::*;
-
-    #[test]
-    fn the_routes_are_those_of_the_openapi_document() {
-        let document: serde_json::Value = serde_json::from_str(OPENAPI).unwrap();
-        let documented = document["paths"].as_object().unwrap().iter().flat_map(|(path, it)| {
-            it.as_object().unwrap().keys().map(move |it| format!("{} {path}", it.to_uppercase()))
-        });
-        let served = all().into_iter().map(|(method, path, ..)| format!("{method} {path}"));
-        assert_eq!(served.collect::<BTreeSet<_>>(), documented.collect());
-    }
 
     /// An axum router cannot list its routes, so this test reads the source code.
     #[test]

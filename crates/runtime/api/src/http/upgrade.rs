@@ -8,8 +8,8 @@ use std::time::Duration;
 use axum::extract::Request;
 use axum::{Extension, Json};
 use ledger::{Rules, Upgrade};
-use serde::Deserialize;
-use serde_json::{Value, json};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
 use service::RetryReason;
 use tokio::time::{Instant, sleep};
 use wire::{Class, Problem};
@@ -20,20 +20,30 @@ use crate::backend::Operator;
 const PATIENCE: Duration = Duration::from_secs(1);
 const POLL_EVERY: Duration = Duration::from_millis(1);
 
+#[derive(JsonSchema, Serialize)]
+pub(super) struct Upgraded {
+    /// The rules at this node when the request arrived.
+    before: Option<u8>,
+    /// How long this node waited for them.
+    ms: u64,
+    rules: u8,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct UpgradeRequest {
+    rules: u8,
+}
+
 /// Answers once the rules are in force at this node.
 pub(super) async fn upgrade(
     session: Caller,
     Extension(Operator { backend, .. }): Extension<Operator>,
     request: Request,
-) -> Result<Json<Value>, ErrorResponse> {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Fields {
-        rules: u8,
-    }
+) -> Result<Json<Upgraded>, ErrorResponse> {
     let refused = |why| Problem::new(Class::Conflict, "upgrade_refused", why);
     let body = request::body(request, SMALL_BYTES_MAX).await?;
-    let wanted = request::object::<Fields>(&body)?.rules;
+    let wanted = request::object::<UpgradeRequest>(&body)?.rules;
     let rules = Rules::try_from(wanted).map_err(|unknown| refused(unknown.to_string()))?;
 
     let (started, mut view) = (Instant::now(), status(session.clone()).await?);
@@ -50,5 +60,5 @@ pub(super) async fn upgrade(
         view = status(session.clone()).await?;
     }
     let ms = started.elapsed().as_millis() as u64;
-    Ok(Json(json!({ "rules": view.rules, "before": before, "ms": ms })))
+    Ok(Json(Upgraded { before, ms, rules: view.rules.unwrap_or(wanted) }))
 }
