@@ -34,6 +34,19 @@ pub struct Settings {
     pub retry_after: Time,
 }
 
+impl Settings {
+    /// How much of `keep_local` each partition gets, on a node that holds this many.
+    fn share(&self, partitions: usize) -> u64 {
+        self.keep_local / partitions.max(1) as u64
+    }
+
+    /// A record cannot leave the disk before a checkpoint covers it, so a partition needs one whenever its
+    /// archive has grown by this much.
+    pub(crate) fn checkpoint_every(&self, partitions: usize) -> u64 {
+        self.share(partitions).max(self.segment_len)
+    }
+}
+
 /// Each kind is answered once, and a node has at most one of each in flight. The partition may have left
 /// the node meanwhile.
 #[derive(Debug)]
@@ -139,7 +152,7 @@ impl Offloading {
         self.deleting.retain(|partition, _| replicas.contains_key(partition));
         self.local_from.retain(|partition, _| replicas.contains_key(partition));
         let leads = |it: &&Replica| replicator.leading(group(it.id)).is_some();
-        let share = settings.keep_local / replicas.len().max(1) as u64;
+        let share = settings.share(replicas.len());
         let has_too_much = |it: &&Replica| {
             let segment_end = (it.ledger().watermark().segments() + 1) * settings.segment_len;
             it.ledger().archive_end().0 >= segment_end.saturating_add(share)

@@ -194,8 +194,9 @@ impl ExecutionStage {
         if self.replicas.values().any(Replica::is_checkpointing) {
             return;
         }
-        let (tuning, now) = (&self.config.tuning, self.outbox.now);
-        let urgency = |replica: &Replica| replica.checkpoint_urgency(&self.replicator, tuning, now);
+        let (tuning, held, now) = (&self.config.tuning, self.replicas.len(), self.outbox.now);
+        let urgency =
+            |replica: &Replica| replica.checkpoint_urgency(&self.replicator, tuning, held, now);
         let most_urgent = self.replicas.values_mut().max_by_key(|replica| urgency(replica));
         if let Some(replica) = most_urgent.filter(|it| urgency(it) >= self.checkpoint_at) {
             replica.begin_checkpoint(now);

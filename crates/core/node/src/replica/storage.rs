@@ -331,6 +331,7 @@ impl Replica {
         &self,
         replicator: &ReplicatorProxy,
         tuning: &Tuning,
+        partitions_here: usize,
         now: Time,
     ) -> u64 {
         let Storage { checkpoint_asked_at, accounts_checkpointed, log_bytes, .. } = self.storage;
@@ -346,9 +347,8 @@ impl Replica {
         let worth =
             tuning.checkpoint_interval_bytes().max(accounts_checkpointed * LOG_BYTES_PER_ACCOUNT);
         let logged = log_bytes.counted.saturating_sub(log_bytes.checkpointed);
-        // A record cannot leave the disk before a checkpoint covers it.
         let uncovered = self.ledger().archive_end().0 - self.storage.archive_checkpointed.0;
-        let allowed = tuning.offloading.map_or(u64::MAX, |it| it.keep_local.max(it.segment_len));
+        let allowed = tuning.offloading.map_or(u64::MAX, |it| it.checkpoint_every(partitions_here));
         (100 * (logged + opened * ACCOUNT_BYTES) / worth).max(100 * uncovered / allowed)
     }
 

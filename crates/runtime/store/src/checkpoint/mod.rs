@@ -13,7 +13,6 @@ mod file;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use fs_err::File;
@@ -136,8 +135,6 @@ pub struct Checkpoints {
     partition: PartitionId,
     reaper: Reaper,
     newest: Mutex<Option<Stack>>,
-    /// No changes are added to a whole image whose archive ends below this.
-    whole_from: AtomicU64,
 }
 
 impl Checkpoints {
@@ -147,8 +144,7 @@ impl Checkpoints {
         create_dir(dir)?;
         // A killed process may have renamed a draft and not yet made that durable.
         sync_dir(dir)?;
-        let (newest, whole_from) = Default::default();
-        let checkpoints = Self { dir: dir.to_owned(), partition, reaper, newest, whole_from };
+        let checkpoints = Self { dir: dir.to_owned(), partition, reaper, newest: None.into() };
         for author in [Author::ThisNode, Author::Peer] {
             checkpoints.remove_draft(author)?;
         }
@@ -168,11 +164,6 @@ impl Checkpoints {
         (newest.clone(), places.map(|place| File::open(self.path(place))).collect())
     }
 
-    /// Makes the next checkpoint a whole image, unless the lowest file reaches this offset by then.
-    pub fn want_whole_from(&self, offset: ArchiveOffset) {
-        self.whole_from.store(offset.0, Relaxed);
-    }
-
     /// Stores the node's own image, unless a later one is stored.
     pub fn write(
         &self,
@@ -183,10 +174,7 @@ impl Checkpoints {
         before_replacing: impl FnOnce(Option<&Stack>) -> io::Result<()>,
     ) -> io::Result<()> {
         let (since, layers) = match self.newest() {
-            Some(stack)
-                if stack.has_room()?
-                    && stack.0[0].header.archive_end.0 >= self.whole_from.load(Relaxed) =>
-            {
+            Some(stack) if stack.has_room()? => {
                 (stack.header().archive_end, stack.header().layers + 1)
             }
             _ => (ArchiveOffset(0), 0),

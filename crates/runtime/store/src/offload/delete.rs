@@ -1,7 +1,8 @@
 //! Deletes a replica's own copies of the segments that the log says are in every object store.
 //!
-//! Invariant: the watermark here never passes a checkpoint that this disk could go back to. The records
-//! after a checkpoint are compared with a replay, and may be replaced, which needs them on the disk.
+//! Invariant: the watermark here never passes the stored checkpoint or a fallback. The records after a
+//! checkpoint are compared with a replay, and may be replaced, which needs them on the disk. A start that
+//! damage takes back below the watermark sets the partition aside, and copies it from a peer.
 //!
 //! Invariant: it never passes the stored ID index either. A start would otherwise need the stores before
 //! it could call any ID new. The exception is a gap for which no peer has an index, which needs them anyway.
@@ -48,10 +49,9 @@ pub fn leave_gap_to_stores(storage: &Storage, files: &PartitionFiles) -> io::Res
 
 fn check(storage: &Storage, files: &PartitionFiles, logged: &Watermark) -> Result<(), Deferred> {
     let (partition, stored) = (files.archive.partition, files.archive.watermark());
-    // A start goes back as far as the lowest file, if those above it are damaged.
-    let lowest = files.checkpoints.newest().map(|it| it.files()[0].header.archive_end);
-    if lowest < Some(logged.offset()) {
-        ask_for_checkpoint(storage, files, logged)?;
+    let checkpointed = files.checkpoints.newest().map(|it| it.header().archive_end);
+    if checkpointed < Some(logged.offset()) {
+        storage.control.done(Done::Offloaded(Outcome::NeedsCheckpoint(partition)));
         return Err(Deferred::NoCheckpoint);
     }
     // This comes second, so that a fallback made meanwhile is of a checkpoint that has passed above.
@@ -81,23 +81,5 @@ fn check(storage: &Storage, files: &PartitionFiles, logged: &Watermark) -> Resul
     if is_absent(count - 1) {
         stores.read(name(count - 1)?, 0..1)?;
     }
-    Ok(())
-}
-
-/// Asks for a whole image, unless that would write over half as much as the archive has gained since the
-/// last. Otherwise the deletion could wait for a dozen checkpoints, and in an idle ledger for ever.
-fn ask_for_checkpoint(
-    storage: &Storage,
-    files: &PartitionFiles,
-    logged: &Watermark,
-) -> io::Result<()> {
-    if let Some(stack) = files.checkpoints.newest()
-        && let lowest = &stack.files()[0]
-        && files.archive.confirmed().0 < lowest.header.archive_end.0 + 2 * lowest.len()?
-    {
-        return Ok(());
-    }
-    files.checkpoints.want_whole_from(logged.offset());
-    storage.control.done(Done::Offloaded(Outcome::NeedsCheckpoint(files.archive.partition)));
     Ok(())
 }

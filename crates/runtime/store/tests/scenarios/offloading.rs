@@ -393,21 +393,50 @@ fn a_segment_stays_while_a_store_lacks_it() {
     assert!(segment(&sites.machine, 0).exists() && !sites.machine.path(WATERMARK).exists());
 }
 
-#[test]
-fn a_segment_stays_while_the_disk_could_go_back_to_an_earlier_checkpoint() {
+/// Both segments have been uploaded, and the machine's only checkpoint is from near the archive's start.
+fn sites_with_an_early_checkpoint() -> (Sites, Watermark) {
     let mut sites = Sites::new();
     let watermark = sites.upload_both();
     let (machine, mut books, _) = Machine::with_history(1_000);
     while books.ledger.archive_end() < sites.books.ledger.archive_end() {
         machine.settle(&mut books, 1_000);
     }
-    machine.checkpoint(&books, 20);
-    assert!(machine.path("checkpoints/0.1").exists());
+    machine.expect_archive_end(books.ledger.archive_end());
     sites.machine = machine;
+    (sites, watermark)
+}
+
+/// A whole image takes minutes if there are many accounts, and the disk would outgrow its limit meanwhile.
+#[test]
+fn an_increment_lets_a_segment_go_and_damage_to_it_costs_no_record() {
+    let (mut sites, watermark) = sites_with_an_early_checkpoint();
+    sites.machine.checkpoint(&sites.books, 20);
+    sites.give_stores();
+    let increment = sites.machine.path("checkpoints/0.1");
+    sites.machine.expect_archive_end(sites.books.ledger.archive_end());
+    sites.offload(&watermark).unwrap();
+    assert!(increment.exists() && !segment(&sites.machine, 0).exists());
+    sites.machine.crash();
+    assert!(sites.start());
+    sites.machine.expect_to_recall(&sites.decisions);
+
+    sites.machine.crash();
+    flip(&increment, 200);
+    assert!(offline::verify_checkpoints(&sites.machine.path("")).is_err());
+    assert!(!sites.start(), "it kept a checkpoint whose later records it has deleted");
+    assert_eq!(sites.look_up_oldest(), LookupResult::AbsentBelow(ArchiveOffset(0)));
+    assert!(sites.machine.fetch().is_some());
+    sites.machine.expect_to_recall(&sites.decisions);
+}
+
+#[test]
+fn a_segment_stays_while_the_disk_could_go_back_to_an_earlier_checkpoint() {
+    let (mut sites, watermark) = sites_with_an_early_checkpoint();
     sites.give_stores();
     assert_deferred(sites.offload(&watermark), "no checkpoint here");
-    sites.machine.checkpoint(&books, 21);
-    wait_until("a whole image lets the deletion through", || sites.offload(&watermark).is_ok());
+    assert!(segment(&sites.machine, 0).exists());
+    assert!(sites.machine.fetch().is_some());
+    wait_until("a checkpoint lets the deletion through", || sites.offload(&watermark).is_ok());
 
     sites.machine = Machine::with_history(1_000).0;
     sites.give_stores();
