@@ -20,10 +20,12 @@ use service::Caller;
 /// A queue stands after this part of a read's patience, and then sheds it after that part: 83 and 2 ms.
 const STANDING_PARTS: u32 = 3;
 const SHEDDING_PARTS: u32 = 125;
-/// In [`ReadQueue::offer`], a caller has this many places, which is a tenth of the calls that a gateway always
-/// runs. Each read that the threads begin adds a few until the queue is empty, so quick reads need no limit.
+/// In [`ReadQueue::offer`], the callers share this many places, which is a tenth of the calls that a gateway
+/// always runs. Each read that the threads begin adds a few until the queue is empty, so quick reads need no limit.
 const PLACES_MIN: usize = 128;
 const PLACES_PER_READ: usize = 4;
+/// A caller has this many even beside a flood.
+const OWN_PLACES: usize = 2;
 
 /// When a read was submitted, and how long it may wait.
 #[derive(Clone, Copy)]
@@ -101,10 +103,14 @@ impl<T> ReadQueue<T> {
             state.begun = 0;
         }
         let places = PLACES_MIN + PLACES_PER_READ * state.begun;
+        let mut taken: usize = state.waiting.values().map(VecDeque::len).sum();
         for (caller, patience, read) in reads {
-            match state.waiting.entry(caller).or_default() {
-                own if own.len() < places => own.push_back((patience, read)),
-                _ => refused.push(read),
+            let own = state.waiting.entry(caller).or_default();
+            if taken < places || own.len() < OWN_PLACES {
+                own.push_back((patience, read));
+                taken += 1;
+            } else {
+                refused.push(read);
             }
         }
         self.wake_one(&state);
@@ -261,6 +267,15 @@ mod tests {
     fn a_burst_that_the_disk_works_off_is_not_shed() {
         let bursts = |ms| [if ms % 100 == 0 { 150 } else { 0 }, 0];
         assert_eq!(serve_or_shed(bursts), ([1_500, 0], vec![]));
+    }
+
+    #[test]
+    fn many_floods_together_get_few_places_while_the_threads_are_stuck() {
+        let queue = ReadQueue::default();
+        let flood = |it| vec![(member(it), Patience::of(PATIENCE), ()); 1_000];
+        let places: Vec<_> = (1..=140).map(|it| 1_000 - queue.offer(flood(it)).len()).collect();
+        // A call waits at two replicas in turn, and a gateway always runs 1,280.
+        assert!(!places.contains(&0) && 2 * places.iter().sum::<usize>() < 1_000, "{places:?}");
     }
 
     #[test]
