@@ -11,11 +11,11 @@ use std::os::fd::AsRawFd;
 
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
-use nix::fcntl::PosixFadviseAdvice::{POSIX_FADV_RANDOM, POSIX_FADV_WILLNEED};
+use nix::fcntl::PosixFadviseAdvice::POSIX_FADV_RANDOM;
 use nix::fcntl::posix_fadvise;
 
 use crate::error::damage;
-use crate::files::STEP_LEN;
+use crate::files::{STEP_LEN, prefetch};
 
 const PAGE_LEN: usize = 4096;
 const WORD_LEN: usize = size_of::<u64>();
@@ -30,8 +30,6 @@ pub struct PageFile {
     pub salt: u64,
 }
 
-/// Advice to the kernel changes only speed, so its errors are passed over. It goes through the C
-/// library, where a lab can count the reads that it begins.
 impl PageFile {
     /// Otherwise a merge would read megabytes at a time, and the log's sync would queue behind
     /// them.
@@ -39,10 +37,8 @@ impl PageFile {
         let _ = posix_fadvise(self.file.as_raw_fd(), 0, 0, POSIX_FADV_RANDOM);
     }
 
-    /// Has the kernel start to read a page, so that one thread can keep many reads under way.
     pub fn prefetch(&self, number: u64) {
-        let (len, file) = (PAGE_LEN as i64, self.file.as_raw_fd());
-        let _ = posix_fadvise(file, number as i64 * len, len, POSIX_FADV_WILLNEED);
+        prefetch(&self.file, number * PAGE_LEN as u64, PAGE_LEN);
     }
 
     pub fn read(&self, number: u64) -> io::Result<Page> {
