@@ -130,6 +130,7 @@ test_alerts() {
 
 needs_s3() {
   needs_rust
+  need "curl (Debian: curl)" curl --version
   [ -n "${VERSITYGW:-}" ] || needs_go
 }
 

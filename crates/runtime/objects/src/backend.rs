@@ -4,21 +4,25 @@
 //! `REQUESTS_MAX` threads or connections, so it cannot starve the others.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::sync::Semaphore;
 
-use crate::{Error, Fault, Location, Name, OBJECT_LEN};
+use crate::{Error, Fault, GROUP_LEN, Location, Name, OBJECT_LEN, folder};
 
 pub(crate) const REQUESTS_MAX: usize = 64;
 const LABEL: &str = "label";
 const LABEL_LEN_MAX: u64 = 1024;
+/// A directory has one group, and perhaps some strays. A faulty server's listing may never end.
+const LISTED_MAX: usize = 10 * GROUP_LEN as usize;
 
 pub struct Backend {
     pub(crate) name: String,
@@ -85,12 +89,17 @@ impl Backend {
         mode: PutMode,
         deadline: Duration,
     ) -> Result<bool, Fault> {
-        let store = self.store.clone();
+        let (store, folder) = (self.store.clone(), self.folder.clone());
         self.request(deadline, async move {
+            if let Some(folder) = folder {
+                return on_a_thread(move || folder::put(&folder, path.as_ref(), &bytes, mode))
+                    .await;
+            }
             match store.put_opts(&path, bytes.into(), mode.into()).await {
                 Ok(_) => Ok(true),
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
-                Err(error) => Err(Fault::Failed(error.to_string())),
+                Err(error @ object_store::Error::NotFound { .. }) => Err(Fault::failed(&error)),
+                Err(error) => Err(error.into()),
             }
         })
         .await
@@ -100,15 +109,7 @@ impl Backend {
     /// the fsync.
     pub(crate) async fn sync(&self, name: Name, deadline: Duration) -> Result<(), Fault> {
         let Some(folder) = self.folder.clone() else { return Ok(()) };
-        self.request(deadline, async move {
-            let file = folder.join(name.to_string());
-            for path in file.ancestors().take_while(|it| it.starts_with(&folder)) {
-                let synced = async { tokio::fs::File::open(path).await?.sync_all().await }.await;
-                synced.map_err(|error| Fault::Failed(format!("{}: {error}", path.display())))?;
-            }
-            Ok(())
-        })
-        .await
+        self.request(deadline, on_a_thread(move || folder::sync(&folder, &name.to_string()))).await
     }
 
     /// The objects in a directory that have the right length.
@@ -119,8 +120,13 @@ impl Backend {
     ) -> Result<BTreeSet<Path>, Fault> {
         let store = self.store.clone();
         self.request(deadline, async move {
-            let objects = store.list_with_delimiter(Some(&directory)).await?.objects.into_iter();
-            Ok(objects.filter(|it| it.size == OBJECT_LEN).map(|it| it.location).collect())
+            let listed: Vec<_> =
+                store.list(Some(&directory)).take(LISTED_MAX).try_collect().await?;
+            Ok(listed
+                .into_iter()
+                .filter(|it| it.size == OBJECT_LEN)
+                .map(|it| it.location)
+                .collect())
         })
         .await
     }
@@ -138,7 +144,12 @@ impl Backend {
             }
             checked => checked?,
         }
-        if create().await? { Err(Fault::Overwrites) } else { Ok(()) }
+        match create().await {
+            Ok(true) => Err(Fault::Overwrites),
+            // A bucket that locks its objects may refuse before it looks at the condition.
+            Ok(false) | Err(Fault::Refused(_)) => Ok(()),
+            Err(fault) => Err(fault),
+        }
     }
 
     pub(crate) async fn check_label(
@@ -184,4 +195,11 @@ impl Backend {
         });
         task.await.unwrap_or_else(|error| Err(Fault::Failed(error.to_string())))
     }
+}
+
+async fn on_a_thread<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> Result<T, Fault> {
+    let done = tokio::task::spawn_blocking(work).await;
+    done.unwrap_or_else(|error| Err(error.into())).map_err(|error| Fault::failed(&error))
 }

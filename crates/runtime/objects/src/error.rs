@@ -2,6 +2,9 @@
 
 use crate::Name;
 
+/// A store's words go to every peer and to the operators' terminals, so they become one line of this length.
+const MESSAGE_CHARS_MAX: usize = 1000;
+
 /// What is wrong with one store, or with its copy of an object.
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum Fault {
@@ -22,15 +25,33 @@ pub enum Fault {
         "overwrites an object when asked only to create it; use one that honours If-None-Match"
     )]
     Overwrites,
+    #[error("refused: {0}")]
+    Refused(String),
     #[error("failed: {0}")]
     Failed(String),
+}
+
+impl Fault {
+    pub(crate) fn failed(error: &impl ToString) -> Self {
+        Self::Failed(line(error))
+    }
+}
+
+fn line(error: &impl ToString) -> String {
+    let start: String = error.to_string().chars().take(MESSAGE_CHARS_MAX).collect();
+    start.replace(char::is_control, " ")
 }
 
 impl From<object_store::Error> for Fault {
     fn from(error: object_store::Error) -> Self {
         match error {
-            object_store::Error::NotFound { .. } => Self::Missing,
-            other => Self::Failed(other.to_string()),
+            object_store::Error::NotFound { source, .. }
+                if !source.to_string().contains("NoSuchBucket") =>
+            {
+                Self::Missing
+            }
+            denied @ object_store::Error::PermissionDenied { .. } => Self::Refused(line(&denied)),
+            other => Self::failed(&other),
         }
     }
 }

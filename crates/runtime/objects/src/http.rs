@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use http_body_util::BodyExt;
+use http_body_util::{BodyExt, Limited};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -16,6 +16,8 @@ use object_store::client::{
     HttpResponseBody, HttpService,
 };
 use rustls::{ClientConfig, RootCertStore};
+
+use crate::OBJECT_LEN;
 
 #[derive(Clone, Debug)]
 pub struct Http(Client<HttpsConnector<HttpConnector>, HttpRequestBody>);
@@ -28,11 +30,15 @@ impl Http {
             .expect("the provider supports them")
             .with_root_certificates(authorities)
             .with_no_client_auth();
+        let mut tcp = HttpConnector::new();
+        tcp.enforce_http(false);
+        // A connection's first request would otherwise wait 40 ms for the handshake's acknowledgement.
+        tcp.set_nodelay(true);
         let connector = HttpsConnectorBuilder::new()
             .with_tls_config(tls)
             .https_or_http()
             .enable_http1()
-            .build();
+            .wrap_connector(tcp);
         Self(Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector))
     }
 }
@@ -41,7 +47,14 @@ impl Http {
 impl HttpService for Http {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let response = self.0.request(request).await.map_err(retryable)?;
-        Ok(response.map(|body| HttpResponseBody::new(body.map_err(retryable))))
+        // The library adds one to the range's end, and an overflow would stop the node.
+        let range = response.headers().get("content-range").and_then(|it| it.to_str().ok());
+        if range.is_some_and(|it| it.contains(&u64::MAX.to_string())) {
+            return Err(retryable(std::io::Error::other("the Content-Range is impossible")));
+        }
+        // It also keeps a whole body in memory, even that of an error.
+        let limited = |body| Limited::new(body, OBJECT_LEN as usize).map_err(|it| retryable(&*it));
+        Ok(response.map(|body| HttpResponseBody::new(limited(body))))
     }
 }
 

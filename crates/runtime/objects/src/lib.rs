@@ -13,12 +13,13 @@
 //! | Module | Subject |
 //! |---|---|
 //! | `name`, `seal` | What an object is called, and its encrypted format |
-//! | `location`, `http` | Where a store is, and how it is reached |
+//! | `location`, `folder`, `http` | Where a store is, and how it is reached |
 //! | `backend` | One store: its requests, their deadlines, and its label |
 //! | `stores` | All of them together: reads, uploads and repairs |
 
 mod backend;
 mod error;
+mod folder;
 mod http;
 mod location;
 mod name;

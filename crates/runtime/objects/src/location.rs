@@ -4,7 +4,7 @@ use std::error::Error as StdError;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -45,9 +45,8 @@ impl Location {
                 Err(format!("the folder {} needs an absolute path", folder.display()).into())
             }
             Self::Folder(folder) => {
-                // Without the fsync, a power loss could take an object whose local copies are gone.
-                let files = LocalFileSystem::new().with_fsync(true);
-                Ok(Arc::new(PrefixStore::new(files, Path::from_absolute_path(folder)?)))
+                let prefix = Path::from_absolute_path(folder)?;
+                Ok(Arc::new(PrefixStore::new(LocalFileSystem::new(), prefix)))
             }
             Self::S3(s3) => s3.open(),
         }
@@ -59,6 +58,10 @@ impl S3 {
         let endpoint = Url::parse(&self.endpoint).ok();
         let endpoint = endpoint.filter(|it| ["http", "https"].contains(&it.scheme()));
         let endpoint = endpoint.ok_or("the endpoint must be a URL with https:// or http://")?;
+        // A query would swallow the objects' names, and a password would show in every error.
+        if endpoint.query().or(endpoint.fragment()).or(endpoint.password()).is_some() {
+            return Err("the endpoint may have no query, fragment or password".into());
+        }
         // These go into URLs and headers, where the library panics on other characters.
         let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_.:@+=".contains(it);
         for (field, text) in [
@@ -86,6 +89,8 @@ impl S3 {
             .with_access_key_id(&self.access_key_id)
             .with_secret_access_key(&self.secret_access_key)
             .with_http_connector(Http::trusting(authorities))
+            // Amazon demands a checksum if the bucket locks its objects.
+            .with_checksum_algorithm(Checksum::SHA256)
             // One retry gets past a stale connection. After that, another store is the better hope.
             .with_retry(RetryConfig { max_retries: 1, ..RetryConfig::default() })
             .build()?;

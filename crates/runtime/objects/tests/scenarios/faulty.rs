@@ -4,8 +4,8 @@ use std::fmt;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use async_trait::async_trait;
-use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
+use futures_util::{FutureExt, StreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
@@ -124,8 +124,13 @@ impl ObjectStore for Faulty {
         panic!("no object may be deleted")
     }
 
-    fn list(&self, _: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        panic!("a listing must stay within one directory")
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        assert_eq!(prefix.unwrap().parts().count(), 4, "a listing must stay within one directory");
+        match self.list_with_delimiter(prefix).now_or_never() {
+            Some(Ok(listed)) => stream::iter(listed.objects).map(Ok).boxed(),
+            Some(Err(error)) => stream::iter([Err(error)]).boxed(),
+            None => stream::pending().boxed(),
+        }
     }
 
     async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {

@@ -4,6 +4,7 @@ mod contract;
 mod faults;
 mod faulty;
 mod folders;
+mod odd_answers;
 mod s3;
 
 use std::time::Duration;

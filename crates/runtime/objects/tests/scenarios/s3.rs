@@ -146,6 +146,11 @@ fn settings_that_cannot_work_are_refused_before_any_request() {
     let server = Server::stopped(true);
     for (settings, cause) in [
         (S3 { endpoint: server.address.to_string(), ..server.settings() }, "must be a URL"),
+        (S3 { endpoint: format!("https://{}?x", server.address), ..server.settings() }, "no query"),
+        (
+            S3 { endpoint: format!("https://u:p@{}", server.address), ..server.settings() },
+            "no query",
+        ),
         (S3 { access_key_id: String::new(), ..server.settings() }, "access key ID"),
         (S3 { access_key_id: "tester\r".into(), ..server.settings() }, "access key ID"),
         (S3 { bucket: "my bucket".into(), ..server.settings() }, "the bucket"),
@@ -153,4 +158,29 @@ fn settings_that_cannot_work_are_refused_before_any_request() {
     ] {
         assert_says(Backend::open("a", Location::S3(settings)), cause);
     }
+}
+
+#[test]
+#[ignore = "needs versitygw"]
+fn a_bucket_that_locks_its_objects_takes_uploads() {
+    let mut server = Server::stopped(false);
+    server.start();
+    let put = |path: &str, more: &[&str]| {
+        let status = Command::new("curl")
+            .args(["-fsS", "--noproxy", "*", "-X", "PUT", "--user", "tester:secret"])
+            .args(["--aws-sigv4", "aws:amz:us-east-1:s3"])
+            .args(["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"])
+            .args(more)
+            .arg(format!("http://{}/{path}", server.address))
+            .status();
+        assert!(status.unwrap().success());
+    };
+    put("locked", &["-H", "x-amz-bucket-object-lock-enabled: true"]);
+    let rule = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>\
+        <DefaultRetention><Mode>COMPLIANCE</Mode><Years>10</Years></DefaultRetention>\
+        </Rule></ObjectLockConfiguration>";
+    put("locked?object-lock=", &["-H", "content-md5: gaQcYiywHvpnRGo3UR4yfQ==", "-d", rule]);
+    let settings = S3 { bucket: "locked".into(), ..server.settings() };
+    let stores = stores([Backend::open("a", Location::S3(settings)).unwrap()], PATIENT);
+    (0..2).for_each(|_| stores.upload(SERIES.name(0), &segment(0)).unwrap());
 }

@@ -1,0 +1,67 @@
+//! Writes objects to a folder. The library would give the disk a whole object with one fsync, and a log on
+//! the same disk, or behind the same link, would wait for all of it.
+//!
+//! Invariant: an object has its name only once its bytes are durable.
+
+use std::io::{self, ErrorKind::AlreadyExists, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use fs_err::File;
+use object_store::PutMode;
+use rustix::fs::{Advice, fadvise};
+
+/// An object then takes about a fifth of a second. At 250,000 transfers a second, one is due every 0.7.
+const STEP_LEN: usize = 256 << 10;
+const STEP_GAP: Duration = Duration::from_millis(1);
+
+/// Returns `false` if the object was only to be created, and exists.
+pub fn put(folder: &Path, name: &str, bytes: &[u8], mode: PutMode) -> io::Result<bool> {
+    // The folder itself is never created: its volume may be absent.
+    for (end, _) in name.match_indices('/') {
+        unless_it_exists(fs_err::create_dir(folder.join(&name[..end])))?;
+    }
+    let (mut draft, path) = (create_draft(folder, name)?, folder.join(name));
+    let named = write_in_steps(&mut draft, bytes).and_then(|()| match mode {
+        PutMode::Overwrite => fs_err::rename(draft.path(), path).map(Some),
+        _ => unless_it_exists(fs_err::hard_link(draft.path(), path)),
+    });
+    // After a rename, another writer may have taken the draft's name.
+    if mode != PutMode::Overwrite || named.is_err() {
+        drop(fs_err::remove_file(draft.into_path()));
+    }
+    let is_new = named?.is_some();
+    sync(folder, name).map(|()| is_new)
+}
+
+/// Makes an object durable, with every directory above it. Whoever created one may have been killed before
+/// its fsync, and a power loss could then take objects whose local copies are gone.
+pub fn sync(folder: &Path, name: &str) -> io::Result<()> {
+    let file = folder.join(name);
+    let mut paths = file.ancestors().take_while(|it| it.starts_with(folder));
+    paths.try_for_each(|path| File::open(path)?.sync_all())
+}
+
+/// The library does not list a name that ends with `#` and a number.
+fn create_draft(folder: &Path, name: &str) -> io::Result<File> {
+    let create = |number: u64| File::create_new(folder.join(format!("{name}#{number}")));
+    let created = (1..).find_map(|number| unless_it_exists(create(number)).transpose());
+    created.expect("some number is free")
+}
+
+fn write_in_steps(file: &mut File, bytes: &[u8]) -> io::Result<()> {
+    for (step, start) in bytes.chunks(STEP_LEN).zip((0..).step_by(STEP_LEN)) {
+        file.write_all(step)?;
+        // This has Linux begin to write the step out. An fsync would cost a distant mount a round trip.
+        let _ = fadvise(&*file, start, None, Advice::DontNeed);
+        std::thread::sleep(STEP_GAP);
+    }
+    file.sync_all()
+}
+
+fn unless_it_exists<T>(created: io::Result<T>) -> io::Result<Option<T>> {
+    match created {
+        Err(error) if error.kind() == AlreadyExists => Ok(None),
+        other => other.map(Some),
+    }
+}
