@@ -10,7 +10,7 @@ use httparse::Status::{Complete, Partial};
 
 use crate::{
     Event, Fields, Flaw, HEAD_BYTES_MAX, Header, OUTPUT_BYTES_FULL, Protocol, StreamId,
-    content_length,
+    content_length, expects_continue, has_token,
 };
 
 const HEADERS_MAX: usize = 100;
@@ -121,7 +121,7 @@ impl Http1 {
         self.is_last = has_token(&fields, "connection", "close")
             || self.is_version_1_0 && !has_token(&fields, "connection", "keep-alive");
         let ends = self.reading == Reading::Done;
-        if !ends && !self.is_version_1_0 && has_token(&fields, "expect", "100-continue") {
+        if !ends && !self.is_version_1_0 && expects_continue(&fields) {
             self.output.extend_from_slice(b"HTTP/1.1 100 Continue\r\n\r\n");
         }
         Ok(Some((len, Event::Head { stream: self.stream, fields, ends })))
@@ -168,11 +168,6 @@ impl Http1 {
 /// The parser also accepts a line without digits, and a bare line feed in an extension.
 fn is_plain_size_line(line: &[u8]) -> bool {
     line[0].is_ascii_hexdigit() && !line[..line.len() - 1].contains(&b'\n')
-}
-
-fn has_token(fields: &Fields, name: &'static str, token: &str) -> bool {
-    let mut tokens = fields.all(name).flat_map(|value| value.split(|&byte| byte == b','));
-    tokens.any(|it| it.trim_ascii().eq_ignore_ascii_case(token.as_bytes()))
 }
 
 impl From<httparse::Error> for Flaw {

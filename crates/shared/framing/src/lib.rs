@@ -109,3 +109,13 @@ pub trait Protocol {
 fn content_length(text: &[u8]) -> Option<u64> {
     str::from_utf8(text).ok().filter(|it| !it.starts_with('+'))?.parse().ok()
 }
+
+fn has_token(fields: &Fields, name: &'static str, token: &str) -> bool {
+    let mut tokens = fields.all(name).flat_map(|value| value.split(|&byte| byte == b','));
+    tokens.any(|it| it.trim_ascii().eq_ignore_ascii_case(token.as_bytes()))
+}
+
+/// Whether the client sends its body only after an interim response.
+fn expects_continue(fields: &Fields) -> bool {
+    has_token(fields, "expect", "100-continue")
+}

@@ -82,6 +82,17 @@ impl<'a> Frame<'a> {
         Ok(&rest[..len.ok_or(Code::Protocol)?])
     }
 
+    /// Whether it is HEADERS or PRIORITY, and makes its stream wait for itself.
+    pub fn depends_on_itself(&self) -> bool {
+        let priority = match self.kind {
+            HEADERS if self.has(HAS_PRIORITY) => self.payload.get(self.has(PADDED).into()..),
+            PRIORITY => Some(self.payload),
+            _ => None,
+        };
+        let parent = priority.and_then(<[u8]>::first_chunk);
+        parent.is_some_and(|&it| u32::from_be_bytes(it) & NUMBER_MAX == self.stream)
+    }
+
     /// The payload of a kind of frame that has a fixed length.
     pub fn fixed<const LEN: usize>(&self) -> Result<[u8; LEN], Code> {
         self.payload.try_into().map_err(|_| Code::FrameSize)

@@ -1,9 +1,8 @@
 //! Either end of HTTP/2 (RFC 9113), without server push and priorities.
 //!
 //! Invariant: whatever the peer sends, this holds only its open streams, and
-//! what [`Protocol::held_bytes`] counts. Nothing is remembered of a stream that has ended, so frames
-//! for one are dropped, unless they begin a request. The caller bounds the output, by not reading while
-//! there is much of it.
+//! what [`Protocol::held_bytes`] counts. Nothing is remembered of a stream that has ended. The caller
+//! bounds the output, by not reading while there is much of it.
 
 mod frame;
 mod hpack;
@@ -33,8 +32,9 @@ pub struct Http2 {
     streams: BTreeMap<StreamId, Stream>,
     /// The server's limit on open streams.
     streams_max: u32,
-    /// The newest stream that the client has opened.
+    /// The newest stream that the client has opened, and the newest that this end has reset.
     newest: StreamId,
+    newest_reset: StreamId,
     decoder: hpack::Decoder,
     has_sent_head: bool,
     unfinished_head: Option<UnfinishedHead>,
@@ -133,6 +133,7 @@ impl Http2 {
             streams: BTreeMap::new(),
             streams_max,
             newest: 0,
+            newest_reset: 0,
             decoder: hpack::Decoder::new(),
             has_sent_head: false,
             unfinished_head: None,
@@ -181,6 +182,7 @@ impl Http2 {
 
     fn reset(&mut self, id: StreamId, code: Code) -> Event<'static> {
         frame::write(&mut self.output, frame::RST_STREAM, 0, id, &(code as u32).to_be_bytes());
+        self.newest_reset = self.newest_reset.max(id);
         self.forget(id);
         Event::Reset(id)
     }

@@ -2,8 +2,10 @@
 //! concerns one stream resets only that.
 
 use super::frame::{self, ACK, Code, END_HEADERS, END_STREAM, Frame, NUMBER_MAX};
-use super::{Http2, PREFACE, Phase, Stream, UnfinishedHead};
-use crate::{Event, Fields, Flaw, HEAD_BYTES_MAX, StreamId, content_length};
+use super::{Http2, PREFACE, Phase, Stream, UnfinishedHead, hpack};
+use crate::{
+    Event, Fields, Flaw, HEAD_BYTES_MAX, Protocol, StreamId, content_length, expects_continue,
+};
 
 /// A head that is too large is still decoded, so that its sender can be told. One that is larger than
 /// this as it is sent ends the connection.
@@ -40,6 +42,7 @@ impl Http2 {
         let (id, ends) = (frame.stream, frame.has(END_STREAM));
         let was_opened = id % 2 == 1 && id <= self.newest;
         match (frame.kind, id) {
+            _ if frame.depends_on_itself() => return Err(Code::Protocol),
             (frame::DATA, _) if was_opened => return self.on_data(frame),
             (frame::HEADERS, _) if was_opened || self.is_server && id % 2 == 1 => {
                 let block = frame.content()?;
@@ -105,7 +108,11 @@ impl Http2 {
         }
         let Some(stream) = self.streams.get_mut(&id) else {
             // Trailers may come late. The sender of a request would wait for ever if that were dropped.
-            return fields.get(":method").map_or(Ok(Event::Control), |_| Err(Code::Protocol));
+            return match fields.get(":method") {
+                None => Ok(self.refuse_unless_late(id)),
+                Some(_) if id == self.newest => Err(Code::StreamClosed),
+                Some(_) => Err(Code::Protocol),
+            };
         };
         if stream.has_received_end {
             return Ok(self.reset(id, Code::StreamClosed));
@@ -117,6 +124,9 @@ impl Http2 {
             Some(Event::Unreadable(id, Flaw::HeadTooLarge))
         } else if let Ok(length) = check_head(&fields, self.is_server) {
             stream.missing = length;
+            if self.is_server && !ends && expects_continue(&fields) {
+                self.send_head(id, false, |block| hpack::encode(block, (":status", b"100")));
+            }
             Some(Event::Head { stream: id, fields, ends })
         } else {
             None
@@ -133,21 +143,36 @@ impl Http2 {
         self.window.take(len)?;
         let Some(stream) = self.streams.get_mut(&id) else {
             self.window.release(len, 0, &mut self.output);
-            return Ok(Event::Control);
+            return Ok(self.refuse_unless_late(id));
         };
         stream.held += len;
         if let Err(code) = stream.take_data(len, bytes.len() as u64) {
             return Ok(self.reset(id, code));
         }
-        let event = Event::Data { stream: id, bytes, ends: frame.has(END_STREAM) };
+        let event = if self.is_server && stream.has_sent_end {
+            self.release(id);
+            Event::Control
+        } else {
+            Event::Data { stream: id, bytes, ends: frame.has(END_STREAM) }
+        };
         Ok(if frame.has(END_STREAM) { self.on_end(id, event) } else { event })
+    }
+
+    /// Deals with a frame on a stream that has ended. If this end may have reset that stream, the peer may
+    /// not have known.
+    fn refuse_unless_late(&mut self, id: StreamId) -> Event<'static> {
+        if id > self.newest_reset {
+            self.reset(id, Code::StreamClosed);
+        }
+        Event::Control
     }
 
     /// Returns `last`, unless the body is shorter than was announced.
     fn on_end<'a>(&mut self, id: StreamId, last: Event<'a>) -> Event<'a> {
         let stream = self.streams.get_mut(&id).expect("the caller has found the stream");
         stream.has_received_end = true;
-        if stream.missing.is_some_and(|missing| missing > 0) {
+        let is_answered = self.is_server && stream.has_sent_end;
+        if !is_answered && stream.missing.is_some_and(|missing| missing > 0) {
             return self.reset(id, Code::Protocol);
         } else if stream.has_sent_end {
             self.forget(id);

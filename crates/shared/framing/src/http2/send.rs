@@ -4,7 +4,11 @@ use super::frame::{
     self, CONTINUATION, Code, DATA, END_HEADERS, END_STREAM, HEADER_LEN, HEADERS, PAYLOAD_LEN_MAX,
 };
 use super::{Http2, Then, Unsent, hpack};
-use crate::{OUTPUT_BYTES_FULL, StreamId};
+use crate::{OUTPUT_BYTES_FULL, Protocol, StreamId};
+
+/// Among no more streams than this, the rest of a request that has been answered is read and dropped. The
+/// protocol allows a reset, but `curl` then reports that instead of the answer.
+const FEW_STREAMS: usize = 16;
 
 impl Http2 {
     pub(super) fn can_send(&self) -> bool {
@@ -111,10 +115,13 @@ impl Http2 {
     }
 
     fn note_end_sent(&mut self, id: StreamId) {
+        let is_among_few = self.streams.len() <= FEW_STREAMS.min(self.streams_max as usize / 2);
         let Some(stream) = self.streams.get_mut(&id) else { return };
         stream.has_sent_end = true;
         if stream.has_received_end {
             self.forget(id);
+        } else if self.is_server && is_among_few {
+            self.release(id);
         } else if self.is_server {
             // This tells the client that it need not send the rest of its request.
             self.reset(id, Code::NoError);

@@ -8,6 +8,7 @@ pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\
 pub const POST: &[u8] = b"\x83\x87\x84\x01\x02a1";
 pub const DATA: u8 = 0;
 pub const HEADERS: u8 = 1;
+const PRIORITY: u8 = 2;
 pub const RST_STREAM: u8 = 3;
 pub const SETTINGS: u8 = 4;
 pub const PING: u8 = 6;
@@ -130,6 +131,8 @@ fn a_frame_that_breaks_the_protocol_ends_the_connection() {
         (frame(SETTINGS, 0, 0, b"\0\x04\x80\0\0\0"), 3),
         (frame(SETTINGS, 0, 0, b"\0"), 6),
         (frame(PING, 0, 1, &[0; 8]), 1),
+        (frame(PRIORITY, 0, 1, &[0, 0, 0, 1, 9]), 1),
+        (frame(HEADERS, 0x2c, 3, &[&[0, 0x80, 0, 0, 3, 9], POST].concat()), 1),
         (frame(WINDOW_UPDATE, 0, 0, &[0; 4]), 1),
         (frame(WINDOW_UPDATE, 0, 0, &[0xff; 4]), 3),
     ] {
@@ -149,6 +152,38 @@ fn a_request_on_a_stream_that_was_skipped_ends_the_connection_and_late_trailers_
     assert!(!server.0.is_finished());
     assert!(server.hear(&frame(HEADERS, END_HEADERS, 1, POST)).is_empty());
     assert_eq!(server.last_error(), Some((GOAWAY, 1)));
+}
+
+#[test]
+fn data_on_a_stream_that_the_client_knows_to_have_ended_is_refused_once() {
+    let mut server = Server::new();
+    server.hear(&frame(HEADERS, END_HEADERS | END_STREAM, 1, POST));
+    server.0.respond(1, StatusCode::OK, [].into_iter(), None, true);
+    server.hear(&[frame(HEADERS, END_HEADERS, 3, POST), frame(RST_STREAM, 0, 3, &[0; 4])].concat());
+    for (stream, error) in [(1, Some((RST_STREAM, 5))), (3, Some((RST_STREAM, 5))), (3, None)] {
+        assert!(server.hear(&frame(DATA, 0, stream, b"hi")).is_empty());
+        assert_eq!(server.last_error(), error);
+    }
+}
+
+#[test]
+fn a_request_that_is_answered_early_is_reset_only_if_streams_are_scarce() {
+    let mut server = Server::new();
+    for (stream, error) in [(1, None), (3, Some((RST_STREAM, 0)))] {
+        server.hear(&frame(HEADERS, END_HEADERS, stream, &[POST, b"\x0f\x0d\x019"].concat()));
+        server.0.respond(stream, StatusCode::UNAUTHORIZED, [].into_iter(), None, true);
+        assert_eq!(server.last_error(), error);
+    }
+    assert!(server.hear(&frame(DATA, END_STREAM, 1, b"short")).is_empty());
+    server.hear(&[5, 7].map(|stream| frame(HEADERS, END_HEADERS, stream, POST)).concat());
+    assert_eq!(server.last_error(), None);
+}
+
+#[test]
+fn a_client_that_expects_it_is_told_to_continue() {
+    let (mut server, head) = (Server::new(), [POST, b"\0\x06expect\x0c100-Continue"].concat());
+    server.hear(&frame(HEADERS, END_HEADERS, 1, &head));
+    assert_eq!(*server.0.output(), frame(HEADERS, END_HEADERS, 1, b"\x20\x08\x03100"));
 }
 
 #[test]
