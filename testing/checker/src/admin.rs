@@ -35,6 +35,7 @@ pub enum AdminAnswer {
     Forbidden,
     /// A reply to some other kind of call.
     Unrelated,
+    NeedsApproval,
 }
 
 impl AdminAttempt {
@@ -72,7 +73,8 @@ impl AdminAnswer {
             Reply::UnknownCutoff => Self::UnknownCutoff,
             Reply::Conflict => Self::Conflict,
             Reply::Forbidden => Self::Forbidden,
-            Reply::Retry(_) | Reply::NotEnabled | Reply::NeedsApproval(_) => return None,
+            Reply::NeedsApproval(_) => Self::NeedsApproval,
+            Reply::Retry(_) | Reply::NotEnabled => return None,
             _ => Self::Unrelated,
         })
     }

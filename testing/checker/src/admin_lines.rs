@@ -69,6 +69,7 @@ enum Told {
     Conflict,
     Forbidden,
     Unrelated,
+    ApprovalRequired,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -188,6 +189,7 @@ impl From<&AdminAnswer> for Told {
             AdminAnswer::Conflict => Self::Conflict,
             AdminAnswer::Forbidden => Self::Forbidden,
             AdminAnswer::Unrelated => Self::Unrelated,
+            AdminAnswer::NeedsApproval => Self::ApprovalRequired,
         }
     }
 }
@@ -216,6 +218,7 @@ impl From<Told> for AdminAnswer {
             Told::Conflict => Self::Conflict,
             Told::Forbidden => Self::Forbidden,
             Told::Unrelated => Self::Unrelated,
+            Told::ApprovalRequired => Self::NeedsApproval,
         }
     }
 }

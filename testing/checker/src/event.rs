@@ -123,6 +123,7 @@ pub enum Answer {
     Retry(RetryReason),
     /// A reply to some other kind of call.
     Unrelated,
+    NeedsApproval,
 }
 
 impl From<&Reply> for Answer {
@@ -133,7 +134,7 @@ impl From<&Reply> for Answer {
             Reply::Account(account) => Self::Account(account.account),
             Reply::UnknownAccount => Self::UnknownAccount,
             Reply::Forbidden => Self::Forbidden,
-            Reply::NeedsApproval(_) => Self::Retry(RetryReason::OutcomeUnknown),
+            Reply::NeedsApproval(_) => Self::NeedsApproval,
             Reply::Retry(reason) => Self::Retry(reason),
             _ => Self::Unrelated,
         }

@@ -141,6 +141,7 @@ enum Told {
         reason: RetryReason,
     },
     Unrelated,
+    ApprovalRequired,
 }
 
 impl From<&Event> for Line {
@@ -266,6 +267,7 @@ impl From<Answer> for Told {
             Answer::Forbidden => Self::Forbidden,
             Answer::Retry(reason) => Self::Retry { reason },
             Answer::Unrelated => Self::Unrelated,
+            Answer::NeedsApproval => Self::ApprovalRequired,
         }
     }
 }
@@ -293,6 +295,7 @@ impl TryFrom<Told> for Answer {
             Told::Forbidden => Self::Forbidden,
             Told::Retry { reason } => Self::Retry(reason),
             Told::Unrelated => Self::Unrelated,
+            Told::ApprovalRequired => Self::NeedsApproval,
         })
     }
 }

@@ -13,6 +13,7 @@
 
 mod accounts;
 mod admin;
+mod approvals;
 mod changes;
 mod cutoffs;
 mod cuts;
@@ -31,6 +32,7 @@ mod times;
 use ledger::{Notice, PostingDetail};
 
 use self::accounts::Accounts;
+use self::approvals::Unapproved;
 use self::cutoffs::{Cutoffs, FeedSums};
 use self::cuts::{Cuts, LinkChange};
 use self::fundings::FundingIds;
@@ -53,6 +55,7 @@ pub struct Checker {
     payments: Payments,
     link_changes: Vec<LinkChange>,
     admin_attempts: Vec<AdminAttempt>,
+    unapproved: Vec<Unapproved>,
     is_whole_ledger: bool,
     feed_sums: FeedSums,
     verdict: Verdict,
@@ -61,6 +64,7 @@ pub struct Checker {
 impl Checker {
     pub fn record(&mut self, event: &Event) {
         match event {
+            _ if let Some(attempt) = Unapproved::of(event) => self.unapproved.push(attempt),
             Event::Opening(opening) => self.accounts.open(*opening),
             Event::Attempt(attempt) => self.record_attempt(attempt),
             Event::Admin(attempt) => self.admin_attempts.push(AdminAttempt::clone(attempt)),
@@ -85,6 +89,7 @@ impl Checker {
             payments,
             link_changes,
             admin_attempts,
+            unapproved,
             is_whole_ledger,
             feed_sums,
             mut verdict,
@@ -94,6 +99,7 @@ impl Checker {
         admin::judge(&admin_attempts, &fundings, &mut cutoffs, &mut verdict)
             .into_iter()
             .for_each(|it| accounts.enter_change(it));
+        unapproved.iter().for_each(|attempt| attempt.judge(&accounts.settings, &mut verdict));
         admin_attempts.iter().for_each(|attempt| cutoffs.judge_fetch(attempt, &mut verdict));
         let mut gains = cutoffs.into_gains(is_whole_ledger, &mut verdict);
         let mut cuts = Cuts::new(link_changes);

@@ -32,6 +32,7 @@ pub(super) struct AccountSettings {
     statuses: HashMap<AccountId, Vec<(Span, AccountStatus)>>,
     limits: HashMap<AccountId, Vec<(Span, OverdraftLimit)>>,
     suspensions: HashMap<MemberId, Vec<(Span, bool)>>,
+    two_person_rule: Vec<(Span, bool)>,
 }
 
 impl AccountSettings {
@@ -52,7 +53,7 @@ impl AccountSettings {
                 self.suspensions.entry(member).or_default().push((span, false))
             }
             Change::Fund(..) | Change::Withdraw(..) | Change::SetQuota(..) => {}
-            Change::SetTwoPerson(_) => {}
+            Change::SetTwoPerson(is_on) => self.two_person_rule.push((span, is_on)),
         }
     }
 
@@ -85,6 +86,10 @@ impl AccountSettings {
         [AccountStatus::Blocked, AccountStatus::Suspended]
             .iter()
             .any(|&it| self.may_be(account, member, it, span))
+    }
+
+    pub fn may_need_two_persons(&self, span: Span) -> bool {
+        values(Some(&self.two_person_rule), false, span).any(|is_on| is_on)
     }
 
     /// The limits that the account can have had in `span`. There is at least one.

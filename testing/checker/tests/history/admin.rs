@@ -6,7 +6,7 @@ use meridian_checker::Promise::{Answers, Changes, Cutoffs, P2, P3, P4, P6};
 use meridian_checker::{Event, AdminAnswer, AdminAttempt, AdminRequest, Time, read_lines, write_line};
 use service::Caller;
 
-use crate::scenario::{breaks, events, number, passes};
+use crate::scenario::{breaks, events, judge, number, passes};
 
 pub fn event(words: &[&str]) -> Event {
     let (asked, told) = words.split_at(words.iter().position(|&word| word == "=>").unwrap());
@@ -27,6 +27,7 @@ fn request(words: &[&str]) -> AdminRequest {
         [_, "fund", account, amount] => AdminAction::Change(Change::Fund(number(account), number(amount))),
         [_, "suspend", member] => AdminAction::Change(Change::Suspend(number(member))),
         [_, "reinstate", member] => AdminAction::Change(Change::Reinstate(number(member))),
+        [_, "two-person", state] => AdminAction::Change(Change::SetTwoPerson(state == "on")),
         _ => panic!("not an admin operation: {words:?}"),
     };
     AdminRequest::Operation(TransferId(number(&words[0][1..])), action)
@@ -39,6 +40,7 @@ fn answer(told: &[&str], caller: Caller) -> Option<AdminAnswer> {
         "done" => AdminAnswer::Changed { refusal: None, replayed },
         "conflict" => AdminAnswer::Conflict,
         "forbidden" => AdminAnswer::Forbidden,
+        "unapproved" => AdminAnswer::NeedsApproval,
         "not-found" => AdminAnswer::UnknownCutoff,
         word => match word.parse() {
             Ok(cutoff) => AdminAnswer::Cutoff(gains(CutoffNumber(cutoff), &told[1..], caller)),
@@ -65,6 +67,21 @@ fn a_block_binds_what_is_sent_after_its_answer_and_nothing_answered_before_it_wa
         passes(&with(&format!("10-21 7@a t1 1>2 5 => {status}")));
         breaks(&[Changes], &with("31-40 7@a t1 1>2 5 => settled"));
         breaks(&[Answers], &with(&format!("10-19 7@a t1 1>2 5 => {status}")));
+    }
+}
+
+#[test]
+fn only_an_operators_grave_act_under_the_two_person_rule_needs_an_approval_and_it_does_nothing() {
+    let with = |lines: &str| format!("20-30 op o1 two-person on => done\n60-70 op o2 two-person off => done\n{lines}");
+    for act in ["op@a t1 1>2 5", "op o3 fund 2 5"] {
+        passes(&with(&format!("10-21 {act} => unapproved\n69-75 {act} => unapproved\n80-85 8@a read 2 => 0")));
+        breaks(&[Answers], &with(&format!("10-19 {act} => unapproved")));
+        breaks(&[Answers], &with(&format!("71-75 {act} => unapproved")));
+        passes(&with(&format!("40- {act} => silence\n80-85 8@a read 2 => 5")));
+        assert!(!judge(&events(&with(&format!("40-45 {act} => unapproved\n80-85 8@a read 2 => 5")))).broken.is_empty());
+    }
+    for other in ["7@a t1 1>2 5", "op@a read 1", "op o3 block 1"] {
+        breaks(&[Answers], &with(&format!("40-45 {other} => unapproved")));
     }
 }
 

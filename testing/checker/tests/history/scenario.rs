@@ -175,6 +175,7 @@ fn answer(told: &[&str], time: Timestamp) -> Option<Answer> {
         "retry" => Answer::Retry(RetryReason::Overloaded),
         "conflict" => Answer::Conflict,
         "forbidden" => Answer::Forbidden,
+        "unapproved" => Answer::NeedsApproval,
         "not-found" => Answer::UnknownAccount,
         "settled" => decided(Outcome::Settled),
         "no-funds" => decided(Outcome::Declined(DeclineReason::InsufficientFunds)),
