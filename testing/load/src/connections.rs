@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::http::{Calls, Endpoint};
+use crate::http::{Calls, Endpoint, Route};
 use crate::population::scramble;
 use crate::{Job, Population, Shape, Share};
 
@@ -33,6 +33,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many connections a worker opens to one node at a time.
 const OPENING_MAX: usize = 2;
 const CONNECTIONS_PER_CLIENT: usize = 2;
+/// Over gRPC, the last bank of every so many uses the Rust client's stream.
+const BANKS_PER_LIBRARY_USER: usize = 8;
 
 /// How the workload's requests are sent.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -80,7 +82,7 @@ pub(crate) struct Endpoints {
     /// one.
     pub ledger: KnownLedger,
     /// Indexed by node, and then by caller.
-    by_node: Vec<Vec<Endpoint>>,
+    by_node: Vec<Vec<Route>>,
     share: Share,
 }
 
@@ -100,10 +102,17 @@ impl Endpoints {
         let sites: Vec<_> = cluster.data_nodes().map(site).collect();
         let mut by_node = vec![Vec::new(); sites.len()];
         let ledger = KnownLedger::new(cluster.id);
-        for &caller in &callers {
+        for (number, &caller) in (1..).zip(&callers) {
+            if protocol == Protocol::Grpc && number % BANKS_PER_LIBRARY_USER == 0 {
+                let endpoints = client::Endpoint::all_with_ledger(cluster, caller, &ledger)?;
+                for (of_node, endpoint) in by_node.iter_mut().zip(endpoints) {
+                    of_node.push(Route::Library(endpoint));
+                }
+                continue;
+            }
             let tls = cluster.api_client_tls(caller)?;
             for (of_node, node) in by_node.iter_mut().zip(cluster.data_nodes()) {
-                of_node.push(Endpoint::new(node, &tls, protocol, ledger.clone()));
+                of_node.push(Route::Direct(Endpoint::new(node, &tls, protocol, ledger.clone())));
             }
         }
         Ok(Self { callers, sites, ledger, by_node, share })
@@ -227,7 +236,7 @@ impl Connections {
         let (place, len) = (self.place(line), call.transfers().len().max(1));
         let node = &mut self.nodes[node];
         if let Connection::Open(calls) = &node.connections[place] {
-            let _ = calls.send((tag, call));
+            calls.send(tag, call);
         }
         if node.outstanding == 0 {
             node.quiet_since = now;
@@ -348,7 +357,7 @@ impl Node {
 }
 
 async fn read_connection(
-    endpoint: Endpoint,
+    endpoint: Route,
     node: usize,
     generation: u64,
     line: Line,

@@ -1,6 +1,7 @@
 //! Sends a client's calls to one node: on a gRPC stream, or as JSON with one request for each call.
 //!
 //! The generator shares its cores with the nodes, so one task drives each client's sockets directly.
+//! Some banks use the Rust client's stream instead, so that every benchmark and drill tests that too.
 
 mod http1;
 mod http2;
@@ -32,8 +33,19 @@ static HANDSHAKES: LazyLock<Runtime> = LazyLock::new(|| {
 });
 
 /// Takes a client's calls, each with the tag that its reply will have.
-pub(crate) type Calls = mpsc::UnboundedSender<(u64, Call)>;
+pub(crate) enum Calls {
+    Direct(mpsc::UnboundedSender<(u64, Call)>),
+    Library(client::Calls),
+}
+
 type QueuedCalls = mpsc::UnboundedReceiver<(u64, Call)>;
+
+/// How a caller reaches a node.
+#[derive(Clone)]
+pub(crate) enum Route {
+    Direct(Endpoint),
+    Library(client::Endpoint),
+}
 
 /// A node's address, and the certificate with which to call it.
 #[derive(Clone)]
@@ -49,6 +61,7 @@ pub(crate) struct Endpoint {
 pub(crate) enum Client {
     Http1(Box<http1::Pool>),
     Http2(Box<http2::Connection>),
+    Library(client::Replies),
 }
 
 /// What is the same in all of a client's requests.
@@ -56,6 +69,29 @@ struct Origin {
     endpoint: Endpoint,
     ledger: Uuid,
     ledger_text: String,
+}
+
+impl Route {
+    /// Returns once the node has answered a request.
+    pub async fn connect(self) -> Result<(Calls, Client)> {
+        match self {
+            Self::Direct(endpoint) => endpoint.connect().await,
+            Self::Library(endpoint) => {
+                let (calls, replies) = endpoint.connect().await?;
+                Ok((Calls::Library(calls), Client::Library(replies)))
+            }
+        }
+    }
+}
+
+impl Calls {
+    /// If the connection has broken, its [`Client`] reports that.
+    pub fn send(&self, tag: u64, call: Call) {
+        match self {
+            Self::Direct(calls) => _ = calls.send((tag, call)),
+            Self::Library(calls) => _ = calls.send(tag, call),
+        }
+    }
 }
 
 impl Endpoint {
@@ -72,8 +108,7 @@ impl Endpoint {
         Self { authority, server_name, tls: tls.into(), protocol, ledger }
     }
 
-    /// Returns once the node has answered a request.
-    pub async fn connect(self) -> Result<(Calls, Client)> {
+    async fn connect(self) -> Result<(Calls, Client)> {
         let (stream, ledger) = (self.open().await?, self.ledger.id());
         let origin = Origin { endpoint: self, ledger, ledger_text: ledger.to_string() };
         let (calls, queued) = mpsc::unbounded_channel();
@@ -83,7 +118,7 @@ impl Endpoint {
             }
             _ => Client::Http2(http2::Connection::open(origin, stream, queued).await?),
         };
-        Ok((calls, client))
+        Ok((Calls::Direct(calls), client))
     }
 
     async fn open(&self) -> Result<TlsStream<TcpStream>> {
@@ -105,11 +140,28 @@ impl Client {
         match self {
             Self::Http1(pool) => Ok(vec![pool.next_reply().await?]),
             Self::Http2(connection) => connection.next_replies().await,
+            Self::Library(replies) => Ok(replies.next().await?),
         }
     }
 }
 
 impl Origin {
+    #[cfg(test)]
+    fn example() -> Self {
+        let (ledger, roots) = (Uuid::from_u128(1), rustls::RootCertStore::empty());
+        let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+        let builder = ClientConfig::builder_with_provider(provider);
+        let builder = builder.with_safe_default_protocol_versions().unwrap();
+        let endpoint = Endpoint {
+            authority: "a1:1".into(),
+            server_name: "a1".try_into().unwrap(),
+            tls: builder.with_root_certificates(roots).with_no_client_auth().into(),
+            protocol: Protocol::Http,
+            ledger: KnownLedger::new(ledger),
+        };
+        Self { endpoint, ledger, ledger_text: ledger.to_string() }
+    }
+
     /// Fails unless a response with these headers is from the ledger that the request named. If it is
     /// from a newer one, all clients learn of that.
     fn check_response<'a, I>(&self, headers: impl Fn() -> I) -> Result<()>

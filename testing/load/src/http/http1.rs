@@ -156,7 +156,9 @@ impl Connection {
                 origin.check_is_newest()?;
                 self.usable_until =
                     Instant::now() + if head.closes { Duration::ZERO } else { IDLE_MAX };
-                return Ok((head.status, &buffer[head.len..]));
+                // Bytes beyond the stated length spoil the answer too.
+                let body = Some(&buffer[head.len..]).filter(|it| it.len() == head.body_len);
+                return Ok((head.status, body.unwrap_or_default()));
             }
         }
     }
@@ -176,13 +178,31 @@ impl Head {
         let httparse::Status::Complete(len) = response.parse(bytes)? else { return Ok(None) };
         let headers = || response.headers.iter().map(|it| (it.name.as_bytes(), it.value));
         origin.check_response(headers)?;
-        let (_, body_len) =
-            headers().find(|it| it.0 == b"content-length").context("it has no length")?;
+        // A node always states the length. A response without one is passed on with no body, which no call
+        // accepts, so that the run fails. A retry would hide the fault.
+        let stated = headers().find(|it| it.0 == b"content-length");
+        let body_len = stated.and_then(|it| str::from_utf8(it.1).ok()?.parse().ok());
         Ok(Some(Self {
             status: response.code.unwrap_or_default().try_into()?,
             len,
-            body_len: str::from_utf8(body_len)?.parse()?,
-            closes: headers().any(|it| it == (b"connection", b"close")),
+            body_len: body_len.unwrap_or(0),
+            closes: body_len.is_none() || headers().any(|it| it == (b"connection", b"close")),
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_response_without_a_length_is_a_wrong_answer_and_not_a_broken_connection() {
+        let origin = Origin::example();
+        for length in ["", "content-length: many\r\n"] {
+            let ledger = origin.ledger;
+            let response = format!("HTTP/1.1 200 OK\r\n{LEDGER_HEADER}: {ledger}\r\n{length}\r\n");
+            let head = Head::parse(response.as_bytes(), &origin).unwrap().unwrap();
+            assert!(head.body_len == 0 && head.closes);
+        }
     }
 }

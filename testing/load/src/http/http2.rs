@@ -172,10 +172,12 @@ impl Streams {
         match (event, &mut self.kind) {
             (Event::Head { stream, fields, ends }, kind) => {
                 self.origin.check_response(|| fields.iter())?;
-                ensure!(!ends, "the response has no body");
                 if let Kind::Json(requests) = kind {
                     let status = StatusCode::from_bytes(fields.get(":status").unwrap_or_default())?;
                     requests.entry(stream).or_default().status = status;
+                }
+                if ends {
+                    self.handle(Event::Data { stream, bytes: &[], ends })?;
                 }
             }
             (Event::Data { stream, bytes, ends }, Kind::Grpc(_, input)) => {
@@ -186,8 +188,7 @@ impl Streams {
                     && let Some(message) = rest.split_off(..PREFIX_LEN + len)
                 {
                     for reply in proto::Replies::decode(&message[PREFIX_LEN..])?.replies {
-                        let decoded =
-                            wire::decode_reply(reply.kind).context("a reply is unreadable")?;
+                        let decoded = wire::decode_reply(reply.kind).unwrap_or(json::MALFORMED);
                         self.replies.push((reply.tag, decoded));
                     }
                     self.is_answered = true;
@@ -208,5 +209,29 @@ impl Streams {
             (Event::Drained(_) | Event::Control, _) => {}
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_response_without_a_body_is_a_wrong_answer_and_not_a_broken_connection() {
+        let [mut server, http2] = [Http2::server(1, 1 << 20), Http2::client(1 << 20)];
+        let (origin, kind) = (Origin::example(), Kind::Json(BTreeMap::new()));
+        let waiting = [(7, Call::Balance(1.try_into().unwrap()))].into();
+        let mut client =
+            Streams { http2, origin, kind, waiting, replies: Vec::new(), is_answered: false };
+        client.send_waiting();
+        let request = &mut &client.http2.output()[..];
+        while server.next_event(request).is_some() {}
+        let ledger = (LEDGER_HEADER, client.origin.ledger_text.as_bytes());
+        server.respond(1, StatusCode::OK, [ledger].into_iter(), None, true);
+        let response = &mut &server.output()[..];
+        while let Some(event) = client.http2.next_event(response) {
+            client.handle(event).unwrap();
+        }
+        assert_eq!(client.replies, [(7, json::MALFORMED)]);
     }
 }

@@ -17,7 +17,7 @@ use wire::text;
 
 /// Stands for an answer that is malformed, names another ID, or has the wrong HTTP status. It fits
 /// no call, so the run fails. Retrying would hide the fault.
-const MALFORMED: Reply = Reply::Batch(Vec::new());
+pub(super) const MALFORMED: Reply = Reply::Batch(Vec::new());
 const TRANSFER_BYTES: usize = 144;
 
 /// Returns the request's path, and its body if it is a POST.
