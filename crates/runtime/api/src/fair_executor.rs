@@ -6,6 +6,10 @@
 //!
 //! Waking a thread costs more than a call does. So one Tokio task runs all the jobs, and wakes a helper
 //! thread only when what is waiting would take those at work longer than a time slice.
+//!
+//! That task's thread also watches the sockets and hands out the node's replies, so nothing may keep it
+//! for long. But a large message is decoded in one poll. A caller that has had a long poll is therefore
+//! set aside for a while: its jobs run on a helper, one at a time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
@@ -22,6 +26,13 @@ use tokio::task::{self, JoinSet};
 /// How long a caller runs before it yields to the others, and the task before it yields to the sockets.
 const TIME_SLICE: Duration = Duration::from_micros(200);
 const HELPERS_MAX: usize = 3;
+/// A connection's ordinary turn takes half of this at most.
+const LONG_POLL: Duration = Duration::from_millis(1);
+/// A long poll sets its caller aside for this many times its length, so that caller's long polls can have
+/// the task's thread for only a hundredth of the time.
+const SET_ASIDE_FACTOR: u32 = 100;
+/// A poll may also have been long because the process was paused.
+const SET_ASIDE_MAX: Duration = Duration::from_secs(3);
 
 /// Dropping this stops all its jobs.
 pub(crate) struct FairExecutor {
@@ -42,12 +53,16 @@ struct Shared {
 struct State {
     jobs: Slab<Job>,
     queues: Vec<Queue>,
-    /// The queues that have a job, with the one whose turn it is first.
+    /// The queues that have a job and are not set aside, with the one whose turn it is first.
     turns: VecDeque<usize>,
-    /// How many jobs are in all queues. Each is there at most once.
+    /// How many jobs are in those queues. Each is there at most once.
     queued: usize,
+    /// The queues that are set aside and wait for a helper, and how many others have one.
+    aside: VecDeque<usize>,
+    running_aside: usize,
     sleeping_task: Option<Waker>,
-    /// How many helpers have been asked for, and how many of those are at work already.
+    /// How many helpers there are, how many have been asked for, and how many of those are at work.
+    helpers: usize,
     helpers_wanted: usize,
     helpers_working: usize,
     is_stopped: bool,
@@ -58,6 +73,9 @@ struct Queue {
     jobs: VecDeque<usize>,
     /// How much of its time slice the caller has used.
     worked: Duration,
+    /// Until then, the queue is set aside whenever its turn comes.
+    costly_until: Option<Instant>,
+    is_aside: bool,
 }
 
 struct Job {
@@ -86,7 +104,8 @@ impl FairExecutor {
 
     fn with_helpers(count: usize) -> Self {
         let (shared, mut task) = (Arc::<Shared>::default(), JoinSet::new());
-        task.spawn(shared.clone().lead(count));
+        shared.lock().helpers = count;
+        task.spawn(shared.clone().lead());
         let start_helper = |_| {
             let (shared, runtime) = (shared.clone(), Handle::current());
             let thread = thread::Builder::new().name("api-helper".into());
@@ -125,18 +144,19 @@ impl Drop for FairExecutor {
 }
 
 impl Shared {
-    async fn lead(self: Arc<Self>, helpers: usize) {
+    async fn lead(self: Arc<Self>) {
         loop {
-            std::future::poll_fn(|context| self.run_slice(context, helpers)).await;
+            std::future::poll_fn(|context| self.run_slice(context)).await;
             task::yield_now().await;
         }
     }
 
     /// Runs jobs. It is ready if it has used up a time slice, and otherwise waits for more.
-    fn run_slice(&self, context: &Context, helpers: usize) -> Poll<()> {
+    fn run_slice(&self, context: &Context) -> Poll<()> {
         let (began, mut state) = (Instant::now(), self.lock());
         let (mut now, mut done) = (began, 0);
         while now < began + TIME_SLICE {
+            self.find_turn(&mut state, now);
             let Some(next) = state.next() else {
                 state.sleeping_task = Some(context.waker().clone());
                 return Poll::Pending;
@@ -144,12 +164,34 @@ impl Shared {
             drop(state);
             (state, done) = (self.run(next, &mut now), done + 1);
         }
-        if state.helpers_wanted < helpers && state.queued >= done * (state.helpers_wanted + 1) {
+        let threads = 1 + state.helpers_wanted - state.running_aside;
+        if state.helpers_wanted < state.helpers && state.queued >= done * threads {
             state.helpers_wanted += 1;
             drop(state);
             self.help_wanted.notify_one();
         }
         Poll::Ready(())
+    }
+
+    /// Moves on to a queue that may have its turn, and wakes helpers for those that are set aside.
+    fn find_turn(&self, state: &mut State, now: Instant) {
+        while let Some(&place) = state.turns.front() {
+            let queue = &mut state.queues[place];
+            if Some(now) < queue.costly_until {
+                queue.is_aside = true;
+                state.queued -= queue.jobs.len();
+                state.aside.extend(state.turns.pop_front());
+            } else if queue.worked >= TIME_SLICE {
+                queue.worked = Duration::ZERO;
+                state.turns.rotate_left(1);
+            } else {
+                break;
+            }
+        }
+        while state.helpers_wanted < state.helpers.min(state.aside.len() + state.running_aside) {
+            state.helpers_wanted += 1;
+            self.help_wanted.notify_one();
+        }
     }
 
     fn help(&self, runtime: &Handle) {
@@ -161,13 +203,42 @@ impl Shared {
             }
             state.helpers_working += 1;
             let mut now = Instant::now();
-            while let Some(next) = state.next() {
-                drop(state);
-                state = self.run(next, &mut now);
+            while !state.is_stopped {
+                self.find_turn(&mut state, now);
+                if let Some(place) = state.aside.pop_front() {
+                    state = self.run_aside(state, place, &mut now);
+                } else if let Some(next) = state.next() {
+                    drop(state);
+                    state = self.run(next, &mut now);
+                } else {
+                    break;
+                }
             }
             state.helpers_working -= 1;
             state.helpers_wanted -= 1;
         }
+    }
+
+    /// Runs one job of a queue that is set aside, and returns the queue to the others.
+    fn run_aside(
+        &self,
+        mut state: MutexGuard<'_, State>,
+        place: usize,
+        clock: &mut Instant,
+    ) -> MutexGuard<'_, State> {
+        state.running_aside += 1;
+        // This helper may have queued a job again, which must not wait for it now.
+        let task = if state.turns.is_empty() { None } else { state.sleeping_task.take() };
+        let next = state.take_first_of(place);
+        drop(state);
+        task.into_iter().for_each(Waker::wake);
+        let mut state = self.run(next, clock);
+        state.running_aside -= 1;
+        state.queues[place].is_aside = false;
+        let left = state.queues[place].jobs.len();
+        state.queued += left;
+        state.turns.extend((left > 0).then_some(place));
+        state
     }
 
     /// Polls a job, and charges its caller for the time since `clock`, which it moves on.
@@ -187,7 +258,12 @@ impl Shared {
         } else if job.is_woken {
             state.enqueue(key, queue);
         }
-        state.queues[queue].worked += *clock - began;
+        let took = *clock - began;
+        state.queues[queue].worked += took;
+        if took >= LONG_POLL && state.helpers > 0 {
+            let until = &mut state.queues[queue].costly_until;
+            *until = Some(*clock + SET_ASIDE_MAX.min(took * SET_ASIDE_FACTOR)).max(*until);
+        }
         state
     }
 
@@ -197,33 +273,28 @@ impl Shared {
 }
 
 impl State {
-    fn enqueue(&mut self, job: usize, queue: usize) {
-        if self.queues[queue].jobs.is_empty() {
-            self.turns.push_back(queue);
+    fn enqueue(&mut self, job: usize, place: usize) {
+        let queue = &mut self.queues[place];
+        if !queue.is_aside {
+            self.turns.extend(queue.jobs.is_empty().then_some(place));
+            self.queued += 1;
         }
-        self.queues[queue].jobs.push_back(job);
-        self.queued += 1;
+        queue.jobs.push_back(job);
     }
 
     fn next(&mut self) -> Option<(usize, Work)> {
-        loop {
-            let queue = &mut self.queues[*self.turns.front().filter(|_| !self.is_stopped)?];
-            if queue.worked >= TIME_SLICE {
-                queue.worked = Duration::ZERO;
-                self.turns.rotate_left(1);
-                continue;
-            }
-            let key = queue.jobs.pop_front().expect("an empty queue has no turn");
-            if queue.jobs.is_empty() {
-                self.turns.pop_front();
-            }
-            self.queued -= 1;
-            self.jobs[key].is_woken = false;
-            return Some((
-                key,
-                self.jobs[key].work.take().expect("a job that runs is in no queue"),
-            ));
+        let place = *self.turns.front().filter(|_| !self.is_stopped)?;
+        if self.queues[place].jobs.len() == 1 {
+            self.turns.pop_front();
         }
+        self.queued -= 1;
+        Some(self.take_first_of(place))
+    }
+
+    fn take_first_of(&mut self, place: usize) -> (usize, Work) {
+        let key = self.queues[place].jobs.pop_front().expect("an empty queue has no turn");
+        self.jobs[key].is_woken = false;
+        (key, self.jobs[key].work.take().expect("a job that runs is in no queue"))
     }
 }
 
@@ -282,8 +353,9 @@ mod tests {
         let mut executor = FairExecutor::with_helpers(2);
         let mut threads_for = async |jobs: usize| {
             let (tell, mut told) = mpsc::unbounded_channel();
-            for tell in std::iter::repeat_n(tell, jobs) {
-                executor.execute(member(7), async move {
+            for (caller, tell) in (1..).zip(std::iter::repeat_n(tell, jobs)) {
+                // A sleep that lasts too long sets its caller aside.
+                executor.execute(member(caller), async move {
                     thread::sleep(TIME_SLICE);
                     tell.send(thread::current().id()).unwrap();
                 });
@@ -309,10 +381,13 @@ mod tests {
                 while asked.recv().await.is_some() && answer.send(()).await.is_ok() {}
             });
             executor.execute(member(pair), async move {
-                for _ in 0..200 {
+                for round in 0..200 {
                     ask.send(()).await.unwrap();
                     answered.recv().await.unwrap();
                     std::hint::black_box(vec![1_u8; 10_000]);
+                    if round == pair {
+                        thread::sleep(LONG_POLL);
+                    }
                 }
                 tell.send(()).unwrap();
             });
@@ -322,23 +397,34 @@ mod tests {
         tokio::time::timeout(Duration::from_secs(60), all).await.unwrap().unwrap();
     }
 
-    mod known_issues {
-        use super::*;
+    /// The runtime's thread also watches the sockets, and hands out the node's replies.
+    #[tokio::test]
+    async fn a_caller_whose_polls_are_all_long_holds_up_nobody_else() {
+        let (mut executor, mut held_up) = (FairExecutor::with_helpers(3), 0);
+        for _ in 0..10 {
+            let (tell, told) = oneshot::channel();
+            executor.execute(member(7), async move {
+                thread::sleep(Duration::from_millis(20));
+                tell.send(thread::current().id()).unwrap();
+            });
+            held_up += usize::from(told.await.unwrap() == thread::current().id());
+        }
+        assert!(held_up <= 1, "{held_up} long polls hold up the runtime's thread");
+    }
 
-        /// clients-84. The runtime's thread also watches the sockets, and hands out the node's replies.
-        #[tokio::test]
-        #[should_panic(expected = "long polls hold up the runtime's thread")]
-        async fn a_caller_whose_polls_are_all_long_holds_up_nobody_else() {
-            let (mut executor, mut held_up) = (FairExecutor::with_helpers(3), 0);
-            for _ in 0..10 {
-                let (tell, told) = oneshot::channel();
-                executor.execute(member(7), async move {
-                    thread::sleep(Duration::from_millis(20));
-                    tell.send(thread::current().id()).unwrap();
-                });
-                held_up += usize::from(told.await.unwrap() == thread::current().id());
-            }
-            assert!(held_up <= 1, "{held_up} long polls hold up the runtime's thread");
+    #[tokio::test]
+    async fn a_caller_whose_polls_are_long_takes_one_thread_however_many_jobs_it_has() {
+        let (mut executor, running) = (FairExecutor::with_helpers(3), Arc::new(Mutex::new(())));
+        let (tell, mut told) = mpsc::unbounded_channel();
+        for (tell, running) in std::iter::repeat_n((tell, running), 8) {
+            executor.execute(member(7), async move {
+                let alone = running.try_lock();
+                thread::sleep(Duration::from_millis(30));
+                tell.send(alone.is_ok()).unwrap();
+            });
+        }
+        for _ in 0..8 {
+            assert_eq!(told.recv().await, Some(true));
         }
     }
 }
