@@ -56,6 +56,11 @@ impl Callers {
         }
     }
 
+    /// How many more connections the node has the open files for.
+    pub fn spare_connections(&self) -> usize {
+        self.connections_max - self.connections.load(Relaxed)
+    }
+
     pub fn admit(self: Arc<Self>, certificate: &Certificate) -> Result<ConnectionSlot, Problem> {
         let caller = certificate.identity.caller().ok_or_else(Problem::forbidden)?;
         if self.policy.current().is_revoked(certificate.serial) {
@@ -63,9 +68,7 @@ impl Callers {
         }
         let mut known = self.known();
         let own = self.state_of(caller, &mut known);
-        if own.connections
-            >= CALLER_CONNECTIONS_MAX.min(self.connections_max - self.connections.load(Relaxed))
-        {
+        if own.connections >= CALLER_CONNECTIONS_MAX.min(self.spare_connections()) {
             let message = format!(
                 "you already have {} connections to this node; reuse them, or close some",
                 own.connections
