@@ -163,11 +163,15 @@ async fn transfer(session: Caller, request: Request) -> TransferResult {
 /// A batch fails as a whole if it is malformed, or if every well-formed transfer got `retry`. Callers
 /// and proxies go by the status when they decide to wait, or to try another node.
 async fn transfers(session: Caller, request: Request) -> Result<BatchResults, TransferResult> {
-    let batch =
-        request::body(request, BATCH_BYTES_MAX).await.and_then(|body| request::batch(&body));
-    let Batch { transfers, ordered } =
-        batch.map_err(|problem| TransferResult::refused(None, problem))?;
-    let (ids, items): (Vec<_>, _) = transfers.into_iter().map(|it| (it.id, it.transfer)).unzip();
+    let refused = |problem| TransferResult::refused(None, problem);
+    let body = request::body(request, BATCH_BYTES_MAX).await.map_err(refused)?;
+    let Batch { transfers, ordered } = request::batch(&body).map_err(refused)?;
+    let mut ids = Vec::with_capacity(transfers.len());
+    let items = (0..transfers.len()).map(|place| {
+        let ParsedTransfer { id, transfer } = request::transfer(transfers[place].get().as_bytes());
+        ids.push(id);
+        transfer
+    });
     let results = batch::run(&session, items, ordered, batch::START_WITHIN).await;
 
     let refusal = match batch::common_refusal(results.iter().flatten()) {

@@ -26,8 +26,9 @@ pub(crate) struct ParsedTransfer {
     pub transfer: Result<PaymentStep, Problem>,
 }
 
-pub(super) struct Batch {
-    pub transfers: Vec<ParsedTransfer>,
+pub(super) struct Batch<'a> {
+    /// Each is valid JSON, and has yet to be read by [`transfer`].
+    pub transfers: Vec<&'a RawValue>,
     pub ordered: bool,
 }
 
@@ -177,15 +178,12 @@ pub(super) struct BatchRequest<'a> {
     ordered: bool,
 }
 
-pub(super) fn batch(json: &[u8]) -> Result<Batch, Problem> {
+pub(super) fn batch(json: &[u8]) -> Result<Batch<'_>, Problem> {
     let BatchRequest { transfers, ordered } = object(json)?;
     if transfers.len() > BATCH_MAX {
         return Err(Problem::too_many("transfers", BATCH_MAX));
     }
-    Ok(Batch {
-        transfers: transfers.iter().map(|item| transfer(item.get().as_bytes())).collect(),
-        ordered,
-    })
+    Ok(Batch { transfers, ordered })
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -230,8 +228,10 @@ pub(super) fn object<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Proble
     if !json.trim_ascii_start().starts_with(b"{") {
         return Err(Problem::invalid("malformed_json", "expected a JSON object"));
     }
-    serde_json::from_slice(json)
-        .map_err(|error| Problem::invalid("malformed_json", error.to_string()))
+    // Given bytes, the parser would check the encoding of each string by itself, which is slower.
+    let text = str::from_utf8(json).map_err(|error| error.to_string());
+    text.and_then(|text| serde_json::from_str(text).map_err(|error| error.to_string()))
+        .map_err(|why| Problem::invalid("malformed_json", why))
 }
 
 /// Like [`object`], for a body that may be left out because all its fields may.

@@ -1,8 +1,7 @@
 //! The JSON responses, which the HTTP API and the command line share.
 
-use axum::Json;
-use axum::http::StatusCode;
-use axum::http::header::RETRY_AFTER;
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER};
+use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use ledger::{AccountReport, AccountStatus, DeclineReason, OpeningResult, StepOutcome, Timestamp};
 use schemars::JsonSchema;
@@ -330,8 +329,12 @@ impl IntoResponse for BatchResults {
     }
 }
 
-fn respond(status: StatusCode, body: impl Serialize) -> Response {
-    let mut response = (status, Json(body)).into_response();
+/// `axum::Json` makes a call for every few bytes that it writes, which a batch or a page would notice.
+pub(super) fn respond(status: StatusCode, body: impl Serialize) -> Response {
+    let json = serde_json::to_vec(&body).expect("an answer is plain data");
+    let mut response = Response::new(json.into());
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
     if status == StatusCode::TOO_MANY_REQUESTS {
         let seconds = service::RETRY_AFTER.as_millis().div_ceil(1_000) as u64;
         response.headers_mut().insert(RETRY_AFTER, seconds.into());
@@ -351,7 +354,7 @@ impl IntoResponse for Mismatch {
                     loss: loss
                         .map(|it| LossJson { loss: it.name(), resend_since: it.resend_since() }),
                 });
-                with_loss((StatusCode::PRECONDITION_FAILED, Json(body)).into_response(), loss)
+                with_loss(respond(StatusCode::PRECONDITION_FAILED, body), loss)
             }
         }
     }

@@ -1,7 +1,8 @@
 //! Runs a client's batch of transfers, for both HTTP and gRPC.
 //!
-//! The transfers of an independent batch all start at once, except that those with the same ID wait
-//! for each other. An ordered batch has the same result as if its transfers ran one after another.
+//! The module `independent` runs a batch that is not ordered.
+//!
+//! An ordered batch has the same result as if its transfers ran one after another.
 //! Its successive debits of one account form a [`Chain`], which the node decides in one round. From
 //! rules 3, so do its successive plain transfers, whichever accounts they debit.
 //!
@@ -16,6 +17,8 @@
 //! A debit account that is not open stops an ordered batch. Otherwise, once it had been opened, a
 //! copy of the batch would settle that transfer after the later ones. Only unused IDs are reported as
 //! stopped, since a member may take that for unpaid.
+
+mod independent;
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
@@ -46,17 +49,29 @@ const LOOKUPS_IN_FLIGHT: usize = 100;
 /// not affect the others. No transfer starts later than `start_within` from now.
 pub(crate) async fn run(
     session: &Session,
-    items: Vec<Result<PaymentStep, Problem>>,
+    items: impl ExactSizeIterator<Item = Result<PaymentStep, Problem>>,
     ordered: bool,
     start_within: Duration,
 ) -> Vec<Result<Reply, Problem>> {
     let _charge = session.memory.charge(items.len() * ITEM_BYTES);
     let last_start = Instant::now() + start_within;
+    if ordered {
+        run_in_order(session, items.collect(), last_start).await
+    } else {
+        independent::run(session, items, last_start).await
+    }
+}
+
+async fn run_in_order(
+    session: &Session,
+    items: Vec<Result<PaymentStep, Problem>>,
+    last_start: Instant,
+) -> Vec<Result<Reply, Problem>> {
     let transfers: Vec<_> = items.iter().flatten().copied().collect();
-    let mut schedule = Schedule::new(transfers, ordered);
-    schedule.joined_max = if ordered && session.rules() >= Rules::V3 { BATCH_MAX } else { 0 };
+    let mut schedule = Schedule::new(transfers);
+    schedule.joined_max = if session.rules() >= Rules::V3 { BATCH_MAX } else { 0 };
     let (sender, mut answers) = mpsc::unbounded_channel();
-    let (mut collected, mut may_look_up) = (Vec::new(), ordered);
+    let (mut collected, mut may_look_up) = (Vec::new(), true);
     session.submit(schedule.start().into_iter(), &sender);
     while schedule.running > 0
         && timeout(REPLY_TIMEOUT, answers.recv_many(&mut collected, BATCH_MAX)).await.is_ok()
@@ -64,8 +79,7 @@ pub(crate) async fn run(
         let is_resent = collected.iter().any(|answer: &Answer| repeats_a_decision(&answer.reply));
         let replies: Vec<_> = collected.drain(..).map(|it| (it.tag as usize, it.reply)).collect();
         for (step, mut reply) in replies {
-            if ordered
-                && is_forbidden(&reply)
+            if is_forbidden(&reply)
                 && let Some(debit) = schedule.debit_before_others(step)
             {
                 reply = why_forbidden(session, debit).await;
@@ -227,13 +241,13 @@ struct Step {
 }
 
 impl Schedule {
-    fn new(transfers: Vec<PaymentStep>, ordered: bool) -> Self {
+    fn new(transfers: Vec<PaymentStep>) -> Self {
         let (mut steps, mut startable) = (Vec::<Step>::new(), Vec::new());
         let mut last_step = HashMap::with_capacity(transfers.len());
         for (index, Payment { id, debit, .. }) in transfers.iter().map(|it| it.payment).enumerate()
         {
             let same_id = last_step.get(&id).copied();
-            let earlier = if ordered { steps.len().checked_sub(1) } else { same_id };
+            let earlier = steps.len().checked_sub(1);
             // The transfer extends the step before it, if that debits the same account and lacks its ID.
             let chain = earlier.filter(|&step| {
                 same_id != Some(step) && transfers[steps[step].transfers[0]].payment.debit == debit
@@ -407,7 +421,7 @@ mod tests {
     /// An ordered batch under rules 3.
     fn joining(transfers: &[Transfer]) -> Schedule {
         let steps = transfers.iter().copied().map(Into::into).collect();
-        Schedule { joined_max: BATCH_MAX, ..Schedule::new(steps, true) }
+        Schedule { joined_max: BATCH_MAX, ..Schedule::new(steps) }
     }
 
     /// Starts the only call that can, and returns its step and its IDs.
@@ -451,7 +465,7 @@ mod tests {
     #[test]
     fn successive_debits_of_an_account_are_forbidden_together() {
         let transfers = [(1, 50), (2, 50), (2, 50), (3, 1)].map(transfer);
-        let mut schedule = Schedule::new(transfers.map(Into::into).into(), true);
+        let mut schedule = Schedule::new(transfers.map(Into::into).into());
         schedule.start();
         // Admission control let in only the start of the first chain.
         schedule.finish(0, Reply::Batch(vec![Reply::Forbidden]));
