@@ -2,10 +2,12 @@
 # clients.sh PROGRAM timing | clients.sh PROGRAM SECONDS FACTOR DAY...   See README.md.
 set -euo pipefail
 here=$(realpath "$(dirname "$0")") program=$(realpath "$1") target=$PWD/target work=$(mktemp -d)
+export ACCOUNTS=${ACCOUNTS:-200000}
 trap '"$program" lab down --dir "$work/lab" >/dev/null 2>&1; rm -r "$work"' EXIT
 {
   echo account,member,opening_balance,overdraft_limit
-  seq 200000 | awk '{ print $1 "," ($1 - 1) % 8 + 1 ",1000000000,0" }'
+  seq "$ACCOUNTS" | awk '{ print $1 "," ($1 - 1) % 8 + 1 ",1000000000,0" }'
+  echo "$((ACCOUNTS + 1)),9,0,0"
 } >"$work/accounts.csv"
 "$program" lab up --dir "$work/lab" --accounts "$work/accounts.csv" >/dev/null 2>&1
 cd "$work/lab"
