@@ -22,6 +22,7 @@
 //! | `preparation` | How a gateway derives a post, a void or a return from the earlier steps |
 //! | `basis` | How the home knows that those earlier steps still stand |
 //! | `passes`, `message` | The rules that decide a step. Start here |
+//! | `prefetch` | What each pass brings into the CPU's cache before it begins |
 //! | `holds` | The open holds of a partition's accounts |
 //! | `notice` | What a step leaves in the members' feeds |
 //!
@@ -32,6 +33,7 @@ pub(crate) mod holds;
 pub(crate) mod message;
 pub(crate) mod notice;
 pub(crate) mod passes;
+mod prefetch;
 pub(crate) mod preparation;
 pub(crate) mod step;
 pub(crate) mod terms;
@@ -140,6 +142,12 @@ impl Partition {
     pub fn recent_step(&self, key: StepKey) -> Option<RecentStep> {
         let plain = (key.number == 0).then(|| self.recent_decision(key.id)).flatten();
         plain.map(RecentStep::from).or_else(|| self.state.payments.window.get(key))
+    }
+
+    /// Warms the CPU's cache with what [`Self::recent_step`] reads for these keys.
+    pub fn prefetch_steps(&self, keys: impl Iterator<Item = StepKey> + Clone) {
+        self.prefetch_ids(keys.clone().filter(|key| key.number == 0).map(|key| key.id));
+        self.state.payments.window.prefetch_decisions(keys);
     }
 
     /// Runs once an epoch has written its last record, and has switched the rules if it does.
