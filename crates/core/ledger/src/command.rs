@@ -26,6 +26,8 @@ pub struct Entry {
 /// In a packed entry, what a command that is no plain transfer begins with. The others begin with their
 /// place in [`PACKED_COMMANDS`].
 const OTHER_COMMAND: u8 = u8::MAX;
+/// What the derived encoding of a [`Command::Step`] begins with.
+const STEP: u8 = 8;
 const PACKED_COMMANDS: [fn(Request) -> Command; 4] =
     [Command::Transfer, Command::Chained, Command::Ordered, Command::ChainedOrdered];
 
@@ -43,6 +45,11 @@ impl Entry {
                 Command::Chained(request) => (1, request),
                 Command::Ordered(request) => (2, request),
                 Command::ChainedOrdered(request) => (3, request),
+                Command::Step(request) => {
+                    bytes.extend([OTHER_COMMAND, STEP]);
+                    request.write(bytes);
+                    continue;
+                }
                 other => {
                     encode(&(OTHER_COMMAND, other), bytes);
                     continue;
@@ -58,6 +65,9 @@ impl Entry {
         let (mut decoder, mut rows) = (Decoder(bytes), Rows::default());
         let (epoch, time) = decoder.take()?;
         let commands = decoder.list(|decoder| match decoder.word(1)? as u8 {
+            OTHER_COMMAND if decoder.skip(STEP) => {
+                Some(Command::Step(StepRequest::read(decoder)?.into()))
+            }
             OTHER_COMMAND => decoder.take().ok(),
             0 => rows.read_request(decoder).map(Command::Transfer),
             kind => Some(PACKED_COMMANDS.get(usize::from(kind))?(rows.read_request(decoder)?)),

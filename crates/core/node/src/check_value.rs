@@ -9,7 +9,7 @@ use std::ops::{Add, AddAssign};
 
 use ledger::{ArchiveOffset, Command, PaymentStep, StepRequest, Transfer};
 use serde::{Deserialize, Serialize};
-use service::Call;
+use service::{Call, PaymentCall};
 
 /// The check value of several things is the sum of theirs, so batches can be split and joined.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -19,6 +19,7 @@ impl CheckValue {
     pub fn of_call(call: &Call) -> Self {
         match call {
             Call::Signed(signed) => Self::of_call(&signed.1),
+            Call::Payment(call) if let PaymentCall::Begin(step) = &**call => Self::of_step(step),
             Call::Payment(step) => Self::of_encoded(step),
             Call::PaymentChain(chain) => chain.transfers().iter().map(Self::of_step).sum(),
             _ => Self::of(call.transfers()),
@@ -56,7 +57,7 @@ impl CheckValue {
     }
 
     pub(crate) fn of_step(step: &PaymentStep) -> Self {
-        Self::of_encoded(step)
+        Self::mix([step.crc().into()])
     }
 
     /// A later step's value begins anew when its gateway has derived the request.

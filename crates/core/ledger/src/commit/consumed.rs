@@ -10,6 +10,7 @@ use crate::commit::epoch::Phase;
 use crate::commit::message::{Body, CreditVote, Requests, Times, Verdicts, Votes};
 use crate::commit::shared::SharedBody;
 use crate::encoding::{Decoder, Rows, encode};
+use crate::payments::message::StepRequests;
 use crate::{Outcome, PartitionId};
 
 /// Begins a packed body. The bodies of data format 17 and earlier are plain postcard and begin with a
@@ -33,11 +34,17 @@ impl Consumed {
         let (mut bytes, mut rows) = (Vec::with_capacity(256), Rows::default());
         encode(&(PACKED, times), &mut bytes);
         for (sender, body) in messages {
-            let rest = without_transfers(body);
             let header = u32::from(sender.0) << 3 | (body.phase() as u32) << 1;
-            encode(&(header | u32::from(!rest.is_empty())), &mut bytes);
-            if !rest.is_empty() {
-                encode(&rest, &mut bytes);
+            if let Some((Requests { receipts, .. }, steps)) = body.as_wide_requests() {
+                let rest = Requests { receipts: receipts.clone(), ..Requests::default() };
+                encode(&(header | 1, Body::WIDE_REQUESTS, rest), &mut bytes);
+                steps.write(&mut bytes);
+            } else {
+                let rest = without_transfers(body);
+                encode(&(header | u32::from(!rest.is_empty())), &mut bytes);
+                if !rest.is_empty() {
+                    encode(&rest, &mut bytes);
+                }
             }
             pack_transfers(body, &mut rows, &mut bytes);
         }
@@ -55,6 +62,10 @@ impl Consumed {
             let header = decoder.number()?;
             let mut body = match header & 1 {
                 0 => Body::empty(*Phase::ALL.get(header >> 1 & 3)?),
+                _ if decoder.skip(Body::WIDE_REQUESTS) => {
+                    let (rest, steps) = (decoder.take().ok()?, StepRequests::read(&mut decoder)?);
+                    Body::Requests(Requests { steps: Some(steps.into()), ..rest })
+                }
                 _ => decoder.take().ok()?,
             };
             unpack_transfers(&mut body, &mut rows, &mut decoder)?;

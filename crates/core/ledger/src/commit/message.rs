@@ -223,8 +223,22 @@ impl Body {
     ///
     /// Every replica must compute the same value, so it is part of the log's format.
     pub fn checksum(&self, from: PartitionId, to: PartitionId, step: Step) -> u64 {
-        let place = Checksum(step.0).with(u64::from(from.0) << 16 | u64::from(to.0));
-        place.after(self)
+        let mut checksum = Checksum(step.0).with(u64::from(from.0) << 16 | u64::from(to.0));
+        let Some((requests, steps)) = self.as_wide_requests() else { return checksum.after(self) };
+        encode(&(Self::WIDE_REQUESTS, requests), &mut checksum);
+        steps.write(&mut checksum);
+        checksum.0
+    }
+
+    /// The first byte of an `Encoded::WideRequests`.
+    pub const WIDE_REQUESTS: u8 = 3;
+
+    /// Its two parts, if it is encoded so. The steps have a faster codec than the derived one.
+    pub fn as_wide_requests(&self) -> Option<(&Requests, &StepRequests)> {
+        match self {
+            Self::Requests(it) if it.debits.is_empty() => Some((it, it.steps.as_deref()?)),
+            _ => None,
+        }
     }
 }
 
@@ -265,6 +279,12 @@ impl Sink for Checksum {
     #[inline]
     fn byte(&mut self, byte: u8) {
         *self = self.with(byte.into());
+    }
+
+    /// The derived encoding gives these one at a time.
+    #[inline(always)]
+    fn fixed(&mut self, word: u64) {
+        *self = word.to_le_bytes().into_iter().map(u64::from).fold(*self, Self::with);
     }
 
     #[inline]

@@ -31,6 +31,20 @@ pub(crate) trait Sink {
         }
     }
 
+    /// Takes a number of fixed width: see `fixed`.
+    #[inline(always)]
+    fn fixed(&mut self, word: u64) {
+        self.word(word, 8);
+    }
+
+    /// Takes a [`TransferId`](crate::TransferId), with its length.
+    #[inline(always)]
+    fn id(&mut self, id: u128) {
+        self.byte(16);
+        self.word(id as u64, 8);
+        self.word((id >> 64) as u64, 8);
+    }
+
     /// Takes the bytes as words of eight, and then the rest.
     #[inline]
     fn bytes(&mut self, bytes: &[u8]) {
@@ -82,7 +96,7 @@ impl ser::Error for Refused {
 type Written = Result<(), Refused>;
 
 /// The highest bit of each byte, which says that another byte of the number follows.
-const MORE: u64 = 0x8080_8080_8080_8080;
+pub(super) const MORE: u64 = 0x8080_8080_8080_8080;
 
 /// Moves each seven of the lowest 56 bits into a byte of their own.
 #[inline]
@@ -90,6 +104,14 @@ fn spread(bits: u64) -> u64 {
     let bits = bits & 0x0fff_ffff | (bits & 0x00ff_ffff_f000_0000) << 4;
     let bits = bits & 0x0000_3fff_0000_3fff | (bits & 0x0fff_c000_0fff_c000) << 2;
     bits & 0x007f_007f_007f_007f | (bits & 0x3f80_3f80_3f80_3f80) << 1
+}
+
+/// The reverse of [`spread`].
+#[inline]
+pub(super) fn gather(bytes: u64) -> u64 {
+    let bits = bytes & 0x007f_007f_007f_007f | (bytes & 0x7f00_7f00_7f00_7f00) >> 1;
+    let bits = bits & 0x0000_3fff_0000_3fff | (bits & 0x3fff_0000_3fff_0000) >> 2;
+    bits & 0x0fff_ffff | (bits & 0x0fff_ffff_0000_0000) >> 4
 }
 
 impl<S: Sink> Encoder<'_, S> {

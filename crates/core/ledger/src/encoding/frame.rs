@@ -32,6 +32,12 @@ impl Frame<'_> {
     /// Writes a `Record::Posted`.
     #[inline(always)]
     pub fn posted(&mut self, posting: &Posting) {
+        self.byte(1);
+        self.posting(posting);
+    }
+
+    #[inline(always)]
+    pub fn posting(&mut self, posting: &Posting) {
         let Posting {
             transfer,
             account,
@@ -45,7 +51,6 @@ impl Frame<'_> {
             skip_link,
             mark,
         } = *posting;
-        self.byte(1);
         self.id(transfer.0);
         self.number(account.get());
         self.number(member.get().into());
@@ -76,13 +81,6 @@ impl Frame<'_> {
             Outcome::Declined(reason) => self.word((reason as u64) << 8 | 1, 2),
         }
         self.number(time.0);
-    }
-
-    #[inline(always)]
-    fn id(&mut self, id: u128) {
-        self.byte(16);
-        self.word(id as u64, 8);
-        self.word((id >> 64) as u64, 8);
     }
 
     #[inline(always)]

@@ -12,6 +12,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
+use self::encoder::{MORE, gather};
 pub(crate) use self::encoder::{Sink, encode};
 pub(crate) use self::frame::{FRAME_ROOM, Frame};
 pub(crate) use self::rows::Rows;
@@ -64,6 +65,39 @@ impl<'a> Decoder<'a> {
         Some(number)
     }
 
+    /// Like [`Self::number`], but quicker for one of many bytes.
+    #[inline(always)]
+    pub fn wide_number(&mut self) -> Option<u64> {
+        let Some((&eight, &[ninth, tenth, ..])) = self.0.split_first_chunk() else {
+            return self.take().ok();
+        };
+        let word = u64::from_le_bytes(eight);
+        let (number, len) = match !word & MORE {
+            0 if ninth >= 0x80 && tenth != 1 => return self.take().ok(),
+            0 => (gather(word) | u64::from(ninth) << 56, 9 + usize::from(ninth >> 7)),
+            ends => (gather(word & (ends ^ (ends - 1))), ends.trailing_zeros() as usize / 8 + 1),
+        };
+        self.0 = &self.0[len..];
+        Some(number)
+    }
+
+    #[inline(always)]
+    pub fn bytes(&mut self, len: usize) -> Option<&'a [u8]> {
+        self.0.split_off(..len)
+    }
+
+    /// Passes over the next byte if it is this one. Returns whether it was.
+    #[inline(always)]
+    pub fn skip(&mut self, byte: u8) -> bool {
+        self.0.strip_prefix(&[byte]).map(|rest| self.0 = rest).is_some()
+    }
+
+    /// Reads an `Option`, which is the inner one.
+    #[inline(always)]
+    pub fn option<T>(&mut self, some: impl FnOnce(&mut Self) -> Option<T>) -> Option<Option<T>> {
+        if self.skip(1) { some(self).map(Some) } else { self.skip(0).then_some(None) }
+    }
+
     /// Reads a length, and that many items, each of at least one byte.
     #[inline]
     pub fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Option<T>) -> Option<Vec<T>> {
@@ -86,10 +120,16 @@ impl<'a> Decoder<'a> {
 
 /// The CRC-32 of a value's encoding, which must be shorter than 256 bytes. It allocates nothing.
 pub fn crc_of_encoded(value: &impl Serialize) -> u32 {
+    with_frame(|frame| encode(value, frame), crc32fast::hash)
+}
+
+/// Gives `read` the bytes that `write` makes, which must be fewer than 256.
+#[inline(always)]
+pub(crate) fn with_frame<T>(write: impl FnOnce(&mut Frame), read: impl FnOnce(&[u8]) -> T) -> T {
     let mut frame = Frame { room: &mut [0; FRAME_ROOM], len: 0 };
-    encode(value, &mut frame);
+    write(&mut frame);
     assert!(frame.len < 256, "the value is too long for a frame");
-    crc32fast::hash(&frame.room[..frame.len])
+    read(&frame.room[..frame.len])
 }
 
 /// Appends the same bytes that `postcard::to_stdvec` returns, in a fraction of the time.

@@ -6,8 +6,11 @@
 use std::{fmt, mem};
 
 use super::record::{CHECKSUM_LEN, checksum};
-use crate::encoding::{FRAME_ROOM, Frame, encode};
-use crate::{ArchiveBatch, ArchiveDigest, ArchiveOffset, Decision, Posting, Record, StepKey};
+use crate::encoding::{FRAME_ROOM, Frame, Sink, encode};
+use crate::{
+    ArchiveBatch, ArchiveDigest, ArchiveOffset, Decision, FeedChecksum, MemberId, Notice, Posting,
+    PostingDetail, Record, StepDecision, StepKey,
+};
 
 /// How much room is cleared at once.
 const GROWTH: usize = 4096;
@@ -58,6 +61,44 @@ impl NewRecords {
         );
         self.batch.decisions.push((StepKey::first(decision.transfer.id), at));
         at
+    }
+
+    /// Likewise for a [`Record::StepDecided`].
+    pub fn push_step(&mut self, decision: &StepDecision) -> ArchiveOffset {
+        let at = self.frame(|frame| {
+            frame.byte(5);
+            decision.write(frame);
+        });
+        self.batch.decisions.push((decision.step.key(), at));
+        at
+    }
+
+    /// Likewise for a [`Record::StepPosted`].
+    pub fn push_step_posting(
+        &mut self,
+        posting: &Posting,
+        detail: &PostingDetail,
+    ) -> ArchiveOffset {
+        self.frame(|frame| {
+            frame.byte(6);
+            frame.posting(posting);
+            detail.write(frame);
+        })
+    }
+
+    /// Likewise for a [`Record::Notified`].
+    pub fn push_notice(
+        &mut self,
+        member: MemberId,
+        notice: &Notice,
+        mark: FeedChecksum,
+    ) -> ArchiveOffset {
+        self.frame(|frame| {
+            frame.byte(7);
+            frame.number(member.get().into());
+            notice.write(frame);
+            frame.word(u32::from_le_bytes(mark.0).into(), 4);
+        })
     }
 
     #[inline(always)]
@@ -116,7 +157,7 @@ mod tests {
 
     use super::*;
     use crate::DeclineReason::*;
-    use crate::{Balance, CutoffNumber, FeedChecksum, Outcome, Timestamp, Transfer, TransferId};
+    use crate::{Balance, CutoffNumber, Outcome, Timestamp, Transfer, TransferId};
 
     #[test]
     fn postings_and_decisions_with_numbers_of_every_length_have_their_derived_encoding() {

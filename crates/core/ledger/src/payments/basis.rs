@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::with_frame;
 use crate::{
     ArchiveOffset, Epoch, Partition, Placement, StepAction, StepDecision, StepKey, StepRequest,
     Timestamp,
@@ -19,11 +20,11 @@ use crate::{
 
 /// A hash of a decision. It is keyed, so that no member can make two decisions that share one.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct StepDigest(#[serde(with = "crate::encoding::fixed::word")] u64);
+pub struct StepDigest(#[serde(with = "crate::encoding::fixed::word")] pub(crate) u64);
 
 impl StepDecision {
     pub fn digest(&self, placement: &Placement) -> StepDigest {
-        StepDigest(placement.hash_encoded(self))
+        StepDigest(with_frame(|frame| self.write(frame), |bytes| placement.hash(bytes)))
     }
 }
 

@@ -12,6 +12,7 @@ use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 use crate::commit::message::Checksum;
+use crate::encoding::Sink;
 use crate::model::account_table::Alarm;
 use crate::{AccountId, Divergence, Map, MemberId, Partition, Payment, Timestamp, TransferId};
 
@@ -37,7 +38,17 @@ struct Hold {
 
 impl Hold {
     fn is_intact(&self, key: HoldKey) -> bool {
-        self.check == Checksum::of(&(key, self.payment, self.payer))
+        self.check == Self::check_of(key, &self.payment, self.payer)
+    }
+
+    /// The checksum of the three's derived encoding, which checkpoints store.
+    fn check_of((expires, id): HoldKey, payment: &Payment, payer: MemberId) -> u64 {
+        let mut checksum = Checksum::default();
+        checksum.number(expires.0);
+        checksum.id(id.0);
+        payment.write(&mut checksum);
+        checksum.number(payer.get().into());
+        checksum.0
     }
 }
 
@@ -73,10 +84,10 @@ impl Holds {
         self.members.get(&member).map_or(0, |it| it.held)
     }
 
-    pub fn get(&self, key: HoldKey) -> Result<Option<Payment>, Divergence> {
+    pub fn get(&self, key: HoldKey) -> Result<Option<&Payment>, Divergence> {
         match self.open.get(&key) {
             Some(hold) if !hold.is_intact(key) => Err(Divergence::CheckValue),
-            hold => Ok(hold.map(|hold| hold.payment)),
+            hold => Ok(hold.map(|hold| &hold.payment)),
         }
     }
 
@@ -157,7 +168,7 @@ impl Partition {
     /// The key must be free.
     pub(crate) fn open_hold(&mut self, key: HoldKey, payment: Payment, payer: MemberId) {
         let Holds { open, members, .. } = &mut self.state.payments.holds;
-        open.insert_mut(key, Hold { payment, payer, check: Checksum::of(&(key, payment, payer)) });
+        open.insert_mut(key, Hold { payment, payer, check: Hold::check_of(key, &payment, payer) });
         members.entry(payer).or_default().add(&payment);
         self.held_funds.change(payment.debit, payment.legs.total().wide());
     }
@@ -199,6 +210,12 @@ mod tests {
         assert!(partition.held(payment(5).debit) == 5 && !partition.is_corrupt());
         partition.freeze().check_accounts().unwrap();
         partition
+    }
+
+    #[test]
+    fn a_hold_has_the_check_value_that_earlier_releases_stored() {
+        let (held, payer) = (payment(500), 300.try_into().unwrap());
+        assert_eq!(Hold::check_of(KEY, &held, payer), Checksum::of(&(KEY, held, payer)));
     }
 
     #[test]

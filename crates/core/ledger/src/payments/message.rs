@@ -65,11 +65,11 @@ impl Payment {
 
 /// Adds a step to the requests for its home and for the partitions of its legs.
 pub(crate) fn route(request: &StepRequest, placement: &Placement, messages: &mut [Requests]) {
-    let step = request.step;
+    let step = &request.step;
     let home = placement.of_id(step.payment.id);
     messages[home.index()].steps.get_or_insert_default().keys.push(*request);
     for (place, partition) in (0..).zip(step.payment.credit_partitions(*placement)) {
         let steps = messages[partition.index()].steps.get_or_insert_default();
-        steps.legs.push(LegRequest { step, place });
+        steps.legs.push(LegRequest { step: *step, place });
     }
 }

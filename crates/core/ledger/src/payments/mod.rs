@@ -23,12 +23,14 @@
 //! | `basis` | How the home knows that those earlier steps still stand |
 //! | `passes`, `message` | The rules that decide a step. Start here |
 //! | `prefetch` | What each pass brings into the CPU's cache before it begins |
+//! | `codec` | Fast forms of the derived encodings |
 //! | `holds` | The open holds of a partition's accounts |
 //! | `notice` | What a step leaves in the members' feeds |
 //!
 //! None of this happens before [`Rules::PAYMENTS`](crate::Rules::PAYMENTS).
 
 pub(crate) mod basis;
+mod codec;
 pub(crate) mod holds;
 pub(crate) mod message;
 pub(crate) mod notice;
@@ -43,10 +45,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::totals::RunningTotals;
 use crate::commit::dedup_window::{DedupWindow, Remembered};
-use crate::commit::message::Checksum;
 use crate::members::blocking::Blocks;
 use crate::members::opening::Quotas;
 use crate::payments::basis::StableArchive;
+use crate::payments::codec::ByWords;
 use crate::payments::holds::Holds;
 use crate::query::declines::DeclineLists;
 use crate::query::skip_links::Ladders;
@@ -98,7 +100,9 @@ impl Remembered for RecentStep {
     }
 
     fn check_value(&self) -> u64 {
-        Checksum::of(self)
+        let mut words = ByWords::default();
+        self.decision.write(&mut words);
+        words.0.with(self.origin.is_some().into()).with(self.origin.map_or(0, |call| call.0)).0
     }
 }
 

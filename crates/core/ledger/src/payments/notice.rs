@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, CutoffNumber, DeclineReason, Leg, PaymentStep, ReasonCode, Reference,
-    ReturnLabel, StepAction, StepDecision, StepKey, StepOutcome, Timestamp, TransferId,
+    ReturnLabel, StepAction, StepKey, StepOutcome, Timestamp, TransferId,
 };
 
 /// What a step's posting has besides the fields of a plain one.
@@ -90,12 +90,14 @@ pub enum HoldEvent {
     PostDeclined(DeclineReason),
 }
 
-impl StepDecision {
-    /// What both parties must be told of this decision, unless postings tell them or it had no effect.
-    pub(crate) fn news(&self) -> Option<HoldNews> {
-        let Self { step: PaymentStep { payment, action }, outcome, time } = *self;
-        let event = match (action, outcome) {
-            (StepAction::Hold(..), _) => HoldEvent::Held { expires: self.expires()? },
+impl PaymentStep {
+    /// What both parties must be told of this outcome, unless postings tell them or it had no effect.
+    pub(crate) fn news(&self, outcome: StepOutcome, time: Timestamp) -> Option<HoldNews> {
+        let payment = &self.payment;
+        let event = match (self.action, outcome) {
+            (StepAction::Hold(..), StepOutcome::Held) => {
+                HoldEvent::Held { expires: self.expires_if_held_at(time)? }
+            }
             (StepAction::Void(code), _) => HoldEvent::Voided(code),
             (StepAction::Expire, _) => HoldEvent::Expired,
             (StepAction::Post, StepOutcome::Declined(reason)) => HoldEvent::PostDeclined(reason),

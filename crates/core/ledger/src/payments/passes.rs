@@ -16,7 +16,7 @@ use crate::payments::holds::HoldKey;
 use crate::payments::message::{LegRequest, StepRequests, StepVerdicts};
 use crate::{
     AccountId, CallRef, Command, DeclineReason, Divergence, Entry, Event, Notice, Partition,
-    Payment, PaymentKind, PaymentStep, RecentStep, Record, StepAction, StepDecision, StepOutcome,
+    Payment, PaymentKind, PaymentStep, RecentStep, StepAction, StepDecision, StepOutcome,
     StepRequest,
 };
 
@@ -133,7 +133,7 @@ impl Partition {
 
     fn expire(&mut self, key: HoldKey, verdicts: &mut [Verdicts]) -> Result<(), Divergence> {
         let payment = self.release_hold(key)?;
-        self.notify(payment.debit, &self.expiry_of(payment))?;
+        self.notify(payment.debit, &self.expiry_of(payment).step, StepOutcome::Expired)?;
         let home = self.placement().of_id(payment.id);
         let payee = self.placement().of_account(payment.legs.first().credit);
         for receiver in [home].into_iter().chain((payee != home).then_some(payee)) {
@@ -146,7 +146,7 @@ impl Partition {
     /// overdue expires now, so that the outcome does not depend on how soon a leader noticed.
     fn post_or_void(
         &mut self,
-        &Ballot { request: &StepRequest { step, basis, .. }, legs, .. }: &Ballot,
+        &Ballot { request: StepRequest { step, basis, .. }, legs, .. }: &Ballot,
         verdicts: &mut [Verdicts],
     ) -> Result<Option<StepOutcome>, Divergence> {
         let Some(expires) = basis.and_then(|basis| basis.expires) else { return Ok(None) };
@@ -167,7 +167,7 @@ impl Partition {
             CreditVote::Postpone => return Ok(None),
         };
         self.release_hold(key)?;
-        self.debit_payer(&self.decision(step, outcome))?;
+        self.debit_payer(step, outcome)?;
         Ok(Some(outcome))
     }
 
@@ -179,11 +179,11 @@ impl Partition {
         verdicts: &mut [Verdicts],
         events: &mut Vec<Event>,
     ) -> Result<bool, Divergence> {
-        let StepRequest { step, origin, .. } = *request;
+        let StepRequest { ref step, origin, .. } = *request;
         let may_run = is_new && is_in_turn && !step.ends_a_hold();
         let outcome = if may_run { self.draw_funds(step, legs)? } else { ending };
         if let Some(StepOutcome::Declined(reason)) = outcome {
-            self.list_decline(&step, reason);
+            self.list_decline(step, reason);
         }
         let home = self.placement().of_id(step.payment.id);
         verdicts[home.index()].steps.get_or_insert_default().keys.push(outcome);
@@ -191,7 +191,7 @@ impl Partition {
             verdicts[receiver.index()].steps.get_or_insert_default().legs.push(outcome);
         }
         events.push(match outcome {
-            Some(outcome) => Event::StepDecided(origin, self.decision(step, outcome).into()),
+            Some(outcome) => Event::StepDecided(origin, self.decision(*step, outcome).into()),
             None => Event::Undecided(origin, step.payment.id, self.epoch().next()),
         });
         Ok(outcome.is_some())
@@ -200,19 +200,17 @@ impl Partition {
     /// Decides a pay, a hold or a return. Returns `None` if a leg is postponed.
     fn draw_funds(
         &mut self,
-        step: PaymentStep,
+        step: &PaymentStep,
         legs: CreditVote,
     ) -> Result<Option<StepOutcome>, Divergence> {
         let decline = |reason| Ok(Some(StepOutcome::Declined(reason)));
-        let payer = match (self.able_payer(&step), legs) {
+        let payer = match (self.able_payer(step), legs) {
             (Err(reason), _) | (_, CreditVote::Decline(reason)) => return decline(reason),
             (_, CreditVote::Postpone) => return Ok(None),
             (Ok(row), CreditVote::Accept) => row.member,
         };
-        let is_hold = matches!(step.action, StepAction::Hold(..));
-        let decision =
-            self.decision(step, if is_hold { StepOutcome::Held } else { StepOutcome::Settled });
-        if let Some(expires) = decision.expires() {
+        let expires = step.expires_if_held_at(self.time());
+        if let Some(expires) = expires {
             let (holds, key) = (&self.state.payments.holds, (expires, step.payment.id));
             // Only a false lookup can make the ID of an open hold seem new.
             if holds.get(key)?.is_some() {
@@ -223,8 +221,9 @@ impl Partition {
             }
             self.open_hold(key, step.payment, payer);
         }
-        self.debit_payer(&decision)?;
-        Ok(Some(decision.outcome))
+        let outcome = if expires.is_some() { StepOutcome::Held } else { StepOutcome::Settled };
+        self.debit_payer(step, outcome)?;
+        Ok(Some(outcome))
     }
 
     /// Only this pass tests the deadline, so a late retry still gets the first outcome.
@@ -238,15 +237,15 @@ impl Partition {
     }
 
     /// Posts the debits if the step has settled, and otherwise writes the payer's notice if it has one.
-    fn debit_payer(&mut self, decision: &StepDecision) -> Result<(), Divergence> {
-        let Payment { id, debit, legs, .. } = decision.step.payment;
-        if decision.outcome != StepOutcome::Settled {
-            return self.notify(debit, decision);
+    fn debit_payer(&mut self, step: &PaymentStep, outcome: StepOutcome) -> Result<(), Divergence> {
+        let Payment { id, debit, ref legs, .. } = step.payment;
+        if outcome != StepOutcome::Settled {
+            return self.notify(debit, step, outcome);
         }
         let mut row = self.accounts.get_mut(debit).ok_or(Divergence::CheckValue)?;
         for (place, leg) in (0..).zip(legs.as_slice()) {
             let balance = row.balance.debit(leg.amount, row.limit).ok_or(Divergence::CheckValue)?;
-            let source = PostingSource::Step(id, leg.credit, &decision.step.detail(place));
+            let source = PostingSource::Step(id, leg.credit, &step.detail(place));
             let change = (-leg.amount.signed(), balance);
             book(&mut row, source, change, &mut self.state, &mut self.records);
         }
@@ -277,7 +276,7 @@ impl Partition {
                 }
                 Some(outcome) if request.place == 0 => {
                     let payee = request.step.payment.legs.first().credit;
-                    self.notify(payee, &self.decision(request.step, outcome))?;
+                    self.notify(payee, &request.step, outcome)?;
                 }
                 _ => {}
             }
@@ -293,7 +292,7 @@ impl Partition {
         for &payment in &verdicts.expired {
             let (expiry, payee) = (self.expiry_of(payment), payment.legs.first().credit);
             if self.placement().of_account(payee) == self.id() {
-                self.notify(payee, &expiry)?;
+                self.notify(payee, &expiry.step, expiry.outcome)?;
             }
             if self.placement().of_id(payment.id) == self.id() {
                 self.store_step(expiry, None);
@@ -312,8 +311,7 @@ impl Partition {
     }
 
     fn store_step(&mut self, decision: StepDecision, origin: Option<CallRef>) {
-        let (epoch, offset) =
-            (self.epoch().next(), self.records.push(&Record::StepDecided(decision)));
+        let (epoch, offset) = (self.epoch().next(), self.records.push_step(&decision));
         self.state.payments.window.push(RecentStep { decision, origin }, epoch, offset);
     }
 }
@@ -328,16 +326,20 @@ impl Partition {
         self.decision(PaymentStep { payment, action: StepAction::Expire }, StepOutcome::Expired)
     }
 
-    /// Writes the decision's notice, if it has one, to the feed of this account's member.
-    fn notify(&mut self, account: AccountId, decision: &StepDecision) -> Result<(), Divergence> {
-        let Some(hold) = decision.news() else { return Ok(()) };
+    /// Writes the outcome's notice, if it has one, to the feed of this account's member.
+    fn notify(
+        &mut self,
+        account: AccountId,
+        step: &PaymentStep,
+        outcome: StepOutcome,
+    ) -> Result<(), Divergence> {
+        let Some(hold) = step.news(outcome, self.time()) else { return Ok(()) };
         let member = self.accounts.get(account).ok_or(Divergence::Message)?.member;
-        let leg =
-            PaymentKind::of(decision.step.action).zip(Some(decision.step.payment.first_leg()));
+        let leg = PaymentKind::of(step.action).zip(Some(step.payment.first_leg()));
         let by_operator = leg.is_some_and(|it| self.state.oversight.operators_legs.contains(&it));
         let cutoff = self.state.positions.open_cutoff();
         let notice = Notice { account, hold, cutoff, by_operator };
-        self.state.feeds.write_notice(member, notice, &mut self.records);
+        self.state.feeds.write_notice(member, &notice, &mut self.records);
         Ok(())
     }
 }

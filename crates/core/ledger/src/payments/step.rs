@@ -149,6 +149,13 @@ impl PaymentStep {
         }
     }
 
+    /// It is `None` unless this step is a hold.
+    pub(crate) fn expires_if_held_at(&self, time: Timestamp) -> Option<Timestamp> {
+        let StepAction::Hold(deadline, seconds) = self.action else { return None };
+        let lapses = Timestamp(time.0.saturating_add(1000 * u64::from(seconds.get())));
+        Some(deadline.get().map_or(lapses, |deadline| deadline.min(lapses)))
+    }
+
     /// Whether a gateway could have made this step. No other is ever decided.
     pub(crate) fn is_well_formed(&self) -> bool {
         let is_allowed = match self.action {
@@ -231,13 +238,7 @@ impl StepDecision {
 
     /// If this granted a hold, the settlement time from which it cannot be posted.
     pub fn expires(&self) -> Option<Timestamp> {
-        let (StepAction::Hold(deadline, seconds), StepOutcome::Held) =
-            (self.step.action, self.outcome)
-        else {
-            return None;
-        };
-        let lapses = Timestamp(self.time.0.saturating_add(1000 * u64::from(seconds.get())));
-        Some(deadline.get().map_or(lapses, |deadline| deadline.min(lapses)))
+        self.step.expires_if_held_at(self.time).filter(|_| self.outcome == StepOutcome::Held)
     }
 }
 

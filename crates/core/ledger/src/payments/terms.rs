@@ -56,6 +56,16 @@ impl<const N: usize> Text<N> {
         is_printable.then_some(Self { len: text.len() as u8, bytes })
     }
 
+    #[inline(always)]
+    fn as_bytes(&self) -> &[u8] {
+        // A record with other text could not be read again.
+        assert!(
+            self.bytes.iter().fold(0_u8, |all, byte| all | byte).is_ascii(),
+            "the text is ASCII"
+        );
+        &self.bytes[..self.len.into()]
+    }
+
     fn as_str(&self) -> &str {
         str::from_utf8(&self.bytes[..self.len.into()]).expect("the text is ASCII")
     }
@@ -80,9 +90,7 @@ impl<const N: usize> Serialize for Text<N> {
         if serializer.is_human_readable() {
             return serializer.serialize_str(self.as_str());
         }
-        // A record with other text could not be read again.
-        assert!(self.bytes.is_ascii(), "the text is ASCII");
-        serializer.serialize_bytes(&self.bytes[..self.len.into()])
+        serializer.serialize_bytes(self.as_bytes())
     }
 }
 
@@ -104,6 +112,17 @@ impl<'de, const N: usize> Deserialize<'de> for Text<N> {
 pub struct Reference(Text<35>);
 
 impl Reference {
+    /// Unlike [`str::parse`], it takes an empty text for none.
+    #[inline(always)]
+    pub(crate) fn of(text: &[u8]) -> Option<Self> {
+        Text::new(text).map(Self)
+    }
+
+    #[inline(always)]
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        self.0.as_bytes()
+    }
+
     pub fn get(&self) -> Option<&str> {
         Some(self.0.as_str()).filter(|text| !text.is_empty())
     }
@@ -202,6 +221,22 @@ pub struct LinkedLegs {
 impl LinkedLegs {
     pub const LEN_MAX: usize = 4;
 
+    /// Takes legs until there are no more.
+    #[inline(always)]
+    pub(crate) fn gather<E>(
+        mut next: impl FnMut() -> Result<Option<Leg>, E>,
+        invalid: impl Fn() -> E,
+    ) -> Result<Self, E> {
+        let mut linked = Self::from(next()?.ok_or_else(&invalid)?);
+        while let Some(leg) = next()? {
+            *linked.legs.get_mut(usize::from(linked.len)).ok_or_else(&invalid)? = leg;
+            linked.len += 1;
+        }
+        sum(linked.as_slice().iter()).ok_or_else(invalid)?;
+        Ok(linked)
+    }
+
+    #[inline]
     pub fn as_slice(&self) -> &[Leg] {
         &self.legs[..self.len.into()]
     }
@@ -267,14 +302,7 @@ impl<'de> Visitor<'de> for LegsVisitor {
 
     #[inline]
     fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<LinkedLegs, A::Error> {
-        let invalid = || A::Error::custom(BadStep::Legs);
-        let mut linked = LinkedLegs::from(list.next_element::<Leg>()?.ok_or_else(invalid)?);
-        while let Some(leg) = list.next_element()? {
-            *linked.legs.get_mut(usize::from(linked.len)).ok_or_else(invalid)? = leg;
-            linked.len += 1;
-        }
-        sum(linked.as_slice().iter()).ok_or_else(invalid)?;
-        Ok(linked)
+        LinkedLegs::gather(|| list.next_element(), || A::Error::custom(BadStep::Legs))
     }
 }
 

@@ -11,7 +11,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::commit::message::Checksum;
 use crate::model::by_member::ByMember;
 use crate::model::new_records::NewRecords;
 use crate::{
@@ -104,7 +103,7 @@ impl FeedChecksum {
     }
 
     fn after_notice(self, notice: &Notice) -> Self {
-        self.after(&Checksum::of(notice).to_le_bytes())
+        self.after(&notice.checksum().to_le_bytes())
     }
 
     fn after(self, bytes: &[u8]) -> Self {
@@ -166,18 +165,16 @@ impl Feeds {
         let posting = Posting { mark: index.mark, ..posting };
         match detail {
             None => index.add_marked(records.push_posting(&posting), by_operator, records),
-            Some(&detail) => index.add_marked(
-                records.push(&Record::StepPosted(posting, detail)),
-                by_operator,
-                records,
-            ),
+            Some(detail) => {
+                index.add_marked(records.push_step_posting(&posting, detail), by_operator, records)
+            }
         }
     }
 
-    pub fn write_notice(&mut self, member: MemberId, notice: Notice, records: &mut NewRecords) {
+    pub fn write_notice(&mut self, member: MemberId, notice: &Notice, records: &mut NewRecords) {
         let index = self.0.of(member);
-        index.mark = index.mark.after_notice(&notice);
-        let position = records.push(&Record::Notified(member, notice, index.mark));
+        index.mark = index.mark.after_notice(notice);
+        let position = records.push_notice(member, notice, index.mark);
         index.add_marked(position, notice.by_operator, records);
     }
 }
