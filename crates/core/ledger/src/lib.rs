@@ -91,7 +91,9 @@ pub use payments::step::{
 pub use payments::terms::{BadStep, Deadline, HoldSeconds, Leg, LinkedLegs, ReasonCode, Reference};
 pub use query::audit::{AuditRequest, AuditScan};
 pub use query::declines::{Decline, DeclinesRequest, DeclinesScanResult};
-pub use query::feed::{FeedChecksum, FeedCursor, FeedItem, FeedRequest, FeedScan, FeedScanResult};
+pub use query::feed::{
+    EpochEnd, FeedChecksum, FeedCursor, FeedItem, FeedRequest, FeedScan, FeedScanResult,
+};
 pub use query::scan::{Line, Movement, Scan, ScanResult};
 pub use query::statement::{Period, Rest, StatementCursor, StatementRequest, StatementScanResult};
 pub use rules::{Rules, UnknownRules, Upgrade};

@@ -139,7 +139,7 @@ impl Call {
             Self::Transfer(_) | Self::Batch(_) | Self::Chain(_) => Operation::Transfer,
             Self::Balance(_) => Operation::ReadAccount,
             Self::Lookup(_) => Operation::LookUpTransfer,
-            Self::Feed(_) => Operation::ReadFeed,
+            Self::Feed(_) | Self::LiveFeed(_) => Operation::ReadFeed,
             Self::Statement(_) => Operation::ReadStatement,
             Self::OpenAccounts(..) => Operation::OpenAccounts,
             Self::Status => Operation::ReadStatus,

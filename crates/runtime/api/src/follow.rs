@@ -17,6 +17,9 @@ use wire::KEEPALIVE_INTERVAL;
 use crate::backend::Session;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A payer waits for its payee to see a hold. So a feed is polled this often, for a while after each notice.
+const POLL_INTERVAL_FOR_HOLDS: Duration = Duration::from_millis(10);
+const HOLDS_EXPECTED_FOR: Duration = Duration::from_secs(10);
 
 struct Subscriber {
     session: Session,
@@ -24,6 +27,7 @@ struct Subscriber {
     has_more: bool,
     sent_cutoff: CutoffNumber,
     keepalive_at: Instant,
+    expects_holds_until: Instant,
 }
 
 /// Returns a stream of feed pages. The stream ends after the first reply that is not a page.
@@ -34,6 +38,7 @@ pub(crate) fn follow(session: Session, query: FeedQuery) -> impl Stream<Item = R
         has_more: true,
         sent_cutoff: CutoffNumber(0),
         keepalive_at: Instant::now(),
+        expects_holds_until: Instant::now(),
     };
     stream::unfold(Some(subscriber), async |subscriber| {
         let mut subscriber = subscriber?;
@@ -47,9 +52,9 @@ impl Subscriber {
     async fn next_reply(&mut self) -> Reply {
         loop {
             if !self.has_more {
-                sleep_until(next_poll()).await;
+                sleep_until(self.next_poll()).await;
             }
-            let reply = self.session.call(Call::Feed(self.query.clone())).await;
+            let reply = self.session.call(Call::LiveFeed(self.query.clone())).await;
             // A subscriber that is over its member's rate limit is slowed down. Its stream ends
             // only if it has had no page for two keepalive intervals.
             if reply == Reply::Retry(RetryReason::RateLimited)
@@ -61,6 +66,9 @@ impl Subscriber {
             let Reply::Feed(page) = &reply else { return reply };
             (self.query.after, self.has_more) = (page.next.clone(), page.more);
             let now = Instant::now();
+            if !page.notices.is_empty() {
+                self.expects_holds_until = now + HOLDS_EXPECTED_FOR;
+            }
             if !page.postings.is_empty()
                 || !page.notices.is_empty()
                 || page.complete_through > self.sent_cutoff
@@ -72,10 +80,13 @@ impl Subscriber {
             }
         }
     }
-}
 
-fn next_poll() -> Instant {
-    static FIRST: LazyLock<Instant> = LazyLock::new(Instant::now);
-    let intervals = FIRST.elapsed().as_nanos() / POLL_INTERVAL.as_nanos() + 1;
-    *FIRST + Duration::from_nanos_u128(intervals * POLL_INTERVAL.as_nanos())
+    fn next_poll(&self) -> Instant {
+        static FIRST: LazyLock<Instant> = LazyLock::new(Instant::now);
+        let now = Instant::now();
+        let interval =
+            if now < self.expects_holds_until { POLL_INTERVAL_FOR_HOLDS } else { POLL_INTERVAL };
+        let intervals = (now - *FIRST).as_nanos() / interval.as_nanos() + 1;
+        *FIRST + Duration::from_nanos_u128(intervals * interval.as_nanos())
+    }
 }

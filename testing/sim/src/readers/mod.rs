@@ -132,7 +132,9 @@ impl World<'_> {
                     Lookup { caller, id, sent: sent.into(), answered: self.now.into(), found };
                 self.readers.history.push(Event::Lookup(lookup));
             }
-            (Call::Feed(query), reply) => self.check_feed_reply(caller, query, reply),
+            (Call::Feed(query) | Call::LiveFeed(query), reply) => {
+                self.check_feed_reply(caller, query, reply)
+            }
             (Call::Statement(query), Reply::Statement(page)) => {
                 self.check_statement_page(query, sent, page)
             }
@@ -160,7 +162,8 @@ impl World<'_> {
             (1, other_member),
         ]);
         let limit = self.streams.of(Purpose::Reads).pick(&[1, 3, 20, 1000]);
-        self.call_anywhere(caller, Call::Feed(FeedQuery { member, after, limit }));
+        let kind = [Call::Feed, Call::LiveFeed][self.clients.calls.len() % 2];
+        self.call_anywhere(caller, kind(FeedQuery { member, after, limit }));
     }
 
     /// Asks for a page with any cursor, which may be another member's or have one character

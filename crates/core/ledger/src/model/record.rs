@@ -180,6 +180,19 @@ impl ArchiveBatch {
         ArchiveOffset(self.start.0 + self.bytes.len() as u64)
     }
 
+    /// Removes and returns the records before this offset, at which one must end.
+    pub fn take_before(&mut self, end: ArchiveOffset) -> Self {
+        let decided = self.decisions.partition_point(|&(_, at)| at < end);
+        let bytes = self.bytes.split_off((end.0 - self.start.0) as usize);
+        let rest = Self { start: end, bytes, decisions: self.decisions.split_off(decided) };
+        std::mem::replace(self, rest)
+    }
+
+    pub fn record_at(&self, at: ArchiveOffset) -> Option<Record> {
+        let bytes = self.bytes.get(at.0.checked_sub(self.start.0)? as usize..)?;
+        Record::decode(bytes, at).ok().map(|(record, _)| record)
+    }
+
     pub fn push(&mut self, record: &Record) -> ArchiveOffset {
         let (at, start) = (self.end(), self.bytes.len());
         self.bytes.push(0);

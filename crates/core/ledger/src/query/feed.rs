@@ -40,6 +40,26 @@ struct Tree {
     root: ArchiveOffset,
 }
 
+impl Tree {
+    /// Oldest first. The distances are those in its index record.
+    fn children(self, distances: [u64; FAN_OUT]) -> Option<[Self; FAN_OUT]> {
+        let Self { first, len, root } = self;
+        let len = len / FAN_OUT as u64;
+        let child = |place: usize| {
+            let root = ArchiveOffset(root.0 - distances[place]);
+            Self { first: first + place as u64 * len, len, root }
+        };
+        distances.iter().all(|&it| it <= root.0).then(|| std::array::from_fn(child))
+    }
+}
+
+/// Where an epoch's records end, and the latest cut-off that had closed by then.
+#[derive(Clone, Copy, Debug)]
+pub struct EpochEnd {
+    pub offset: ArchiveOffset,
+    closed: CutoffNumber,
+}
+
 /// A cursor in one partition's feed: how many postings the reader has seen, and their checksum.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct FeedCursor {
@@ -255,10 +275,8 @@ impl Index {
 impl Partition {
     /// Plans a scan of a feed. Returns `None` if this replica has not reached the cursor, either
     /// because it is behind or because the cursor is from a discarded history.
-    pub fn plan_feed(
-        &self,
-        FeedRequest { member, after, completed, room, share }: FeedRequest,
-    ) -> Option<FeedScan> {
+    pub fn plan_feed(&self, request: FeedRequest) -> Option<FeedScan> {
+        let FeedRequest { member, after, completed, .. } = request;
         if self.closed_cutoff() < completed {
             return None;
         }
@@ -266,18 +284,62 @@ impl Partition {
         let end =
             index.map(|&Index { count, mark, .. }| FeedCursor { count, mark }).unwrap_or_default();
         let left = (after == end || after.count < end.count).then(|| end.count - after.count)?;
-        let taken = if left <= room.into() { left } else { left.min(share.into()) };
         // Even a scan that takes nothing must compare the cursor's checksum. Otherwise a cursor from
         // a discarded history would get a page whenever other partitions had filled it.
         let trees = index.filter(|_| left > 0).into_iter().flat_map(Index::trees);
+        let trees = trees.take_while(|tree| tree.first + tree.len >= after.count);
+        Some(self.scan_of(request, trees.collect(), left, self.closed_cutoff()))
+    }
+
+    /// Plans the scan as if the feed had stopped at the end of an earlier epoch. `later_record` reads the
+    /// records since then. Returns `None` if the reader has been further, or if [`Self::plan_feed`] does.
+    pub fn plan_feed_until(
+        &self,
+        end: EpochEnd,
+        request: FeedRequest,
+        later_record: impl Fn(ArchiveOffset) -> Option<Record>,
+    ) -> Option<FeedScan> {
+        let whole = self.plan_feed(request)?;
+        let is_later = |tree: &Tree| tree.root >= end.offset;
+        if !whole.trees.first().is_some_and(is_later) {
+            return Some(whole);
+        }
+        let mut trees = whole.trees;
+        // Of the trees whose roots are later, only the oldest can have an earlier posting.
+        while let later @ 1.. = trees.partition_point(is_later) {
+            let oldest = trees.drain(..later).next_back()?;
+            if oldest.len > 1 {
+                let Record::Index(distances) = later_record(oldest.root)? else { return None };
+                trees.splice(..0, oldest.children(distances)?.into_iter().rev());
+            }
+        }
+        let count = trees.first().map_or(0, |newest| newest.first + newest.len);
+        let left = count.checked_sub(request.after.count)?;
+        (end.closed >= request.completed).then(|| self.scan_of(request, trees, left, end.closed))
+    }
+
+    /// It must be called between two epochs.
+    pub fn epoch_end(&self) -> EpochEnd {
+        EpochEnd { offset: self.archive_end(), closed: self.closed_cutoff() }
+    }
+
+    /// The trees hold `left` postings after the cursor, and all of the cut-off `closed`.
+    fn scan_of(
+        &self,
+        request: FeedRequest,
+        trees: Vec<Tree>,
+        left: u64,
+        closed: CutoffNumber,
+    ) -> FeedScan {
+        let FeedRequest { member, after, completed, room, share } = request;
+        let taken = if left <= room.into() { left } else { left.min(share.into()) };
         let excerpt = FeedScanResult {
             partition: self.id(),
             after,
             items: Vec::new(),
-            complete_through: (taken == left).then(|| self.closed_cutoff()),
+            complete_through: (taken == left).then_some(closed),
         };
-        let end = after.count + taken;
-        Some(FeedScan { member, end, completed, trees: trees.collect(), excerpt })
+        FeedScan { member, end: after.count + taken, completed, trees, excerpt }
     }
 }
 
@@ -298,9 +360,12 @@ impl FeedScan {
     ) -> Option<ScanResult> {
         let Self { member, end, completed, mut trees, mut excerpt } = self;
         let after = excerpt.after;
+        excerpt.items.reserve((end - after.count) as usize);
         // The scan starts one posting before the cursor, to compare that posting's checksum with
         // the cursor's.
-        while let Some(Tree { first, len, root }) = trees.pop().filter(|tree| tree.first < end) {
+        while let Some(tree @ Tree { first, len, root }) =
+            trees.pop().filter(|tree| tree.first < end)
+        {
             if first + len < after.count {
                 continue;
             }
@@ -310,11 +375,7 @@ impl FeedScan {
             }
             match record_at(root)? {
                 Record::Index(distances) if len > 1 => {
-                    let len = len / FAN_OUT as u64;
-                    for (child, distance) in distances.into_iter().enumerate().rev() {
-                        let root = ArchiveOffset(root.0.checked_sub(distance)?);
-                        trees.push(Tree { first: first + child as u64 * len, len, root });
-                    }
+                    trees.extend(tree.children(distances)?.into_iter().rev());
                 }
                 record if len == 1 => {
                     let (item, cutoff, mark) = match record {

@@ -90,6 +90,9 @@ impl Task {
             }
             Call::Lookup(id) => Ok(Self::Query(Box::new(Lookup::new(id, caller, *placement)))),
             Call::Feed(query) => Ok(Self::Query(Box::new(Feed::new(query, caller, *placement)?))),
+            Call::LiveFeed(query) => {
+                Ok(Self::Query(Box::new(Feed::new(query, caller, *placement)?.live())))
+            }
             Call::Statement(query) => {
                 Ok(Self::Query(Box::new(Statement::new(*query, caller, config)?)))
             }

@@ -12,8 +12,8 @@ use std::mem;
 use std::sync::Arc;
 
 use ledger::{
-    ArchiveBatch, ArchiveOffset, BackupCut, CheckpointImage, Entry, Epoch, Partition, Scan,
-    VerifyImage, Watermark,
+    ArchiveBatch, ArchiveOffset, BackupCut, CheckpointImage, Entry, Epoch, EpochEnd, FeedRequest,
+    FeedScan, Partition, Scan, VerifyImage, Watermark,
 };
 use replication::Applied;
 
@@ -41,6 +41,9 @@ const CHECKPOINT_PATIENCE: Time = Time::from_secs(2);
 pub(super) struct Storage {
     /// What waits for its epoch to become stable, in the order in which it must reach the disk.
     unstable: VecDeque<(Epoch, Output)>,
+    /// Where the last stable epoch has ended, and where each later one has.
+    stable_end: EpochEnd,
+    unstable_ends: VecDeque<(Epoch, EpochEnd)>,
     /// Whether the new records should be taken as soon as no epoch is half executed.
     is_flush_due: bool,
     /// How much of the archive has been sent to the disk, and how much the disk has written.
@@ -116,6 +119,8 @@ impl Storage {
     pub fn new(ledger: &Partition) -> Self {
         Self {
             unstable: VecDeque::new(),
+            stable_end: ledger.epoch_end(),
+            unstable_ends: VecDeque::new(),
             is_flush_due: false,
             submitted: ledger.archive_end(),
             archived: ledger.archive_end(),
@@ -232,6 +237,7 @@ impl Replica {
 
     pub(super) fn store_finished_epoch(&mut self, outbox: &mut Outbox) {
         let ledger = self.executor.partition_mut();
+        self.storage.unstable_ends.push_back((ledger.epoch(), ledger.epoch_end()));
         let uploaded = ledger.watermark().offset();
         let has_risen = mem::replace(&mut self.storage.uploaded, uploaded) < uploaded;
         let images = [
@@ -274,6 +280,31 @@ impl Replica {
         self.release_stable(outbox);
     }
 
+    /// Plans a scan of the feed's stable part, and sends the disk the records that it lacks for that. The
+    /// scan need not wait for anything.
+    pub(super) fn plan_stable_feed(
+        &mut self,
+        feed: FeedRequest,
+        outbox: &mut Outbox,
+    ) -> Option<FeedScan> {
+        self.take_records();
+        let Storage { unstable, submitted, stable_end, .. } = &mut self.storage;
+        if *submitted < stable_end.offset {
+            let (_, Output::Records(oldest)) = unstable.front_mut()? else { return None };
+            outbox.disk(Job::Archive(self.id, oldest.take_before(stable_end.offset)));
+            *submitted = stable_end.offset;
+            if oldest.bytes.is_empty() {
+                unstable.pop_front();
+            }
+        }
+        self.executor.partition().plan_feed_until(*stable_end, feed, |at| {
+            unstable.iter().find_map(|(_, output)| match output {
+                Output::Records(records) => records.record_at(at),
+                _ => None,
+            })
+        })
+    }
+
     fn push_after_records(&mut self, output: Output) {
         self.take_records();
         self.storage.unstable.push_back((self.executor.partition().epoch(), output));
@@ -288,6 +319,9 @@ impl Replica {
 
     fn release_stable(&mut self, outbox: &mut Outbox) {
         let (stable, storage) = (self.executor.stable(), &mut self.storage);
+        while let Some((_, end)) = storage.unstable_ends.pop_front_if(|it| it.0 <= stable) {
+            storage.stable_end = end;
+        }
         while let Some((_, output)) = storage.unstable.pop_front_if(|(epoch, _)| *epoch <= stable) {
             match output {
                 Output::Records(records) => {

@@ -283,7 +283,9 @@ impl State {
                     desk.behaviour = Behaviour::BelieveInLeader;
                     responder.send(self.book.lock().unwrap().answer(caller, call))
                 }
-                (_, Call::Feed(query)) => responder.send(self.feed_page(&query)),
+                (_, Call::Feed(query) | Call::LiveFeed(query)) => {
+                    responder.send(self.feed_page(&query))
+                }
                 (_, Call::Audit { .. }) => responder.send(Reply::Audit(Vec::new())),
                 (_, Call::Statement(query)) => responder.send(full_page(&query)),
                 (Behaviour::LoseReplies, call) => {

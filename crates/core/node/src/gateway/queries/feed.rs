@@ -31,6 +31,8 @@ pub(in crate::gateway) struct Feed {
     room: u16,
     /// How often the gateway has started the query. More than once means that the scans are slow.
     starts: u32,
+    /// See [`service::Call::LiveFeed`].
+    is_live: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -66,7 +68,12 @@ impl Feed {
             postings: Vec::new(),
             room: limit,
             starts: 0,
+            is_live: false,
         })
+    }
+
+    pub fn live(self) -> Self {
+        Self { is_live: true, ..self }
     }
 
     fn ask(&self, origin: CallRef, outbox: &mut Outbox) {
@@ -78,7 +85,8 @@ impl Feed {
         for (partition, _) in asked() {
             let after = self.places[partition.index()];
             let request = FeedRequest { member, after, completed, room, share };
-            let request = Request { origin, after: None, query: Query::Feed(request) };
+            let request =
+                Request { origin, after: None, query: Query::Feed(request, self.is_live) };
             outbox.send_request_to(Source::of_scan(self.starts), partition, request);
         }
     }
@@ -220,7 +228,7 @@ mod tests {
             let query = FeedQuery { member: 7.try_into().unwrap(), after: cursor, limit: 1 };
             let mut feed = Feed::new(query, Caller::Operator, placement).unwrap();
             feed.start(CallRef(0), &mut outbox);
-            let Some(Message::Request(partition, Request { query: Query::Feed(request), .. })) =
+            let Some(Message::Request(partition, Request { query: Query::Feed(request, _), .. })) =
                 outbox.local.pop_front()
             else {
                 panic!("the replica is asked")
