@@ -4,11 +4,11 @@
 use ledger::DeclineReason::{AccountBlocked, AccountClosed, InsufficientFunds, Overflow};
 use ledger::StepOutcome::{self, Declined, Expired, Held, Settled, Voided};
 use ledger::{
-    AdminAction, AdminOp, BadStep, Change, Deadline, FollowUp, Payment, PaymentStep, Refusal,
-    ReturnId, Rules, Transfer, TransferId, Upgrade,
+    AdminAction, AdminOp, BadStep, Change, Command, Deadline, FollowUp, Payment, PaymentStep,
+    Refusal, ReturnId, Rules, Transfer, TransferId, Upgrade,
 };
 use node::{CallId, Input, Message};
-use service::{Call, Caller, PaymentCall, PaymentHistory, PaymentReply, Reply};
+use service::{Call, Caller, Cursor, FeedQuery, PaymentCall, PaymentHistory, PaymentReply, Reply};
 
 use super::helpers::{P0, append};
 use super::scripts;
@@ -27,6 +27,8 @@ scripts![
     post_is_delayed_until_its_hold_has_expired: FirstRules,
     post_comes_before_its_hold: FirstRules,
     post_meets_a_replica_that_lacks_its_hold: FirstRules,
+    post_that_overtakes_its_hold_does_not_wait_for_its_barrier: FirstRules,
+    live_feed_shows_what_is_stable_and_does_not_wait_for_the_rest: FirstRules,
     returns_race_for_one_number: FirstRules,
     accounts_change_under_their_holds: FirstRules,
     posts_compete_for_the_room_in_an_account: FirstRules,
@@ -109,10 +111,7 @@ fn post_comes_before_its_hold(world: &mut World) {
 /// settled, or that a rival post is for too much.
 fn post_meets_a_replica_that_lacks_its_hold(world: &mut World) {
     switch_and_quiesce(world);
-    let leaders = Nodes::from_iter(world.partitions().filter_map(|it| world.leader(it)));
-    let behind = Nodes::from(
-        ((B & world.running()) - leaders).iter().last().expect("some node of site B does not lead"),
-    );
+    let behind = follower(world);
     let appends = move |packet: &Envelope| append(packet, ALL, behind);
     let hold = first_step(world, 0, &[(1, 10)], Deadline::default(), 9);
     let other = begin(world, 0, &[(1, 10)], 9);
@@ -135,6 +134,64 @@ fn post_meets_a_replica_that_lacks_its_hold(world: &mut World) {
             expect_outcome(world, call, Settled);
         }
     }
+}
+
+fn post_that_overtakes_its_hold_does_not_wait_for_its_barrier(world: &mut World) {
+    switch_and_quiesce(world);
+    let behind = follower(world);
+    // A gateway's first payment asks for the rules, which takes a barrier of its own.
+    let earlier = begin(world, 0, &[(1, 10)], 9);
+    let call = follow(world, behind, earlier, POST);
+    expect_outcome(world, call, Settled);
+    world.quiesce();
+    let appends = move |packet: &Envelope| append(packet, ALL, behind);
+    world.hold(appends);
+    let id = begin(world, 0, &[(1, 10)], 9);
+    world.hold(|packet: &Envelope| {
+        matches!(&packet.message, Message::Commands(_, it, _) if matches!(it[..], [Command::Barrier(_)]))
+    });
+    let call = follow(world, behind, id, POST);
+    world.run(ms(2));
+    world.release(appends);
+    expect_outcome(world, call, Settled);
+    world.repair_links();
+}
+
+/// No epoch becomes stable while the replicas cannot confirm each other's results.
+fn live_feed_shows_what_is_stable_and_does_not_wait_for_the_rest(world: &mut World) {
+    switch_and_quiesce(world);
+    let holds = |world: &mut World, count| {
+        Vec::from_iter((0..count).map(|_| begin(world, 0, &[(1, 1)], 9)))
+    };
+    let mut after = Cursor::default();
+    let mut expect_page = |world: &mut World, expected: Vec<TransferId>| {
+        let query = FeedQuery { member: owner(party(1)), after: after.clone(), limit: 1_000 };
+        let call = world.call(A1.id(), Caller::Operator, Call::LiveFeed(query));
+        let Reply::Feed(page) = reply(world, call) else { panic!("the feed is refused") };
+        let own = page.notices.iter().filter(|it| it.account == party(1));
+        let shown = Vec::from_iter(own.map(|it| it.hold.transfer));
+        check!(shown == expected, "the feed shows {shown:?}, and not {expected:?}");
+        after = page.next;
+    };
+    // The sixteenth notice brings an index record, which covers the stable ones too.
+    let stable = holds(world, 15);
+    world.quiesce();
+    world.hold(|packet: &Envelope| matches!(packet.message, Message::Progress(..)));
+    let unstable = holds(world, 2);
+    expect_page(world, stable);
+    world.repair_links();
+    world.quiesce();
+    expect_page(world, unstable);
+}
+
+/// A node of site B that leads no partition.
+fn follower(world: &World) -> Nodes {
+    let leaders = Nodes::from_iter(world.partitions().filter_map(|it| world.leader(it)));
+    ((B & world.running()) - leaders)
+        .iter()
+        .last()
+        .expect("some node of site B does not lead")
+        .into()
 }
 
 /// Three of the four fit. One of them is sent to two gateways.

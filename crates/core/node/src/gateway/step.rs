@@ -3,6 +3,7 @@
 //! It looks up the steps before this one, as [`Preparation`] directs. The nearest replica will do
 //! for that, so a step normally crosses the link once. But a missing step may only mean that the replica
 //! is behind, so no call is refused for that until the replica has been asked again, after a barrier.
+//! If a first step arrives meanwhile, the replica sends it unasked, and the barrier is not waited for.
 //!
 //! Invariant: nothing about a payment is revealed, and nothing is logged, until the caller is known to own
 //! the account on whose behalf the step is taken.
@@ -147,7 +148,10 @@ impl StepTask {
             && (after.is_some() || !self.needs_barrier);
         let next = match finding {
             _ if key != self.goal.wanted() => return,
-            Finding::Decided(step, at) => self.take_decision(step, at, origin, outbox).map(Err),
+            Finding::Decided(step, at) => {
+                self.needs_barrier = false;
+                self.take_decision(step, at, origin, outbox).map(Err)
+            }
             _ if !is_awaited => return,
             Finding::AbsentBelow(offset) => {
                 self.unless_stale(self.goal.absent(offset, origin, &self.placement), after)
