@@ -3,6 +3,7 @@
 use foldhash::HashMap;
 use ledger::{ArchiveOffset, PartitionId, Record};
 
+use super::segments::LastRead;
 use super::{Archive, Remote};
 
 const BLOCK_LEN: u64 = 8 << 10;
@@ -13,6 +14,7 @@ const HELD_BYTES_MAX: u64 = 4 << 20;
 pub struct Blocks {
     block_len: u64,
     held: HashMap<(PartitionId, u64), Vec<u8>>,
+    files: HashMap<PartitionId, LastRead>,
 }
 
 impl Default for Blocks {
@@ -23,7 +25,7 @@ impl Default for Blocks {
 
 impl Blocks {
     pub fn of_len(block_len: u64) -> Self {
-        Self { block_len, held: HashMap::default() }
+        Self { block_len, held: HashMap::default(), files: HashMap::default() }
     }
 
     pub fn record(
@@ -46,7 +48,9 @@ impl Blocks {
         // The archive may have grown since the block was cached. A scan that has joined the round since
         // then would take the missing bytes for damage.
         if start + (block.len() as u64) < range.end.min(at.0 + Record::LEN_MAX as u64) {
-            *block = archive.read_bytes(range, remote).unwrap_or_default();
+            let file = self.files.entry(archive.partition).or_default();
+            let local = archive.segments.read_through(file, range.clone());
+            *block = local.or_else(|_| archive.read_bytes(range, remote)).unwrap_or_default();
         }
         let decoded = Record::decode(block.get((at.0 - start) as usize..).unwrap_or_default(), at);
         decoded.inspect_err(|_| archive.note_damage(at)).ok().map(|(record, _)| record)
