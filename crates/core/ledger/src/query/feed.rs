@@ -292,7 +292,7 @@ impl Partition {
     }
 
     /// Plans the scan as if the feed had stopped at the end of an earlier epoch. `later_record` reads the
-    /// records since then. Returns `None` if the reader has been further, or if [`Self::plan_feed`] does.
+    /// records since then. Returns `None` if the reader is in a later epoch, or if [`Self::plan_feed`] does.
     pub fn plan_feed_until(
         &self,
         end: EpochEnd,

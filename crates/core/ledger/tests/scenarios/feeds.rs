@@ -96,6 +96,44 @@ fn line_ids(lines: &[Line]) -> Vec<u128> {
 }
 
 #[test]
+fn a_feed_that_is_read_until_an_earlier_epoch_is_what_it_was_then() {
+    let (mut ledger, mut place, mut ends) = (Ledger::new(), FeedCursor::default(), Vec::new());
+    let counts = [0, 0, 1, 15, 16, 17, 255, 256, 257, 300, 511, 513];
+    for pair in counts.windows(2) {
+        ledger.pay(pair[0]..pair[1], 1, 2);
+        if pair[1] == 257 {
+            ledger.cut_off(1_000);
+        }
+        ledger.turn_page(2, &mut place, 1_000);
+        ends.push((pair[1], place, ledger.partition.closed_cutoff(), ledger.partition.epoch_end()));
+        for &(read, after, completed, _) in &ends {
+            // A reader that has everything needs no record, and gets the usual empty page.
+            for &(count, _, closed, end) in ends.iter().filter(|it| read < pair[1] || it.0 == read)
+            {
+                let member = 2.try_into().unwrap();
+                let request = FeedRequest { member, after, completed, room: 1_000, share: 1_000 };
+                let record = |at: ArchiveOffset, is_later| {
+                    assert_eq!(at >= end.offset, is_later);
+                    Some(Record::decode(&ledger.archive[at.0 as usize..], at).unwrap().0)
+                };
+                let plan = ledger.partition.plan_feed_until(end, request, |at| record(at, true));
+                let page = plan.map(|it| match Scan::Feed(it).run(&mut |at| record(at, false)) {
+                    Some(ScanResult::Feed(page)) => {
+                        let ids = page.items.iter().map(|it| it.movement().unwrap().transfer.0);
+                        (ids.collect(), page.complete_through)
+                    }
+                    other => panic!("{other:?}"),
+                });
+                assert_eq!(
+                    page,
+                    (read <= count).then(|| (Vec::from_iter(read..count), Some(closed)))
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn a_feed_has_every_posting_once_whatever_the_size_of_its_pages() {
     let mut ledger = Ledger::new();
     ledger.pay(0..4_400, 1, 2);
