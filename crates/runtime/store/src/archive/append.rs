@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering;
 
 use ledger::{ArchiveBatch, ArchiveOffset, Record};
 
-use super::{Archive, Remote, sound_records};
+use super::{Archive, Remote, Syncing, sound_records};
 
 /// Counts how often an archive has been truncated. Within one generation the archive only grows, so
 /// a comparison made in that generation still holds.
@@ -28,11 +28,15 @@ impl Archive {
 
     /// Appends a batch that this node produced by applying its log.
     pub fn append(&self, batch: &ArchiveBatch) -> io::Result<()> {
+        self.append_syncing(batch, Syncing::Often)
+    }
+
+    pub fn append_syncing(&self, batch: &ArchiveBatch, syncing: Syncing) -> io::Result<()> {
         let mut generation = self.appending.lock();
         if self.contradicts_confirmed(batch) {
             return Err(self.other_history());
         }
-        self.extend(batch, &mut generation)?;
+        self.extend(batch, syncing, &mut generation)?;
         self.confirmed.fetch_max(batch.end().0, Ordering::SeqCst);
         Ok(())
     }
@@ -49,7 +53,7 @@ impl Archive {
         if *generation != compared || self.contradicts_confirmed(batch) {
             return Ok(None);
         }
-        self.extend(batch, &mut generation).map(|()| Some(*generation))
+        self.extend(batch, Syncing::Often, &mut generation).map(|()| Some(*generation))
     }
 
     /// Confirms what was copied from a peer, unless the archive has been truncated since.
@@ -63,7 +67,12 @@ impl Archive {
     }
 
     /// Bytes that are here already are not written again.
-    fn extend(&self, batch: &ArchiveBatch, generation: &mut Generation) -> io::Result<()> {
+    fn extend(
+        &self,
+        batch: &ArchiveBatch,
+        syncing: Syncing,
+        generation: &mut Generation,
+    ) -> io::Result<()> {
         assert!(batch.start <= self.end(), "a batch leaves a gap in the archive");
         let unconfirmed = batch.start.max(self.confirmed())..batch.end().min(self.end());
         if !unconfirmed.is_empty() {
@@ -76,7 +85,7 @@ impl Archive {
         }
         let end = self.end();
         if batch.end() > end {
-            self.segments.write(end.0, bytes_from(batch, end))?;
+            self.segments.write(end.0, bytes_from(batch, end), syncing)?;
             self.index.add(batch);
             self.end.store(batch.end().0, Ordering::SeqCst);
         }

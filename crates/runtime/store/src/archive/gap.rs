@@ -16,7 +16,7 @@ use fs_err::File;
 use ledger::{ArchiveBatch, ArchiveOffset, Record, Watermark};
 use serde::{Deserialize, Serialize};
 
-use super::{Archive, Generation};
+use super::{Archive, Generation, Syncing};
 use crate::{files, frame};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -128,7 +128,7 @@ impl Archive {
         let Some(gap) = self.gap().filter(|gap| gap.start < batch.end()) else { return Ok(()) };
         let [from, to] = [gap.start, gap.end].map(|it| it.clamp(batch.start, batch.end()));
         let within = (from.0 - batch.start.0) as usize..(to.0 - batch.start.0) as usize;
-        self.segments.write(from.0, &batch.bytes[within])
+        self.segments.write(from.0, &batch.bytes[within], Syncing::Often)
     }
 
     /// Takes the records below this offset out of the gap. All of them must have been written.

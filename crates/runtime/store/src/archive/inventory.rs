@@ -49,7 +49,7 @@ mod tests {
             (Segments::at(data_dir.archive(partition)), ArchiveBatch::at(ArchiveOffset(0)));
         create_dir(&data_dir.archive(partition)).unwrap();
         let starts: Vec<_> = (0..1_000).map(|it| batch.push(&Record::Index([it; _]))).collect();
-        segments.write(0, &batch.bytes).unwrap();
+        segments.write(0, &batch.bytes, crate::archive::Syncing::Often).unwrap();
         for (path, _) in (1..100).map(|it| segments.place_of(it * SEGMENT_LEN)) {
             fs_err::File::create(path).unwrap().set_len(SEGMENT_LEN).unwrap();
         }
