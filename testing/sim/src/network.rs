@@ -45,8 +45,12 @@ impl Envelope {
     /// It is empty if this one cannot be divided.
     pub fn parts(&self) -> Vec<Self> {
         let parts = self.packet().map(|it| it.parts(self.from, self.to)).unwrap_or_default();
-        let seal =
-            |(from, to, part)| Self { from, to, message: Message::Replication(part), ..*self };
+        let seal = |(from, to, part)| Self {
+            from,
+            to,
+            message: Message::Replication(Box::new(part)),
+            ..*self
+        };
         parts.into_iter().map(seal).collect()
     }
 

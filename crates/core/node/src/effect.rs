@@ -25,3 +25,6 @@ pub enum Effect {
     /// do not use the node again. A restart executes the log afresh from the last checkpoint.
     Halt(PartitionId, Divergence),
 }
+
+// A call is moved in these two many times. The compiler moves a larger value by calling `memcpy`.
+const _: () = assert!(size_of::<Effect>() <= 128 && size_of::<crate::Input>() <= 128);

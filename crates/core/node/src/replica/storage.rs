@@ -352,7 +352,7 @@ impl Replica {
                 (storage.checkpoint_asked_at, storage.is_checkpoint_wanted) = (None, false);
                 storage.accounts_checkpointed = image.account_count() as u64;
                 storage.archive_checkpointed = image.archive_end();
-                outbox.disk(Job::Checkpoint { partition: self.id, applied, image });
+                outbox.disk(Job::Checkpoint { partition: self.id, applied: applied.into(), image });
                 Checkpoint::Writing
             }
             other => other,

@@ -47,7 +47,7 @@ impl ReplicationStage {
     fn receive(&mut self, from: NodeId, mut message: Message) {
         let replicator = &mut self.replicator;
         match message {
-            Message::Replication(packet) => return replicator.receive(self.now, from, packet),
+            Message::Replication(packet) => return replicator.receive(self.now, from, *packet),
             _ if replicator.has_diverged_from(from) => return,
             // The witness runs at a less trusted location, so it may take part in replication but
             // must never read or change the ledger.

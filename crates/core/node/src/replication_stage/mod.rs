@@ -166,7 +166,7 @@ impl ReplicationStage {
             let (effects, news) = (&mut self.effects, &mut self.news);
             match effect {
                 replication::Effect::Send(to, packet) => {
-                    effects.push(Effect::Send(to, Message::Replication(packet)))
+                    effects.push(Effect::Send(to, Message::Replication(packet.into())))
                 }
                 replication::Effect::WriteLog(it) => effects.push(Effect::Disk(Job::WriteLog(it))),
                 replication::Effect::ReadLog(it) => effects.push(Effect::Disk(Job::ReadLog(it))),

@@ -125,7 +125,7 @@ impl Books {
     pub fn checkpoint(&self, index: u64) -> Job {
         Job::Checkpoint {
             partition: self.ledger.id(),
-            applied: Applied::placeholder(index),
+            applied: Applied::placeholder(index).into(),
             image: self.ledger.image(),
         }
     }

@@ -230,7 +230,7 @@ fn a_node_with_a_corrupt_balance_in_memory_stops_and_keeps_the_checkpoint_before
     let image = CheckpointImage::read_over(None, &mut &bytes[..]).unwrap();
     machine.submit(Job::Checkpoint {
         partition: PARTITION,
-        applied: Applied::placeholder(20),
+        applied: Applied::placeholder(20).into(),
         image,
     });
     assert!(machine.next().unwrap_err().to_string().contains("memory"));

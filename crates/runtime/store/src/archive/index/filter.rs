@@ -39,8 +39,9 @@ impl Probe {
         self.masks().for_each(|(word, mask)| page[word] |= mask);
     }
 
+    /// A branch for each word would be mispredicted, and the next filter's cache miss could not overlap this one's.
     pub fn is_set(&self, page: &Page) -> bool {
-        self.masks().all(|(word, mask)| page[word] & mask != 0)
+        self.masks().fold(0, |unset, (word, mask)| unset | mask & !page[word]) == 0
     }
 
     fn masks(&self) -> impl Iterator<Item = (usize, u64)> {
