@@ -8,9 +8,10 @@
 //! thread only when what is waiting would take those at work longer than a time slice.
 //!
 //! That task's thread also watches the sockets and hands out the node's replies, so nothing may keep it
-//! for long. But a large message is decoded in one poll. A caller that has had a long poll is therefore
-//! set aside for a while: its jobs run on a helper, one at a time.
+//! for long. But a large message is decoded in one poll. A caller that has had a long poll, or expects
+//! one, is therefore set aside for a while: its jobs run on a helper, one at a time.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Wake, Waker};
@@ -33,6 +34,17 @@ const LONG_POLL: Duration = Duration::from_millis(1);
 const SET_ASIDE_FACTOR: u32 = 100;
 /// A poll may also have been long because the process was paused.
 const SET_ASIDE_MAX: Duration = Duration::from_secs(3);
+
+thread_local! {
+    /// It is set before a job is polled that is not set aside, if there are helpers.
+    static MAY_STEP_ASIDE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// A job calls this before work that may take long. If it returns true, the job must wake itself and
+/// return instead, and is then polled on a helper.
+pub(crate) fn steps_aside() -> bool {
+    MAY_STEP_ASIDE.take()
+}
 
 /// Dropping this stops all its jobs.
 pub(crate) struct FairExecutor {
@@ -87,6 +99,7 @@ struct Job {
 }
 
 struct Work {
+    may_step_aside: bool,
     future: BoxFuture<'static, ()>,
     waker: Waker,
 }
@@ -125,7 +138,7 @@ impl FairExecutor {
         });
         let job = state.jobs.vacant_key();
         let waker = Waker::from(Arc::new(JobWaker { shared: self.shared.clone(), job }));
-        let work = Some(Work { future, waker: waker.clone() });
+        let work = Some(Work { may_step_aside: false, future, waker: waker.clone() });
         state.jobs.insert(Job { queue, work, is_woken: false });
         drop(state);
         waker.wake();
@@ -243,7 +256,9 @@ impl Shared {
 
     /// Polls a job, and charges its caller for the time since `clock`, which it moves on.
     fn run(&self, (key, mut work): (usize, Work), clock: &mut Instant) -> MutexGuard<'_, State> {
+        MAY_STEP_ASIDE.set(work.may_step_aside);
         let polled = work.future.as_mut().poll(&mut Context::from_waker(&work.waker));
+        let has_stepped_aside = MAY_STEP_ASIDE.take() != work.may_step_aside;
         let work = polled.is_pending().then_some(work);
         let began = std::mem::replace(clock, Instant::now());
         let mut state = self.lock();
@@ -258,8 +273,8 @@ impl Shared {
         } else if job.is_woken {
             state.enqueue(key, queue);
         }
-        let took = *clock - began;
-        state.queues[queue].worked += took;
+        state.queues[queue].worked += *clock - began;
+        let took = if has_stepped_aside { LONG_POLL.max(*clock - began) } else { *clock - began };
         if took >= LONG_POLL && state.helpers > 0 {
             let until = &mut state.queues[queue].costly_until;
             *until = Some(*clock + SET_ASIDE_MAX.min(took * SET_ASIDE_FACTOR)).max(*until);
@@ -294,7 +309,8 @@ impl State {
     fn take_first_of(&mut self, place: usize) -> (usize, Work) {
         let key = self.queues[place].jobs.pop_front().expect("an empty queue has no turn");
         self.jobs[key].is_woken = false;
-        (key, self.jobs[key].work.take().expect("a job that runs is in no queue"))
+        let work = self.jobs[key].work.take().expect("a job that runs is in no queue");
+        (key, Work { may_step_aside: self.helpers > 0 && !self.queues[place].is_aside, ..work })
     }
 }
 

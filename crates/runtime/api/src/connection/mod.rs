@@ -25,9 +25,9 @@ use self::mailbox::Mail;
 use self::requests::{Requests, Service};
 pub(crate) use self::routed::{begin_response, headers_of};
 use self::watchdog::{CHECK_INTERVAL, Watchdog};
-use crate::ServedLedger;
 use crate::backend::Session;
 use crate::memory::{Charge, Memory};
+use crate::{ServedLedger, fair_executor};
 
 /// The most concurrent requests on one HTTP/2 connection. A transfer takes about 10 ms, so this
 /// limits the connection to about 100,000 a second.
@@ -126,6 +126,10 @@ impl<P: Protocol> Connection<P> {
         let waker = self.requests.mailbox.address(WHOLE).into_waker();
         waker.wake_by_ref();
         let poll = |context: &mut Context| {
+            if self.requests.has_large_input && fair_executor::steps_aside() {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
             let (now, whole) = (Instant::now(), &mut Context::from_waker(&waker));
             self.requests.mailbox.take(&mut self.mail, context.waker());
             let is_concerned = self.mail.woken.contains(&WHOLE);
@@ -161,12 +165,15 @@ impl<P: Protocol> Connection<P> {
         let Self { socket, protocol, requests, mail, watchdog, buffers } = self;
         requests.deliver(mail, protocol, half_turn());
         let (has_time, mut wants_more) = (half_turn(), true);
+        // The turn ends when input becomes large, so that a helper thread decodes it.
+        let had_large_input = requests.has_large_input;
         let read = socket.read(context, |input| {
             wants_more = protocol.output().len() < OUTPUT_BYTES_MAX;
             while wants_more && let Some(event) = protocol.next_event(input) {
                 watchdog.note_activity(now);
                 requests.handle(event, protocol, now);
                 wants_more = protocol.output().len() < OUTPUT_BYTES_MAX && has_time();
+                wants_more &= requests.has_large_input == had_large_input;
             }
             wants_more &= input.is_empty() || has_time();
             wants_more

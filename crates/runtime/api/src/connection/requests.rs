@@ -33,6 +33,8 @@ const BODY_BYTES_KEPT: usize = http::BODY_BYTES_MAX + 1;
 const JSON_REQUEST_BYTES: usize = 8 << 10;
 const GRPC_REQUEST_BYTES: usize = 24 << 10;
 const HEADER_BYTES: usize = 128;
+/// Decoding more input than this may take many milliseconds.
+const SMALL_INPUT_BYTES: usize = 64 << 10;
 
 pub(super) enum Service {
     Open(Session, axum::Router),
@@ -48,6 +50,8 @@ pub(super) struct Requests {
     open: BTreeMap<StreamId, Request>,
     /// The first of the woken requests for which the last turn had no time.
     next_due: StreamId,
+    /// Whether a request has had large input since the timeouts were last checked.
+    pub has_large_input: bool,
 }
 
 enum Request {
@@ -76,6 +80,7 @@ impl Requests {
             mailbox: Arc::default(),
             open: BTreeMap::new(),
             next_due: 0,
+            has_large_input: false,
         }
     }
 
@@ -149,6 +154,7 @@ impl Requests {
                 self.stop_reading(stream, Some(body_too_slow()), protocol, now);
             }
         }
+        self.has_large_input = self.open.values().any(|it| it.input_bytes() > SMALL_INPUT_BYTES);
         self.open.values().filter_map(Request::deadline).min()
     }
 
@@ -198,6 +204,7 @@ impl Requests {
             Some(Request::Arriving(request)) => request,
             Some(Request::Exchange(exchange)) => {
                 exchange.take_data(bytes, ends);
+                self.has_large_input |= exchange.input_bytes() > SMALL_INPUT_BYTES;
                 return self.advance(stream, protocol);
             }
             Some(Request::Reflection(_, input)) => {
@@ -218,6 +225,7 @@ impl Requests {
         }
         body.extend_from_slice(&bytes[..kept]);
         charge.add(body.capacity() - before);
+        self.has_large_input |= body.len() > SMALL_INPUT_BYTES;
         if ends || deadline.is_none() && body.len() == BODY_BYTES_KEPT {
             self.stop_reading(stream, None, protocol, now);
         }
@@ -329,6 +337,14 @@ impl Requests {
 }
 
 impl Request {
+    fn input_bytes(&self) -> usize {
+        match self {
+            Self::Arriving(request) => request.body.len(),
+            Self::Exchange(exchange) => exchange.input_bytes(),
+            Self::Called(..) | Self::Routed(_) | Self::Reflection(..) => 0,
+        }
+    }
+
     fn deadline(&self) -> Option<Instant> {
         match self {
             Self::Arriving(request) => request.deadline,

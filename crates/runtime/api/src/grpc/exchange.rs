@@ -113,6 +113,11 @@ impl Exchange {
         }
     }
 
+    /// The most that it has lately had to hold of what has come.
+    pub fn input_bytes(&self) -> usize {
+        self.fullest
+    }
+
     pub fn take_answer(&mut self, answer: Answer) {
         self.unanswered -= 1;
         self.answers.push_back(answer);

@@ -113,3 +113,16 @@ async fn one_http2_connection_can_have_a_thousand_transfers_in_flight() {
     });
     assert!(answers.iter().all(|(status, _)| *status == 200));
 }
+
+/// The first thread watches everybody's sockets.
+#[tokio::test]
+async fn even_a_members_first_large_message_is_decoded_on_a_helper_thread() {
+    if std::thread::available_parallelism().unwrap().get() == 1 {
+        return eprintln!("skipped: with one core there is no helper");
+    }
+    let world = World::start();
+    let padded = format!("{}{}", json!({ "transfers": [order(1, 1, 2, 5)] }), " ".repeat(90_000));
+    let batch = request("POST", "/v1/transfers/batch").body(Body::from(padded)).unwrap();
+    assert_eq!(Connection::open(&world, member(7)).await.send(batch).await.0, 200);
+    assert_eq!(world.nodes[0].received_from_helpers(), 1);
+}

@@ -145,6 +145,7 @@ struct Desk {
     held: Vec<(Caller, Call, Responder)>,
     received: usize,
     rounds: usize,
+    from_helpers: usize,
 }
 
 impl FakeNode {
@@ -154,8 +155,14 @@ impl FakeNode {
         port: TcpListener,
         book: &Arc<Mutex<Book>>,
     ) -> Self {
-        let desk =
-            Desk { behaviour: Behaviour::Serve, held: Vec::new(), received: 0, rounds: 0 }.into();
+        let desk = Desk {
+            behaviour: Behaviour::Serve,
+            held: Vec::new(),
+            received: 0,
+            rounds: 0,
+            from_helpers: 0,
+        }
+        .into();
         let state = Arc::new(State {
             name: node.name.clone(),
             book: book.clone(),
@@ -195,6 +202,10 @@ impl FakeNode {
     /// How many calls have reached the backend.
     pub fn received(&self) -> usize {
         self.state.desk.lock().unwrap().received
+    }
+
+    pub fn received_from_helpers(&self) -> usize {
+        self.state.desk.lock().unwrap().from_helpers
     }
 
     /// How many times the backend has been given calls.
@@ -260,6 +271,9 @@ impl Backend for State {
         let mut desk = self.desk.lock().unwrap();
         desk.received += calls.len();
         desk.rounds += 1;
+        if std::thread::current().name() == Some("api-helper") {
+            desk.from_helpers += calls.len();
+        }
         desk.held.extend(
             calls.into_iter().map(|(call, responder)| (caller, call.unsigned(), responder)),
         );
