@@ -83,7 +83,8 @@ async fn an_independent_payroll_runs_all_at_once_but_for_a_repeated_id() {
     let operator = Connection::open(&world, Caller::Operator).await;
     let batch = operator.post("/v1/transfers/batch", json!({ "transfers": transfers }));
     let ((_, body), ()) = tokio::join!(batch, async {
-        until(async || world.nodes[0].received() > 0).await;
+        until(async || world.nodes[0].received() >= 999).await;
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
         assert_eq!(world.nodes[0].received(), 999);
         world.nodes[0].behave(Behaviour::Serve);
     });
