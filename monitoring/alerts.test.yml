@@ -352,11 +352,11 @@ tests:
     interval: 1m
     input_series:
       # The test's clock starts at 0, so this falls due after ten minutes.
-      - series: 'meridian_last_begun_seconds{node="a1", duty="backup"}'
+      - series: 'meridian_last_duty_seconds{node="a1", duty="backup"}'
         values: -93000x30 1860x5
-      - series: 'meridian_last_begun_seconds{node="b1", duty="backup"}'
+      - series: 'meridian_last_duty_seconds{node="b1", duty="backup"}'
         values: -9000000x36
-      - series: 'meridian_last_begun_seconds{node="a1", duty="another"}'
+      - series: 'meridian_last_duty_seconds{node="a1", duty="another"}'
         values: 0x36
     alert_rule_test:
       - eval_time: 24m
@@ -366,7 +366,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations:
-              summary: No backup has begun for 26 hours.
+              summary: No backup has succeeded for 26 hours.
               runbook: docs/runbook.md#meridianbackupmissed
       - eval_time: 32m
         alertname: MeridianBackupMissed
@@ -375,11 +375,11 @@ tests:
     interval: 1m
     input_series:
       # The test's clock starts at 0, so this falls due after ten minutes.
-      - series: 'meridian_last_begun_seconds{node="a1", duty="cutoff"}'
+      - series: 'meridian_last_duty_seconds{node="a1", duty="cutoff"}'
         values: -93000x30 1860x5
-      - series: 'meridian_last_begun_seconds{node="b1", duty="cutoff"}'
+      - series: 'meridian_last_duty_seconds{node="b1", duty="cutoff"}'
         values: -9000000x36
-      - series: 'meridian_last_begun_seconds{node="a1", duty="another"}'
+      - series: 'meridian_last_duty_seconds{node="a1", duty="another"}'
         values: 0x36
     alert_rule_test:
       - eval_time: 24m
@@ -398,11 +398,11 @@ tests:
     interval: 1m
     input_series:
       # The test's clock starts at 0, so this falls due after ten minutes.
-      - series: 'meridian_last_begun_seconds{node="a1", duty="verify"}'
+      - series: 'meridian_last_duty_seconds{node="a1", duty="verify"}'
         values: -690600x30 1860x5
-      - series: 'meridian_last_begun_seconds{node="b1", duty="verify"}'
+      - series: 'meridian_last_duty_seconds{node="b1", duty="verify"}'
         values: -9000000x36
-      - series: 'meridian_last_begun_seconds{node="a1", duty="another"}'
+      - series: 'meridian_last_duty_seconds{node="a1", duty="another"}'
         values: 0x36
     alert_rule_test:
       - eval_time: 24m

@@ -182,15 +182,15 @@ groups:
           runbook: docs/runbook.md#meridiancertificateexpiring
 
       - alert: MeridianBackupMissed
-        expr: time() - max(meridian_last_begun_seconds{duty="backup"}) > 26 * 3600
+        expr: time() - max(meridian_last_duty_seconds{duty="backup"}) > 26 * 3600
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: No backup has begun for 26 hours.
+          summary: No backup has succeeded for 26 hours.
           runbook: docs/runbook.md#meridianbackupmissed
 
       - alert: MeridianCutoffMissed
-        expr: time() - max(meridian_last_begun_seconds{duty="cutoff"}) > 26 * 3600
+        expr: time() - max(meridian_last_duty_seconds{duty="cutoff"}) > 26 * 3600
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -198,7 +198,7 @@ groups:
           runbook: docs/runbook.md#meridiancutoffmissed
 
       - alert: MeridianVerifyMissed
-        expr: time() - max(meridian_last_begun_seconds{duty="verify"}) > 8 * 86400
+        expr: time() - max(meridian_last_duty_seconds{duty="verify"}) > 8 * 86400
         for: 15m
         labels: {severity: ticket}
         annotations:

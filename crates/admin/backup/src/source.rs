@@ -119,6 +119,13 @@ impl Source {
             .ok_or_else(|| anyhow!(OtherHistory(partition)))
     }
 
+    /// Asks each node at most once, because the backup is sound whether or not one hears of it.
+    pub fn finish(&mut self, tag: CutTag) -> Result<()> {
+        self.try_each_node(Duration::ZERO, Duration::ZERO, async |client| {
+            Ok(client.finish(tag).await?)
+        })
+    }
+
     /// See [`Turns::try_each`].
     fn try_each_node<T>(
         &mut self,

@@ -43,6 +43,7 @@ pub enum Operation {
     BeginBackupCut,
     ReadBackupSnapshot,
     ReadBackupRecords,
+    FinishBackup,
     ChangeMachines,
     AmendPolicy,
     Upgrade,
@@ -111,9 +112,10 @@ impl Operation {
             Self::ViewConsole | Self::ReadCertificates => (Inspect, Local),
             Self::ReadPolicy => (Inspect, LocalInTouch),
 
-            Self::BeginBackupCut | Self::ReadBackupSnapshot | Self::ReadBackupRecords => {
-                (BackUp, LocalInTouch)
-            }
+            Self::BeginBackupCut
+            | Self::ReadBackupSnapshot
+            | Self::ReadBackupRecords
+            | Self::FinishBackup => (BackUp, LocalInTouch),
 
             Self::Note => (RunCluster, AsRead(1)),
             Self::ChangeMachines => (RunCluster, AsRead(256)),

@@ -233,7 +233,7 @@ fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Rep
     let options =
         Options { full, bytes_per_second, site, timeout: Duration::from_secs(timeout.into()) };
     let (started, progress) = (Instant::now(), Progress::start());
-    let Taken { manifest, why_full } = backup::take(
+    let Taken { manifest, why_full, why_unreported } = backup::take(
         &cluster.load_for(service::Role::Backup)?,
         &BackupDirectory::new(&to),
         options,
@@ -251,6 +251,10 @@ fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Rep
     text.extend(why_full.iter().map(|why| {
         format!("This is a full backup, because the previous one could not be extended: {why}\n")
     }));
+    if let Some(why) = why_unreported {
+        text += &format!("No node could be told, so the backup will count as missed: {why}\n");
+        json["why_unreported"] = why.into();
+    }
     (json["seconds"], json["why_full"]) = (seconds.into(), why_full.into());
     Ok(Report::new(&json, text))
 }

@@ -84,26 +84,41 @@ fn each_members_calls_are_counted_and_only_operators_see_that() {
 }
 
 #[test]
-fn a_node_knows_when_each_duty_was_last_begun_even_after_a_restart() {
+fn a_node_knows_when_each_duty_was_last_done_even_after_a_restart() {
     let dir = TestDir::with_lab();
-    let begun = |node, duty| {
-        let series = format!("meridian_last_begun_seconds{{duty=\"{duty}\"}} ");
+    let last = |node, duty| {
+        let series = format!("meridian_last_duty_seconds{{duty=\"{duty}\"}} ");
         let (_, metrics) = get(&dir, node, "/metrics");
         metrics.lines().find_map(|line| line.strip_prefix(&series)?.parse::<f64>().ok())
     };
     let duties =
         [("backup", "backup take --to backups"), ("cutoff", "cutoff take"), ("verify", "verify")];
     for (duty, command) in duties {
-        eventually(|| begun("a1", duty) == Some(0.0));
+        eventually(|| last("a1", duty) == Some(0.0));
         let before = telemetry::unix_time().as_secs() as f64;
         dir.succeed(&format!("{command} --cluster lab.json"));
-        eventually(|| begun("a1", duty) >= Some(before));
+        eventually(|| last("a1", duty) >= Some(before));
     }
     dir.succeed("lab kill b3 --dir .");
     dir.succeed("lab start b3 --dir .");
     for (duty, _) in duties {
-        eventually(|| begun("b3", duty).is_some_and(|at| Some(at) == begun("a1", duty)));
+        eventually(|| last("b3", duty).is_some_and(|at| Some(at) == last("a1", duty)));
     }
+}
+
+#[test]
+fn a_backup_that_begins_and_then_fails_counts_as_missed() {
+    let (other, dir) = (TestDir::with_lab(), TestDir::with_lab());
+    other.succeed("backup take --to backups --cluster lab.json");
+    std::fs::rename(other.path().join("backups"), dir.path().join("backups")).unwrap();
+    drop(other);
+    // Only the cut shows that the directory belongs to another ledger.
+    assert_eq!(dir.spawn("backup take --to backups --cluster lab.json").finish().0, Some(2));
+    eventually(|| dir.succeed("audit --cluster lab.json").to_string().contains("begin a backup"));
+    dir.succeed("cutoff take --cluster lab.json");
+    let shows = |series| get(&dir, "a1", "/metrics").1.contains(series);
+    eventually(|| shows("{duty=\"cutoff\"} ") && !shows("{duty=\"cutoff\"} 0\n"));
+    assert!(shows("{duty=\"backup\"} 0\n"));
 }
 
 #[test]

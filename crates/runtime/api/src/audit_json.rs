@@ -39,7 +39,7 @@ struct Entry {
         "post", "void", "return", "open_for_member", "block_for_member", "unblock_for_member",
         "propose", "approve", "cancel", "revoke", "set_rate_limit", "drain", "undrain", "evict",
         "end_eviction", "set_eviction_threshold", "change_machines", "backup", "copy", "verify",
-        "recover", "restore",
+        "recover", "restore", "finish_backup",
     ]))]
     action: String,
     /// The act in words. Its wording may change.

@@ -17,6 +17,8 @@ use crate::backend::Session;
 /// The kinds of the notes with which a backup and a verification begin.
 pub(crate) const BACKUP: &str = "backup";
 pub(crate) const VERIFY: &str = "verify";
+/// The kind of the note with which `meridian backup take` says that its backup is saved.
+pub(crate) const FINISH_BACKUP: &str = "finish_backup";
 
 const BETWEEN_READINGS: Duration = Duration::from_secs(2);
 /// A reading goes back by this many entries at a time, and rests in between.
@@ -25,7 +27,8 @@ const BETWEEN_STRIDES: Duration = Duration::from_millis(50);
 /// It stops at entries that are 35 days old, so a duty that is never done does not cost the whole log.
 const HORIZON_MS: u64 = 35 * 86_400_000;
 
-/// When each duty was last begun, in Unix milliseconds, or 0 if none was found.
+/// When a backup was last finished, and each other duty begun, in Unix milliseconds, or 0 if none was
+/// found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub(crate) struct Duties {
     /// The length of the audit log.
@@ -46,7 +49,9 @@ impl Duties {
     fn take(&mut self, entry: &AuditEntry) {
         let latest = match &entry.action {
             AuditAction::CutOff { .. } => &mut self.cutoff_ms,
-            AuditAction::Noted { kind, .. } if &**kind == BACKUP => self.backup_ms.get_or_insert(0),
+            AuditAction::Noted { kind, .. } if &**kind == FINISH_BACKUP => {
+                self.backup_ms.get_or_insert(0)
+            }
             AuditAction::Noted { kind, .. } if &**kind == VERIFY => self.verify_ms.get_or_insert(0),
             _ => return,
         };
@@ -170,12 +175,12 @@ mod tests {
             let entry = |number| {
                 self.entries_read.set(self.entries_read.get() + 1);
                 let action = match number {
-                    it if self.backups.contains(&it) => noted(BACKUP),
+                    it if self.backups.contains(&it) => noted(FINISH_BACKUP),
                     it if it == self.verify => noted(VERIFY),
                     it if it == self.cutoff => {
                         AuditAction::CutOff { id: TransferId(1), cutoff: CutoffNumber(1) }
                     }
-                    _ => noted("drain"),
+                    _ => noted(BACKUP),
                 };
                 let at_unix_ms = number * MINUTE_MS;
                 let attribution = Attribution { operator: Default::default(), at_unix_ms };

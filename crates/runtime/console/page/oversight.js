@@ -71,11 +71,11 @@ export function showDuties({ duties, now_ms, status }) {
   show(
     "duties",
     facts({
-      Backup: last(duties.backup_ms, 26),
-      "Cut-off": last(duties.cutoff_ms, 26),
-      Verification: last(duties.verify_ms, 8 * 24),
+      "Backup finished": last(duties.backup_ms, 26),
+      "Cut-off taken": last(duties.cutoff_ms, 26),
+      "Verification begun": last(duties.verify_ms, 8 * 24),
     }),
-    note("Only its own command knows whether a backup or a verification succeeded."),
+    note("Only its own command knows whether a verification succeeded."),
   );
 }
 

@@ -20,7 +20,7 @@ const MODES: [(&str, Mode); 4] = [
 
 /// What only operators are shown, besides each member's counters.
 pub struct Business {
-    /// When each duty was last begun, in Unix milliseconds.
+    /// When a backup was last finished, and each other duty begun, in Unix milliseconds.
     pub duties: Vec<(&'static str, u64)>,
     /// When each member's or operator's certificate expires, in Unix seconds.
     pub expiries: BTreeMap<String, i64>,
@@ -90,13 +90,14 @@ impl Gauges {
     }
 
     fn of_business(&self, Business { duties, expiries }: &Business) {
-        let begun = self.add(
-            "last_begun_seconds",
-            "When the duty was last begun, in Unix time, or 0 if not for over a month.",
+        let last = self.add(
+            "last_duty_seconds",
+            "When a backup was last finished, a cut-off taken or a verification begun, in Unix time, \
+             or 0 if not for over a month.",
             &["duty"],
         );
         for &(duty, at_ms) in duties {
-            begun.with_label_values(&[duty]).set(at_ms as f64 / 1e3);
+            last.with_label_values(&[duty]).set(at_ms as f64 / 1e3);
         }
         let expiry = self.add(
             "caller_certificate_expiry_seconds",

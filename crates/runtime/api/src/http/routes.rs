@@ -120,6 +120,8 @@ pub(super) fn all() -> Vec<Route> {
             .types::<VerifyRequest, Verification>(),
         post("/v1/backup/cuts", BeginBackupCut, backup::begin_cut)
             .types::<backup::CutRequest, backup::Accepted>(),
+        post("/v1/backup/finished", FinishBackup, backup::finish)
+            .types::<backup::CutRequest, backup::Accepted>(),
         get("/v1/backup/partitions/{partition}/snapshot", ReadBackupSnapshot, backup::snapshot),
         get("/v1/backup/partitions/{partition}/records", ReadBackupRecords, backup::records)
             .types::<backup::RangeParameters, ()>(),
