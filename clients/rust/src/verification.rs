@@ -100,6 +100,7 @@ async fn follow(
                 on_answer(&answer);
                 answered_at = Instant::now();
             }
+            Err(Failure { status: Some(StatusCode::CONFLICT), why, .. }) => return Err(why),
             Err(failure) if answered_at.elapsed() >= timeout => return Err(failure.why),
             Err(_) => {}
         }

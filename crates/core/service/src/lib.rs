@@ -43,7 +43,7 @@ pub use status::{
     Status,
 };
 pub use verification::{
-    Damage, OtherVerification, ReplicaCheck, StoredPart, Verification, VerifyRequest,
+    Damage, ReplicaCheck, StoredPart, Verification, VerifyRefusal, VerifyRequest,
 };
 pub use versions::{RELEASE, Versions};
 

@@ -26,9 +26,15 @@ pub struct VerifyRequest {
     pub skip_old: Vec<PartitionId>,
 }
 
-/// The error that a node returns while it is busy with a different verification.
+/// Why a node takes no part in a verification.
 #[derive(Clone, Copy, Debug)]
-pub struct OtherVerification;
+pub enum VerifyRefusal {
+    /// It is running a different one.
+    Busy,
+    /// The verification has begun, and this process has no record of it. The node may have been
+    /// migrated since, and its evidence would then differ from that of sound replicas.
+    Interrupted,
+}
 
 /// One node's progress and results.
 #[derive(Clone, Debug, Default, Deserialize, JsonSchema, Serialize)]

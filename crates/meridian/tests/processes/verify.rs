@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 
 use ledger::{ArchiveBatch, ArchiveOffset, Record};
 use serde_json::{Value, json};
+use service::Caller;
 
+use crate::connection::Connection;
 use crate::harness::{LIGHT_LOAD, TestDir, until};
 
 const NODES: [&str; 6] = ["a1", "a2", "a3", "b1", "b2", "b3"];
@@ -80,6 +82,26 @@ fn replicas_that_cannot_keep_up_are_not_checked() {
     dir.succeed("lab cut b3:all --dir .");
     let (status, report) = dir.spawn("verify --cluster lab.json --wait 10").finish();
     assert_eq!((status, &report["not_checked"][0]["node"]), (Some(2), &json!("b3")), "{report:#}");
+}
+
+/// It may have been migrated, and evidence from two releases cannot be compared.
+#[test]
+fn a_node_that_has_restarted_gives_no_evidence_for_an_earlier_verification() {
+    let dir = TestDir::with_lab();
+    let ask = |begin| {
+        let body = json!({ "id": 7, "begin": begin, "mb_per_s": 64 }).to_string();
+        Connection::open(&dir.cluster(), Caller::Operator, "b3").send(
+            "post",
+            "/v1/verification",
+            body,
+        )
+    };
+    until(|| ask(false).status == 200);
+    dir.succeed("lab stop b3 --dir .");
+    dir.succeed("lab up --dir .");
+    until(|| ask(true).status != 503);
+    assert_eq!(ask(true).json()["reason"], "verification_interrupted");
+    assert_sound(&dir);
 }
 
 /// A node repairs its archive from a peer within moments, so the same byte is flipped on every

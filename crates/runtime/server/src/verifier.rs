@@ -15,7 +15,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use ledger::{CheckpointImage, PartitionId, Proof, VerifyId, VerifyImage};
-use service::{OtherVerification, StoredPart, Verification, VerifyRequest};
+use service::{StoredPart, Verification, VerifyRefusal, VerifyRequest};
 use store::Store;
 
 /// After this long without being asked about, a verification may be displaced by another. Later it
@@ -73,8 +73,11 @@ impl Verifier {
     }
 
     /// Starts the requested verification if it is new, and returns its progress.
-    pub fn ask(&self, order: VerifyRequest) -> Result<Verification, OtherVerification> {
+    pub fn ask(&self, order: VerifyRequest) -> Result<Verification, VerifyRefusal> {
         let (held, mut slot) = (self.store.partitions(), self.lock());
+        if order.begin && slot.as_ref().is_none_or(|job| job.order.id != order.id) {
+            return Err(VerifyRefusal::Interrupted);
+        }
         slot.take_if(|job| {
             job.order.id != order.id && (job.delivered || job.asked_at.elapsed() > YIELD_AFTER)
         });
@@ -89,7 +92,7 @@ impl Verifier {
             }
         });
         if job.order.id != order.id {
-            return Err(OtherVerification);
+            return Err(VerifyRefusal::Busy);
         }
         let awaited: Vec<_> = held.into_iter().filter(|it| !job.sampled.contains(it)).collect();
         let is_idle = job.progress.under_way == 0;

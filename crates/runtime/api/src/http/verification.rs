@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::extract::{Request, State};
 use axum::{Extension, Json};
-use service::{OtherVerification, Verification, VerifyRequest};
+use service::{Verification, VerifyRefusal, VerifyRequest};
 use wire::{Class, Problem};
 
 use super::{Caller, ErrorResponse, SMALL_BYTES_MAX, Shared, request};
@@ -23,9 +23,17 @@ pub(super) async fn verify(
     if asked.begin {
         shared.note(&session, duties::VERIFY, asked.id.0, "begin a verification").await?;
     }
-    backend.verify(asked).map(Json).map_err(|OtherVerification| {
-        let message =
-            "another verification is under way; let it finish, or stop it and wait five seconds";
-        Problem::new(Class::Conflict, "verification_under_way", message).into()
+    backend.verify(asked).map(Json).map_err(|refusal| {
+        let (reason, message) = match refusal {
+            VerifyRefusal::Busy => (
+                "verification_under_way",
+                "another verification is under way; let it finish, or stop it and wait five seconds",
+            ),
+            VerifyRefusal::Interrupted => (
+                "verification_interrupted",
+                "this node has restarted or lost touch since the verification began; run it again",
+            ),
+        };
+        Problem::new(Class::Conflict, reason, message).into()
     })
 }

@@ -15,8 +15,8 @@ use ledger::{
     Outcome, Timestamp, Transfer, TransferId,
 };
 use service::{
-    Call, Caller, Cursor, FeedPage, Mode, NodeStatus, OtherVerification, Reply, RetryReason,
-    Status, Verification, VerifyRequest,
+    Call, Caller, Cursor, FeedPage, Mode, NodeStatus, Reply, RetryReason, Status, Verification,
+    VerifyRefusal, VerifyRequest,
 };
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Handle};
@@ -244,8 +244,8 @@ impl Backend for State {
         self.is_in_touch()
     }
 
-    fn verify(&self, _: VerifyRequest) -> Result<Verification, OtherVerification> {
-        Err(OtherVerification)
+    fn verify(&self, _: VerifyRequest) -> Result<Verification, VerifyRefusal> {
+        Err(VerifyRefusal::Busy)
     }
 
     fn nodes_with(&self, serials: &[config::Serial]) -> Vec<String> {
