@@ -52,7 +52,8 @@ package_for_debian() {
   install -D -m 755 "$program" "$root/usr/bin/meridian"
   install -D -m 755 deploy/debian/preinst "$root/DEBIAN/preinst"
   install -D -m 644 LICENSE "$root/usr/share/doc/meridian/copyright"
-  copy "$root/usr/share/meridian" monitoring proto docs README.md CHANGELOG.md
+  copy "$root/usr/share/meridian" monitoring proto docs ./*.md LICENSE deploy/meridian.service \
+    clients/*/README.md
   mkdir -p "$root/usr/share/bash-completion/completions"
   "$program" completions bash >"$root/usr/share/bash-completion/completions/meridian"
   echo "Source: meridian" >"$work/debian/control"

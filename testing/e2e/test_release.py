@@ -59,8 +59,9 @@ def test_the_installed_program_creates_a_cluster_and_sets_a_machine_up(release: 
     )
     run(program, "pack", "--cluster=prod/cluster.json", cwd=tmp_path)
     run(program, "install", "prod/bundles/a1.tar", "--root=.", cwd=tmp_path)
-    for name in ["etc/systemd/system/meridian.service", "usr/share/meridian/monitoring/alerts.yml"]:
-        assert (tmp_path / name).exists()
+    assert (tmp_path / "etc/systemd/system/meridian.service").exists()
+    for name in ["monitoring/alerts.yml", "deploy/meridian.service", "clients/java/README.md"]:
+        assert (tmp_path / "usr/share/meridian" / name).exists()
 
 
 def test_the_package_is_refused_while_another_program_would_hide_it(release: Path, tmp_path: Path) -> None:
