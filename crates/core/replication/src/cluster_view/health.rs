@@ -230,7 +230,8 @@ impl ClusterView {
 
     fn echo_overdue(&self, node: NodeId) -> Duration {
         let echoed_at = self.peers.get(node).echoed_at().unwrap_or_default();
-        self.now().saturating_sub(echoed_at + 2 * self.tuning.heartbeat_interval)
+        let due = echoed_at + self.heartbeat_interval_of(node) + self.tuning.heartbeat_interval;
+        self.now().saturating_sub(due)
     }
 
     fn take_samples(&mut self, site: Site, waits: Waits, overdue: Duration) {
@@ -279,7 +280,7 @@ impl ClusterView {
         let nodes = self.topology.at(Location::Site(site)) & self.peers.alive();
         let heard_at = nodes.iter().filter_map(|node| self.peers.get(node).echoed_at()).max();
         let before = replace(&mut self.health.heard_across_at, heard_at);
-        let close = nodes & self.topology.sharing_a_group(self.me);
+        let close = nodes & self.close_peers();
         let silent = close.those(|node| self.echo_overdue(node) >= LATE_FROM);
         let were_silent = replace(&mut self.health.silent_across, silent);
         (now - before.unwrap_or(now), !silent.covers(were_silent & close))

@@ -6,6 +6,8 @@
 //! Invariant: a message joins a packet only if its own header would have said the same. Otherwise an
 //! acknowledgement could travel under a header from before its sender heard of a restart or a revert.
 
+use std::time::Duration;
+
 use super::ClusterView;
 use crate::answer::Relayed;
 use crate::effect::Effect;
@@ -73,11 +75,25 @@ impl ClusterView {
     pub(super) fn due_a_heartbeat(&mut self, urgent: bool) -> NodeSet {
         let all = self.topology.nodes().collect::<NodeSet>().without(self.me);
         if urgent || self.now() >= self.next_heartbeat_to_all {
-            self.next_heartbeat_to_all = self.now() + self.tuning.failure_timeout / 5;
+            self.next_heartbeat_to_all = self.now() + self.rest_between_heartbeats_to_all();
             return all;
         }
-        let close = self.topology.sharing_a_group(self.me).with(self.witness());
-        all - (self.peers.fresh() - close)
+        all - (self.peers.fresh() - self.close_peers())
+    }
+
+    /// The longest time between two heartbeats of a healthy peer.
+    pub(super) fn heartbeat_interval_of(&self, node: NodeId) -> Duration {
+        let is_distant = !self.close_peers().has(node);
+        self.tuning.heartbeat_interval
+            + self.rest_between_heartbeats_to_all() * u32::from(is_distant)
+    }
+
+    fn rest_between_heartbeats_to_all(&self) -> Duration {
+        self.tuning.failure_timeout / 5
+    }
+
+    pub(super) fn close_peers(&self) -> NodeSet {
+        self.topology.sharing_a_group(self.me).with(self.witness())
     }
 
     /// Lets no more messages join the packets so far. It must be called whenever a packet arrives, which may change

@@ -1,6 +1,6 @@
 //! A congested link delivers everything, but late. A node behind it must not take old news for the present.
 
-use meridian_replication::{GroupId, Mode, Route};
+use meridian_replication::{GroupId, Mode, Part, Route};
 
 use crate::SECOND;
 use crate::world::{MS, SITE_A, SITE_B, WITNESS, World};
@@ -78,4 +78,15 @@ fn the_others_serve_although_the_leader_is_behind_a_long_queue() {
     world.run(5 * SECOND);
     let serves = matches!(world.node(2).route(GroupId(0)), Route::Leader { .. });
     assert!(serves, "one late machine has stopped the ledger");
+}
+
+/// In the other site, a4 reaches only nodes that share no group with it. Their round trips are 10 ms longer
+/// than they were, which is not late.
+#[test]
+fn the_rare_heartbeats_of_distant_peers_do_not_make_a_link_slow() {
+    let mut world = World::founded_with_twelve_machines();
+    world.cut(&[8], &[11, 12, 13]);
+    world.queued.extend(SITE_B.iter().map(|&from| ((from, 8), 10 * MS)));
+    world.run(4 * SECOND);
+    assert!(!world.node(8).overview().nodes[7].slow.contains(&Part::Link));
 }
