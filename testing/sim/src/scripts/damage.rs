@@ -614,11 +614,7 @@ fn expect_a_wait_for_the_three_copies(world: &mut World) {
 
 /// No disk then records that the transfer's entry is committed. Returns its index.
 fn lose_power_as_a_transfer_settles(world: &mut World) -> u64 {
-    // An operator's transfer would be followed at once by an entry for the audit log.
-    let transfer = world.clients.workload.probe_transfer(P0);
-    let payer = world.invariants.reference(P0).ledger().account(transfer.debit);
-    let caller = service::Caller::Member(payer.expect("it is open").member);
-    let call = world.call(A1.id(), caller, service::Call::Transfer(transfer));
+    let (call, _) = world.pay_as_the_owner(A1);
     world.reach("it settles", |world| world.is_answered(call));
     let index = world.p0_replica(A1).committed;
     world.kill(ALL);

@@ -347,13 +347,7 @@ fn returning_site_catches_up_within_its_rate_limit(world: &mut World) {
     cut_off_site_b(world);
     // Each is sent once the last is decided. Its answer would also wait for the witness.
     for _ in 0..200 {
-        let transfer = world.clients.workload.probe_transfer(P0);
-        let payer = world.invariants.reference(P0).ledger().account(transfer.debit);
-        world.call(
-            A1.id(),
-            Caller::Member(payer.expect("it is open").member),
-            Call::Transfer(transfer),
-        );
+        let (_, transfer) = world.pay_as_the_owner(A1);
         world.expect("the transfer is decided", |world| world.decision(transfer.id).is_some());
     }
     world.stop_load();

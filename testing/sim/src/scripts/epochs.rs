@@ -202,10 +202,10 @@ fn read_at_a1_after(world: &mut World, transfer: Transfer) {
 /// b3 hears that its barrier has committed in partition 0, and cannot execute the epoch before it
 /// for lack of partition 1's entry. That epoch holds a credit that a1 has acknowledged.
 fn read_at_a_replica_that_is_one_epoch_behind(world: &mut World) {
-    for _ in 0..5 {
+    for round in 0..10 {
         world.quiesce();
         world.hold(|packet| append(packet, ALL, B3) && packet.partition() == Some(P1));
-        let payment = world.pay(A1);
+        let payment = if round < 5 { world.pay(A1) } else { world.pay_as_the_owner(A1).0 };
         world.reach("a1 answers", |world| world.is_answered(payment));
         let read = world.read(B3);
         world.wait(15..=20);

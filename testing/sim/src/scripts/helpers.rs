@@ -84,6 +84,14 @@ impl World<'_> {
         self.call(gateway.id(), Caller::Operator, Call::Transfer(transfer))
     }
 
+    /// Like `pay`, whose transfer is an operator's, and so is followed at once by an epoch for the audit log.
+    pub(super) fn pay_as_the_owner(&mut self, gateway: Nodes) -> (CallId, ledger::Transfer) {
+        let transfer = self.clients.workload.probe_transfer(P0);
+        let payer = self.invariants.reference(P0).ledger().account(transfer.debit);
+        let owner = Caller::Member(payer.expect("it is open").member);
+        (self.call(gateway.id(), owner, Call::Transfer(transfer)), transfer)
+    }
+
     /// Reads the account that `pay` credits.
     pub(super) fn read(&mut self, gateway: Nodes) -> CallId {
         self.call(
