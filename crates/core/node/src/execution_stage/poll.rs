@@ -174,10 +174,9 @@ impl ExecutionStage {
             && !replicator.holds_lost_commits()
         {
             replicas.values().for_each(|replica| self.exchange.goals.raise(replica.goals()));
-            // A new nearest replica does not repeat the answers that the old one failed to give.
             let changed =
                 self.exchange.tick(replicas, replicator, &mut self.clocks, &config.tuning, outbox);
-            self.gateway.routes_changed(&changed, outbox.now);
+            self.gateway.nearest_changed(&changed, outbox);
             self.fallbacks.tick(replicas, replicator, &self.state_transfers, outbox);
             if let Some(settings) = &config.tuning.offloading {
                 self.offloading.tick(settings, config.ledger_id, replicas, replicator, outbox);

@@ -104,6 +104,24 @@ fn the_api_is_told_to_refuse_only_the_calls_of_a_full_queue_and_only_while_it_is
 }
 
 #[test]
+fn a_queue_becomes_full_although_the_nearest_replica_changes_on_every_tick() {
+    let mut fixture = Fixture::with_calls(0, LEADER);
+    let (member, pay) = (Caller::Member(7.try_into().unwrap()), Call::Transfer(transfer(1, 5)));
+    for id in (0..10).map(CallId) {
+        let Fixture { gateway, config, outbox } = &mut fixture;
+        gateway.call(id, member, pay.clone(), Round::default, config, outbox);
+    }
+    while fixture.outbox.now < fixture.config.tuning.queue_full() {
+        fixture.run_until(fixture.outbox.now + fixture.config.tuning.tick);
+        let Fixture { gateway, outbox, .. } = &mut fixture;
+        outbox.nearest[0] = Some(outbox.me);
+        gateway.nearest_changed(&[PartitionId(0)], outbox);
+        assert_eq!(outbox.local.drain(..).count(), 2, "one call asks for its owner and its ID");
+    }
+    assert!(fixture.gateway.full_queues(&fixture.config, fixture.outbox.now).refuse(member, &pay));
+}
+
+#[test]
 fn a_long_queue_is_full_early_unless_it_moves_fast_enough() {
     for (concurrency_min, is_full) in [(400, true), (1_600, false)] {
         let mut fixture = Fixture::with_calls(0, LEADER);
@@ -148,7 +166,7 @@ fn the_wait_for_a_leader_is_not_held_against_a_call() {
     let Tuning { call_deadline, .. } = fixture.config.tuning;
     assert_eq!(fixture.run_until(call_deadline / 2), []);
     fixture.outbox.routes[0] = LEADER;
-    fixture.gateway.routes_changed(&[PartitionId(0)], fixture.outbox.now);
+    fixture.gateway.leaders_changed(&[PartitionId(0)], fixture.outbox.now);
     assert_eq!(fixture.run_until(call_deadline * 3 / 4), []);
 }
 
@@ -254,7 +272,7 @@ fn a_slow_transfer_is_logged_again_only_if_it_may_have_been_lost() {
     type News = fn(&mut Gateway, &mut Outbox);
     let cases: [(News, usize); 6] = [
         (|_, _| {}, 0),
-        (|it, outbox| it.routes_changed(&[PartitionId(0)], outbox.now), 0),
+        (|it, outbox| it.nearest_changed(&[PartitionId(0)], outbox), 0),
         (|it, outbox| it.reconnected(NodeId(2), outbox), 0),
         (|it, outbox| it.reconnected(NodeId(1), outbox), 4),
         (|it, outbox| it.leaders_changed(&[PartitionId(0)], outbox.now), 4),
@@ -293,7 +311,7 @@ fn a_transfer_that_was_logged_before_its_route_was_lost_has_an_unknown_outcome()
     let reply_after = |mut chain: ChainFixture, route| {
         let Fixture { gateway, config, outbox } = &mut chain.0;
         outbox.routes[0] = route;
-        gateway.routes_changed(&[PartitionId(0)], outbox.now);
+        gateway.leaders_changed(&[PartitionId(0)], outbox.now);
         gateway.start_waiting_calls(config, outbox);
         let Some(Effect::Reply(_, reply)) = outbox.effects.pop() else { panic!("no reply") };
         reply
