@@ -3,6 +3,9 @@
 //! On a virtual machine the first access to a page can take 13 µs, because the host must map the
 //! page too. An allocator that returns freed memory pays that cost repeatedly, at several
 //! milliseconds for each megabyte.
+//!
+//! The allocator also asks for transparent huge pages, because each account that execution touches would
+//! otherwise miss the TLB. See journal/decisions/292-huge-pages.md.
 
 use std::env;
 use std::os::unix::process::CommandExt;
