@@ -34,6 +34,11 @@ impl Blocks {
         at: ArchiveOffset,
         remote: Option<&Remote>,
     ) -> Option<Record> {
+        if at >= archive.confirmed()
+            && let Some(record) = archive.queued.record_at(at)
+        {
+            return Some(record);
+        }
         let end = Some(archive.confirmed()).filter(|&end| at < end)?.0;
         if self.held.len() as u64 * self.block_len >= HELD_BYTES_MAX {
             self.held.clear();
@@ -77,7 +82,10 @@ mod tests {
         for number in 0..1_000 {
             let (mut batch, record) = (ArchiveBatch::at(archive.end()), Record::Index([number; _]));
             let at = batch.push(&record);
+            archive.queued.push(batch.clone().into());
+            assert_eq!(blocks.record(&archive, at, None), Some(record), "while it is queued");
             archive.append(&batch).unwrap();
+            archive.queued.note_appended(batch.end());
             assert_eq!(blocks.record(&archive, at, None), Some(record));
         }
         assert!(!archive.has_noted_damage());
