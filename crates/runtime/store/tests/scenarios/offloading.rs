@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::path::PathBuf;
-use std::process::Command;
 use std::time::Instant;
 
 use ledger::{
@@ -15,6 +14,7 @@ use node::offloading::{Outcome, Step};
 use objects::{Backend, Deadlines, Key, Location, SEGMENT_LEN, Stores};
 use replication::NodeId;
 use replication::disk::Fallbacks;
+use rustix::fs::{CWD, Mode, mkfifoat};
 use service::{Caller, ReplicaCheck};
 use tempfile::TempDir;
 
@@ -118,7 +118,8 @@ impl Sites {
     fn replace_objects_with_pipes(&self) -> Vec<PathBuf> {
         let pipes = [self.objects("a"), self.objects("b")].concat();
         pipes.iter().for_each(|pipe| fs::remove_file(pipe).unwrap());
-        assert!(Command::new("mkfifo").args(&pipes).status().unwrap().success());
+        // A child process would hold the other tests' locks on their directories until it had started.
+        pipes.iter().for_each(|pipe| mkfifoat(CWD, pipe, Mode::RUSR | Mode::WUSR).unwrap());
         pipes
     }
 
