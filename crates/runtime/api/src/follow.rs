@@ -25,6 +25,7 @@ struct Subscriber {
     session: Session,
     query: FeedQuery,
     has_more: bool,
+    polled_at: Instant,
     sent_cutoff: CutoffNumber,
     keepalive_at: Instant,
     expects_holds_until: Instant,
@@ -36,6 +37,7 @@ pub(crate) fn follow(session: Session, query: FeedQuery) -> impl Stream<Item = R
         session,
         query,
         has_more: true,
+        polled_at: Instant::now(),
         sent_cutoff: CutoffNumber(0),
         keepalive_at: Instant::now(),
         expects_holds_until: Instant::now(),
@@ -54,6 +56,7 @@ impl Subscriber {
             if !self.has_more {
                 sleep_until(self.next_poll()).await;
             }
+            self.polled_at = Instant::now();
             let reply = self.session.call(Call::LiveFeed(self.query.clone())).await;
             // A subscriber that is over its member's rate limit is slowed down. Its stream ends
             // only if it has had no page for two keepalive intervals.
@@ -81,12 +84,15 @@ impl Subscriber {
         }
     }
 
+    /// It has passed already if the last poll was slow, as when a lone site waits for the witness.
     fn next_poll(&self) -> Instant {
         static FIRST: LazyLock<Instant> = LazyLock::new(Instant::now);
-        let now = Instant::now();
-        let interval =
-            if now < self.expects_holds_until { POLL_INTERVAL_FOR_HOLDS } else { POLL_INTERVAL };
-        let intervals = (now - *FIRST).as_nanos() / interval.as_nanos() + 1;
+        let interval = if self.polled_at < self.expects_holds_until {
+            POLL_INTERVAL_FOR_HOLDS
+        } else {
+            POLL_INTERVAL
+        };
+        let intervals = (self.polled_at - *FIRST).as_nanos() / interval.as_nanos() + 1;
         *FIRST + Duration::from_nanos_u128(intervals * interval.as_nanos())
     }
 }
