@@ -1,6 +1,6 @@
 # storage-93: A deletion waited for a whole checkpoint that never came
 
-**Status:** Fixed, before any release had it.
+**Status:** Fixed, before any release had it. [Decision 307](../decisions/307-a-deletion-needs-only-the-newest-checkpoint.md) has since replaced the fix.
 
 **Found by:** The first run of `testing/faultdisk/test_old_history.py`, which timed out.
 

@@ -150,7 +150,7 @@ Only a function that is given a `Remote` can wait for a store. The threads of th
 | Scans read 8 KiB at a time | At 30 ms a request, a statement of 15,800 postings was stopped after 20 s, and would have taken minutes | They read 512 KiB while records lie close together. One of 16,800 took 4.4 s, in one run on a busy machine |
 | A scrub of every object | Ten years once a month is 800 MB/s, and billed | A sample, and the listing |
 
-We also considered deleting by the newest checkpoint file, which needs no whole image. One damaged increment would then cost the replica its whole archive.
+We also considered deleting by the newest checkpoint file, which needs no whole image. One damaged increment would then cost the replica its whole archive. [307](307-a-deletion-needs-only-the-newest-checkpoint.md) later accepted that.
 
 ## Tests
 
