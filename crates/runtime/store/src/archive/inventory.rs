@@ -3,6 +3,8 @@
 //! The start itself looks only at the newest, so its time does not grow with the history. An old one that
 //! is missing is damage like any other: nobody is shown its records until a peer has supplied them.
 
+use std::io;
+
 use ledger::ArchiveOffset;
 use objects::SEGMENT_LEN;
 
@@ -12,6 +14,12 @@ use super::Archive;
 const STEP_SEGMENTS: u64 = 256;
 
 impl Archive {
+    /// Whether that segment is missing, and neither the watermark nor the gap explains it.
+    pub fn lacks_first_segment(&self) -> io::Result<bool> {
+        let start = ArchiveOffset(0);
+        Ok(!self.is_remote(start) && !self.is_in_gap(start) && self.segments.len_of(0)? == 0)
+    }
+
     /// Looks at some segments from this one on, and moves it past them.
     pub fn take_inventory(&self, next: &mut u64) {
         let local = self.watermark().offset();

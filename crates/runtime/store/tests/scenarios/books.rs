@@ -91,7 +91,7 @@ impl Books {
     }
 
     /// Executes one epoch in which this partition logs these commands.
-    fn execute(&mut self, mut commands: Vec<Command>) {
+    pub fn execute(&mut self, mut commands: Vec<Command>) {
         let (epoch, empty) =
             (self.ledger.epoch().next(), Partition::new(self.ledger.id(), PLACEMENT));
         let partitions = [mem::replace(&mut self.ledger, empty)].into_iter();

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use ledger::{
-    ArchiveOffset, CallRef, FeedCursor, FeedItem, FeedRequest, Line, Proof, Rest, Scan, ScanResult,
-    StatementCursor, StatementRequest, StepKey, Watermark,
+    ArchiveOffset, CallRef, FeedCursor, FeedItem, FeedRequest, Line, Proof, Rest, Rules, Scan,
+    ScanResult, StatementCursor, StatementRequest, StepKey, Upgrade, Uploaded, Watermark,
 };
 use meridian_store::{Error, offline};
 use node::disk::{ArchiveRead, Done, Job, Lookup, LookupResult};
@@ -483,6 +483,26 @@ fn a_replica_that_loses_its_watermark_or_its_checkpoint_copies_the_partition_aga
         assert!(sites.machine.fetch().is_some());
         sites.machine.expect_to_recall(&sites.decisions);
     }
+}
+
+/// A start looks only at the newest segments. If the deleted ones passed for damage, their repair would
+/// fill the disk.
+#[test]
+fn a_lost_watermark_is_noticed_however_many_segments_are_local() {
+    let mut sites = Sites::new();
+    let watermark = sites.upload_both();
+    sites.offload(&watermark).unwrap();
+    let upgrade = Upgrade::of_new_ledger(Rules::OBJECT_STORAGE);
+    let uploaded = Uploaded::new(LEDGER, ArchiveOffset(0), watermark.offset());
+    sites.books.execute(vec![ledger::Command::Upgrade(upgrade.into())]);
+    sites.books.execute(vec![ledger::Command::Uploaded(uploaded.into())]);
+    while sites.books.ledger.archive_end().0 < 18 * SEGMENT_LEN {
+        sites.machine.settle(&mut sites.books, 10_000);
+    }
+    sites.machine.checkpoint(&sites.books, 20);
+    sites.machine.crash();
+    fs::remove_file(sites.machine.path(WATERMARK)).unwrap();
+    assert!(!sites.start());
 }
 
 #[test]
