@@ -1,7 +1,9 @@
 """No record is lost if the nodes and the object stores lose their power while old history is moving."""
 
+import os
 import random
 
+import pytest
 from disk import FREEZE
 from faultlab import ALL, DATA_NODES, SITE_A, Books, Lab, wait_until
 
@@ -15,9 +17,12 @@ POINTS = [
     ("rename", "/archive/0/watermark"),
     ("unlink", "/archive/0/*.segment"),
 ]
+# After a kill, the next process finds files that are not durable yet, and the power is cut only at the end.
+FAULTS = ["power loss", "kill"] if "FAULTDISK_CUTS" in os.environ else ["power loss"]
 
 
-def test_power_losses_at_each_step_of_offloading_and_a_recovery_cost_no_record(lab: Lab) -> None:
+@pytest.mark.parametrize("fault", FAULTS)
+def test_power_losses_at_each_step_of_offloading_and_a_recovery_cost_no_record(lab: Lab, fault: str) -> None:
     def has_segment(name: str, number: int) -> bool:
         return bool((lab.disks[name].data / f"archive/0/{number:012}.segment").exists())
 
@@ -35,7 +40,10 @@ def test_power_losses_at_each_step_of_offloading_and_a_recovery_cost_no_record(l
             lab.disks[name].inject(*point, FREEZE)
         lab.each("start", ALL)
         wait_until(f"a node reaches {point}", lambda: any(lab.disks[name].fired() for name in DATA_NODES))
-        print("cut before", point, "and undid", lab.cut_power(ALL, rng, keep=0))
+        if fault == "kill":
+            lab.each("kill", ALL)
+        else:
+            print("cut before", point, "and undid", lab.cut_power(ALL, rng, keep=0))
         lab.expect_no_damage()
 
     for disk in lab.disks.values():
