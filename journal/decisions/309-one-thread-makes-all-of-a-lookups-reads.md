@@ -24,3 +24,4 @@ A time-ordered ID reads nothing. But a log that has not had its first checkpoint
 | **A third step in the lookups' round, with its reads begun together** | One bound covers all, and a queue and 16 threads go. No lookup is shed after it has cost reads |
 
 It costs a round that has an old ID one more wait for the disk, and one thread now does the work of all.
+It recalled 160,000 to 230,000 decisions a second, with their IDs in memory and their records cached. We did not time the 16 threads.

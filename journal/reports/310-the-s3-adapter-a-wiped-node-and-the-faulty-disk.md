@@ -38,4 +38,4 @@ A release build of `229cab29` had 30 million accounts, with the lab in memory. A
 `FAULTDISK_CUTS=200 FAULTDISK_SEED=7 ./test.sh faultdisk` passed all 16 tests on `229cab29`, in 21 minutes. Its largest lab took over 9 GB.
 
 One of them cuts the power before each of seven calls of an upload and a deletion, and fails unless a node reaches that call. It then recovers one site.
-It has no kill that keeps the page cache. `an_upload_that_is_cut_off_at_any_request_fails_and_another_node_finishes_it` and `a_start_finishes_a_deletion_that_a_crash_interrupted` cover those below the level of a process.
+No test had killed real processes there and kept the page cache. The long run now does that too, and it passed.
