@@ -1,7 +1,7 @@
 //! Measures the CPU, memory and disk that a lab's processes use, as the operating system counts
 //! them, and the link between the sites, as the relay does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -100,13 +100,32 @@ impl Meter {
     }
 }
 
-/// Returns the disk space that a directory uses. Files that are deleted during the scan are
-/// skipped.
+/// Returns the disk space that a directory uses. A file with several names counts once, as it does for
+/// `du`. Files that are deleted during the scan are skipped.
 pub(crate) fn bytes_held(directory: &Path) -> u64 {
+    bytes_of_unseen_files(directory, &mut BTreeSet::new())
+}
+
+fn bytes_of_unseen_files(directory: &Path, seen: &mut BTreeSet<(u64, u64)>) -> u64 {
     let size = |entry: fs::DirEntry| match entry.metadata() {
-        Ok(metadata) if metadata.is_dir() => bytes_held(&entry.path()),
-        Ok(metadata) => metadata.blocks() * 512,
-        Err(_) => 0,
+        Ok(metadata) if metadata.is_dir() => bytes_of_unseen_files(&entry.path(), seen),
+        Ok(metadata) if seen.insert((metadata.dev(), metadata.ino())) => metadata.blocks() * 512,
+        _ => 0,
     };
     fs::read_dir(directory).into_iter().flatten().flatten().map(size).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_takes_room_and_a_hard_link_does_not() {
+        let lab = tempfile::tempdir().unwrap();
+        let [file, copy, link] = ["file", "copy", "link"].map(|it| lab.path().join(it));
+        fs::write(&file, vec![1; 1 << 20]).unwrap();
+        fs::write(copy, vec![1; 1 << 20]).unwrap();
+        fs::hard_link(file, link).unwrap();
+        assert_eq!(bytes_held(lab.path()) >> 20, 2);
+    }
 }
