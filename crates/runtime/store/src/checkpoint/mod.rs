@@ -14,6 +14,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use fs_err::File;
 use ledger::{ArchiveOffset, CheckpointImage, Partition, PartitionId};
@@ -27,9 +28,20 @@ use crate::error::damage;
 use crate::files::{Reaper, create_dir, existing, sync_dir};
 pub use file::{CheckpointFile, Draft, Header};
 
-/// A whole image is written again after this many sets of changes, or once they waste half its
-/// size.
-const LAYERS_MAX: u32 = 12;
+/// A whole image is written again after so many sets of changes, or once the stack is so many times
+/// its size.
+#[derive(Clone, Copy)]
+struct Limit {
+    layers: u32,
+    size: f64,
+}
+
+const AT_LEISURE: Limit = Limit { layers: 12, size: 1.5 };
+/// Checkpoints come in a hurry while a replica catches up, and at the highest rates. A whole image
+/// would then double the log's writes, and hold up the checkpoints that free its segments.
+const IN_A_HURRY: Limit = Limit { layers: 24, size: 3.0 };
+/// A checkpoint is in a hurry if it comes this soon after the partition's last.
+const HURRY: Duration = Duration::from_secs(30);
 
 /// Who produced a checkpoint. The node and a state transfer may write one for the same partition at
 /// once, so each has its own draft.
@@ -95,14 +107,14 @@ impl Stack {
 
     /// Whether another incremental file may be added. Growth from new accounts does not count
     /// against the stack, since a full image would grow by as much.
-    fn has_room(&self) -> io::Result<bool> {
+    fn has_room(&self, limit: Limit) -> io::Result<bool> {
         if self.0.iter().any(|file| file.is_damaged.load(Relaxed)) {
             return Ok(false);
         }
         let (lowest, newest) = (&self.0[0], self.header());
         let growth = newest.accounts as f64 / lowest.header.accounts.max(1) as f64;
         let whole_len = lowest.len()? as f64 * growth;
-        Ok(newest.layers < LAYERS_MAX && (self.len()? as f64) < 1.5 * whole_len)
+        Ok(newest.layers < limit.layers && (self.len()? as f64) < limit.size * whole_len)
     }
 }
 
@@ -120,7 +132,7 @@ pub fn path(dir: &Path, partition: PartitionId, place: usize) -> PathBuf {
 
 /// The files of a partition's stack from this place upwards, whether or not they belong together.
 pub fn files_from(dir: &Path, partition: PartitionId, first: usize) -> io::Result<Vec<PathBuf>> {
-    existing((first..=LAYERS_MAX as usize).map(|place| path(dir, partition, place)))
+    existing((first..=IN_A_HURRY.layers as usize).map(|place| path(dir, partition, place)))
 }
 
 /// Deletes the files of a partition's stack from this place upwards.
@@ -135,6 +147,7 @@ pub struct Checkpoints {
     partition: PartitionId,
     reaper: Reaper,
     newest: Mutex<Option<Stack>>,
+    written_at: Mutex<Option<Instant>>,
 }
 
 impl Checkpoints {
@@ -144,7 +157,8 @@ impl Checkpoints {
         create_dir(dir)?;
         // A killed process may have renamed a draft and not yet made that durable.
         sync_dir(dir)?;
-        let checkpoints = Self { dir: dir.to_owned(), partition, reaper, newest: None.into() };
+        let (newest, written_at) = Default::default();
+        let checkpoints = Self { dir: dir.to_owned(), partition, reaper, newest, written_at };
         for author in [Author::ThisNode, Author::Peer] {
             checkpoints.remove_draft(author)?;
         }
@@ -173,8 +187,10 @@ impl Checkpoints {
         pacer: Pacer,
         before_replacing: impl FnOnce(Option<&Stack>) -> io::Result<()>,
     ) -> io::Result<()> {
+        let is_in_a_hurry = self.written_at.lock().is_some_and(|at| at.elapsed() < HURRY);
+        let limit = if is_in_a_hurry { IN_A_HURRY } else { AT_LEISURE };
         let (since, layers) = match self.newest() {
-            Some(stack) if stack.has_room()? => {
+            Some(stack) if stack.has_room(limit)? => {
                 (stack.header().archive_end, stack.header().layers + 1)
             }
             _ => (ArchiveOffset(0), 0),
@@ -184,7 +200,9 @@ impl Checkpoints {
         assert!(header.archive_end <= archive.end(), "a checkpoint is ahead of its archive");
         let mut draft = self.draft(Author::ThisNode, header, pacer)?;
         image.write_changes(since, &mut draft.image)?;
-        self.install(draft.finish()?.into(), archive, before_replacing).map(drop)
+        self.install(draft.finish()?.into(), archive, before_replacing)?;
+        *self.written_at.lock() = Some(Instant::now());
+        Ok(())
     }
 
     pub fn draft<'a>(

@@ -164,6 +164,20 @@ fn most_checkpoints_hold_only_changes_and_any_can_be_started_from_or_fetched() {
 }
 
 #[test]
+fn checkpoints_in_a_hurry_put_the_whole_image_off_but_not_for_ever() {
+    let (mut machine, mut books) = with_many_accounts();
+    let count = |machine: &Machine| files_in(&machine.path("checkpoints")).len();
+    (21..45).for_each(|index| go_on(&machine, &mut books, index));
+    assert_eq!(count(&machine), 25);
+    (45..60).for_each(|index| go_on(&machine, &mut books, index));
+    assert_eq!(count(&machine), 15);
+    assert!(is_same(&newcomer_at(&machine).fetch().unwrap().ledger, &books.ledger));
+    assert!(is_same(&machine.restart().checkpoints[0].ledger, &books.ledger));
+    go_on(&machine, &mut books, 60);
+    assert_eq!(count(&machine), 1, "the first checkpoint after a start is in no hurry");
+}
+
+#[test]
 fn opening_accounts_does_not_make_the_old_ones_be_written_again() {
     let (mut machine, mut books) = with_many_accounts();
     for index in 21..24 {
