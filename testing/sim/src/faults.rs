@@ -107,7 +107,9 @@ impl World<'_> {
 
     pub fn start_process(&mut self, id: NodeId) {
         // The node may rely on reports only as far as its bound demands them.
-        self.machine_mut(id).disk.report_len = self.setup.tuning.bounds.unarchived_bytes / 2;
+        let bounds = self.setup.tuning.bounds;
+        self.machine_mut(id).disk.report_len =
+            bounds.unarchived_bytes.min(bounds.unarchived_bytes_catching_up) / 2;
         let rng = self.streams.of(Purpose::Process(id));
         let (now, incarnation, reading) = (self.now, rng.nonce(), rng.up_to(ms(5000)));
         let first_iteration = now + rng.up_to(TICK);

@@ -32,6 +32,7 @@ scripts![
     cut_link_is_given_up_soon_after_the_timeout,
     short_stalls_cause_no_election,
     node_that_is_far_behind_sends_its_clients_elsewhere,
+    returning_node_sends_its_clients_elsewhere_until_its_archive_has_caught_up,
 ];
 
 /// Too short for the failure timeout, and for the second attempt after a split vote.
@@ -167,6 +168,29 @@ fn node_that_is_far_behind_sends_its_clients_elsewhere(world: &mut World) {
     world.hold(|packet| append(packet, ALL, B3));
     world.expect("b3 is draining", is_draining);
     world.repair_links();
+    world.expect("b3 is no longer draining", |world| !is_draining(world));
+    world.expect_service_at(B3);
+}
+
+/// Until then it could call no ID new, and each of their transfers would have to be sent again.
+fn returning_node_sends_its_clients_elsewhere_until_its_archive_has_caught_up(world: &mut World) {
+    let (tuning, usual) = (&mut world.setup.tuning, replication::Tuning::default());
+    tuning.bounds.unarchived_bytes_catching_up = 2000;
+    tuning.replication.retain_absent_bytes = usual.retain_absent_bytes;
+    tuning.replication.retain_bytes_max = usual.retain_bytes_max;
+    // Replay takes no simulated time, and records go to the disk only once in a tick.
+    tuning.replication.catch_up_bytes_per_s = 1_000_000;
+    // Entries count as executed once they are handed over, and the usual window would hold them all.
+    tuning.replication.large_backlog_bytes = 8000;
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.kill(B3);
+    (0..20).for_each(|_| world.get_busy());
+    world.start(B3);
+    world.stall_archive(B3.id(), ms(3000));
+    world.run(ms(2500));
+    let is_draining = |world: &World| world.replicator(B3.id()).is_draining();
+    check!(is_draining(world), "b3 serves, although its archive is far behind");
     world.expect("b3 is no longer draining", |world| !is_draining(world));
     world.expect_service_at(B3);
 }

@@ -192,8 +192,10 @@ impl Replica {
     }
 
     /// Records that are not stable do not count, because only executing makes them stable.
-    pub(super) fn is_archive_behind(&self) -> bool {
-        self.storage.submitted.0 >= self.storage.archived.0 + self.bounds.unarchived_bytes
+    pub(super) fn is_archive_behind(&self, replicator: &ReplicatorProxy) -> bool {
+        let unarchived = self.storage.submitted.0.saturating_sub(self.storage.archived.0);
+        unarchived >= self.bounds.unarchived_bytes
+            || unarchived >= self.bounds.unarchived_bytes_catching_up && replicator.is_draining()
     }
 
     /// Where the records end that are stable, and have been sent to the disk.

@@ -58,10 +58,11 @@ pub(crate) fn execute(
     let (bounds, mut work) = (&tuning.bounds, Work::default());
     loop {
         let (weight, answers) = (work.weight, work.answers);
-        let is_shared_out = replicas.values().filter(|it| it.has_much_to_do()).count() > 1;
+        let is_shared_out =
+            replicas.values().filter(|it| it.has_much_to_do(replicator)).count() > 1;
         let mut busy = Vec::new();
         for replica in replicas.values_mut() {
-            if is_shared_out && replica.has_much_to_do() {
+            if is_shared_out && replica.has_much_to_do(replicator) {
                 busy.push(replica.id);
             } else if replica
                 .execute(&mut work, replicator, outbox)
@@ -126,10 +127,10 @@ fn execute_side_by_side(
 
 impl Replica {
     /// Whether what it can do next is worth waking a thread for.
-    fn has_much_to_do(&self) -> bool {
+    fn has_much_to_do(&self, replicator: &ReplicatorProxy) -> bool {
         let weight = self.executor.weight_of_running_epoch();
         (self.has_enough_to_replay() || weight >= self.bounds.threaded_weight)
-            && !self.is_archive_behind()
+            && !self.is_archive_behind(replicator)
     }
 
     /// Executes one epoch, or up to a whole poll's work from receipts. It begins no further epoch that
