@@ -64,7 +64,7 @@ struct Memtable {
     flush_at_ids: usize,
     filling: Positions,
     flushing: Arc<Positions>,
-    /// How many IDs have come since the runs were last merged.
+    /// How many IDs have come for which no merging has been done yet.
     unmerged: u64,
     /// The time of the last decision in `filling`.
     time: Timestamp,
@@ -205,9 +205,18 @@ impl Index {
         Ok(())
     }
 
-    pub fn merge(&self, watermark: ArchiveOffset, filter_bytes_max: u64) -> io::Result<()> {
-        let new_ids = mem::take(&mut self.memtable.lock().unmerged);
-        self.runs.read().merge(new_ids, watermark, filter_bytes_max)
+    /// Does the merging for up to `ids_max` new IDs, and returns whether more are waiting for theirs.
+    pub fn merge(
+        &self,
+        ids_max: u64,
+        watermark: ArchiveOffset,
+        filter_bytes_max: u64,
+    ) -> io::Result<bool> {
+        let mut memtable = self.memtable.lock();
+        let new_ids = memtable.unmerged.min(ids_max);
+        memtable.unmerged -= new_ids;
+        drop(memtable);
+        self.runs.read().merge(new_ids, watermark, filter_bytes_max).map(|()| new_ids == ids_max)
     }
 
     /// Asks the maintenance thread to discard the index and rebuild it. An error that is not

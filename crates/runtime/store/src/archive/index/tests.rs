@@ -4,13 +4,15 @@
 use std::cell::Cell;
 use std::os::unix::fs::FileExt;
 
-use ledger::{ArchiveOffset, StepKey, Timestamp, TransferId};
+use ledger::{ArchiveBatch, ArchiveOffset, PartitionId, StepKey, Timestamp, TransferId};
 use objects::SEGMENT_LEN;
 use tempfile::TempDir;
 
 use super::Runs;
 use super::run::{Draft, Header, Run};
-use crate::files::Reaper;
+use crate::archive::{Archive, Segments};
+use crate::data_dir::DataDir;
+use crate::files::{Reaper, create_dir};
 
 const RUN_IDS: u64 = 700;
 const ALL_LOCAL: ArchiveOffset = ArchiveOffset(0);
@@ -88,6 +90,28 @@ fn a_history_that_has_outgrown_memory_stays_in_few_runs() {
         (0..1_000).filter(|number| runs.rules_out_reading_filters(key(u128::MAX - number))).count()
             > 950
     );
+}
+
+/// On a slow disk, a step that caught up on all its IDs would take ever longer, until the memtables were full.
+#[test]
+fn a_merge_that_is_behind_lets_the_flushes_have_their_turns() {
+    let dir = TempDir::new().unwrap();
+    let (data_dir, runs) = (TempDir::new().unwrap(), open(&dir));
+    let decisions = |from: u64| (from..from + 25_000).map(|it| (key(it.into()), ArchiveOffset(it)));
+    for from in (0..100_000).step_by(25_000) {
+        runs.add(decisions(from), ArchiveOffset(from + 25_000), Timestamp(0)).unwrap();
+    }
+    let (data_dir, start) = (DataDir::unlocked(data_dir.path()), runs.through());
+    create_dir(&data_dir.archive(PartitionId(0))).unwrap();
+    let (segment, _) = Segments::at(data_dir.archive(PartitionId(0))).place_of(0);
+    std::fs::write(segment, [0; 100_000]).unwrap();
+    let archive = Archive::open(&data_dir, PartitionId(0), start, runs).unwrap();
+    let decisions = decisions(100_000).chain(decisions(125_000)).collect();
+    archive.append(&ArchiveBatch { start, bytes: vec![0; 50_000], decisions }).unwrap();
+
+    let steps = (0..100).take_while(|_| archive.maintain_index(u64::MAX).unwrap()).count();
+    assert!((5..100).contains(&steps), "it took {steps} steps");
+    assert_eq!(files(&dir).len(), 1);
 }
 
 #[test]
