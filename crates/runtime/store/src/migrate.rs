@@ -29,6 +29,8 @@ const STEPS: [&[Step]; (FORMAT - OLDEST_FORMAT) as usize] = [
     &[convert_log],
     // From 18 to 19. The number keeps out a release that cannot read the log's new commands.
     &[],
+    // From 19 to 20. The earlier release would overlook the files of a checkpoint after its thirteenth.
+    &[],
 ];
 
 /// Whether the directory has data that [`migrate`] would convert.
