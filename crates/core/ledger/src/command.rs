@@ -62,19 +62,34 @@ impl Entry {
     }
 
     pub fn unpack(bytes: &[u8]) -> Result<Self, UnknownFormat> {
-        let (mut decoder, mut rows) = (Decoder(bytes), Rows::default());
+        let mut decoder = Decoder(bytes);
         let (epoch, time) = decoder.take()?;
-        let commands = decoder.list(|decoder| match decoder.word(1)? as u8 {
-            OTHER_COMMAND if decoder.skip(STEP) => {
-                Some(Command::Step(StepRequest::read(decoder)?.into()))
-            }
-            OTHER_COMMAND => decoder.take().ok(),
-            0 => rows.read_request(decoder).map(Command::Transfer),
-            kind => Some(PACKED_COMMANDS.get(usize::from(kind))?(rows.read_request(decoder)?)),
-        });
+        let commands = unpack_commands(&mut decoder);
         let commands = commands.ok_or_else(|| UnknownFormat("an entry's command".into()))?;
         Ok(Self { epoch, time, commands, receipts: decoder.last()? })
     }
+}
+
+fn unpack_commands(decoder: &mut Decoder) -> Option<Vec<Command>> {
+    let len = decoder.list_len()?;
+    let (mut commands, mut rows) = (Vec::with_capacity(len), Rows::default());
+    for _ in 0..len {
+        let other = match decoder.word(1)? as u8 {
+            // This builds the usual command in its place, where `push` would copy it from the stack.
+            0 => {
+                let request = rows.read_request(decoder)?;
+                commands.extend(std::iter::once_with(move || Command::Transfer(request)));
+                continue;
+            }
+            OTHER_COMMAND if decoder.skip(STEP) => {
+                Command::Step(StepRequest::read(decoder)?.into())
+            }
+            OTHER_COMMAND => decoder.take().ok()?,
+            kind => PACKED_COMMANDS.get(usize::from(kind))?(rows.read_request(decoder)?),
+        };
+        commands.push(other);
+    }
+    Some(commands)
 }
 
 /// A command may be lost, delayed or duplicated on its way into the log.

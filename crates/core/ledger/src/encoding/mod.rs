@@ -98,10 +98,16 @@ impl<'a> Decoder<'a> {
         if self.skip(1) { some(self).map(Some) } else { self.skip(0).then_some(None) }
     }
 
-    /// Reads a length, and that many items, each of at least one byte.
+    /// Reads the length of a list whose items each have at least one byte.
+    #[inline]
+    pub fn list_len(&mut self) -> Option<usize> {
+        self.number().filter(|&len| len <= self.0.len())
+    }
+
+    /// Reads such a length, and that many items.
     #[inline]
     pub fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Option<T>) -> Option<Vec<T>> {
-        let len = self.number().filter(|&len| len <= self.0.len())?;
+        let len = self.list_len()?;
         let mut items = Vec::with_capacity(len);
         for _ in 0..len {
             items.push(item(self)?);
