@@ -4,6 +4,7 @@ mod file;
 mod tally;
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use client::{Batch, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer};
@@ -22,7 +23,11 @@ use crate::report::Report;
 use crate::runtime::block_on;
 
 const NOT_STARTED: Reply = Reply::Retry(RetryReason::NotStarted);
+/// More would time out under a low rate limit, so they are made only after a part that was quick. A node
+/// runs about that many of one caller's reads at a time.
 const LOOKUPS_IN_FLIGHT: usize = 100;
+const QUICK_LOOKUPS_IN_FLIGHT: usize = 334;
+const QUICK_PART: Duration = Duration::from_millis(250);
 const SPOOL_MEMORY_BYTES: usize = 4 << 20;
 const SPOOL_FAILED: &str = "cannot use a temporary file; set TMPDIR to a directory that has room, \
     and run the same command again";
@@ -100,14 +105,14 @@ async fn run_parts(args: &Args, mut file: CheckedFile, progress: &Progress) -> R
         ensure!(!matches!(client.call(probe).await, Ok(Reply::NotEnabled)), Problem::not_enabled());
     }
     let (len, mut done, mut is_stopped) = (file.len, 0, false);
-    let mut rows = file.rows()?;
+    let (mut rows, mut was_quick) = (file.rows()?, false);
     while done < len {
         let part = rows.by_ref().take(BATCH_MAX).collect::<Result<Vec<_>>>()?;
         done += part.len() as u64;
         let transfers = part.iter().map(|&(_, transfer)| transfer).collect();
         let lost_before = client.lost_answers();
         let (answers, stop) = match args.dry_run {
-            true => look_up(&client, transfers).await?,
+            true => look_up(&client, transfers, &mut was_quick).await?,
             false if is_stopped => send_none(&client, transfers).await?,
             false => send(&client, Batch { transfers, ordered: args.ordered }).await?,
         };
@@ -147,7 +152,12 @@ async fn send_none(client: &Client, part: Vec<PaymentStep>) -> Result<Answers, L
 }
 
 /// Finds the answer that each transfer would get because its ID is used, or else `UnknownTransfer`.
-async fn look_up(client: &Client, part: Vec<PaymentStep>) -> Result<Answers, LedgerChanged> {
+/// `was_quick` tells of the last part, and then of this one.
+async fn look_up(
+    client: &Client,
+    part: Vec<PaymentStep>,
+    was_quick: &mut bool,
+) -> Result<Answers, LedgerChanged> {
     let look_up = async |&step: &PaymentStep| {
         let history = match client.call(Call::Lookup(step.payment.id)).await? {
             Reply::Decision(plain) => PaymentHistory::from(*plain),
@@ -158,8 +168,12 @@ async fn look_up(client: &Client, part: Vec<PaymentStep>) -> Result<Answers, Led
         let replay = PaymentAnswer::Decided { result: history.steps[0].1, replayed: true };
         Ok(if history.terms == step { as_plain(replay) } else { Reply::Conflict })
     };
-    let replies = stream::iter(&part).map(look_up).buffered(LOOKUPS_IN_FLIGHT);
-    match replies.map_ok(Ok).try_collect().await {
+    let (began, in_flight) =
+        (Instant::now(), if *was_quick { QUICK_LOOKUPS_IN_FLIGHT } else { LOOKUPS_IN_FLIGHT });
+    let replies = stream::iter(&part).map(look_up).buffered(in_flight);
+    let replies = replies.map_ok(Ok).try_collect().await;
+    *was_quick = began.elapsed() < QUICK_PART;
+    match replies {
         Ok(replies) => Ok((replies, None)),
         Err(CallError::NoAnswer(error)) => Ok((vec![Err(error); part.len()], Some(NOT_STARTED))),
         Err(CallError::LedgerChanged(change)) => Err(change),
