@@ -1,6 +1,6 @@
 # clients-85: Large cold pools at one address displace their own handshakes
 
-**Status:** Open. It is what remains of [clients-73](clients-73-a-growing-pool-had-every-handshake-displaced.md). No answer is wrong.
+**Status:** Fixed. It is what remained of [clients-73](clients-73-a-growing-pool-had-every-handshake-displaced.md). No answer is wrong.
 
 **Found by:** [Go's HTTP/1.1 client](../experiments/front/traffic.go), as eight members at one address, each with a cold pool of 256 for each node.
 
@@ -12,8 +12,10 @@ On an overloaded machine, runs of 1 s had 1,886 and 59 failures. With pools of 1
 By reading, and the runs agree: a node allows 1,024 handshakes, and an address with more loses its oldest. That is the one on which the node has done the most work.
 In TLS 1.3 the client finishes first, so it may take the connection for open, and then find it closed. Each failure makes the pool open another.
 
-## Possible fix
-Drop the newest handshake of an address whose handshakes succeed. The surplus would still fail, but no work would be lost. That must not let a flood shut out a member at the same address.
+A success also let the next *arrival* start, while the earlier handshakes slept for up to a second.
+
+## Fix
+A success starts the oldest handshake that waits. An address whose handshakes mostly succeed loses none while the node has room for them ([296](../decisions/296-costly-callers-and-growing-pools.md)).
 
 ## Test
-None that is quick. `journal/experiments/front/clients.sh PROGRAM 4 1 pools` shows it.
+`each_handshake_that_succeeds_lets_one_more_from_its_address_start_at_once` and `an_address_has_more_room_only_while_its_handshakes_succeed` check the rules. `journal/experiments/front/clients.sh PROGRAM 4 1 pools` runs the storm.
