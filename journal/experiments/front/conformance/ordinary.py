@@ -33,7 +33,10 @@ def send(client: str, version: str, case: str, manner: str) -> str:
     member = CASES[case][0]
     cert, key = (lab["members"][member][it] for it in ("cert", "key"))
     if client == "curl":
-        more = {"expect": "-H expect:100-continue --expect100-timeout 60", "chunks": "-H transfer-encoding:chunked"}
+        more = {
+            "expect": "-H expect:100-continue --expect100-timeout 60",
+            "chunks": "-H transfer-encoding:chunked",
+        }
         files = f"--cacert {ca} --cert {cert} --key {key} --data-binary @{case}"
         return run(f"curl -sS -m 8 --noproxy * --http{version} {files} {more.get(manner, '')} {url}")
     if client == "nghttp":
@@ -55,8 +58,8 @@ def send(client: str, version: str, case: str, manner: str) -> str:
 
 print(run(f"go build -o ordinary {here}/ordinary.go"), run(f"javac -d . {here}/Ordinary.java"))
 for case, (member, count, blanks, *_) in CASES.items():
-    files = lab["members"][member]
-    run(f"openssl pkcs12 -export -in {files['cert']} -inkey {files['key']} -out {member}.p12 -passout pass:lab")
+    pair = "-in {cert} -inkey {key}".format_map(lab["members"][member])
+    run(f"openssl pkcs12 -export {pair} -out {member}.p12 -passout pass:lab")
     rows = [{"id": str(uuid.uuid4()), "debit": "1", "credit": "2", "amount": "1"} for _ in range(count)]
     Path(case).write_text(json.dumps({"transfers": rows}) + " " * blanks)
 trials = [(*client, *rest) for client, *rest in product(CLIENTS, CASES, ["plain", "expect", "chunks"])]
