@@ -17,7 +17,7 @@ use ledger::CallRef;
 use service::{Call, Caller, Handling};
 
 use super::concurrency_limit::TICKS;
-use crate::Map;
+use crate::{Map, Time, Tuning};
 
 /// One caller's running reads are capped at the concurrency limit's lower bound divided by one of
 /// these. The cap does not follow the current limit, because that grows with the calls that finish,
@@ -28,6 +28,8 @@ const READ_PARTS_WHILE_OTHERS_PAY: usize = 16;
 /// A queue is long if it holds more calls than it starts in this many ticks, and more than `SHORT_LEN`.
 const LONG_TICKS: usize = 10;
 const SHORT_LEN: usize = 256;
+/// For this many ticks after a queue's calls have waited too long, it is full whenever it is long.
+const WARY_TICKS: usize = 20;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(super) enum Kind {
@@ -79,6 +81,8 @@ struct CallerQueue {
     turns_owed: usize,
     /// A decaying count of the calls that have started in the last [`TICKS`].
     started: usize,
+    /// What is left of [`WARY_TICKS`].
+    wary_ticks: usize,
 }
 
 impl FairQueue {
@@ -108,15 +112,28 @@ impl FairQueue {
         waiting.front().copied()
     }
 
-    /// The first call of each queue that has any. It may have ended. Also says whether the queue is
-    /// long for its pace.
-    pub fn fronts(&self) -> impl Iterator<Item = ((Caller, Kind), CallRef, bool)> {
-        self.round_robin.iter().filter_map(|&QueueId(index, kind)| {
-            let (&caller, queues) = self.queues.get_index(index)?;
-            let CallerQueue { waiting, started, .. } = &queues[kind as usize];
-            let is_long = waiting.len() > SHORT_LEN.max(started * LONG_TICKS / TICKS);
-            Some(((caller, kind), *waiting.front()?, is_long))
-        })
+    /// The queues that should take no more calls. `waited` says for how long a call has been queued.
+    ///
+    /// A queue's oldest call is a late sign of how long its newest will wait. So a long queue is full as soon as
+    /// its pace is known, or its last calls would be refused only at their deadline. One that has lately been
+    /// full is not given that time again, because a large member sends too much even in that.
+    pub fn full(
+        &mut self,
+        tuning: &Tuning,
+        mut waited: impl FnMut(CallRef) -> Option<Time>,
+    ) -> FullQueues {
+        let full = self.round_robin.iter().filter_map(|&QueueId(index, kind)| {
+            let (&caller, queues) = self.queues.get_index_mut(index)?;
+            let CallerQueue { waiting, started, wary_ticks, .. } = &mut queues[kind as usize];
+            let is_long = waiting.len() > SHORT_LEN.max(*started * LONG_TICKS / TICKS);
+            let limit = if is_long { tuning.queue_judged() } else { tuning.queue_full() };
+            let is_slow = waited(*waiting.front()?)? >= limit;
+            if is_slow {
+                *wary_ticks = WARY_TICKS;
+            }
+            (is_slow || is_long && *wary_ticks > 0).then_some((caller, kind))
+        });
+        FullQueues(full.collect())
     }
 
     /// Removes and returns the next call to start, if the limit has room for one.
@@ -159,7 +176,10 @@ impl FairQueue {
     }
 
     pub fn tick(&mut self) {
-        self.queues.values_mut().flatten().for_each(|it| it.started -= it.started.div_ceil(TICKS));
+        for queue in self.queues.values_mut().flatten() {
+            queue.started -= queue.started.div_ceil(TICKS);
+            queue.wary_ticks = queue.wary_ticks.saturating_sub(1);
+        }
     }
 
     /// Records that a call's weight among the running calls has changed from `before` to `after`.

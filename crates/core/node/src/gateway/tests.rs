@@ -140,6 +140,34 @@ fn a_long_queue_is_full_early_unless_it_moves_fast_enough() {
     }
 }
 
+/// The member sends 60,000 transfers a second, and 3,000 finish. The API hears of a full queue one tick late.
+#[test]
+fn in_a_lasting_overload_no_call_waits_for_the_queues_deadline() {
+    let mut fixture = Fixture::with_calls(0, LEADER);
+    fixture.config.tuning.concurrency_min = 90;
+    let (member, pay) = (Caller::Member(7.try_into().unwrap()), Call::Transfer(transfer(1, 5)));
+    let (mut ids, mut is_refused) = ((0..).map(CallId), false);
+    for tick in 0..500 {
+        let Fixture { gateway, config, outbox } = &mut fixture;
+        let is_full = gateway.full_queues(config, outbox.now).refuse(member, &pay);
+        if !std::mem::replace(&mut is_refused, is_full) {
+            for id in ids.by_ref().take(600) {
+                gateway.call(id, member, pay.clone(), Round::default, config, outbox);
+            }
+        }
+        gateway.start_waiting_calls(config, outbox);
+        (0..30).for_each(|_| {
+            gateway.on_response(
+                gateway.calls.oldest(),
+                Response::Owner(Some(8.try_into().unwrap())),
+                outbox,
+            )
+        });
+        let late = fixture.run_until(fixture.outbox.now + fixture.config.tuning.tick);
+        assert!(late.is_empty() || tick < 100, "{} late refusals in tick {tick}", late.len());
+    }
+}
+
 #[test]
 fn large_proposals_go_to_the_log_one_at_a_time_and_once_and_each_fills_an_entry() {
     let mut fixture = Fixture::with_calls(0, LEADER);
