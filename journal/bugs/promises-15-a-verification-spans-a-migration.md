@@ -1,6 +1,6 @@
 # promises-15: A verification that spans a migration calls a sound cluster unsound
 
-**Status:** Open. No answer to a member was wrong.
+**Status:** Fixed, if the cause is as inferred. No answer to a member was wrong.
 
 **Found by:** The black-box check's `upgrade`, with seed 93004 on `be87fd9d`, which a model wrote and ran.
 
@@ -12,8 +12,14 @@ in their "sums, recent IDs, work in flight or audit log". It named no account an
 This is inferred from those times and from the code, and was not reproduced. The command waits for nodes that restart, so it compared evidence from the old program with evidence from the new one.
 The evidence has a digest of a partition's state, and the new release's state also holds the rules.
 
-## A possible fix
-Put the state's version in the evidence, and call a verification with two versions incomplete. The old command cannot be changed, so a node would also have to refuse it the evidence for a verification that began before the migration.
+Four tries with real migrations did not reproduce it either. The restarted nodes never reached the marker, so the command said `incomplete`.
 
-## Tests
-None is expected to fail. `upgrade` fails whenever one of its verifications is partly done at the stop, which was one run of three.
+## Fix
+A process gives evidence only for a verification that it heard of before that began. It answers any other with 409 `verification_interrupted`. A migration stops every node, so no verification
+has evidence from two releases, whichever command asks.
+
+## Test
+`a_node_that_has_restarted_gives_no_evidence_for_an_earlier_verification`. It fails without the fix.
+
+## Cost
+A node that restarts during a verification always makes it incomplete.

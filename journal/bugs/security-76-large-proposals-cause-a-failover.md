@@ -1,6 +1,6 @@
 # security-76: Large proposals cause a failover
 
-**Status:** The cause is fixed. The effect has yet to be shown on a quiet machine. **Found by:** [A model's review](../reports/283-review-of-the-audit-log-and-approvals.md).
+**Status:** Fixed. **Found by:** [A model's review](../reports/283-review-of-the-audit-log-and-approvals.md).
 
 ## How it showed
 One operator sent a proposal of 2 MB twelve times to each data node of a lab, on a busy machine. Partition 0 had no leader for 499 ms, site B was evicted,
@@ -15,6 +15,9 @@ It is weighed by its length, at the gateway and in the log. The largest runs alo
 
 In one run with the fix, no site was evicted, a partition lacked a leader for at most 40 ms, and nodes grew to 234 MB. **There were still 12 elections.**
 The machine's load was 150 on 32 cores, so we do not know whether the entries of 2 MB caused them.
+
+Three later labs had priority over the machine's other work, and each got that flood three times. Of 648 proposals, 24 were accepted, 327 refused as too many, and 297 answered `overloaded`.
+No partition's term changed, and no site was evicted.
 
 ## Test
 `large_proposals_go_to_the_log_one_at_a_time_and_once_and_each_fills_an_entry`. Without the fix, its eight calls logged 32 copies in 600 ms.

@@ -11,7 +11,7 @@ unless its handler remembered to check. Payments were about to add a dozen route
 |---|---|
 | One check before every handler | It changes answers: a member's malformed request for an operator's call gets 400, not 403 |
 | **One table, asked when a call is admitted, and by a guard for the routes that make no call** | Chosen. No answer changes |
-| Generate `proto/openapi.json` from the table | Not begun. Requests are parsed from raw fields and many answers are built with `json!`, so those need types first |
+| Generate `proto/openapi.json` from the table | Done later, in [315](315-openapi-is-generated.md) |
 
 `service/src/operations.rs` gives each operation a permission and a weight, and `Caller::may` alone decides. `api/src/http/routes.rs` names each
 route's operation. `refusal` there keeps two oddities: the console's own message, and a 400 for a member's malformed range of backup records.
