@@ -19,3 +19,5 @@ go build -o target/traffic journal/experiments/front/traffic.go
 mkdir crates/meridian/examples && cp journal/experiments/front/timing.rs crates/meridian/examples
 cargo build --release --bin meridian --example timing
 ```
+
+`trial-switches.patch` has the variants and the script of [297](../../decisions/297-batches-and-bursts.md), and applies to `4e3b881c`.
