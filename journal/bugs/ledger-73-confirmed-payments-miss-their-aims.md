@@ -1,10 +1,14 @@
 # ledger-73 Confirmed payments miss their aims at 40,000 a second
 
-**Status:** Open.
+**Status:** Fixed.
 
-**How it shows.** `meridian bench --confirmed` gives a p99 of 163 ms for a hold and 258 ms for a post, where the aim is 20. A hold's way to its payee's feed
-has a p99 of 24 s, where the aim is 50 ms. The rate is carried, and no answer is wrong.
+**How it showed.** In three runs of `meridian bench --confirmed`, p99 was 15 to 98 ms for a hold and 23 to 139 for a post, where the aim is 20. A hold's way to its payee's
+feed took 73 ms to 7.9 s, where the aim is 50 ms. The rate was carried, and no answer was wrong.
 
-**Cause.** Not proved. [264](../decisions/264-timing-confirmed-payments.md) has the runs and a profile, and [287](../decisions/287-cheaper-steps-of-payments.md) what was tried and what is left.
+**Causes.** Each page of a live feed waited for the newest epoch to become stable. A post that overtook its hold crossed the link twice. Steps were slow to encode.
 
-**Test.** That command, at full size.
+**Fix.** [300](../decisions/300-live-feeds-read-what-is-stable.md) and [301](../decisions/301-a-post-as-fast-as-its-hold.md), which has the runs.
+
+**Tests.** That command, at full size. The scripts `live_feed_shows_what_is_stable_and_does_not_wait_for_the_rest` and `post_that_overtakes_its_hold_does_not_wait_for_its_barrier`.
+
+**Cost.** A feed that shows holds is polled twice as often.
