@@ -73,12 +73,12 @@ impl World<'_> {
                     .unwrap_or((sent, Vec::new()));
                 read.extend(list.accounts.iter().map(|it| it.id));
                 read.sort();
-                let kept = self.openings();
-                let is_kept =
-                    |it| !self.ledgers.is_successor() || kept.iter().any(|open| open.account == it);
-                let given = || parties().filter(|&it| owner(it) == member && is_kept(it));
                 let opened = self.own_openings().filter(|it| it.1 == member).map(|it| it.0);
-                let is_true = given().chain(opened.filter(|it| read.contains(it))).eq(read.clone())
+                let is_true = self
+                    .given_accounts(member)
+                    .into_iter()
+                    .chain(opened.filter(|it| read.contains(it)))
+                    .eq(read.clone())
                     && self.own_changes(member, began).all(|it| read.contains(&it.0));
                 match &list.next {
                     Some(next) => {
@@ -115,6 +115,14 @@ impl World<'_> {
         }
     }
 
+    /// The accounts that an operator has opened for the member's payments. A recovery may have lost some.
+    fn given_accounts(&self, member: MemberId) -> Vec<AccountId> {
+        let kept = self.openings();
+        let is_kept =
+            |it| !self.ledgers.is_successor() || kept.iter().any(|open| open.account == it);
+        parties().filter(|&it| owner(it) == member && is_kept(it)).collect()
+    }
+
     /// The list must have each decline that was acknowledged before it began, and nothing twice.
     fn check_declines(&self, member: MemberId, began: Time, read: &[Decline]) {
         let records = self.invariants.references().iter().flat_map(|it| it.records());
@@ -127,12 +135,12 @@ impl World<'_> {
             check!(place.is_some(), "member {member} is told of {decline:?} wrongly, or twice");
             unread.swap_remove(place.expect("it was just checked"));
         }
+        let accounts = self.given_accounts(member);
         let is_owed = |key: StepKey| {
             self.steps(key.id).1.iter().any(|it| {
-                let debit = it.step.payment.debit;
                 it.step.key() == key
                     && matches!(it.outcome, StepOutcome::Declined(_))
-                    && parties().any(|party| party == debit && owner(party) == member)
+                    && accounts.contains(&it.step.payment.debit)
             })
         };
         for (key, ..) in self.answered_steps(began).filter(|it| is_owed(it.0)) {
