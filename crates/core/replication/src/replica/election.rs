@@ -89,7 +89,11 @@ impl Replica {
             return;
         };
         let (since, _) = *self.election.leaderless.get_or_insert((cluster.now(), term));
-        if is_next || cluster.now() >= since.max(self.election.quiet_until) + backoff * ahead {
+        // A vote waits for up to two fsyncs at either end, and the average by which the backoff goes takes
+        // seconds to follow disks that have become slow. Another campaign would only void that vote.
+        let fsyncs = 3 * cluster.disk_of(self.me).recent_write.min(cluster.tuning().hung_disk);
+        let due = since.max(self.election.quiet_until + fsyncs) + backoff * ahead;
+        if is_next || cluster.now() >= due {
             self.election.wait(cluster.now() + backoff);
             self.pull_entries(cluster);
             // A replica below its vote floor only pulls. It may be the only one that reaches a quorum.
