@@ -201,7 +201,8 @@ impl ClusterView {
         let for_logs = if copies > 0 { link * (1.0 - FOR_COPIES) } else { link };
         budget.copy_rate = (link * FOR_COPIES) as u64 / u64::from(copies.max(1));
         let [to_near, to_far] = &mut budget.shares;
-        to_near.bytes_per_s = most / f64::from(near.max(1));
-        to_far.bytes_per_s = for_logs * own_part / f64::from(far.max(1));
+        let replayed = self.tuning.replay_bytes_per_s as f64;
+        to_near.bytes_per_s = most.min(replayed) / f64::from(near.max(1));
+        to_far.bytes_per_s = for_logs.min(replayed) * own_part / f64::from(far.max(1));
     }
 }
