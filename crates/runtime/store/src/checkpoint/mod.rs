@@ -147,7 +147,7 @@ pub struct Checkpoints {
     partition: PartitionId,
     reaper: Reaper,
     newest: Mutex<Option<Stack>>,
-    written_at: Mutex<Option<Instant>>,
+    hurried_at: Mutex<Option<Instant>>,
 }
 
 impl Checkpoints {
@@ -157,8 +157,8 @@ impl Checkpoints {
         create_dir(dir)?;
         // A killed process may have renamed a draft and not yet made that durable.
         sync_dir(dir)?;
-        let (newest, written_at) = Default::default();
-        let checkpoints = Self { dir: dir.to_owned(), partition, reaper, newest, written_at };
+        let (newest, hurried_at) = Default::default();
+        let checkpoints = Self { dir: dir.to_owned(), partition, reaper, newest, hurried_at };
         for author in [Author::ThisNode, Author::Peer] {
             checkpoints.remove_draft(author)?;
         }
@@ -178,6 +178,11 @@ impl Checkpoints {
         (newest.clone(), places.map(|place| File::open(self.path(place))).collect())
     }
 
+    /// Makes the next checkpoint count as in a hurry, if it comes soon.
+    pub fn hurry(&self) {
+        *self.hurried_at.lock() = Some(Instant::now());
+    }
+
     /// Stores the node's own image, unless a later one is stored.
     pub fn write(
         &self,
@@ -187,7 +192,7 @@ impl Checkpoints {
         pacer: Pacer,
         before_replacing: impl FnOnce(Option<&Stack>) -> io::Result<()>,
     ) -> io::Result<()> {
-        let is_in_a_hurry = self.written_at.lock().is_some_and(|at| at.elapsed() < HURRY);
+        let is_in_a_hurry = self.hurried_at.lock().is_some_and(|at| at.elapsed() < HURRY);
         let limit = if is_in_a_hurry { IN_A_HURRY } else { AT_LEISURE };
         let (since, layers) = match self.newest() {
             Some(stack) if stack.has_room(limit)? => {
@@ -201,7 +206,7 @@ impl Checkpoints {
         let mut draft = self.draft(Author::ThisNode, header, pacer)?;
         image.write_changes(since, &mut draft.image)?;
         self.install(draft.finish()?.into(), archive, before_replacing)?;
-        *self.written_at.lock() = Some(Instant::now());
+        self.hurry();
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use ledger::{CheckpointImage, Partition, PartitionId};
 use meridian_store::{Error, offline};
 use node::disk::{Job, Stored};
 use replication::Applied;
-use replication::disk::GroupWrite;
+use replication::disk::{Fallbacks, GroupWrite};
 
 use crate::books::Books;
 use crate::fetching::newcomer_at;
@@ -173,7 +173,11 @@ fn checkpoints_in_a_hurry_put_the_whole_image_off_but_not_for_ever() {
     assert_eq!(count(&machine), 15);
     assert!(is_same(&newcomer_at(&machine).fetch().unwrap().ledger, &books.ledger));
     assert!(is_same(&machine.restart().checkpoints[0].ledger, &books.ledger));
+    machine.submit(Job::KeepFallbacks(Fallbacks { outage: 5, are_needed: true }.into()));
     go_on(&machine, &mut books, 60);
+    assert_eq!(count(&machine), 16, "a site that returns is in a hurry from the start");
+    machine.restart();
+    go_on(&machine, &mut books, 61);
     assert_eq!(count(&machine), 1, "the first checkpoint after a start is in no hurry");
 }
 
