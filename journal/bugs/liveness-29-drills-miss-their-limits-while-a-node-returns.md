@@ -14,7 +14,8 @@ Unknown. All the processes shared one machine and one disk. The failed run of `s
 After a cut, each answer now [waits for the witness](replication-6-the-side-without-the-witness-settled.md#cost), which leaves p99 only 3 or 4 ms under the limit. That may explain `link-cut`.
 
 ## Fix
-In part. A starting node read its log in pieces of 32 MiB, which held up every fsync on the shared disk. [248](../decisions/248-what-a-returning-node-costs.md) has that, and what remains.
+In part. A starting node read its log in pieces of 32 MiB, which held up every fsync on the shared disk. [248](../decisions/248-what-a-returning-node-costs.md) has that.
+Catching up now also writes less, and more evenly. [303](../decisions/303-catching-up-writes-less-and-evenly.md) has what remains: the second in which a leader is killed, the start of three nodes on one machine, and a shared disk that cannot sustain their replay.
 `site-loss`, `leader-kill` and `rolling-restart` each passed their last run at full size, which is too few runs to rule out a miss in one of nine.
 
 ## Tests
