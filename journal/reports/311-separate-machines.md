@@ -11,3 +11,5 @@ These were written before any machine was borrowed. One 32-core machine cannot a
 3. **Do thirty minutes at 40,000/s with 100 million accounts drift?** A node should stay under 8.5 GB, and then start within 20 s. Six such nodes need
    about 140 GB of disk, which the one machine lacks. This needs the same eight machines.
 4. **Is anything lost when a node, a site or every machine loses power under load?** Eight small machines are enough.
+5. Added after the first answer: **which of three suspected limits holds twelve nodes back, and what does lifting each gain?** On the one machine their
+   threads waited for a core 40 to 65% of the time, which hid every other limit. This needs the machines of the first question again.
