@@ -42,6 +42,8 @@ pub(crate) struct Outbox {
     pub nearest: Vec<Option<NodeId>>,
     /// For each partition, the replica that is [`Source::Second`].
     pub second_nearest: Vec<Option<NodeId>>,
+    /// Whether some partitions are on other machines, so that each epoch waits for hops between those.
+    pub is_apart: bool,
     /// Whether the gateway must log nothing that would be kept for ever: see `reserve`.
     pub is_out_of_space: bool,
     /// The messages that this node has sent to itself.
@@ -70,6 +72,7 @@ impl Outbox {
             routes: vec![Route::Pending; partitions],
             nearest: vec![None; partitions],
             second_nearest: vec![None; partitions],
+            is_apart: false,
             is_out_of_space: false,
             local: VecDeque::new(),
             queries: Vec::new(),

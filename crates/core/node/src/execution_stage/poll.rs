@@ -98,6 +98,7 @@ impl ExecutionStage {
     fn execute(&mut self) -> Result<(), Halt> {
         self.follow_topology();
         let Self { replicas, replicator, config, outbox, .. } = self;
+        outbox.is_apart = replicas.len() < outbox.routes.len();
         self.unfinished = replica::execute(replicas, replicator, &config.tuning, outbox)?;
         self.exchange.deliver(replicas, outbox);
         Ok(())
@@ -106,7 +107,7 @@ impl ExecutionStage {
     /// When a leader on this node should start a new epoch.
     fn epoch_due(&self) -> Option<Time> {
         let Self { config, exchange, replicator, .. } = self;
-        let apart = self.replicas.len() < self.outbox.routes.len();
+        let apart = self.outbox.is_apart;
         let due = |it: &Replica| it.epoch_due(exchange.goals, apart, &config.tuning, replicator);
         self.replicas.values().filter_map(due).min().filter(|_| self.clocks.give_a_time())
     }
