@@ -15,6 +15,9 @@ use crate::Time;
 pub(super) const TICKS: usize = 5;
 /// The limit is what finishes in this many. All members wait behind the calls that run.
 const RUNNING_TICKS: usize = 2;
+/// The same if partitions are on other machines. A call's eleven hops can then take over two ticks by
+/// themselves, and the limit would never leave its lower bound.
+const RUNNING_TICKS_APART: usize = 6;
 /// A call may need two commits, such as a barrier's and its own, or wait for the one before it.
 const COMMITS_PER_CALL: f64 = 2.0;
 
@@ -25,12 +28,15 @@ pub(super) struct ConcurrencyLimit {
     finished: usize,
     arrived: usize,
     committing: usize,
+    /// See [`crate::outbox::Outbox::is_apart`].
+    pub is_apart: bool,
 }
 
 impl ConcurrencyLimit {
     /// Returns the limit, which is never below `least`.
     pub fn len(&self, least: usize) -> usize {
-        (self.finished * RUNNING_TICKS / TICKS + self.committing).max(least)
+        let ticks = if self.is_apart { RUNNING_TICKS_APART } else { RUNNING_TICKS };
+        (self.finished * ticks / TICKS + self.committing).max(least)
     }
 
     pub fn note_arrived(&mut self, weight: usize) {
@@ -69,6 +75,18 @@ mod tests {
         let mut limit = ConcurrencyLimit::default();
         assert!((1_960..=2_000).contains(&limit_after_ticks_of(&mut limit, 1_000)));
         assert_eq!(limit_after_ticks_of(&mut limit, 10), 100);
+    }
+
+    #[test]
+    fn calls_whose_hops_take_four_ticks_are_not_held_to_the_lower_bound() {
+        let mut limit = ConcurrencyLimit { is_apart: true, ..ConcurrencyLimit::default() };
+        let (offered, mut finished) = (1_000, 0);
+        for _ in 0..20 * TICKS {
+            finished = (limit.len(100) / 4).min(offered);
+            limit.tick(TICK, Time::ZERO);
+            limit.note_finished(finished);
+        }
+        assert_eq!(finished, offered);
     }
 
     #[test]
