@@ -16,4 +16,4 @@ We did not refuse the end of a long queue by its predicted wait. Any short stall
 
 **Tests.** `a_queue_becomes_full_although_the_nearest_replica_changes_on_every_tick` and `in_a_lasting_overload_no_call_waits_for_the_queues_deadline`.
 
-**Cost.** A burst within those 200 ms may get `retry` sooner. Neither fix was timed alone on a cluster.
+**Cost.** A burst within those 200 ms may get `retry` sooner. Neither fix was timed alone. With both, one run answered 401,000 a second of 600,000, and refusals had a p99 of 7.5 ms.

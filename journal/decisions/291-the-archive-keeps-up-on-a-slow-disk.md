@@ -41,6 +41,13 @@ One run each, of one build with a switch. None had a violation.
 Both of the slowed runs had about 30 elections, for lack of CPU. So the change moves a cliff, and does nothing for the tail. **The cliff is still there:** two runs whose floor had a median of 40 ms answered 170,000
 and 196,000 a second, which again is what the archives wrote. The thread for each partition is the next lever.
 
+## Over 60 s, the bytes are the limit after all
+
+With this change, huge pages and fewer whole checkpoints, **250,000/s for 60 s missed** on a quiet EPYC host. p99 was 23 ms in the first 10 s, and 8.8 s and 23 s in the next two. From 13 s on the disk was slow for the bare probe too,
+whose median over the run was 25.8 ms. That disk seems to give in after about 10 GB of fast writes. The run still answered 238,000 a second, for 63 µs each, with no election.
+
+The archive and the log alone are 425 MB/s for six nodes. The archive's format is fixed, and dropping the receipts' bodies would save 75 ([182](182-pack-receipts-and-keep-their-bodies.md)). With a disk for each node, it is about 110 MB/s in all.
+
 ## What lost
 
 A node that lags takes its peers' messages between partitions as well as their answers, and I took that for wasted work. A simulator script showed that none is sent,

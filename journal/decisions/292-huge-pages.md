@@ -21,13 +21,14 @@ The harness ran once, beside compilers, and its own clock showed no gain. The EP
 
 | Option | Verdict |
 |---|---|
-| **The allocator asks for them everywhere** | Chosen. `MIMALLOC_ALLOW_THP=0` in a node's environment turns them off |
+| Always | It was in the product first, and gave all the figures here. `MIMALLOC_ALLOW_THP=1` in a node's environment still selects it, and `0` selects none |
+| **New ones only while a node loads or execution has its own thread,** by `prctl` | Chosen, for the cost below. The accounts get them, and so does whatever grows at a high rate. It was not timed before it was chosen |
 | Only the accounts, in a mapping of their own | Without `unsafe`, rows would have to be plain bytes, and checkpoints share their pages |
-| Only until the first transfer, by `prctl` | Not built. The dedup windows, filters and buffers would keep small pages |
 | [A thread that touches memory in advance](../experiments/warm-memory/README.md) | The allocator keeps regions for each size, and each thread searches from its own place, so that thread cannot tell what comes next |
 
 **The cost** is the one that 61 found. If the host has yet to supply a virtual machine's memory, a huge page's first touch takes milliseconds. In the first run on a new EPYC machine,
-clearing pages was 9.5% of execution's time. A node's memory stops growing, because the allocator keeps it.
+clearing pages was 9.5% of execution's time. On another, at 40,000/s, the first run had a p99 of 15.6 ms and 2,584 late transfers. We have no such run with small pages to compare.
+Once that machine's memory had been used, small and huge pages gave a p99 of 7.33 and 7.20 ms, 169 and 165.5 µs, and nodes of 2.74 and 3.14 GB. An idle witness grew from 38 to 86 MB.
 
 ## The smaller changes
 

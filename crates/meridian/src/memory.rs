@@ -5,7 +5,7 @@
 //! milliseconds for each megabyte.
 //!
 //! The allocator also asks for transparent huge pages, because each account that execution touches would
-//! otherwise miss the TLB. See journal/decisions/292-huge-pages.md.
+//! otherwise miss the TLB. [`server::allow_huge_pages`] says when it gets them.
 
 use std::env;
 use std::os::unix::process::CommandExt;

@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::execution_loop::ExecutionLoop;
+use crate::huge_pages::allow_huge_pages;
 use crate::inbox::{Arrival, Inboxes};
 
 /// Execution is busy once its turns have taken this long within one `WINDOW`.
@@ -30,10 +31,13 @@ pub(crate) struct Placement {
 
 impl Placement {
     pub fn start(execution: ExecutionLoop, inboxes: Arc<Inboxes>) -> Self {
+        allow_huge_pages(false);
         let (away, arriving) = mpsc::channel::<Box<ExecutionLoop>>();
         crate::spawn("execution", move || {
             for mut execution in arriving {
+                allow_huge_pages(true);
                 let outcome = run_while_busy(&mut execution);
+                allow_huge_pages(false);
                 inboxes.replication.push(Arrival::ExecutionBack(execution, outcome));
             }
         });
