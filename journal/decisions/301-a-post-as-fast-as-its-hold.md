@@ -1,6 +1,6 @@
 # 301 A post is as fast as its hold, and both cost less
 
-**Status:** Current. With [300](300-live-feeds-read-what-is-stable.md), it closes [ledger-73](../bugs/ledger-73-confirmed-payments-miss-their-aims.md).
+**Status:** Current. With [300](300-live-feeds-read-what-is-stable.md), it fixes [ledger-73](../bugs/ledger-73-confirmed-payments-miss-their-aims.md), but for one stall with a site lost.
 
 ## A post that overtakes its hold
 
@@ -38,6 +38,8 @@ On a quiet 32-core AMD EPYC, at 40,000 payments a second on 2 million accounts. 
 | `e16204be`, without the seventh and the last row of 300 | `bench --confirmed` | 14.7 | 15.3 | 15.1 | 43.3 |
 | | Again | 13.3 | 14.1 | 14.3 | 40.5 |
 | | `drill site-loss --confirmed`. It passed, so each step was under 20 in every second alone. These include the loss and the return | 21.3 | 20.7 | 20.6 | 71 |
+| `2f952ce3`, which also has huge pages | `bench --confirmed` | 12.3 | 12.8 | 12.6 | 35 |
+| | The same with site b down. **It missed,** through one unexplained stall of 106 ms. p50 was 13.3 | **40** | **35** | **36** | 95 |
 
 On the Xeon, at a load of 65 to 100, every run missed. Holds had 18 s before, and 385, 210 and 180 ms after. `site-loss` never became calm there. No run broke a promise.
 
