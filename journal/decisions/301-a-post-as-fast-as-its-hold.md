@@ -41,7 +41,7 @@ On a quiet 32-core AMD EPYC, at 40,000 payments a second on 2 million accounts. 
 | `2f952ce3`, which also has huge pages | `bench --confirmed` | 12.3 | 12.8 | 12.6 | 35 |
 | | The same with site b down. **It missed,** through one unexplained stall of 106 ms. p50 was 13.3 | **40** | **35** | **36** | 95 |
 
-On the Xeon, at a load of 65 to 100, every run missed. Holds had 18 s before, and 385, 210 and 180 ms after. `site-loss` never became calm there. No run broke a promise.
+On the Xeon, at a load of 65 to 100, every run missed. Holds had 18 s before, and 385, 210 and 180 ms after. `site-loss` never became calm there, and a run with site b down fell 13 s behind, with its generator 5 s late. No run broke a promise.
 
 ## The other calls
 
