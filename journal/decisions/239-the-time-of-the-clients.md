@@ -1,6 +1,6 @@
 # 239 The time of the clients, and two build options
 
-**Status:** Current. The largest gain is a patch that has not been applied.
+**Status:** Current. [299](299-the-time-of-the-command-line.md) has since applied the largest gain.
 
 ## The problem
 Nobody had timed the clients or the command line. These are medians in ms, from [these programs](../experiments/front/README.md); the last two columns are single runs.
@@ -16,7 +16,7 @@ Rust and Java ran on a quiet 32-core machine, and the others on a busy one of an
 ## What we found
 | Finding | Outcome |
 |---|---|
-| **A command spends most of its time seeding TLS's random numbers** from the CPU's jitter | A build that seeds from the kernel and the CPU's generator took 21 ms instead of 82 for `meridian balance` (medians of 15, alternating; that build also had fat LTO). It is [a patch](../experiments/front/no-jitter.patch), since it rebuilds nearly every crate and changes where keys get their entropy |
+| **A command spends most of its time seeding TLS's random numbers** from the CPU's jitter | A build that seeds from the kernel and the CPU's generator took 21 ms instead of 82 for `meridian balance` (medians of 15, alternating; that build also had fat LTO). It stayed a patch, since it rebuilds nearly every crate and changes where keys get their entropy |
 | Python takes 8 to 11 µs for each transfer of a batch, and 80 for a single one | Outcomes of one millisecond are now shared, and a final answer is no longer serialised. Then it took 8 to 9 µs, which is **within the noise** |
 | A long batch goes 1,000 at a time, so no client exceeds 72,000 a second | Kept. That is above the contract's rate for all members together |
 | `batch --dry-run` makes 100 lookups at a time, and so reads only 9,000 rows a second | Kept. More would time out under a low rate limit |
