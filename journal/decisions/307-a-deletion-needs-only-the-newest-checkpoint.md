@@ -20,7 +20,7 @@ Only the last was built. The others' figures are calculated.
 | **Let an increment suffice, and have one for each share** | It is less code, and the simulator's disk had always worked so. The excess is a segment for each partition, and what arrives during a checkpoint |
 
 163 rejected this because a damaged increment then costs the replica its archive. But damage to the much larger file below it always did. And it happens only if the watermark is above the intact files,
-so only if the local archive is shorter than twelve checkpoints' worth. The start sets the partition aside, keeps the log, and copies it from a peer.
+so only if the local archive is shorter than what arrives between two whole images. The start sets the partition aside, keeps the log, and copies it from a peer.
 
 ## Measured
 `object-store-down --seconds 90 --seed 4012279161`, in a debug build, with the lab in memory on a busy machine. Every first segment had gone within 46 s, and a node ended with 447 MiB of archive.

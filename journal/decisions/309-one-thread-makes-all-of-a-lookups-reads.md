@@ -13,6 +13,7 @@ We guessed that the index's merges were to blame. Each thread's count of reads a
 | 36 to 46, "cold" | **0** | 1.6 | 17 | **19** |
 
 A time-ordered ID reads nothing. But a log that has not had its first checkpoint has no segment to reuse, so all six nodes fill blank ones together, on the lab's one disk.
+We blamed that. The run below filled them too, and passed, so the 12.9 was more likely the host, which had stalled that run for 187 ms. That is not proven.
 
 ## The flood
 258 keeps a millisecond of the *index's* reads queued. Sixteen other threads read the decisions that it finds, outside that bound. At 3,000 reads a second they can put 5 ms before an fsync.
@@ -25,3 +26,7 @@ A time-ordered ID reads nothing. But a log that has not had its first checkpoint
 
 It costs a round that has an old ID one more wait for the disk, and one thread now does the work of all.
 It recalled 160,000 to 230,000 decisions a second, with their IDs in memory and their records cached. We did not time the 16 threads.
+
+## Measured
+On `e16204be` and a quiet 32-core machine, the drill passed. A second's p99 was about 7.0 ms on the empty ledger, 7.4 when cold, and 7.8 beside the flood. That is one run, and the commit has other changes too.
+Before it we had the figures of four runs on a busy machine, two of them with this change. Their p99 was noise. All missed the 50 ms for refusals, three at the mild overload that 258 describes, and one of each kind fell below 80% of the reads.
