@@ -146,6 +146,7 @@ func operatorsRequests() []string {
 		`POST /v1/changes {"id":"00000000-0000-0000-0000-000000000003","action":"withdraw","account":"12","amount":"9"}`,
 		`POST /v1/verification {"id":1,"begin":true,"mb_per_s":1}`,
 		`POST /v1/backup/cuts {"tag":"1"}`,
+		`POST /v1/backup/finished {"tag":"1"}`,
 		`POST /v1/upgrade {"rules":2}`,
 		`POST /v1/machines {"action":"add","name":"a9","site":"a",` + spare + "}",
 		`POST /v1/machines {"action":"replace","name":"a2","since":0,` + spare + "}",
@@ -188,7 +189,7 @@ func (a *Attacker) poseAsOperator() {
 
 func (a *Attacker) badOrders() {
 	var requests []string
-	for _, path := range []string{"verification", "backup/cuts", "machines", "changes", "upgrade"} {
+	for _, path := range []string{"verification", "backup/cuts", "backup/finished", "machines", "changes", "upgrade"} {
 		for _, body := range badBodies {
 			requests = append(requests, "POST /v1/"+path+" "+body)
 		}
