@@ -58,6 +58,7 @@ type partitionStatus struct {
 type nodeStatus struct {
 	Name               string
 	Up, Ready, Leaving bool
+	Sidelined          bool
 	DrainState         string `json:"drain_state"`
 }
 
@@ -74,6 +75,11 @@ func (s clusterStatus) isReady() bool {
 // isNormal also requires a leader and five voters in each partition.
 func (s clusterStatus) isNormal() bool {
 	return s.isReady() && !slices.ContainsFunc(s.Partitions, func(it partitionStatus) bool { return it.Leader == "" || len(it.Voters) != 5 })
+}
+
+// isSidelined reports whether a node has sent its clients away, because it was slow.
+func (s clusterStatus) isSidelined(name string) bool {
+	return slices.ContainsFunc(s.Nodes, func(it nodeStatus) bool { return it.Name == name && it.Sidelined })
 }
 
 // startLab starts a lab with the given rows of an accounts file. The lab issues a certificate for each member that has

@@ -8,7 +8,12 @@ import (
 	"time"
 )
 
-const reserveRefusesOnlyNewSteps = "disks: at their reserve, new transfers are refused, and reads and replays go on"
+const (
+	reserveRefusesOnlyNewSteps = "disks: at their reserve, new transfers are refused, and reads and replays go on"
+	sidelinedNodeReturns       = "disks: at their reserve, a sidelined node still returns by itself"
+
+	sidelinedMax = 32 * time.Second // after its slowness has ended, by docs/design/replication.md
+)
 
 // slowly lets a fault last for some seconds, in which service is promised, and sometimes kills a node amid it.
 func (d *Scene) slowly(format string, values ...any) {
@@ -55,12 +60,15 @@ func (d *Scene) fillADisk(node string) {
 	d.do("repair")
 }
 
+// fillAllDisks holds every node to one rule. A node that an earlier fault has sidelined must answer `retry`, so it is
+// questioned last, once it has returned. The disks stay full until then.
 func (d *Scene) fillAllDisks() {
+	before, returnsBy := d.status(), time.Now().Add(sidelinedMax)
 	old := fromHot()
 	d.pay(d.client, d.client.anyNode(), old)
 	d.do("fill-disk all --leave-mb 1000")
 	var probes []Ask
-	for _, node := range d.nodes {
+	question := func(node string) {
 		var answers [3]*Call
 		holds := eventually(failoverWithin, func() bool {
 			probes = append(probes, fromHot())
@@ -69,6 +77,17 @@ func (d *Scene) fillAllDisks() {
 			return answers[0].Got.Reason == "disk_full" && answers[1].Got.Replayed && answers[2].HTTP == 200
 		})
 		d.require(holds, reserveRefusesOnlyNewSteps, answers)
+	}
+	for _, node := range slices.DeleteFunc(slices.Clone(d.nodes), before.isSidelined) {
+		question(node)
+	}
+	for _, node := range d.nodes {
+		if before.isSidelined(node) {
+			d.log("was-sidelined", node)
+			hasReturned := eventually(time.Until(returnsBy), func() bool { s := d.status(); return s.Mode != "" && !s.isSidelined(node) })
+			d.require(hasReturned, sidelinedNodeReturns, node)
+			question(node)
+		}
 	}
 	d.do("repair")
 	d.awaitService("space is freed", failoverWithin)
