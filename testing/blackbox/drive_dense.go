@@ -86,6 +86,7 @@ func fromHot() Ask { return transferOf(hot, hot+1+rand.Uint64N(sinks), 1+rand.In
 
 func (d *Scene) startDenseTransfers(batchMs float64) {
 	c := d.client
+	d.listenTo(1)
 	d.every(3, 500, func() { // A single payment, and then a question about it at the other site.
 		it := pick([]Ask{between(span, crowdSize), between(span, crowdSize), fromHot()})
 		node, account := c.across(d.pay(c, c.anyNode(), it)), pick([]uint64{it.Debit, it.Credit})

@@ -49,6 +49,7 @@ type Payments struct {
 func (d *Scene) startPayments() {
 	p := &Payments{Scene: d, plain: make(chan Ask, 2000)}
 	d.beforeFinalReads = p.conclude
+	d.listenTo(sceneMembers...)
 	d.every(20, 300, p.payPlainly)
 	d.every(10, 300, func() {
 		if call := d.client.send(balanceOf(pick(paymentAccounts()).Account), d.client.anyNode()); call.HTTP == 200 {

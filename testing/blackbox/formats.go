@@ -45,11 +45,13 @@ func decode(header http.Header, text []byte, got *Got) error {
 
 // listen follows a feed as a stream, until the feed is complete through the final cut-off. It resumes at the other site
 // from the last event's ID whenever the stream ends or falls silent, and also at random times.
-func (d *Driver) listen(member int) {
+func (d *Driver) listen(member int, hasGivenUp func() bool) {
 	call, isComplete := Call{Kind: "feed", Label: "stream", Who: member, Ask: Ask{Member: member, PageSize: 1000}}, false
-	for node := d.anyNode(); !isComplete && time.Now().Before(d.giveUp); node = d.across(node) {
+	for node := d.anyNode(); !isComplete && !hasGivenUp(); node = d.across(node) {
 		leaveAt := time.Now().Add(rand.N(8 * time.Second))
-		call.Named = d.books.ledger()
+		if call.Named = d.ledger(); d.hasDetails {
+			call.Details = &Details{}
+		}
 		stream(d.callers[member].Transport, d.address(node), call, func(page *Call) bool {
 			page.Node = node
 			if d.note(page); page.HTTP == 200 {
@@ -98,6 +100,9 @@ func stream(transport http.RoundTripper, address string, call Call, handle func(
 		page.Answered = now()
 		if err := json.Unmarshal([]byte(event["data"]), &page.Got); err != nil || event["id"] != page.Got.Next {
 			page.Unreadable = fmt.Sprintf("%v: %.200v", err, event)
+		}
+		if call.Details != nil {
+			page.decodeDetails([]byte(event["data"]))
 		}
 		if event["event"] == "problem" { // An event has no HTTP status, so one is derived from its reason.
 			page.HTTP = cmp.Or(map[string]int{"cursor_lost": 409, "invalid_cursor": 400, "forbidden": 403}[page.Got.Reason], 503)

@@ -97,7 +97,7 @@ func judgeQuickly(calls []*Call, cuts []Cut) *Verdict {
 		v.require(false, c.Label, c.Got.Message)
 	}
 	if v.hasPayments {
-		return v.judgePayments(cuts)
+		return v.judgePayments(cuts, "afterwards", "stream")
 	}
 	v.openBooks()
 	v.judgeBulkOpenings()

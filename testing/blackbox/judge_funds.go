@@ -178,7 +178,8 @@ func (v *Verdict) requireEven(tally Tally, rule string) {
 	}
 }
 
-func (v *Verdict) judgeStepsInFeeds() {
+// judgeStepsInFeeds requires that the reader with this label got every member's whole feed.
+func (v *Verdict) judgeStepsInFeeds(reader string) {
 	postings, notices := Tally{}, Tally{}
 	for _, s := range v.takenSteps() {
 		id, legs := s.of.ask.ID, s.legs()
@@ -196,16 +197,21 @@ func (v *Verdict) judgeStepsInFeeds() {
 	for _, c := range v.byKind["open"] {
 		previous[c.Ask.Account] = Posting{Balance: c.Ask.Opening}
 	}
+	complete := map[int]int{}
 	for _, page := range v.byKind["feed"] {
-		if !v.require(page.HTTP == 200, "access: an owner is served", page) {
+		if page.Label != reader || !page.final() && reader == "stream" || !v.require(page.HTTP == 200, "access: an owner is served", page) {
 			continue
 		}
+		wasComplete := complete[page.Who]
+		complete[page.Who] = max(wasComplete, page.Got.CompleteThrough)
 		for _, it := range page.Details.Notices {
+			v.require(it.Cutoff > wasComplete, "feed: complete_through is true", it, "came after", wasComplete)
 			notices.add(-1, it.Transfer, it.Account, it.Leg, it.Outcome, it.Reason)
 			v.require(callerFor(it.Account) == page.Who, partiesAreTold, it, "is in the feed of", page.Who)
 			v.shownStep(partiesAreTold, it.Transfer, map[bool]int{false: 1}[it.Outcome == "held"], it.Time, it.Reference, it.Cutoff, it)
 		}
 		for _, it := range page.Got.Postings {
+			v.require(it.Cutoff > wasComplete, "feed: complete_through is true", it, "came after", wasComplete)
 			postings.add(-1, it.Transfer, it.Step, it.Leg, it.Account, it.Counterparty, it.Amount, it.ReturnID, it.Code)
 			v.require(callerFor(it.Account) == page.Who, legsSettleAsOne, it, "is in the feed of", page.Who)
 			v.shownStep(legsSettleAsOne, it.Transfer, it.Step, it.Time, it.Reference, it.Cutoff, it)
@@ -216,7 +222,6 @@ func (v *Verdict) judgeStepsInFeeds() {
 	}
 	v.requireEven(postings, legsSettleAsOne)
 	v.requireEven(notices, partiesAreTold)
-	v.judgeStepsInCutoffs()
 }
 
 func (v *Verdict) judgeStepsInCutoffs() {

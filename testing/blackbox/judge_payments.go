@@ -107,7 +107,8 @@ func (p *Payment) involves(account uint64) bool {
 	return p.ask.Credit == account || slices.ContainsFunc(p.terms.Linked, func(it Leg) bool { return it.Credit == account })
 }
 
-func (v *Verdict) judgePayments(cuts []Cut) *Verdict {
+// judgePayments is given the labels of those that read the feeds.
+func (v *Verdict) judgePayments(cuts []Cut, readers ...string) *Verdict {
 	if !v.require(len(v.byKind["log"]) > 0, everyNodeServes, "the final reads were never made, so no payment is judged") {
 		return v
 	}
@@ -124,7 +125,10 @@ func (v *Verdict) judgePayments(cuts []Cut) *Verdict {
 	v.judgeOrderOfTimes(times)
 	v.judgeAccuracyOfTimes(times)
 	v.judgeFunds()
-	v.judgeStepsInFeeds()
+	for _, reader := range readers {
+		v.judgeStepsInFeeds(reader)
+	}
+	v.judgeStepsInCutoffs()
 	v.judgeListsOfDeclines()
 	v.judgeTheSwitch()
 	v.judgeCuts(cuts)

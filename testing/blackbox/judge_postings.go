@@ -35,9 +35,9 @@ func (v *Verdict) judgeFeeds() {
 			pages[it] = append(pages[it], c)
 		}
 	}
-	// The reader "live" goes first, and the other readers are compared with it.
-	isOther := func(it reader) int { return map[bool]int{true: 1}[it.name != "live"] }
-	slices.SortStableFunc(readers, func(a, b reader) int { return isOther(a) - isOther(b) })
+	// The reader "live" goes first, or in a scenario "afterwards", and the other readers are compared with it.
+	ranks := map[string]int{"live": -2, "afterwards": -1}
+	slices.SortStableFunc(readers, func(a, b reader) int { return ranks[a.name] - ranks[b.name] })
 	followed := map[int]bool{}
 	for _, it := range readers {
 		got := v.judgeFeed(pages[it])

@@ -83,6 +83,12 @@ var paymentPlantings = []Planting{
 	}},
 	{fundsAreFresh, func(p *EditedRecord) { c := p.edit("position", isLast); c.Got.Balance++; c.Details.Available++ }},
 	{partiesAreTold, func(p *EditedRecord) { page := p.edit("feed", hasANotice).Details; page.Notices = page.Notices[1:] }},
+	{partiesAreTold, func(p *EditedRecord) {
+		p.edit("feed", func(c *Call) bool { return c.Label == "stream" && hasANotice(c) }).Details.Notices = nil
+	}},
+	{"feed: complete_through is true", func(p *EditedRecord) {
+		p.editAll("feed", func(c *Call) bool { return c.Label == "stream" }, func(c *Call) { c.Got.CompleteThrough++ })
+	}},
 	{balancesRun, func(p *EditedRecord) { p.linkedPosting().Balance++ }},
 	{cutoffHasItsSteps, func(p *EditedRecord) { p.edit("cutoff", status(200)).Got.Cutoff += 5 }},
 	{totalsAddUp, func(p *EditedRecord) { p.edit("cutoff", status(200)).Details.Totals[0].Held++ }},

@@ -71,8 +71,9 @@ type Scene struct {
 	stopping atomic.Bool
 	gaveUp   atomic.Bool
 	work     sync.WaitGroup
-	settled  atomic.Int64 // when the latest transfer that has settled was first sent
-	read     atomic.Int64 // when the latest read that was answered was sent
+	readers  sync.WaitGroup // of the feeds, which end only with the final cut-off
+	settled  atomic.Int64   // when the latest transfer that has settled was first sent
+	read     atomic.Int64   // when the latest read that was answered was sent
 	memory   sync.Mutex
 	sent     []Ask // every transfer outside the ordered batches, in the order of its first sending
 	answered []Ask // every transfer, in the order of its first answer
@@ -175,11 +176,18 @@ func (d *Scene) conclude(traffic Traffic) {
 	}
 	d.client.lastCutoff.Store(int64(d.client.retryUntilFinal(d.client.newCutoff(), d.client.anyNode()).Got.Cutoff))
 	for _, member := range sceneMembers {
-		d.work.Go(func() { d.client.follow(member, "afterwards", "", 1000) })
+		d.readers.Go(func() { d.client.follow(member, "afterwards", "", 1000) })
 	}
-	d.work.Wait()
+	d.readers.Wait()
 	d.client.readAuditLog(Call{Kind: "log"})
 	d.client.pending.Wait()
+}
+
+// listenTo follows these members' live feeds for the whole run.
+func (d *Scene) listenTo(members ...int) {
+	for _, member := range members {
+		d.readers.Go(func() { d.client.listen(member, d.gaveUp.Load) })
+	}
 }
 
 // do runs one command of `meridian lab`, such as "cut a:b --one-way".
