@@ -21,7 +21,7 @@ HERE = Path(__file__).resolve().parent
 # These parts of ./test.sh cover promises that the checker cannot reach over HTTP.
 SUITES = ["python", "java", "guide", "alerts", "console", "faultdisk"]
 # Errors are planted in the records of these runs, to show that every rule can fail.
-PLANTED = ["upkeep-3", "disasters-3", "long-pause-3", "upgrade-3", "payments-3", "history-3"]
+PLANTED = ["upkeep", "disasters", "long-pause", "upgrade", "payments", "payments-disasters", "history"]
 
 
 def parse_options():
@@ -53,7 +53,7 @@ def run(options, root, name, machines, seed):
     output = root / f"{label}.txt"
     with open(output, "w") as log:
         status = 0
-        for command in [check, plant] if label in PLANTED else [check]:
+        for command in [check, plant] if name in PLANTED and machines == 3 else [check]:
             status = status or subprocess.run(list(map(str, command)), stdout=log, stderr=log).returncode
     text = output.read_text(errors="replace")
     calls = sum(map(int, re.findall(r"^ *(\d+)  calls: .*$", text, re.MULTILINE)))

@@ -331,7 +331,10 @@ func (p *Payments) conclude() {
 		}
 		all.Wait()
 	}
-	each(p.steps, func(call Call) { p.insistOn(labelled("last", call), p.client.anyNode()) })
+	for _, kind := range stepKinds { // A payment's steps go in order, because a recovery may have lost them.
+		steps := slices.DeleteFunc(slices.Clone(p.steps), func(it Call) bool { return it.Kind != kind })
+		each(steps, func(call Call) { p.insistOn(labelled("last", call), p.client.anyNode()) })
+	}
 	each(slices.Concat(p.steps, transferCalls("", p.answered)), func(call Call) {
 		if call.Kind == "transfer" {
 			p.awaitTheEnd("last", call.Ask.ID)

@@ -37,6 +37,7 @@ type Verdict struct {
 	hasPayments bool
 	payments    map[string]*Payment
 	purses      Purses
+	doubted     map[string][]*Call // for each payment, the attempts whose effect a recovery or a restore may have lost
 }
 
 // A key identifies a request. Transfers and admin operations have separate spaces of IDs, but see judgeSharedIDs.
@@ -56,7 +57,7 @@ func newVerdict() *Verdict {
 	return &Verdict{
 		broken: map[string][]string{}, counts: map[string]int{}, judged: map[string]int{}, misses: map[string]int{},
 		byKind: map[string][]*Call{}, books: map[uint64]*Book{}, fates: map[key]*Fate{},
-		members: map[int]*Timeline[bool]{}, unbooked: map[int]int64{},
+		members: map[int]*Timeline[bool]{}, unbooked: map[int]int64{}, doubted: map[string][]*Call{},
 	}
 }
 
@@ -71,6 +72,7 @@ func judge(calls []*Call, cuts []Cut) *Verdict {
 // judgeQuickly applies every rule except linearizability, which needs a search.
 func judgeQuickly(calls []*Call, cuts []Cut) *Verdict {
 	v := newVerdict()
+	v.hasPayments = slices.ContainsFunc(calls, func(it *Call) bool { return it.Details != nil })
 	for _, call := range v.judgeLedgers(calls, cuts) {
 		v.byKind[call.kind()] = append(v.byKind[call.kind()], call)
 		v.counts["calls: "+call.kind()]++
@@ -90,14 +92,13 @@ func judgeQuickly(calls []*Call, cuts []Cut) *Verdict {
 			v.counts[fmt.Sprint("old ", call.Kind, ": status ", call.HTTP)]++
 		}
 		v.isScenario = v.isScenario || call.Label == imported
-		v.hasPayments = v.hasPayments || call.Details != nil
 		v.judgeShape(call)
 	}
 	for _, c := range v.byKind["finding"] {
 		v.require(false, c.Label, c.Got.Message)
 	}
 	if v.hasPayments {
-		return v.judgePayments(cuts, "afterwards", "stream")
+		return v.judgePayments(cuts, "afterwards", "stream").judgePaymentsAfterLosses()
 	}
 	v.openBooks()
 	v.judgeBulkOpenings()

@@ -238,9 +238,12 @@ func (v *Verdict) judgeSteps(p *Payment) {
 func (v *Verdict) judgeAttempts(p *Payment) {
 	executions := map[*TakenStep]int{}
 	for _, c := range p.attempts {
-		s, isAllowed := p.stepFor(c), c.Kind == "transfer" || c.Who == callerFor(p.ask.Credit)
+		// Only after a loss can a later step meet a declined payment, which has no payee.
+		s, isAllowed := p.stepFor(c), c.Kind == "transfer" || c.Who == callerFor(p.ask.Credit) && p.steps[0].Outcome != "declined"
 		switch {
 		case !c.final() || c.isTooEarly():
+		case c.HTTP == 400 && v.doubted[c.Ask.ID] != nil && p.mayLackAnEarlierStep(c):
+			v.counts["steps that followed a lost one: "+c.Got.Reason]++
 		case !isAllowed || c.HTTP == 403:
 			v.require(!isAllowed && c.HTTP == 403, onlyPartiesSee, c)
 		case c.HTTP != 200:

@@ -99,6 +99,30 @@ var paymentPlantings = []Planting{
 	{waitsForTheSwitch, func(p *EditedRecord) { c := p.edit("return", isLast); c.HTTP, c.Got.Reason = 400, "not_enabled" }},
 }
 
+// These are for a record of `payments-disasters`.
+var lostPaymentPlantings = []Planting{
+	{stepRunsOnce, func(p *EditedRecord) { // A recovery loses a post from before the time that it names.
+		p.edit("post", func(c *Call) bool {
+			return isLast(c) && c.Got.Outcome == "settled" && p.clean.fates[key{true, c.Ask.ID + "/1"}].Ledger < c.Ledger
+		}).Got.Replayed = false
+	}},
+	{refusalIsTrue, func(p *EditedRecord) { // A new ledger does not know a hold that it has acknowledged.
+		c := p.edit("post", func(c *Call) bool { return isLast(c) && p.clean.doubted[c.Ask.ID] != nil })
+		c.HTTP, c.Got.Reason = 400, "unknown_transfer"
+	}},
+	{restoredPaymentsAreSound, func(p *EditedRecord) { // The backup lacks a return that was acknowledged before it.
+		p.edit("restored return", func(c *Call) bool {
+			s := p.clean.payments[c.Ask.ID].stepFor(c)
+			return c.HTTP == 200 && s != nil && s.acked < p.clean.backup(c.Backup).Sent
+		}).Got.Replayed = false
+	}},
+	{restoredPaymentsAreSound, func(p *EditedRecord) { // The restored ledger has released the holds that were open.
+		told := p.edit("restored position", func(c *Call) bool { return c.HTTP == 200 && c.Details.Held > 0 }).Details
+		told.Held, told.Available = 0, told.Available+told.Held
+	}},
+	{keepsOutcome, func(p *EditedRecord) { p.edit("restored lookup", isLast).Details.Steps[0].Time = longAgo }},
+}
+
 func (d *Details) clone() *Details {
 	if d == nil {
 		return nil

@@ -109,7 +109,7 @@ func (p *EditedRecord) first(kind string, fits func(*Call) bool) *Call {
 
 // fullPage returns a page of the feed of member 1, whose transfers are sent one by one.
 func (p *EditedRecord) fullPage() *Got {
-	return &p.edit("feed", func(c *Call) bool { return c.Who == 1 && len(c.Got.Postings) == 1000 }).Got
+	return &p.edit("feed", func(c *Call) bool { return c.Who == 1 && c.Label == "afterwards" && len(c.Got.Postings) == 1000 }).Got
 }
 
 // rewrite changes every answer for one ID, so that they still agree.

@@ -41,8 +41,13 @@ func restoreBackups(oldFile, dir string, count int) {
 		outcome := Got{Outcome: map[bool]string{true: "done", false: "failed"}[result.Status == 0], Message: result.Output + result.Stderr}
 		record.add(&Call{Kind: "restore", Backup: backup.Backup, Got: outcome})
 		if result.Status == 0 {
-			d := &Driver{Client: connect(file, record), tag: rand.Uint32()}
-			d.backup, d.giveUp = backup.Backup, time.Now().Add(grace)
+			var d *Driver
+			if run.hasPayments {
+				d = connectToScene(file, record, 2*time.Second)
+			} else {
+				d = &Driver{Client: connect(file, record)}
+			}
+			d.tag, d.hasDetails, d.backup, d.giveUp = rand.Uint32(), run.hasPayments, backup.Backup, time.Now().Add(grace)
 			d.runRestored(run, backup, previous)
 			previous = file
 		}
@@ -56,7 +61,11 @@ func (d *Driver) runRestored(run *Verdict, backup *Call, previous string) {
 	for _, node := range cluster.Nodes {
 		kill[node.Name] = startNode(d.file, node.Name)
 	}
-	d.examine(run, backup)
+	if run.hasPayments {
+		d.examinePayments(run, backup)
+	} else {
+		d.examine(run, backup)
+	}
 	d.verify("last", commandMax)
 	if previous != "" {
 		kill["a1"]()

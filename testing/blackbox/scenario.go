@@ -38,6 +38,7 @@ var scenarios = []struct {
 	{"payments", "holds, returns and linked legs, amid kills, freezes, cuts, empty disks and power losses", staged(paymentTraffic, mixedFaults)},
 	{"payments-slow", "the same traffic, amid the faults of `slow`", staged(paymentTraffic, slowParts)},
 	{"payments-upgrade", "the same traffic, amid the faults and the steps of `upgrade`", paymentsAcrossAnUpgrade},
+	{"payments-disasters", "the same traffic, amid disaster recoveries and backups, which are then restored", staged(paymentTraffic, disastersAndBackups)},
 	{"history", "old records are only in object stores, which are stopped, slowed and wiped while nodes fail", staged(historyTraffic, failingStores)},
 	{"short", "one power loss, one cut without the witness, and one killed leader", staged(denseTraffic, short)},
 }
@@ -79,6 +80,7 @@ type Scene struct {
 	answered []Ask // every transfer, in the order of its first answer
 
 	beforeFinalReads func() // the traffic's own last calls, if it has any
+	hasBackups       bool
 }
 
 func newScene(traffic Traffic) *Scene {
@@ -93,16 +95,17 @@ func newScene(traffic Traffic) *Scene {
 	for _, it := range traffic.accounts {
 		record.add(&Call{Kind: "open", Label: imported, Answered: now(), HTTP: 200, Named: ledger, Ledger: ledger, Ask: it})
 	}
-	connect := func(timeout time.Duration, withoutHTTP2 ...int) *Driver {
-		return &Driver{Client: newClient(d.file(), record, sceneMembers, timeout, func(who int) *http.Transport {
-			return &http.Transport{
-				ForceAttemptHTTP2: !slices.Contains(withoutHTTP2, who), MaxIdleConnsPerHost: 32, MaxConnsPerHost: 32, TLSHandshakeTimeout: timeout,
-			}
-		})}
-	}
-	d.client, d.patient = connect(2*time.Second, traffic.withoutHTTP2), connect(80*time.Second)
+	d.client, d.patient = connectToScene(d.file(), record, 2*time.Second, traffic.withoutHTTP2), connectToScene(d.file(), record, 80*time.Second)
 	d.client.hasDetails, d.patient.hasDetails = traffic.hasDetails, traffic.hasDetails
 	return d
+}
+
+func connectToScene(file string, record *Recorder, timeout time.Duration, withoutHTTP2 ...int) *Driver {
+	return &Driver{Client: newClient(file, record, sceneMembers, timeout, func(who int) *http.Transport {
+		return &http.Transport{
+			ForceAttemptHTTP2: !slices.Contains(withoutHTTP2, who), MaxIdleConnsPerHost: 32, MaxConnsPerHost: 32, TLSHandshakeTimeout: timeout,
+		}
+	})}
 }
 
 // staged returns a run of the given faults under the given traffic.
@@ -125,6 +128,9 @@ func staged(traffic Traffic, faults func(*Scene)) func() bool {
 		d.close()
 		d.client.record.close()
 		d.sent, d.answered = nil, nil // The judge needs the memory.
+		if d.hasBackups {
+			restoreBackups(d.file(), *dir, *restores)
+		}
 		return d.judgeRecord().print()
 	}
 }
