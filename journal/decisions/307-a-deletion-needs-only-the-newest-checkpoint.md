@@ -25,3 +25,5 @@ so only if the local archive is shorter than what arrives between two whole imag
 ## Measured
 `object-store-down --seconds 90 --seed 4012279161`, in a debug build, with the lab in memory on a busy machine. Every first segment had gone within 46 s, and a node ended with 447 MiB of archive.
 There was no violation. **That run missed another limit:** p99 was 13.4 ms with the stores and 16.3 without, where 1.2 times is allowed.
+
+On `f67732ff` and a machine of its own but for one other drill, it passed at its full 600 s, with 30 million accounts and a p99 of 12.8 ms.
