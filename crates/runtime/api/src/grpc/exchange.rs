@@ -113,9 +113,9 @@ impl Exchange {
         }
     }
 
-    /// The most that it has lately had to hold of what has come.
+    /// How much has come and has not been decoded.
     pub fn input_bytes(&self) -> usize {
-        self.fullest
+        self.input.len()
     }
 
     pub fn take_answer(&mut self, answer: Answer) {

@@ -126,3 +126,21 @@ async fn even_a_members_first_large_message_is_decoded_on_a_helper_thread() {
     assert_eq!(Connection::open(&world, member(7)).await.send(batch).await.0, 200);
     assert_eq!(world.nodes[0].received_from_helpers(), 1);
 }
+
+/// A stream stays open for days, and a member that is set aside gets one thread and a detour for each call.
+#[tokio::test]
+async fn one_large_message_on_a_stream_does_not_set_its_member_aside_for_good() {
+    let world = World::start();
+    let connection = Connection::open(&world, member(7)).await;
+    let (calls, mut sent) = tokio::sync::mpsc::unbounded_channel();
+    let mut replies = exchange(&connection, stream::poll_fn(move |it| sent.poll_recv(it))).await;
+    let large = proto::call::Kind::Lookup(proto::TransferQuery { id: vec![0; 90_000].into() });
+    calls.send(vec![proto::Call { tag: 0, kind: Some(large) }]).unwrap();
+    replies.message().await.unwrap().unwrap();
+    until(async || {
+        calls.send(reads(1)).unwrap();
+        replies.message().await.unwrap().unwrap();
+        world.nodes[0].received_from_helpers() < world.nodes[0].received()
+    })
+    .await;
+}
