@@ -99,6 +99,7 @@ struct Job {
 }
 
 struct Work {
+    /// Not twice in a row, or a job whose queue is long would never do its work.
     may_step_aside: bool,
     future: BoxFuture<'static, ()>,
     waker: Waker,
@@ -138,7 +139,7 @@ impl FairExecutor {
         });
         let job = state.jobs.vacant_key();
         let waker = Waker::from(Arc::new(JobWaker { shared: self.shared.clone(), job }));
-        let work = Some(Work { may_step_aside: false, future, waker: waker.clone() });
+        let work = Some(Work { may_step_aside: true, future, waker: waker.clone() });
         state.jobs.insert(Job { queue, work, is_woken: false });
         drop(state);
         waker.wake();
@@ -259,6 +260,7 @@ impl Shared {
         MAY_STEP_ASIDE.set(work.may_step_aside);
         let polled = work.future.as_mut().poll(&mut Context::from_waker(&work.waker));
         let has_stepped_aside = MAY_STEP_ASIDE.take() != work.may_step_aside;
+        work.may_step_aside = !has_stepped_aside;
         let work = polled.is_pending().then_some(work);
         let began = std::mem::replace(clock, Instant::now());
         let mut state = self.lock();
@@ -309,8 +311,9 @@ impl State {
     fn take_first_of(&mut self, place: usize) -> (usize, Work) {
         let key = self.queues[place].jobs.pop_front().expect("an empty queue has no turn");
         self.jobs[key].is_woken = false;
-        let work = self.jobs[key].work.take().expect("a job that runs is in no queue");
-        (key, Work { may_step_aside: self.helpers > 0 && !self.queues[place].is_aside, ..work })
+        let mut work = self.jobs[key].work.take().expect("a job that runs is in no queue");
+        work.may_step_aside &= self.helpers > 0 && !self.queues[place].is_aside;
+        (key, work)
     }
 }
 
@@ -442,5 +445,17 @@ mod tests {
         for _ in 0..8 {
             assert_eq!(told.recv().await, Some(true));
         }
+    }
+
+    #[tokio::test]
+    async fn a_job_that_steps_aside_does_its_work_next_time_however_long_it_has_waited() {
+        let (mut executor, (tell, told)) = (FairExecutor::with_helpers(1), oneshot::channel());
+        executor.execute(member(7), async move {
+            let first = steps_aside();
+            // A long queue of the caller's other jobs takes this long.
+            tokio::time::sleep(LONG_POLL * SET_ASIDE_FACTOR * 2).await;
+            tell.send([first, steps_aside()]).unwrap();
+        });
+        assert_eq!(told.await.unwrap(), [true, false]);
     }
 }
