@@ -2,7 +2,7 @@ use serde_json::{Value, json};
 use service::{Caller, RetryReason};
 
 use crate::fake::{Behaviour, World, member, opening, until};
-use crate::{Connection, order};
+use crate::{Connection, order, request};
 
 /// Sends an ordered batch, and returns each result's reason, or else its outcome.
 async fn submit(world: &World, transfers: &[Value]) -> Vec<String> {
@@ -89,6 +89,24 @@ async fn an_independent_payroll_runs_all_at_once_but_for_a_repeated_id() {
         world.nodes[0].behave(Behaviour::Serve);
     });
     assert_eq!((&body["results"][999]["outcome"], world.balance(2)), (&json!("conflict"), 999));
+}
+
+#[tokio::test]
+async fn a_batch_that_is_refused_for_a_flaw_at_its_end_starts_no_transfer() {
+    let world = World::start();
+    let operator = Connection::open(&world, Caller::Operator).await;
+    let items = Vec::from_iter((1..1_000).map(|id| order(id, 1, 2, 1).to_string()));
+    let start = format!(r#"{{"transfers":[{}"#, items.join(","));
+    let status = async |end: &[u8]| {
+        let body = [start.as_bytes(), end].concat().into();
+        operator.send(request("POST", "/v1/transfers/batch").body(body).unwrap()).await.0
+    };
+    let flawed: [&[u8]; _] =
+        [b"]", b"]}}", b",{]}", b",\"\xff\"]}", b",{},{}]}", br#"],"ordered":1}"#, br#"],"x":1}"#];
+    for end in flawed {
+        assert_eq!((status(end).await / 100, world.nodes[0].received()), (4, 0), "{end:?}");
+    }
+    assert_eq!((status(b",{}]}").await, world.balance(2)), (200, 999));
 }
 
 #[tokio::test]
