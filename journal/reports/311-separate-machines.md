@@ -1,6 +1,6 @@
 # 311 Separate machines
 
-No run gave a wrong answer or left a request unanswered, and `meridian verify` found every ledger sound.
+**Status:** Current. No run on these machines gave a wrong answer or left a request unanswered, and `meridian verify` found every ledger sound.
 
 | Question | Answer |
 |---|---|
@@ -130,7 +130,7 @@ And from a2's death, eight seconds before its start:
 53 30 33 38 32 47 38 28 33 45 62 45 35 42 51 38 37 30 29 24 20 18 22 30 19 15 18 25 31 33 21
 ```
 
-The mode was normal 47 s after site B's start, and no node used over 3.8 GB. Its worst second was 38 ms, where one shared disk gave 185. So that stall is the lab's disk.
+The mode was normal 47 s after site B's start, and no node used over 3.8 GB. Its worst second was 38 ms, where one shared disk gave 185. So the lab's disk is very likely the cause of that stall.
 a2 had caught up after about 23 s. Its slow seconds were those in which the host withheld two to four of a1's cores, and they began before a2 was killed.
 **This run cannot show that either case keeps 20 ms,** nor rule out a cost of a few milliseconds. It had 42 elections and 7 removals.
 
