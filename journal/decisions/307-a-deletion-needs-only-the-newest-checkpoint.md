@@ -1,6 +1,6 @@
 # 307 A deletion needs only the newest checkpoint
 
-**Status:** Current. It reverses one choice of [163](163-old-history-in-object-storage.md).
+**Status:** Current. It reverses one choice of [163](163-old-history-in-object-storage.md). It went too far while a replica is down: see [storage-103](../bugs/storage-103-a-damaged-increment-cost-a-copy-that-the-log-could-mend.md).
 
 ## The problem
 With 30 million accounts and a `keep_local` of 200 MB, no segment had left the disks after 102 s ([290](../reports/290-speed-and-long-history-at-full-size.md)). That report guessed that the drill was too short. There were two causes:

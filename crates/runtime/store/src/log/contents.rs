@@ -28,6 +28,10 @@ pub struct Located {
 }
 
 impl Contents {
+    pub fn lists(&self, group: GroupId, index: u64) -> bool {
+        self.manifest.groups.get(&group).is_some_and(|it| it.indexes.contains(&index))
+    }
+
     /// Finds the listed entries among the wanted ones: at least one, and then no more than `bytes_max`.
     pub fn locate(&self, group: GroupId, wanted: Range<u64>, bytes_max: usize) -> Located {
         let (mut located, mut bytes) = (Located { group, stretches: Vec::new(), missing: None }, 0);

@@ -1,21 +1,23 @@
 //! Deletes a replica's own copies of the segments that the log says are in every object store.
 //!
-//! Invariant: the watermark here never passes the stored checkpoint or a fallback. The records after a
-//! checkpoint are compared with a replay, and may be replaced, which needs them on the disk. A start that
-//! damage takes back below the watermark sets the partition aside, and copies it from a peer.
+//! Invariant: the watermark here never passes the stored checkpoint, a lower file of it that the log
+//! continues, or a fallback. The records after a checkpoint are compared with a replay, and may be replaced,
+//! which needs them on the disk. A start that damage takes further back needs a peer's checkpoint anyway.
 //!
 //! Invariant: it never passes the stored ID index either. A start would otherwise need the stores before
 //! it could call any ID new. The exception is a gap for which no peer has an index, which needs them anyway.
 
 use std::io;
 
-use ledger::{PartitionId, Watermark};
+use ledger::{ArchiveOffset, PartitionId, Watermark};
 use node::disk::Done;
 use node::offloading::Outcome;
 use objects::SEGMENT_LEN;
+use replication::GroupId;
 
 use super::Deferred;
 use crate::archive::object_name;
+use crate::checkpoint::Stack;
 use crate::fallback;
 use crate::partitions::{PartitionFiles, Storage};
 
@@ -49,12 +51,16 @@ pub fn leave_gap_to_stores(storage: &Storage, files: &PartitionFiles) -> io::Res
 
 fn check(storage: &Storage, files: &PartitionFiles, logged: &Watermark) -> Result<(), Deferred> {
     let (partition, stored) = (files.archive.partition, files.archive.watermark());
-    let checkpointed = files.checkpoints.newest().map(|it| it.header().archive_end);
+    let stack = files.checkpoints.newest();
+    let checkpointed = stack.as_ref().map(|it| it.header().archive_end);
     if checkpointed < Some(logged.offset()) {
         storage.control.done(Done::Offloaded(Outcome::NeedsCheckpoint(partition)));
         return Err(Deferred::NoCheckpoint);
     }
-    // This comes second, so that a fallback made meanwhile is of a checkpoint that has passed above.
+    if stack.is_some_and(|it| could_replay_below(storage, partition, &it, logged.offset())) {
+        return Err(Deferred::ReplicaIsBehind);
+    }
+    // This comes later, so that a fallback made meanwhile is of a checkpoint that has passed above.
     if !fallback::list(&storage.data_dir, partition)?.is_empty() {
         return Err(Deferred::Fallback);
     }
@@ -82,4 +88,16 @@ fn check(storage: &Storage, files: &PartitionFiles, logged: &Watermark) -> Resul
         stores.read(name(count - 1)?, 0..1)?;
     }
     Ok(())
+}
+
+/// Whether the log continues one of the stack's files that ends below this offset. A log reaches back to the
+/// oldest checkpoint in its group, so this lasts only while a peer is down or behind.
+fn could_replay_below(
+    storage: &Storage,
+    partition: PartitionId,
+    stack: &Stack,
+    offset: ArchiveOffset,
+) -> bool {
+    let mut below = stack.files().iter().filter(|it| it.header.archive_end < offset);
+    below.any(|it| storage.log.lists(GroupId(partition.0), it.header.applied.index + 1))
 }

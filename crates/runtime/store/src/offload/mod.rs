@@ -33,6 +33,8 @@ pub enum Deferred {
     PeerDiffers,
     #[error("the segment must be repaired first")]
     Damaged,
+    #[error("another replica is down, or has no checkpoint that covers the segment yet")]
+    ReplicaIsBehind,
     #[error("a fallback may need the segment")]
     Fallback,
     #[error("the ID index does not cover the segment yet")]

@@ -412,6 +412,7 @@ fn sites_with_an_early_checkpoint() -> (Sites, Watermark) {
 fn an_increment_lets_a_segment_go_and_damage_to_it_costs_no_record() {
     let (mut sites, watermark) = sites_with_an_early_checkpoint();
     sites.machine.checkpoint(&sites.books, 20);
+    sites.machine.log([entries(0, 12..30, 7)]);
     sites.give_stores();
     let increment = sites.machine.path("checkpoints/0.1");
     sites.machine.expect_archive_end(sites.books.ledger.archive_end());
@@ -425,9 +426,31 @@ fn an_increment_lets_a_segment_go_and_damage_to_it_costs_no_record() {
     flip(&increment, 200);
     assert!(offline::verify_checkpoints(&sites.machine.path("")).is_err());
     assert!(!sites.start(), "it kept a checkpoint whose later records it has deleted");
+    let log = sites.machine.restart().log;
+    assert_eq!((log.groups[0].entries.len(), &log.groups[0].state[..]), (18, &[7][..]));
+    assert!(!log.bootstrap);
     assert_eq!(sites.look_up_oldest(), LookupResult::AbsentBelow(ArchiveOffset(0)));
     assert!(sites.machine.fetch().is_some());
     sites.machine.expect_to_recall(&sites.decisions);
+}
+
+/// The log reaches that far back while a peer is down. This disk alone can then outlast a damaged increment.
+#[test]
+fn a_segment_stays_while_the_log_could_replay_it_from_a_lower_file_of_the_checkpoint() {
+    let (mut sites, watermark) = sites_with_an_early_checkpoint();
+    sites.machine.checkpoint(&sites.books, 20);
+    sites.machine.log([entries(0, 11..30, 1)]);
+    sites.give_stores();
+    sites.machine.expect_archive_end(sites.books.ledger.archive_end());
+    let deletion = sites.offload(&watermark);
+
+    sites.machine.crash();
+    flip(&sites.machine.path("checkpoints/0.1"), 200);
+    assert!(sites.start(), "it has lost the checkpoint that its log continues");
+    assert_deferred(deletion, "another replica");
+    sites.machine.crash();
+    offline::verify_checkpoints(&sites.machine.path("")).unwrap();
+    assert_eq!(offline::read(&sites.machine.path("")).unwrap().log.groups[0].entries.len(), 19);
 }
 
 #[test]
