@@ -20,3 +20,4 @@ A deletion also waits while the log continues a file that ends below the waterma
 
 ## Cost
 With so small a `keep_local`, a deletion waits for the slowest replica's checkpoint. While a replica is down, it waits for the next whole image, or for 512 MiB of log.
+A node that restarts meanwhile may wait on until the ledger has had some more load.
