@@ -56,7 +56,29 @@ known_issues![
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     only_site_and_the_witness_freeze_in_turn => "partitions settle transfers",
     two_very_slow_voters_of_a_site_do_not_cost_the_second_copy => "a site was evicted",
+    two_slow_disks_among_busy_nodes_are_sidelined => "keep their roles",
+    slow_site_among_busy_nodes_is_evicted => "site B still votes",
 ];
+
+/// The others execute most of the time, but keep up with ease.
+fn two_slow_disks_among_busy_nodes_are_sidelined(world: &mut World) {
+    world.slow_turns(DATA, ms(3));
+    world.wait(3000..=3100);
+    world.slow_disks(A1 | B1, ms(80));
+    world.wait(8000..=8100);
+    check!(
+        world.sidelined() == A1 | B1,
+        "slow disks keep their roles, although each write takes 80 ms"
+    );
+}
+
+fn slow_site_among_busy_nodes_is_evicted(world: &mut World) {
+    world.slow_turns(DATA, ms(3));
+    world.wait(3000..=3100);
+    world.slow_disks(B, ms(120));
+    world.wait(8000..=8100);
+    check!(world.grant(W).number > 0, "site B still votes, although each write takes 120 ms");
+}
 
 /// The site's third node is healthy.
 fn two_very_slow_voters_of_a_site_do_not_cost_the_second_copy(world: &mut World) {
