@@ -122,6 +122,20 @@ fn a_queue_becomes_full_although_the_nearest_replica_changes_on_every_tick() {
 }
 
 #[test]
+fn a_read_that_each_new_nearest_replica_restarts_still_awaits_a_barrier_and_ends_on_time() {
+    let mut fixture = Fixture::with_calls(1, LEADER);
+    let Tuning { tick, call_deadline, .. } = fixture.config.tuning;
+    fixture.outbox.nearest[0] = Some(fixture.outbox.me);
+    while fixture.outbox.now + tick < call_deadline {
+        assert_eq!(fixture.run_until(fixture.outbox.now + tick), []);
+        let Fixture { gateway, outbox, .. } = &mut fixture;
+        gateway.nearest_changed(&[PartitionId(0)], outbox);
+        assert!(outbox.local.is_empty(), "it has asked a replica that may be behind");
+    }
+    assert_eq!(fixture.run_until(call_deadline), [RetryReason::OutcomeUnknown]);
+}
+
+#[test]
 fn a_long_queue_is_full_early_unless_it_moves_fast_enough() {
     for (concurrency_min, is_full) in [(400, true), (1_600, false)] {
         let mut fixture = Fixture::with_calls(0, LEADER);
@@ -137,6 +151,28 @@ fn a_long_queue_is_full_early_unless_it_moves_fast_enough() {
             fixture.gateway.full_queues(&fixture.config, wait).refuse(member, &pay)
         });
         assert_eq!(refuses, [false, is_full]);
+    }
+}
+
+#[test]
+fn a_burst_is_refused_at_once_only_if_its_own_queue_has_just_been_full() {
+    let [flood, other] = [7, 8].map(|it: u64| Caller::Member(it.try_into().unwrap()));
+    let (pay, ms) = (Call::Transfer(transfer(1, 5)), Time::from_millis);
+    let is_refused_after_burst = |fixture: &mut Fixture, member, wait| {
+        for id in (0..1_000).map(CallId) {
+            let Fixture { gateway, config, outbox } = fixture;
+            gateway.call(id, member, pay.clone(), Round::default, config, outbox);
+        }
+        fixture.run_until(fixture.outbox.now + wait);
+        fixture.gateway.full_queues(&fixture.config, fixture.outbox.now).refuse(member, &pay)
+    };
+    for (member, pause, expected) in [(flood, 100, true), (other, 100, false), (flood, 200, false)]
+    {
+        let mut fixture = Fixture::with_calls(0, LEADER);
+        assert!(is_refused_after_burst(&mut fixture, flood, ms(20)));
+        fixture.gateway.abandon(&Vec::from_iter((0..1_000).map(CallId)), &mut fixture.outbox);
+        fixture.run_until(fixture.outbox.now + ms(pause));
+        assert_eq!(is_refused_after_burst(&mut fixture, member, Time::ZERO), expected);
     }
 }
 
