@@ -389,6 +389,27 @@ mod tests {
         assert_eq!(threads_for(3_000).await.len(), 3);
     }
 
+    /// The jobs never end, because a poll that the machine interrupts sets their caller aside for a while.
+    #[tokio::test]
+    async fn one_callers_backlog_of_short_polls_runs_on_several_threads_at_once() {
+        let (mut executor, running) =
+            (FairExecutor::with_helpers(2), Arc::new(AtomicUsize::new(0)));
+        let (tell, mut told) = mpsc::channel(1);
+        for (tell, running) in std::iter::repeat_n((tell, running), 100) {
+            let poll = move |context: &mut Context| {
+                if running.fetch_add(1, Ordering::SeqCst) == 2 {
+                    _ = tell.try_send(());
+                }
+                thread::sleep(TIME_SLICE);
+                running.fetch_sub(1, Ordering::SeqCst);
+                context.waker().wake_by_ref();
+                Poll::Pending
+            };
+            executor.execute(member(7), std::future::poll_fn(poll));
+        }
+        tokio::time::timeout(Duration::from_secs(60), told.recv()).await.unwrap().unwrap();
+    }
+
     /// Each pair of jobs wakes the other, often while that is still running on another thread.
     #[tokio::test]
     async fn no_wake_up_is_lost_between_threads() {

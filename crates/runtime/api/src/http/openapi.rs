@@ -72,6 +72,7 @@ fn document() -> Value {
         paths[route.path][route.method.as_str().to_lowercase()] = schemas.operation(&route, words);
     }
     assert!(words.routes.is_empty(), "there are no routes {:?}", words.routes.keys());
+    assert!(words.more.get("paths").is_none(), "only the table of routes may add a path");
     let mut document = json!({ "paths": paths, "components": schemas.components() });
     merge(&mut document, words.more);
     document
