@@ -19,6 +19,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
+use rustix::time::{ClockId, clock_gettime};
 use service::Caller;
 use slab::Slab;
 use tokio::runtime::Handle;
@@ -27,17 +28,31 @@ use tokio::task::{self, JoinSet};
 /// How long a caller runs before it yields to the others, and the task before it yields to the sockets.
 const TIME_SLICE: Duration = Duration::from_micros(200);
 const HELPERS_MAX: usize = 3;
-/// A connection's ordinary turn takes half of this at most.
+/// In CPU time. A connection's ordinary turn takes half of this at most.
 const LONG_POLL: Duration = Duration::from_millis(1);
 /// A long poll sets its caller aside for this many times its length, so that caller's long polls can have
 /// the task's thread for only a hundredth of the time.
 const SET_ASIDE_FACTOR: u32 = 100;
-/// A poll may also have been long because the process was paused.
+/// A poll may also have been long because a virtual machine was paused.
 const SET_ASIDE_MAX: Duration = Duration::from_secs(3);
 
 thread_local! {
     /// It is set before a job is polled that is not set aside, if there are helpers.
     static MAY_STEP_ASIDE: Cell<bool> = const { Cell::new(false) };
+    /// When this thread last read its CPU time, and what that was.
+    static CPU_READING: Cell<(Instant, Duration)> = Cell::new((Instant::now(), cpu_time()));
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+/// It is up to a time slice old, because a reading takes a system call.
+fn recent_cpu_time(now: Instant) -> Duration {
+    if now >= CPU_READING.get().0 + TIME_SLICE {
+        CPU_READING.set((now, cpu_time()));
+    }
+    CPU_READING.get().1
 }
 
 /// A job calls this before work that may take long. If it returns true, the job must wake itself and
@@ -258,11 +273,20 @@ impl Shared {
     /// Polls a job, and charges its caller for the time since `clock`, which it moves on.
     fn run(&self, (key, mut work): (usize, Work), clock: &mut Instant) -> MutexGuard<'_, State> {
         MAY_STEP_ASIDE.set(work.may_step_aside);
+        let cpu_before = recent_cpu_time(*clock);
         let polled = work.future.as_mut().poll(&mut Context::from_waker(&work.waker));
         let has_stepped_aside = MAY_STEP_ASIDE.take() != work.may_step_aside;
         work.may_step_aside = !has_stepped_aside;
         let work = polled.is_pending().then_some(work);
         let began = std::mem::replace(clock, Instant::now());
+        let mut took = *clock - began;
+        // If waits for a core counted, a hundredth of the time in them would set a busy caller aside for good.
+        if took >= LONG_POLL {
+            took = took.min(cpu_time().saturating_sub(cpu_before));
+        }
+        if has_stepped_aside {
+            took = took.max(LONG_POLL);
+        }
         let mut state = self.lock();
         let Some(job) = state.jobs.get_mut(key) else {
             drop((state, work));
@@ -276,7 +300,6 @@ impl Shared {
             state.enqueue(key, queue);
         }
         state.queues[queue].worked += *clock - began;
-        let took = if has_stepped_aside { LONG_POLL.max(*clock - began) } else { *clock - began };
         if took >= LONG_POLL && state.helpers > 0 {
             let until = &mut state.queues[queue].costly_until;
             *until = Some(*clock + SET_ASIDE_MAX.min(took * SET_ASIDE_FACTOR)).max(*until);
@@ -351,6 +374,11 @@ mod tests {
         Caller::Member(number.try_into().unwrap())
     }
 
+    fn compute_for(time: Duration) {
+        let end = cpu_time() + time;
+        while cpu_time() < end {}
+    }
+
     #[tokio::test]
     async fn a_caller_with_one_job_does_not_wait_for_all_of_anothers() {
         let mut executor = FairExecutor::with_helpers(0);
@@ -372,9 +400,8 @@ mod tests {
         let mut executor = FairExecutor::with_helpers(2);
         let mut threads_for = async |jobs: usize| {
             let (tell, mut told) = mpsc::unbounded_channel();
-            for (caller, tell) in (1..).zip(std::iter::repeat_n(tell, jobs)) {
-                // A sleep that lasts too long sets its caller aside.
-                executor.execute(member(caller), async move {
+            for tell in std::iter::repeat_n(tell, jobs) {
+                executor.execute(member(7), async move {
                     thread::sleep(TIME_SLICE);
                     tell.send(thread::current().id()).unwrap();
                 });
@@ -389,7 +416,22 @@ mod tests {
         assert_eq!(threads_for(3_000).await.len(), 3);
     }
 
-    /// The jobs never end, because a poll that the machine interrupts sets their caller aside for a while.
+    /// To the executor, a sleep looks like a wait for a core.
+    #[tokio::test]
+    async fn a_caller_is_not_set_aside_for_time_in_which_its_polls_did_not_run() {
+        let mut executor = FairExecutor::with_helpers(1);
+        for _ in 0..10 {
+            let (tell, told) = oneshot::channel();
+            executor.execute(member(7), async move {
+                thread::sleep(Duration::from_millis(20));
+                tell.send(()).unwrap();
+            });
+            told.await.unwrap();
+        }
+        let costly_until = executor.shared.lock().queues[0].costly_until;
+        assert!(costly_until < Some(Instant::now() + Duration::from_secs(1)), "it is set aside");
+    }
+
     #[tokio::test]
     async fn one_callers_backlog_of_short_polls_runs_on_several_threads_at_once() {
         let (mut executor, running) =
@@ -426,7 +468,7 @@ mod tests {
                     answered.recv().await.unwrap();
                     std::hint::black_box(vec![1_u8; 10_000]);
                     if round == pair {
-                        thread::sleep(LONG_POLL);
+                        compute_for(LONG_POLL);
                     }
                 }
                 tell.send(()).unwrap();
@@ -444,7 +486,7 @@ mod tests {
         for _ in 0..10 {
             let (tell, told) = oneshot::channel();
             executor.execute(member(7), async move {
-                thread::sleep(Duration::from_millis(20));
+                compute_for(Duration::from_millis(20));
                 tell.send(thread::current().id()).unwrap();
             });
             held_up += usize::from(told.await.unwrap() == thread::current().id());
@@ -459,7 +501,7 @@ mod tests {
         for (tell, running) in std::iter::repeat_n((tell, running), 8) {
             executor.execute(member(7), async move {
                 let alone = running.try_lock();
-                thread::sleep(Duration::from_millis(30));
+                compute_for(Duration::from_millis(30));
                 tell.send(alone.is_ok()).unwrap();
             });
         }
