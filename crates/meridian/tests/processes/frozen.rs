@@ -56,8 +56,11 @@ fn expect_the_frozen_answers(dir: &TestDir, node: &str) {
     for then in others {
         let method = if then["body"].is_null() { "GET" } else { "POST" };
         let request = format!("{method} {}", then["path"].as_str().unwrap());
-        let (status, now) =
+        let (status, mut now) =
             https(&cluster, Caller::Operator, node, &request, &then["body"]).unwrap();
+        if then["path"] == "/v1/audit" {
+            leave_out_the_tests_own_acts(&mut now, &then["answer"]);
+        }
         assert!(then["status"] == status && keeps(&now, &then["answer"]), "{now:#}\nwas {then:#}");
     }
     let read = |number| {
@@ -67,6 +70,19 @@ fn expect_the_frozen_answers(dir: &TestDir, node: &str) {
     assert_eq!(read(1).0, 200);
     assert_eq!(read(3).1["reason"], "certificate_revoked");
     dir.succeed("verify --cluster lab.json");
+}
+
+/// From rules 4, the audit log goes on to record what these tests do to the ledger.
+fn leave_out_the_tests_own_acts(now: &mut Value, then: &Value) {
+    let len = then["entries"].as_array().unwrap().len();
+    let added = now["entries"].as_array_mut().unwrap().split_off(len);
+    for action in added.iter().map(|entry| entry["action"].as_str().unwrap()) {
+        assert!(["restore", "revoke", "recover", "end_eviction"].contains(&action), "{added:?}");
+    }
+    if let Some(last) = added.last() {
+        assert_eq!(now["next"], last["number"]);
+        now["next"] = then["next"].clone();
+    }
 }
 
 fn feed_of(frozen: &Value) -> Option<&str> {
