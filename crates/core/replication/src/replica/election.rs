@@ -154,7 +154,10 @@ impl Replica {
             return None;
         }
         // Its entries are then still arriving, so each candidate would find its own log the longest.
-        let is_still_led = able().any(leads);
+        // But a voter that has lost it goes by the logs, so the other must too, or each may wait for the other.
+        let neighbours = (self.group_config.site(self.site) & own.voters.all()).without(self.me);
+        let is_heard = |leader| able().all(|(node, it)| !neighbours.has(node) || it.up.has(leader));
+        let is_still_led = able().any(|it| leads(it) && is_heard(it.0));
         // A peer that still heard the lost leader when it last reported may have more entries by
         // now, so it goes first until it reports again. Otherwise, just after a crash, each
         // candidate would find its own log the longest, and they would split the vote.
