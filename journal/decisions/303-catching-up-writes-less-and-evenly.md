@@ -38,6 +38,7 @@ These are single runs on a quiet 32-core machine, with 30 million accounts at 40
 | The hurry within 30 s, and the cap | `replace-machine` | **Missed:** 20.7 ms in the second of the kill, with a gap of 22 ms and 443 late transfers. The copy caused no stall |
 | The same | `rejoin` | **Failed** some 20 s into the catching up, when the archive's thread panicked. That build had a line of debugging that opens a missing folder. Until then the slowest transfer took 38 ms, at the site's start |
 | `2f952ce3`: that hurry and the wait for the archive, but no cap | `rejoin` | **Missed:** 62.3 s, a p99 of 75 ms, a worst second of 210, and over 60 GB. The floor's median was 12 ms |
+| All four changes, and the experiment `start-in-turns` | `rejoin` | Done in 51.6 s, with 55 GB. **Missed:** a p99 of 63 ms and a worst second of 109, with the disk at 1,000 MiB/s |
 
 The failed run replayed about 600,000 transfers a second. It also wrote more checkpoints than its increments explain, because the first after a start was in no hurry. It now is, if the site is catching up.
 A start's threads could also [take turns at the disk](../experiments/start-in-turns/README.md). The stall of 38 ms lasted 0.4 s, with a floor of 13.

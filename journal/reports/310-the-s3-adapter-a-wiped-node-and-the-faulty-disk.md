@@ -39,3 +39,5 @@ A release build of `229cab29` had 30 million accounts, with the lab in memory. A
 
 One of them cuts the power before each of seven calls of an upload and a deletion, and fails unless a node reaches that call. It then recovers one site.
 No test had killed real processes there and kept the page cache. The long run now does that too, and it passed.
+
+The long run on the faulty disk was repeated at `f12a644f`, after the changes to the archive's fsyncs. All 18 of its tests passed, in 34 minutes.
