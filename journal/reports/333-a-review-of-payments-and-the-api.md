@@ -6,7 +6,7 @@ Model-reviewed, by a model that wrote none of the code. It read the changes to p
 [clients-93](../bugs/clients-93-one-large-message-set-a-member-aside-for-good.md) and [clients-94](../bugs/clients-94-a-connection-could-step-aside-for-ever.md).
 
 ## What was run
-- The simulator, changed so that every feed read of its random runs is a live one, including the last read to the end. All 800 runs passed (`--payments --from 700000`).
+- The simulator, changed so that nearly every feed read of its random runs is a live one. All 800 runs passed (`--payments --from 700000`).
   The last 600 had 13,914 pages, 3,696 fetched checkpoints and 138 recoveries, of which 11 gave up commits.
 - With that build, four scripts about stale replicas, stable feeds and a cursor from a discarded history, with seeds 100 to 115. All passed.
 - The tests of the API and of `framing`. A new one sends 999 good transfers and then each of seven flawed endings, and no transfer starts.
