@@ -124,8 +124,11 @@ pub fn is_too_slow(
     let is_under = |it: &&Member| {
         LOCAL.iter().all(|&part| u128::from(it.report[part].peak_ms) < threshold.as_millis())
     };
+    let is_over = |site| at(site).filter(|it| it.is_current).filter(is_under).count() < 2;
+    // Early in a stall that both sites share, the one that met it first has by far the greater mean.
     let is_site_late = second_best(members, site) >= Some(NOTICEABLE_US)
-        && at(site).filter(|it| it.is_current).filter(is_under).count() < 2;
+        && is_over(site)
+        && !is_over(site.other());
     let do_both_serve = members.iter().all(|it| !it.is_excluded);
     let could_vote = at(site).filter(|it| it.report.commits < Excess::StayOver).count() >= 2;
     // Commits also stop for the failure of one node, which the failure detector mends at less cost. So a
