@@ -12,6 +12,7 @@ from typing import Any
 
 FIELDS = {
     "seed": "seed",
+    "p99_ms_by_10s": "by10",
     "load_s": "open",
     "seconds": "s",
     "final_per_s": "rate",
