@@ -104,7 +104,8 @@ pub enum Command {
     Barrier(CallRef),
     /// Opens accounts that belong to this partition.
     Open(CallRef, Vec<Opening>, OpeningBatch),
-    /// A [`Self::LookedUpOp`] without a lookup, as earlier releases logged it.
+    /// A [`Self::LookedUpOp`] without a lookup, as earlier releases logged it. A funding whose ID has not
+    /// been reserved still takes this form, and stays undecided from [`Rules::OVERSIGHT`](crate::Rules::OVERSIGHT) on.
     AdminOp(CallRef, Box<AdminOp>),
     /// Asks the admin partition to start a verification: see [`crate::VerifyImage`].
     Verify(VerifyId),

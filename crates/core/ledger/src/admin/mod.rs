@@ -101,6 +101,17 @@ impl Partition {
         !self.state.admin.reports.is_empty() || !self.state.admin.submitted.is_empty()
     }
 
+    /// The rules by which a funding under this key must reserve its ID. An operation that is under way
+    /// needs no reservation, and may have been logged without one just before a switch.
+    pub fn rules_for_reserving(&self, key: StepKey) -> Rules {
+        let mut submitted = self.state.admin.submitted.iter();
+        if submitted.any(|(_, op)| StepKey::of_admin_op(op.id) == key) {
+            Rules::V1
+        } else {
+            self.rules()
+        }
+    }
+
     pub(crate) fn add_admin_messages(&mut self, entry: &Entry, votes: &mut [Votes]) {
         self.read_mandates(entry, votes);
         votes[AuditLog::ADMIN_PARTITION.index()].reports = self.state.admin.reports.clone();
@@ -121,7 +132,12 @@ impl Partition {
             Command::BeginWithTwoPerson => Some(Directive::BeginWithTwoPerson),
             _ => {
                 let (origin, op, absent_below) = command.admin_op()?;
+                // A retry that came after the switch may have been told that a transfer has its ID.
+                let lacks_reservation = matches!(command, Command::AdminOp(..))
+                    && matches!(op.action, AdminAction::Change(Change::Fund(..)))
+                    && self.rules() >= Rules::OVERSIGHT;
                 let is_new = !seen.contains(&op.id)
+                    && !lacks_reservation
                     && self.is_unaudited(StepKey::of_admin_op(op.id), absent_below);
                 let directive = self.directive_of(origin, op).filter(|_| is_new)?;
                 seen.push(op.id);

@@ -280,3 +280,22 @@ fn a_proposal_needs_another_operator_allows_only_its_own_acts_and_ends() {
     assert_eq!(bank.approval_of(&["pay 5"]), None);
     assert_eq!(bank.proposal_step("bob", Approve(second)), Err(ProposalRefusal::Unknown));
 }
+
+#[test]
+fn a_funding_that_has_reserved_no_id_takes_effect_only_until_the_switch() {
+    let mut bank = Bank::under(Rules::V1, &[(0, 0)]);
+    let unreserved = |id| {
+        let op = AdminOp::new(TransferId(id), AdminAction::Change(Fund(account(1), amount(30))));
+        Command::AdminOp(CALL, op.into())
+    };
+    bank.queue(ADMIN, unreserved(1));
+    bank.queue(ADMIN, Command::Upgrade(Upgrade::of_new_ledger(Rules::V4).into()));
+    bank.run_epoch();
+    let keys = [1, 2].map(|id| meridian_ledger::StepKey::of_admin_op(TransferId(id)));
+    let rules = keys.map(|key| bank.replica(ADMIN).partition().rules_for_reserving(key));
+    assert_eq!(rules, [Rules::V1, Rules::V4]);
+    bank.queue(ADMIN, unreserved(2));
+    bank.finish();
+    assert_eq!(bank.statement(1), [(30, 30)]);
+    assert!(matches!(bank.replica(ADMIN).events.last(), Some(Event::AdminOpUndecided(..))));
+}

@@ -29,13 +29,14 @@ pub(super) enum AdminTask {
 
 pub(super) enum Write {
     Op(Box<AdminOp>),
+    UnreservedFunding(Box<AdminOp>),
     Note(Box<Note>),
 }
 
 impl Write {
     fn key(&self) -> StepKey {
         match self {
-            Self::Op(op) => StepKey::of_admin_op(op.id),
+            Self::Op(op) | Self::UnreservedFunding(op) => StepKey::of_admin_op(op.id),
             Self::Note(note) => StepKey::of_note(note.id),
         }
     }
@@ -43,6 +44,7 @@ impl Write {
     fn command(&self, origin: CallRef, absent_below: ArchiveOffset) -> Command {
         match self {
             Self::Op(op) => Command::LookedUpOp(origin, op.clone(), absent_below),
+            Self::UnreservedFunding(op) => Command::AdminOp(origin, op.clone()),
             Self::Note(note) => Command::Note(origin, note.clone(), absent_below),
         }
     }
@@ -121,7 +123,9 @@ impl AdminTask {
             }
             (Self::Write { what, .. }, Response::AdminOpFinished(finished, report)) => {
                 let RecentOutcome { outcome, origin: first_call } = *finished;
-                let Write::Op(op) = what else { return Some(Reply::Noted) };
+                let (Write::Op(op) | Write::UnreservedFunding(op)) = what else {
+                    return Some(Reply::Noted);
+                };
                 match (outcome, report) {
                     _ if outcome.admin_op() != Some((op.id, op.action)) => Some(Reply::Conflict),
                     (AdminOutcome::Changed { refusal, .. }, _) => {

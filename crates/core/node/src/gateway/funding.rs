@@ -6,7 +6,8 @@
 //! 1. If the audit log has the ID, that is the answer. Rules 1 let a transfer use the ID of a funding, and
 //!    a retry of that funding must not get a conflict, or the operator would fund the account again.
 //! 2. From rules 2, the gateway logs a reservation of the ID. If a transfer has it, that is a conflict.
-//! 3. It logs the funding like any other admin operation.
+//! 3. It logs the funding like any other admin operation. If it has skipped the reservation, and the rules
+//!    have been switched since, that stays undecided, and it begins again.
 
 use ledger::{AdminOp, AuditLog, CallRef, PartitionId, Placement, Rules, StepKey, Transfer};
 use service::{Caller, Reply};
@@ -21,6 +22,8 @@ pub(super) struct FundingTask {
     question: Option<Query>,
     reservation: Option<TransferTask>,
     funding: AdminTask,
+    op: Box<AdminOp>,
+    placement: Placement,
 }
 
 impl FundingTask {
@@ -29,7 +32,9 @@ impl FundingTask {
         Self {
             question: Some(Query::AdminOp(StepKey::of_admin_op(op.id))),
             reservation: Some(TransferTask::new(&reservation, Caller::Operator, placement)),
-            funding: AdminTask::write(Write::Op(op)),
+            funding: AdminTask::write(Write::Op(op.clone())),
+            op,
+            placement: *placement,
         }
     }
 
@@ -54,13 +59,20 @@ impl FundingTask {
         outbox: &mut Outbox,
     ) -> Option<Reply> {
         let is_last_round = self.question.is_none() && self.reservation.is_none();
+        let is_unreserved =
+            matches!(self.funding, AdminTask::Write { what: Write::UnreservedFunding(_), .. });
         match response {
+            Response::AdminOpUndecided(_) if is_unreserved => {
+                *self = Self::new(self.op.clone(), &self.placement);
+            }
             _ if is_last_round || matches!(response, Response::AdminOpFinished(..)) => {
                 return self.funding.on_response(response, origin, outbox);
             }
             Response::AdminOpUnknown(rules, _) => {
                 self.question.take()?;
-                self.reservation.take_if(|_| rules < Rules::V2);
+                if self.reservation.take_if(|_| rules < Rules::V2).is_some() {
+                    self.funding = AdminTask::write(Write::UnreservedFunding(self.op.clone()));
+                }
             }
             response => match self.reservation.as_mut()?.on_response(response, origin, outbox)? {
                 Reply::Decided { .. } => self.reservation = None,
