@@ -232,5 +232,6 @@ pub enum Event {
     Proposal(CallRef, Box<ProposalAnswer>),
     /// The position holds no step with a later time than this.
     Position(CallRef, Box<LivePosition>, Timestamp),
-    ChangedOwn(CallRef, OwnChange),
+    /// With the revision that a block or an unblock was to make.
+    ChangedOwn(CallRef, OwnChange, Option<u32>),
 }

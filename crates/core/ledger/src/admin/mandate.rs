@@ -155,7 +155,7 @@ impl Partition {
                     self.mandates.report(origin, || paid(it.into()))
                 }
                 Event::StepDecided(origin, ref it) => self.mandates.report(origin, || paid(**it)),
-                Event::ChangedOwn(origin, change) => {
+                Event::ChangedOwn(origin, change, _) => {
                     let opened = openings.next().filter(|_| change == OwnChange::Made);
                     self.mandates.report(origin, || {
                         opened

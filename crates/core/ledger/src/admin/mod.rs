@@ -271,7 +271,7 @@ impl Partition {
         let act = if request.revision % 2 == 1 { OwnAct::Block } else { OwnAct::Unblock };
         let action = AuditAction::ChangedOwn(act, request.member, request.account);
         self.mandates.report(origin, || (change == OwnChange::Made).then_some(action));
-        Event::ChangedOwn(origin, change)
+        Event::ChangedOwn(origin, change, Some(request.revision))
     }
 
     /// A batch that would open nothing needs no approval, so a late retry still gets its answer.

@@ -39,7 +39,8 @@ impl Bank {
         let before = self.replica(partition).events.len();
         commands.into_iter().for_each(|command| self.queue(partition, command));
         self.run_epoch();
-        let result = |it: &Event| if let Event::ChangedOwn(_, it) = *it { Some(it) } else { None };
+        let result =
+            |it: &Event| if let Event::ChangedOwn(_, it, _) = *it { Some(it) } else { None };
         self.replica(partition).events[before..].iter().filter_map(result).collect()
     }
 

@@ -55,9 +55,14 @@ impl OwnAccountTask {
     pub fn on_change(
         &mut self,
         change: OwnChange,
+        tried: Option<u32>,
         origin: CallRef,
         outbox: &mut Outbox,
     ) -> Option<Reply> {
+        // A replica that is behind may still report on an earlier revision, which has been lifted since.
+        if tried != self.revision {
+            return None;
+        }
         let done = |replayed, block_revision| MemberReply::Changed { replayed, block_revision };
         let refusal = match change {
             OwnChange::Made => return Some(done(false, self.revision).into()),
@@ -66,7 +71,6 @@ impl OwnAccountTask {
                 return Some(done(true, Some(revision)).into());
             }
             OwnChange::Stale(revision) if self.blocks_anyway => {
-                // A late answer to an earlier command names a revision that has been tried already.
                 if Some(revision | 1) > self.revision {
                     self.revision = Some(revision | 1);
                     self.start(origin, outbox);
@@ -83,5 +87,28 @@ impl OwnAccountTask {
             OwnChange::AccountClosed => OwnRefusal::AccountClosed,
         };
         Some(MemberReply::Refused(refusal).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZeroU16;
+
+    use replication::NodeId;
+
+    use super::*;
+    use crate::Time;
+
+    #[test]
+    fn a_late_report_of_a_lifted_block_does_not_pass_for_the_new_one() {
+        let placement = Placement { key: [0; 16], partitions: NonZeroU16::MIN };
+        let (member, account) = (7.try_into().unwrap(), 1.try_into().unwrap());
+        let mut task = OwnAccountTask::block(member, account, None, &placement);
+        let mut outbox = Outbox::new(NodeId(0), 1, 1, Time::ZERO);
+        let mut hear = |change, tried| task.on_change(change, Some(tried), CallRef(0), &mut outbox);
+        assert_eq!(hear(OwnChange::Stale(2), 1), None);
+        assert_eq!(hear(OwnChange::Made, 1), None);
+        let made = MemberReply::Changed { replayed: false, block_revision: Some(3) };
+        assert_eq!(hear(OwnChange::Made, 3), Some(made.into()));
     }
 }

@@ -287,8 +287,8 @@ impl Task {
             (Self::Position(..), Response::Position(position, time)) => {
                 Some(MemberReply::Position(*position, time).into())
             }
-            (Self::OwnAccount(task), Response::ChangedOwn(it)) => {
-                task.on_change(it, origin, outbox)
+            (Self::OwnAccount(task), Response::ChangedOwn(it, revision)) => {
+                task.on_change(it, revision, origin, outbox)
             }
             (Self::Admin(task), response) => task.on_response(response, origin, outbox),
             (Self::Operator(task), response) => task.on_response(response, origin, outbox),

@@ -18,7 +18,7 @@ impl NaiveLedger {
             Command::OpenOwn(origin, opening) => {
                 let result = self.grant(opening);
                 self.seen.insert(format!("open: {result:?}"));
-                Some(Event::ChangedOwn(origin, result))
+                Some(Event::ChangedOwn(origin, result, None))
             }
             _ => None,
         }

@@ -116,7 +116,11 @@ impl NaiveLedger {
             answers.extend(early);
             for command in commands {
                 if let Command::BlockOwn(origin, request) = *command {
-                    answers.push(Event::ChangedOwn(origin, self.block(request)));
+                    answers.push(Event::ChangedOwn(
+                        origin,
+                        self.block(request),
+                        Some(request.revision),
+                    ));
                 }
                 if let Command::Open(origin, openings, _) = command {
                     answers.push(Event::Opened(
