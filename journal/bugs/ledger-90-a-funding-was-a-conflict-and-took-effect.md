@@ -1,0 +1,16 @@
+# ledger-90: A funding was told of a conflict, and took effect
+
+**Status:** Fixed. It was a wrong answer.
+
+**Found by:** The simulator, at seeds 3300 and 4609 of `9e6ae786`.
+
+**How it showed.** A funding had a transfer's ID, which rules 1 allow. It was sent just before `meridian upgrade`, and again just after. The second call got `conflict`, and the first then funded the account.
+An operator who believed the conflict would fund it again.
+
+**Cause.** The first call's gateway saw rules 1, and so reserved no ID. Nothing stopped its command from running later. The second call also could not see a funding that had run in the switch's epoch,
+because the audit log is written one epoch later.
+
+**Fix.** An unreserved funding is logged as the plain `AdminOp`, which no release has logged under rules 4. From those rules on it stays undecided, and its gateway begins again. A call that finds its operation under way reserves nothing either.
+A new command would have done the same, with one more format to keep.
+
+**Test.** `a_funding_that_has_reserved_no_id_takes_effect_only_until_the_switch`. Only the random runs cover the gateway's half.
