@@ -11,6 +11,7 @@ An operator who believed the conflict would fund it again.
 because the audit log is written one epoch later.
 
 **Fix.** An unreserved funding is logged as the plain `AdminOp`, which no release has logged under rules 4. From those rules on it stays undecided, and its gateway begins again. A call that finds its operation under way reserves nothing either.
-A new command would have done the same, with one more format to keep.
+A model's review found two gaps, which are closed: withdrawals need the same rule, and the API accepted a switch to rules 2 or 3, which lack it.
+A ledger that an earlier release switched to those may have met the bug then.
 
 **Test.** `a_funding_that_has_reserved_no_id_takes_effect_only_until_the_switch`. Only the random runs cover the gateway's half.

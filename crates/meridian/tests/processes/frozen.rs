@@ -46,7 +46,7 @@ fn keeps(now: &Value, then: &Value) -> bool {
 }
 
 /// Asks everything that the earlier release was asked, and has the replicas compared.
-fn expect_the_frozen_answers(dir: &TestDir, node: &str) {
+fn expect_the_frozen_answers(dir: &TestDir, node: &str, own_acts: &[&str]) {
     let (cluster, answers) = (dir.cluster(), fs::read(dir.path().join("answers.json")).unwrap());
     let answers: Vec<Value> = serde_json::from_slice(&answers).unwrap();
     let (pages, others): (Vec<_>, Vec<_>) = answers.iter().partition(|it| feed_of(it).is_some());
@@ -59,7 +59,7 @@ fn expect_the_frozen_answers(dir: &TestDir, node: &str) {
         let (status, mut now) =
             https(&cluster, Caller::Operator, node, &request, &then["body"]).unwrap();
         if then["path"] == "/v1/audit" {
-            leave_out_the_tests_own_acts(&mut now, &then["answer"]);
+            leave_out_the_tests_own_acts(&mut now, &then["answer"], own_acts);
         }
         assert!(then["status"] == status && keeps(&now, &then["answer"]), "{now:#}\nwas {then:#}");
     }
@@ -73,11 +73,14 @@ fn expect_the_frozen_answers(dir: &TestDir, node: &str) {
 }
 
 /// From rules 4, the audit log goes on to record what these tests do to the ledger.
-fn leave_out_the_tests_own_acts(now: &mut Value, then: &Value) {
-    let len = then["entries"].as_array().unwrap().len();
-    let added = now["entries"].as_array_mut().unwrap().split_off(len);
-    for action in added.iter().map(|entry| entry["action"].as_str().unwrap()) {
-        assert!(["restore", "revoke", "recover", "end_eviction"].contains(&action), "{added:?}");
+fn leave_out_the_tests_own_acts(now: &mut Value, then: &Value, own_acts: &[&str]) {
+    let frozen = then["entries"].as_array().unwrap();
+    let added = now["entries"].as_array_mut().unwrap().split_off(frozen.len());
+    let has_rules_4 = frozen.last().is_some_and(|entry| entry["recorded_at"].is_string());
+    for (place, entry) in added.iter().enumerate() {
+        let is_repeat = added[..place].iter().any(|earlier| earlier["what"] == entry["what"]);
+        let is_own = own_acts.contains(&entry["action"].as_str().unwrap());
+        assert!(has_rules_4 && is_own && !is_repeat, "{added:?}");
     }
     if let Some(last) = added.last() {
         assert_eq!(now["next"], last["number"]);
@@ -133,7 +136,7 @@ fn a_log_without_a_checkpoint_is_replayed_alike_even_onto_an_empty_disk() {
     for dir in every("young") {
         dir.succeed("lab wipe b2 --dir .");
         dir.succeed("lab up --dir .");
-        expect_the_frozen_answers(&dir, "b2");
+        expect_the_frozen_answers(&dir, "b2", &[]);
         expect_a_new_transfer_to_settle(&dir, "b2");
     }
 }
@@ -151,7 +154,7 @@ fn a_ledger_with_a_restore_a_recovery_and_a_grant_behind_it_opens_whole() {
         assert_eq!([&status["grant"], &status["evicted"]], ["a", "b"]);
         dir.succeed("evict b --undo --cluster lab.json");
         dir.succeed("lab up --dir .");
-        expect_the_frozen_answers(&dir, "b1");
+        expect_the_frozen_answers(&dir, "b1", &["end_eviction"]);
         expect_a_new_transfer_to_settle(&dir, "b1");
     }
 }
@@ -170,7 +173,7 @@ fn a_site_can_be_recovered_from_data_on_which_this_release_has_never_run() {
         dir.succeed("lab start a --dir .");
         dir.succeed("evict b --undo --cluster lab.json");
         dir.succeed("lab up --dir .");
-        expect_the_frozen_answers(&dir, "a1");
+        expect_the_frozen_answers(&dir, "a1", &["recover", "end_eviction"]);
     }
 }
 
@@ -186,7 +189,7 @@ fn a_backup_is_restored_whole_and_its_directory_takes_the_next() {
             assert!(status == Some(1) && report["defect"].to_string().contains("--any-signer"));
             dir.succeed(&format!("{restore} --any-signer"));
         }
-        expect_the_frozen_answers(&dir, "a1");
+        expect_the_frozen_answers(&dir, "a1", &["restore", "revoke"]);
         expect_a_new_transfer_to_settle(&dir, "a1");
         let taken = dir.succeed("backup take --to backups --cluster lab.json");
         assert_eq!(taken["builds_on"], if is_signed { json!([1, 2]) } else { json!([]) });

@@ -34,6 +34,7 @@ fn the_switch_waits_for_every_machine_is_audited_once_and_outlives_an_empty_disk
         https(&dir.cluster(), caller, "a1", "POST /v1/upgrade", &body).unwrap().0
     };
     assert_eq!([ask(member(1), NEWEST), ask(Caller::Operator, NEWEST + 1)], [403, 409]);
+    assert_eq!([2, 3].map(|rules| ask(Caller::Operator, rules)), [409; 2]);
     dir.succeed("lab stop witness --dir .");
     until(|| status_at(&dir, "a1")["nodes"][6]["up"] == false);
     let (status, report) = dir.spawn("upgrade --cluster lab.json").finish();

@@ -134,7 +134,7 @@ impl Partition {
                 let (origin, op, absent_below) = command.admin_op()?;
                 // A retry that came after the switch may have been told that a transfer has its ID.
                 let lacks_reservation = matches!(command, Command::AdminOp(..))
-                    && matches!(op.action, AdminAction::Change(Change::Fund(..)))
+                    && op.action.is_funding()
                     && self.rules() >= Rules::OVERSIGHT;
                 let is_new = !seen.contains(&op.id)
                     && !lacks_reservation

@@ -295,6 +295,8 @@ fn a_funding_that_has_reserved_no_id_takes_effect_only_until_the_switch() {
     let rules = keys.map(|key| bank.replica(ADMIN).partition().rules_for_reserving(key));
     assert_eq!(rules, [Rules::V1, Rules::V4]);
     bank.queue(ADMIN, unreserved(2));
+    let withdrawal = AdminAction::Change(Withdraw(account(1), amount(1)));
+    bank.queue(ADMIN, Command::AdminOp(CALL, AdminOp::new(TransferId(3), withdrawal).into()));
     bank.finish();
     assert_eq!(bank.statement(1), [(30, 30)]);
     assert!(matches!(bank.replica(ADMIN).events.last(), Some(Event::AdminOpUndecided(..))));
