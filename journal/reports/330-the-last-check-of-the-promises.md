@@ -1,8 +1,11 @@
 # 330 The last check of the promises
 
 A model that wrote none of the product extended the black-box check, and ran it after the changes to live feeds, the deletion of old history, the parsing of batches, catching up and `verify`.
-**Of 7 runs on `b88ca26b`, 7 passed. Of 35 on commits shortly before, 35 passed.** They recorded 34 million calls. **No run showed a wrong answer, or a transfer that was lost without a warning.**
+**Of 9 runs on `1b93ef2e`, 9 passed. Of 50 on commits shortly before, 50 passed.** They recorded 42 million calls. **No run showed a wrong answer, or a transfer that was lost without a warning.**
 The machine was overloaded throughout, so no limit in milliseconds was judged.
+
+**The runs missed two wrong answers that the simulator found,** [ledger-90](../bugs/ledger-90-a-funding-was-a-conflict-and-took-effect.md) and [ledger-91](../bugs/ledger-91-a-block-was-confirmed-before-it-was-made.md).
+Both are fixed from `62c77cfb` on. The first needs a rare race with the switch of rules, and the traffic has no member's own blocks for the second.
 
 ## The promises
 
@@ -30,6 +33,7 @@ Of 211 promises, **119 held, 37 are broken, 3 were given up and 52 were not chec
 
 The record of `payments-slow` with seed 1799428602 was gone. That seed passed on `229cab29` with the unchanged checker, which proves nothing. So we slowed one node three times, which sidelines it
 for 1, 4 and 16 s, and then filled the disks. The old rule failed just as before, and the new one passed. A first pair of such runs, with a stutter alone, passed without sidelining anything.
+The original seed then met a sidelined node by itself on `b88ca26b`, and passed under the new rule.
 
 | Option | Why it was taken or left |
 |---|---|
@@ -61,10 +65,27 @@ So [report 280](280-the-check-of-old-history-and-approvals.md) was wrong to say 
 
 ## Every run
 
-The six runs on `229cab29` that are described above are not in this table or the totals.
+The draft and the six runs about the sidelined node are not in this table or the totals.
 
 | Commit | Run | Machines in a site | Seed | Calls | Result | Planted errors, all caught |
 |---|---|---|---|---|---|---|
+| `1b93ef2e` | `upgrade` | 3 | 1799441471 | 511,731 | Passed | 8 |
+| `1b93ef2e` | `payments-upgrade` | 3 | 1799441463 | 85,473 | Passed |  |
+| `1b93ef2e` | `disks` | 3 | 1799441421 | 453,858 | Passed |  |
+| `1b93ef2e` | `attack` | 3 | 1799441427 |  | Passed |  |
+| `1b93ef2e` | `payments-disasters` | 3 | 1799441474 | 237,388 | Passed | 5 |
+| `1b93ef2e` | `overlap` | 6 | 1799441453 | 1,121,346 | Passed |  |
+| `1b93ef2e` | `payments` | 3 | 1799441546 | 122,253 | Passed | 39 |
+| `1b93ef2e` | `payments-slow` | 3 | 1799441548 | 186,021 | Passed |  |
+| `1b93ef2e` | `accidents` | 3 | 1799441506 | 448,853 | Passed |  |
+| `62c77cfb` | `payments` | 3 | 1799440861 | 200,232 | Passed | 39 |
+| `62c77cfb` | `payments-upgrade` | 3 | 1799440865 | 93,387 | Passed |  |
+| `62c77cfb` | `upgrade` | 3 | 1799440873 | 748,976 | Passed | 8 |
+| `62c77cfb` | `payments-disasters` | 3 | 1799440867 | 280,941 | Passed | 5 |
+| `62c77cfb` | `history` | 3 | 1799440869 | 2,555,405 | Passed | 4 |
+| `62c77cfb` | `disasters` | 6 | 1799440817 | 340,429 | Passed |  |
+| `62c77cfb` | `attack` | 3 | 1799440820 |  | Passed |  |
+| `62c77cfb` | `slow` | 3 | 1799440859 | 1,079,614 | Passed |  |
 | `b88ca26b` | `disks` | 6 | 1799440291 | 284,769 | Passed |  |
 | `b88ca26b` | `upgrade` | 6 | 1799440341 | 314,172 | Passed |  |
 | `b88ca26b` | `disasters` | 6 | 1799440284 | 187,028 | Passed |  |
