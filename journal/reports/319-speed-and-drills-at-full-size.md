@@ -37,6 +37,70 @@ Rows without a commit are `9e6ae786`. The older commits had two short runs each,
 - At 2,000/s, nearly all late transfers came in the first moments after the accounts were opened.
 - `overload` passed. It answered 389,447 a second of 499,788, and refusals had a p99 of 4.2. `upgrade` passed, with a stop of 15.2 s and a switch of 5 ms.
 
+## Drills, payments and shapes at `9e6ae786`
+
+These shared one quiet machine, with at most 3 s stolen in any run, and are grouped by kind. The drills of the first table had `--seconds 15`, and `rejoin` 50.
+
+| Run | Seed | Gap | p99 | Worst second | Floor p99.9 | Result |
+|---|---|---|---|---|---|---|
+| `site-loss` | 103955265 | 39 | 16.6 | 38.7 | 12.5 | Passed. The late transfers came at the loss and at the return |
+| `link-cut` | 383338339 | 155 | 14.1 | 161 | 8.3 | Passed |
+| `leader-kill` | 2263578681 | 43 | 10.5 | 46.3 | 32.8 | Passed. The gap came with a burst of writes after the return |
+| `replace-machine` | 3155632186 | 23 | 7.96 | **24.5** | 5.5 | **Missed,** in the second of the kill |
+| `rolling-restart` | 1796591539 | 9 | 9.06 | 15.3 | 7.8 | Passed |
+| `power-loss` | 4079556037 | 5,823 | 5,954 | 6,366 | 53.5 | Passed, with service 4.28 s after the start |
+| `rejoin` | 450288430 | 46 | 59.3 | **88.6** | 75.4 | **Missed,** though done in 49.1 s |
+| `--confirmed`, 10 s | 1482686410 | | 12.5 | 14.3 | 7.6 | p99 of posts, voids and the feed: 12.9, 12.9, 35.9 |
+| The same | 1152606369 | | **128** | 170 | 149 | **Missed:** 86.8, 89.8, 231. We cannot tell whether the host or the nodes slowed the disk |
+| The same | 3451642686 | | 14.1 | 15.3 | 8.5 | 14.5, 14.4, 36.2 |
+| ... 20 s, 2 million accounts, site b down | 3721561131 | | 16.7 | 17.9 | 7.1 | 16.7, 16.8, 45.2 |
+
+The next had 300,000 accounts and `--seconds 8`. We had no time to trace the three misses, or for third runs.
+
+| Drill | Seed | Fault | `slow_ms` | Gap | Elections, removals |
+|---|---|---|---|---|---|
+| `slow-leader` | 3219140754 | 60 away | **600** | 195 | 12, 1 |
+| | 1272398484 | 49 away | 500 | 77 | 12, 1 |
+| `stutter` | 3313902225 | Stops for 32 after each 124 | **600** | 35 | 12, 1 |
+| | 1305985368 | 49 after each 161 | 300 | 53 | 12, 1 |
+| `slow-disk` | 1179646638 | Fsyncs of 93 | 0 | 13 | 12, 1 |
+| | 4033544073 | 25 | 0 | 10 | 12, 1 |
+| `slow-follower` | 3728494856 | Fsyncs of 65 | 0 | 5 | 0, 1 |
+| `slow-site` | 263210126 | Fsyncs of 275 | 300 | 175 | 0, 1 |
+| | 2162841703 | 174 | 200 | 170 | 0, 1 |
+| `slow-link` | 2847195795 | 380 longer in 3.2 s | 700 | 8 | 0, 1 |
+| | 1733081403 | 345 in 2.4 s | 700 | 6 | 0, 1 |
+| `lossy-link` | 4107204518 | 7.0% | 400 | 195 | 36, 4 |
+| | 722291666 | 9.6% | 400 | 193 | 12, 2 |
+| `thin-link` | 3778951091 | 53 of 85 Mbit/s | 400 | 23 | 0, 1 |
+| | 3362665945 | 70 of 85 | 800 | 14 | 0, 1 |
+| `mild-loss` | 3143758247 | 1.0% | 700 | 4 | 0, **1** |
+| `mild-syncs` | 1742387483 | Fsyncs of 15, which gave a p99 of 40 | 7,000 | 26 | 0, 0 |
+| `disk-full` | 1294207016 | Full for 7 s | 0 | 7,011 | 0, 0 |
+| `leader-pause` | 2637824153 | | 200 | 145 | 12, 1 |
+
+The shapes had a million accounts and 8 s. `tax-deadline` and `ticket-sale` had 20 s, as did `payroll` over HTTP/2. Each p99 is that of the worst 10 s. None had an election.
+
+| Shape | gRPC: seed | p99 | Reads' p99 | Late | HTTP/2: seed | p99 | Reads' p99 | Late |
+|---|---|---|---|---|---|---|---|---|
+| `contract` | 3749797037 | 6.9 | 6.9 | 0 | 371922082 | 7.0 | 7.0 | 0 |
+| `friends` | 1571027440 | 7.1 | 7.1 | 0 | 3409427381 | 7.4 | 7.4 | 0 |
+| `shopping` | 1056907967 | 7.0 | 7.1 | 0 | 1862298057 | 7.1 | 7.2 | 0 |
+| `payroll` | 2338180183 | 14.8 | 8.6 | 0 | 3086374560 | 17.6 | 10.3 | 2,000 |
+| `direct-debits` | 4102785599 | 10.6 | None | 0 | 2064302237 | 13.9 | None | 0 |
+| `tax-deadline` | 3903887733 | 7.3 | 12.4 | 0 | 2313524366 | 7.8 | 13.1 | 0 |
+| `benefits` | 1643661878 | 6.9 | 6.9 | 0 | 3315253774 | 7.0 | 7.0 | 0 |
+| `correspondents` | 809227479 | 7.1 | 7.1 | 0 | 521288895 | 6.9 | 6.9 | 0 |
+| `sweeps` | 723983277 | 7.1 | 7.0 | 0 | 2442250036 | 7.3 | 7.1 | 0 |
+| `gridlock` | 3764837915 | 7.5 | 7.5 | 0 | 106287177 | 7.3 | 7.4 | 0 |
+| `standing-orders` | 491330283 | 15.6 | 15.1 | 180 | 3918466003 | 14.6 | 14.1 | 120 |
+| `ticket-sale` | 1722238558 | 18.2 | 17.8 | 2,175 | 4114518775 | 18.4 | 18.3 | 2,709 |
+| `flaky-network` | 3389478477 | 7.4 | 12.3 | 0 | 92554739 | 7.4 | 12.4 | 0 |
+| `payday-morning` | 277281339 | 10.3 | 10.4 | 0 | 3047145442 | 10.4 | 10.5 | 17 |
+| `aggregator` | 3504256862 | 7.1 | 7.1 | 0 | 2441812264 | 7.3 | 7.4 | 0 |
+
+The contract over HTTP/1.1 (seed 2947477321) had 8.0 and 7.9. Its 1,400 late transfers all came at the start, as did most of `ticket-sale`'s.
+
 ## Earlier commits
 
 | Commit | Run | Seed | Stolen | Result |
@@ -66,3 +130,10 @@ Trial builds also ran on these machines:
   and four answered 170,000 to 238,000 a second. An `overload` after them answered 372,000. Fat LTO took 567 s to build, against 143.
 - `replace-machine` **missed** with a worst second of 20.7, and `rejoin` **failed** when a line of debugging panicked. We did not see that run's count of violations. [303](../decisions/303-catching-up-writes-less-and-evenly.md) has both.
 - Over HTTP/2, `payroll` had a p99 of 18.9 to **22.4,** `ticket-sale` **20.4 and 24.2,** and `standing-orders` 16.2 and **22.0.** Decision 297 discusses them.
+- Ten kinds of traffic [from a Go client](../experiments/front/README.md) ran for a few seconds each. `singles`, `invoices` and `mixed` had a p99 under 20. **The other seven missed:** `splits` 24, `files` 31, `timers` 57,
+  `books` 70, `apps` 89, `junk` 1,667 and `pools` 1,715, each for its slowest kind of call.
+
+## Not run
+
+Ten minutes of `healthy`; `long-history` and `mass-expiry` again; a third run at 250,000/s; the shapes and the gray drills on 30 million accounts; three runs of each drill;
+and the contract benchmark just before and after the audit log, the roles and the members' metrics.
