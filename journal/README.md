@@ -54,6 +54,7 @@ These ten decisions explain the system, and are best read in this order.
 - [244 The surer the cause, the shorter the wait that evicts a site](decisions/244-when-a-site-is-evicted.md)
 - [247 A new machine votes before it has the old history](decisions/247-a-new-machine-votes-before-it-has-the-history.md)
 - [248 What a returning node costs the others](decisions/248-what-a-returning-node-costs.md)
+- [303 Catching up writes less, and at an even pace](decisions/303-catching-up-writes-less-and-evenly.md)
 
 ### Transfers and reads
 
@@ -74,6 +75,8 @@ These ten decisions explain the system, and are best read in this order.
 - [184 One partition decides an ordered batch, from quotes of the other partitions' funds](decisions/184-an-ordered-batch-in-one-epoch.md)
 - [263 The checker explains each payment by one first step, and `verify` recounts the totals](decisions/263-checking-payments-from-outside.md)
 - [264 A post is sent when its hold is answered](decisions/264-timing-confirmed-payments.md)
+- [300 A live feed reads what is stable, and waits for nothing](decisions/300-live-feeds-read-what-is-stable.md)
+- [301 A post is as fast as its hold, and both cost less](decisions/301-a-post-as-fast-as-its-hold.md)
 
 ### Feeds, lookups, cut-offs and account changes
 
@@ -105,6 +108,10 @@ These ten decisions explain the system, and are best read in this order.
 - [258 Shed the lookups that a disk has no time for](decisions/258-shed-lookups-that-the-disk-has-no-time-for.md)
 - [259 Time-ordered IDs leave the index for a table in each object](decisions/259-time-ordered-ids-leave-the-index.md)
 - [260 A start looks only at recent segments](decisions/260-a-start-looks-only-at-recent-segments.md)
+- [291 The archive keeps up on a slow disk](decisions/291-the-archive-keeps-up-on-a-slow-disk.md)
+- [307 A deletion needs only the newest checkpoint](decisions/307-a-deletion-needs-only-the-newest-checkpoint.md)
+- [308 A folder's objects are written in steps](decisions/308-a-folders-objects-are-written-in-steps.md)
+- [309 One thread makes all of a lookup's reads](decisions/309-one-thread-makes-all-of-a-lookups-reads.md)
 
 ### Threads and latency
 
@@ -129,6 +136,8 @@ These ten decisions explain the system, and are best read in this order.
 - [232 Short queues in an overload, and refusals at the API](decisions/232-short-queues-in-an-overload.md)
 - [273 Cheaper messages in a large cluster](decisions/273-cheaper-messages-in-a-large-cluster.md)
 - [287 Steps of payments are encoded faster, to the same bytes](decisions/287-cheaper-steps-of-payments.md)
+- [292 Huge pages, and smaller savings in execution](decisions/292-huge-pages.md)
+- [312 What held twelve machines back](decisions/312-what-held-twelve-machines-back.md)
 
 ### Overload and fairness
 
@@ -161,6 +170,11 @@ These ten decisions explain the system, and are best read in this order.
 - [268 The audit log lies in the archive, and has every act](decisions/268-the-audit-log-lies-in-the-archive.md)
 - [269 Roles lie in the certificate](decisions/269-roles-lie-in-the-certificate.md)
 - [270 An approval allows lines of text, and carries nothing out](decisions/270-approvals-are-lines-of-text.md)
+- [296 Costly callers run on a helper, and growing pools keep their places](decisions/296-costly-callers-and-growing-pools.md)
+- [297 A batch starts while it is being read](decisions/297-batches-and-bursts.md)
+- [298 What our own HTTP costs and saves](decisions/298-what-our-own-http-costs-and-saves.md)
+- [299 The time of the command line](decisions/299-the-time-of-the-command-line.md)
+- [315 The OpenAPI document is generated](decisions/315-openapi-is-generated.md)
 
 ### Operating a cluster
 
@@ -249,6 +263,8 @@ These ten decisions explain the system, and are best read in this order.
 - [160 Performance before and after the fixes of the first review](reports/160-performance-before-and-after-the-fixes.md)
 - [161 More machines, with the two-phase commit](reports/161-more-machines-with-the-two-phase-commit.md)
 - [170 What the fixes to wrong answers cost, and drills at full size](reports/170-cost-of-the-fixes-to-wrong-answers.md)
+- [311 Separate machines](reports/311-separate-machines.md)
+- [319 Speed and drills at full size, run by run](reports/319-speed-and-drills-at-full-size.md)
 
 ### Independent audits
 
@@ -262,6 +278,8 @@ These ten decisions explain the system, and are best read in this order.
 - [120 The audit of the commit in epochs](reports/120-audit-of-the-epoch-commit.md)
 - [159 The checks of the promises, run by run](reports/159-the-checks-of-the-promises-run-by-run.md)
 - [280 The check of old history and approvals](reports/280-the-check-of-old-history-and-approvals.md)
+- [316 The package, the deployment guide and the old client](reports/316-the-package-the-guide-and-the-old-client.md)
+- [330 The last check of the promises](reports/330-the-last-check-of-the-promises.md)
 
 ### Simulator runs
 
@@ -269,6 +287,7 @@ These ten decisions explain the system, and are best read in this order.
 - [31 The simulator against 11 removed safety rules and 25 planted bugs](reports/31-simulator-against-removed-rules.md)
 - [32 The first 100,000 simulator seeds](reports/32-first-100000-seeds.md)
 - [53 Checking account changes and cut-offs, with 12 planted bugs](reports/53-checking-account-changes-and-cut-offs.md)
+- [324 All plants, new seeds, and the packets of a light load](reports/324-plants-seeds-and-a-light-load.md)
 
 ### Reviews of the code
 
@@ -297,6 +316,10 @@ These ten decisions explain the system, and are best read in this order.
 - [284 A review of the front and the hot path](reports/284-a-review-of-the-front-and-the-hot-path.md)
 - [285 A review of gaps in the history, the judgement of health, and the payments' tests](reports/285-review-of-gaps-health-and-the-payments-tests.md)
 - [290 Speed and long history at full size, run by run](reports/290-speed-and-long-history-at-full-size.md)
+- [310 The S3 adapter, a wiped node, and the long run on the faulty disk](reports/310-the-s3-adapter-a-wiped-node-and-the-faulty-disk.md)
+- [332 A review of the last changes to storage](reports/332-a-review-of-the-last-changes-to-storage.md)
+- [333 A review of faster payments, live feeds and the API](reports/333-a-review-of-payments-and-the-api.md)
+- [334 A second reading of the changed tests, and of the core's tuning](reports/334-a-second-reading-of-changed-tests-and-the-core.md)
 
 ## Experiments
 
@@ -315,6 +338,9 @@ These patches are not part of the product.
 - [Power losses without object stores, under time-ordered IDs](experiments/history-restarts/README.md)
 - [Waiting for a change of voters before evicting a site](experiments/wait-for-a-change-of-voters/README.md)
 - [Which threads write during a drill](experiments/writers/README.md)
+- [Hysteresis for the choice of the nearest replica](experiments/nearest-with-hysteresis/README.md)
+- [A start's threads take turns at the disk](experiments/start-in-turns/README.md)
+- [What a confirmed payment costs to execute](experiments/step-cost/README.md)
 
 ## Bugs
 
@@ -375,8 +401,12 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [clients-81](bugs/clients-81-a-malformed-chunk-got-no-outcome.md) | A transfer with a malformed chunk got no outcome | Fixed |
 | [clients-82](bugs/clients-82-close-notify-was-not-answered.md) | A client's `close_notify` was not answered | Fixed |
 | [clients-83](bugs/clients-83-a-request-out-of-order-was-never-answered.md) | An HTTP/2 request on a skipped stream was never answered | Fixed |
-| [clients-84](bugs/clients-84-costly-messages-delay-other-members.md) | A member's costly messages delay the others at that node | Open |
-| [clients-85](bugs/clients-85-large-cold-pools-displace-their-own-handshakes.md) | Large cold pools at one address displace their own handshakes | Open |
+| [clients-84](bugs/clients-84-costly-messages-delay-other-members.md) | A member's costly messages delay the others at that node | Fixed |
+| [clients-85](bugs/clients-85-large-cold-pools-displace-their-own-handshakes.md) | Large cold pools at one address displace their own handshakes | Fixed |
+| [clients-86](bugs/clients-86-ordinary-clients-failed-over-http2.md) | Ordinary clients failed over HTTP/2 | Fixed |
+| [clients-87](bugs/clients-87-three-checks-had-been-weakened.md) | Three checks had been weakened | Fixed |
+| [clients-93](bugs/clients-93-one-large-message-set-a-member-aside-for-good.md) | One large message on a stream set its member aside for good | Fixed |
+| [clients-94](bugs/clients-94-a-connection-could-step-aside-for-ever.md) | A connection with a large request could step aside for ever | Fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -400,6 +430,10 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [ledger-61](bugs/ledger-61-no-check-value-covered-how-a-transfer-is-logged.md) | No check value covered how a transfer is logged | Fixed |
 | [ledger-65](bugs/ledger-65-a-payer-could-cancel-its-hold.md) | A payer could cancel its hold by blocking its own account | Fixed |
 | [ledger-73](bugs/ledger-73-confirmed-payments-miss-their-aims.md) | Confirmed payments miss their aims at 40,000 a second | Open |
+| [ledger-74](bugs/ledger-74-a-slow-fsync-caps-the-archive-and-the-ledger.md) | A slow fsync caps the archive, and with it the ledger | Fixed |
+| [ledger-75](bugs/ledger-75-refusals-wait-for-the-queues-deadline.md) | In an overload, some refusals wait for the queue's deadline | Fixed |
+| [ledger-90](bugs/ledger-90-a-funding-was-a-conflict-and-took-effect.md) | A funding was told of a conflict, and took effect | Fixed |
+| [ledger-91](bugs/ledger-91-a-block-was-confirmed-before-it-was-made.md) | A member's block was confirmed before it was made | Fixed |
 | [liveness-1](bugs/liveness-1-old-retries-stop-all-old-lookups.md) | One member's old retries on a cold disk stopped all old lookups at that node | Fixed |
 | [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Fixed |
 | [liveness-3](bugs/liveness-3-a-returning-site-never-voted-again.md) | A site that returned never voted again, if only the usual leader lacked one link | Fixed |
@@ -440,6 +474,13 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-78](bugs/liveness-78-two-gray-scripts-fail-on-some-seeds.md) | Two gray scripts fail on some seeds | Open |
 | [liveness-79](bugs/liveness-79-a-hand-over-on-slow-disks-evicted-a-site.md) | A hand-over on slow disks evicted a site | Fixed |
 | [liveness-80](bugs/liveness-80-idle-disks-passed-for-healthy.md) | Idle disks passed for healthy ones | Fixed |
+| [liveness-81](bugs/liveness-81-rare-heartbeats-passed-for-a-slow-link.md) | Rare heartbeats passed for a slow link | Fixed |
+| [liveness-82](bugs/liveness-82-a-site-keeps-one-fallback-too-many.md) | A site that falls behind can keep one fallback too many | Open |
+| [liveness-83](bugs/liveness-83-two-candidates-waited-for-each-other.md) | Two candidates waited for each other | Fixed |
+| [liveness-84](bugs/liveness-84-the-first-site-to-meet-a-stall-was-evicted.md) | The first site to meet a shared stall was evicted | Fixed |
+| [liveness-85](bugs/liveness-85-three-random-runs-fail.md) | Three random runs fail | Open |
+| [liveness-90](bugs/liveness-90-several-slow-disks-hide-among-busy-nodes.md) | Several slow disks hide among busy nodes | Open |
+| [liveness-91](bugs/liveness-91-waits-for-a-core-kept-a-member-on-one-thread.md) | Waits for a core kept a member on one thread | Fixed |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -525,6 +566,8 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [operations-100](bugs/operations-100-a-resumed-recovery-fenced-nothing.md) | A resumed recovery with other survivors converted them without fencing the lost machines | Fixed |
 | [operations-101](bugs/operations-101-the-advice-after-a-restore-could-pay-twice.md) | The advice after a restore could pay twice | Fixed |
 | [operations-102](bugs/operations-102-a-recovery-can-miss-a-wrong-result.md) | A recovery misses a wrong result unless every partition has that epoch's receipt | Fixed |
+| [operations-103](bugs/operations-103-twelve-starved-nodes-collapse.md) | Twelve nodes that share too few cores collapse in an overload | Open |
+| [operations-107](bugs/operations-107-a-failed-backup-raised-no-alert.md) | A failed backup raised no alert | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Partly fixed |
@@ -535,7 +578,8 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [promises-12](bugs/promises-12-two-plants-escaped-their-tests.md) | Two planted bugs escaped the tests that were named for them | Fixed |
 | [promises-13](bugs/promises-13-a-test-of-the-log-raced-with-the-grant.md) | A test of the log failed now and then | Fixed |
 | [promises-14](bugs/promises-14-a-script-no-longer-reached-its-situation.md) | A script passed without reaching its situation | Fixed |
-| [promises-15](bugs/promises-15-a-verification-spans-a-migration.md) | A verification that spans a migration calls a sound cluster unsound | Open |
+| [promises-15](bugs/promises-15-a-verification-spans-a-migration.md) | A verification that spans a migration calls a sound cluster unsound | Fixed |
+| [promises-16](bugs/promises-16-a-resent-step-is-forbidden.md) | The manual did not say that a resent step can be `forbidden` | Fixed |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |
 | [replication-3](bugs/replication-3-running-learners-had-the-transfer.md) | A leader was elected without a transfer that running learners held | Fixed |
@@ -575,7 +619,9 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [replication-78](bugs/replication-78-a-recovery-gives-up-a-copy-that-it-could-fill.md) | A recovery gives up a copy whose gap it could fill | Fixed |
 | [replication-79](bugs/replication-79-a-copied-run-covers-unsynced-records.md) | A copied run of the index covers records that are not synced | Fixed |
 | [replication-80](bugs/replication-80-no-alert-for-missing-history.md) | No alert fires while the history has fewer copies | Fixed |
-| [replication-81](bugs/replication-81-a-slow-disk-hides-among-busy-nodes.md) | A slow disk hides among busy nodes | Open |
+| [replication-81](bugs/replication-81-a-slow-disk-hides-among-busy-nodes.md) | A slow disk hides among busy nodes | Fixed |
+| [replication-82](bugs/replication-82-elections-outran-disks-that-had-become-slow.md) | Elections outran disks that had just become slow | Fixed |
+| [replication-83](bugs/replication-83-a-node-took-clients-before-its-archive-had-caught-up.md) | A returning node took its clients back before its archive had caught up | Fixed |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
@@ -631,7 +677,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [security-66](bugs/security-66-a-revocation-waited-behind-a-drain.md) | A revocation waited behind a drain | Fixed |
 | [security-74](bugs/security-74-a-flood-of-notes-hides-an-act.md) | A flood of notes hides an act from the audit log | Fixed |
 | [security-75](bugs/security-75-a-backup-from-a-drained-node-is-not-audited.md) | A backup from a drained node is not audited | Fixed |
-| [security-76](bugs/security-76-large-proposals-cause-a-failover.md) | Large proposals cause a failover | The |
+| [security-76](bugs/security-76-large-proposals-cause-a-failover.md) | Large proposals cause a failover | Fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
@@ -669,6 +715,12 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [storage-94](bugs/storage-94-a-gap-stayed-open-while-one-store-was-down.md) | A new machine never became whole while one store was down | Fixed |
 | [storage-95](bugs/storage-95-a-gap-in-the-stores-needed-a-peer.md) | A gap that lay wholly in the stores could be closed only with a peer | Fixed |
 | [storage-96](bugs/storage-96-old-retries-held-a-gateways-room-while-the-stores-hung.md) | One member's old retries delayed everyone while the stores hung | Fixed |
+| [storage-97](bugs/storage-97-many-accounts-kept-old-history-on-the-disk.md) | With many accounts, old history stayed on the disk | Fixed |
+| [storage-98](bugs/storage-98-an-s3-servers-answer-could-stop-a-node.md) | An S3 server's answer could stop a node | Fixed |
+| [storage-99](bugs/storage-99-a-bucket-with-object-lock-took-no-upload.md) | A bucket with Object Lock took no upload | Fixed |
+| [storage-100](bugs/storage-100-a-lost-watermark-could-fill-the-disk.md) | A lost watermark could fill the disk | Fixed |
+| [storage-101](bugs/storage-101-a-long-merge-could-hold-up-the-indexs-flushes.md) | A long merge could hold up the index's flushes | Fixed |
+| [storage-103](bugs/storage-103-a-damaged-increment-cost-a-copy-that-the-log-could-mend.md) | A damaged increment cost a copy that the log could mend | Fixed |
 
 ## How to read an entry
 
