@@ -101,6 +101,18 @@ The shapes had a million accounts and 8 s. `tax-deadline` and `ticket-sale` had 
 
 The contract over HTTP/1.1 (seed 2947477321) had 8.0 and 7.9. Its 1,400 late transfers all came at the start, as did most of `ticket-sale`'s.
 
+## After the last fixes, at `1b93ef2e`
+
+At most 1 s was stolen in any run.
+
+| Run | Seed | p50 | p99 | Worst 10 s | Late | Floor p50, p99.9 | CPU, µs | Result |
+|---|---|---|---|---|---|---|---|---|
+| 20 s | 472209391 | 5.55 | 7.11 | 7.16 | 0 | 2.99, 4.6 | **165** | Opening took 13.6 s |
+| 150,000/s, 60 s | 2654939266 | 7.31 | **23.9** | 30.3 | 280,280 | 3.31, 21.0 | 71 | **Missed,** though the first 10 s had a p99 of 10.5 |
+| `site-loss`, 15 s | 1150065505 | 11.5 | 18.3 | 19.7 | 6,952 | 3.02, 19.1 | 186 | Passed, with a gap of 38. p99 was calm only after 3 s, because of a stall of 41 |
+| `ticket-sale`, HTTP/2, 20 s, a million accounts | 3239734762 | 5.65 | 14.4 | 14.7 | 539 | 2.93, 6.6 | 182 | |
+| `link-cut`, 15 s | 1653558970 | 11.6 | 15.5 | 81.7 | 7,505 | 2.96, 6.3 | 152 | Passed, with a gap of 161 |
+
 ## Earlier commits
 
 | Commit | Run | Seed | Stolen | Result |
