@@ -29,7 +29,8 @@ impl Rules {
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
-    pub const NEWEST: Self = Self::V4;
+    pub const V5: Self = Self(5);
+    pub const NEWEST: Self = Self::V5;
 
     /// The rules that bring holds, references, deadlines, linked legs and returns, and the calls with
     /// which a member and the house run their day.
