@@ -32,3 +32,7 @@ debit account is never opened stays unknown in that client, until it is correcte
 ## Review
 A second model found by reading, and showed in each client, that a concurrent call or a corrected debit account still got a final refusal. That is
 [clients-14](clients-14-forbidden-beside-another-attempt.md), which is fixed.
+
+## A restarted client, and a plain HTTP caller
+They could not tell this refusal from a final one. It now has the reason `debit_not_open`, whose message and whose row in `proto/finality.txt` say that it is not final.
+The outcome stays `forbidden`. A program that ignores the reason and pays under a new ID can still pay twice: [decision 350](../decisions/350-one-rule-says-which-replies-are-final.md) shows why no node can prevent that.

@@ -12,7 +12,7 @@ A recovery loses a hold and its post. The payer resends the hold, which is now d
 The answer is deliberate: any other would tell a payee that a payment to it was declined. Only a loss makes a member send such a step, and no run had had both payments and a loss.
 
 ## Fix
-docs/payments.md names the answer. The message is still the general one.
+docs/payments.md names the answer. The general message now also says that a member may follow up only a payment to it that was not declined, which is true in both cases and reveals neither.
 
 ## Test
 `payments-disasters` requires `forbidden` for every later step of a declined payment.

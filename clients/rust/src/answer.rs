@@ -21,12 +21,15 @@ pub enum TransferAnswer {
     Declined { reason: DeclineReason, time: Timestamp, replayed: bool },
     /// The ID has already been used for a different transfer. This call moved no money.
     Conflict,
-    /// The debit account does not belong to the caller. This call did not use up the ID. If an
-    /// earlier attempt by this client could still settle, the result is [`NoAnswer`] instead. Keep
+    /// The debit account is another member's. This call did not use up the ID. If an earlier attempt by
+    /// this client could still settle, the result is [`NoAnswer`] instead, as for each answer below. Keep
     /// the ID when you correct the transfer.
     Forbidden,
-    /// This call did not start the transfer, because an earlier one of its ordered batch debits an
-    /// account that is not open. What holds for `Forbidden` holds here too.
+    /// The debit account is not open. That is not final: an attempt from before a restart can settle once
+    /// it is, so keep the ID.
+    DebitNotOpen,
+    /// This call did not start the transfer, because an earlier one of its ordered batch was refused for
+    /// a cause that can pass. Keep the ID.
     BatchStopped,
     /// The caller is an operator, and a second one must approve the transfer. It used nothing up.
     NeedsApproval,
@@ -91,6 +94,7 @@ impl TransferAnswer {
                 Some(Self::Declined { reason, time, replayed })
             }
             Reply::Conflict => Some(Self::Conflict),
+            Reply::DebitNotOpen => Some(Self::DebitNotOpen),
             Reply::BatchStopped => Some(Self::BatchStopped),
             Reply::Forbidden => Some(Self::Forbidden),
             Reply::NeedsApproval(_) => Some(Self::NeedsApproval),
@@ -111,6 +115,7 @@ impl From<TransferAnswer> for Reply {
             TransferAnswer::Conflict => Self::Conflict,
             TransferAnswer::Forbidden => Self::Forbidden,
             TransferAnswer::NeedsApproval => Self::NeedsApproval(Box::default()),
+            TransferAnswer::DebitNotOpen => Self::DebitNotOpen,
             TransferAnswer::BatchStopped => Self::BatchStopped,
         }
     }

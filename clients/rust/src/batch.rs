@@ -3,7 +3,7 @@
 //! What is resent keeps its order. A node never lets a transfer of an ordered batch overtake an
 //! earlier one, so the order holds even while earlier attempts are still in flight.
 //!
-//! A node stops an ordered batch at a debit account that is not open, since another attempt could
+//! A node stops an ordered batch at a refusal that may change, since another attempt could
 //! settle that transfer later. It sees only 1,000 transfers at a time, so the client holds back the
 //! rest.
 
@@ -12,10 +12,11 @@ use std::collections::BTreeSet;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use ledger::PaymentStep;
-use service::{Batch, Call, PaymentCall, RETRY_AFTER, Reply, RetryReason};
+use service::{Batch, Call, Finality, PaymentCall, RETRY_AFTER, Reply, RetryReason};
 use tokio::time::sleep;
 use wire::BATCH_MAX;
 
+use crate::doubts::Intent;
 use crate::{
     BalanceAnswer, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer, TransferAnswer,
 };
@@ -30,7 +31,7 @@ impl Client {
     /// The transfers are sent 1,000 at a time, and retried under the same IDs until they have final
     /// answers. The client's deadline runs from the last time that any of them got one. After a
     /// [`NoAnswer`], send those transfers again in the same order. An ordered batch stops at the
-    /// first of them, and at a debit account that is not open.
+    /// first of them, and at a refusal that may change, such as a debit account that is not open.
     pub async fn transfer_batch(
         &self,
         batch: &Batch,
@@ -57,12 +58,14 @@ impl Client {
             first = next;
             let part: Vec<_> = open.iter().map(|&index| batch.transfers[index]).collect();
             let call = call_of(Batch { transfers: part.clone(), ordered: batch.ordered });
-            let replies =
-                match client.retry_until_final(call, |it| progress(it, &part, answer_of)).await {
-                    Ok(replies) => replies,
-                    Err(CallError::LedgerChanged(change)) => return Err(change),
-                    Err(CallError::NoAnswer(error)) => break Err(error),
-                };
+            let replies = match client
+                .retry_until_answered(call, |it| progress(it, &part, answer_of))
+                .await
+            {
+                Ok(replies) => replies,
+                Err(CallError::LedgerChanged(change)) => return Err(change),
+                Err(CallError::NoAnswer(error)) => break Err(error),
+            };
             let is_limited = replies.contains(&Reply::Retry(RetryReason::RateLimited));
             let conclude =
                 |(&index, reply)| client.conclude(batch.transfers[index], reply, answer_of);
@@ -104,14 +107,14 @@ impl Client {
         for (&transfer, answer) in part {
             match answer.as_ref().map(|&answer| answer.into()) {
                 Ok(Reply::Forbidden) => _ = forbidden.insert(transfer.into().payment.debit),
-                Ok(reply) => is_stopped |= reply == Reply::BatchStopped,
+                Ok(reply) => is_stopped |= reply.finality() == Finality::MayChange,
                 Err(_) => {
                     let last = HELD_BACK.into();
                     return Ok(Some(Err(NoAnswer { deadline: self.deadline, last })));
                 }
             }
         }
-        // If no new transfer followed a forbidden one, the node has not shown whether it would stop.
+        // A node of an earlier release does not tell another member's account from one that is not open.
         while !is_stopped && let Some(debit) = forbidden.pop_first() {
             match self.balance(debit).await {
                 Ok(answer) => is_stopped = answer != BalanceAnswer::Forbidden,
@@ -138,18 +141,12 @@ impl Client {
     ) -> Result<Vec<Result<A, NoAnswer>>, LedgerChanged> {
         let answer = async |item: T| {
             let step = item.into();
-            let answer = match self.call(Call::Lookup(step.payment.id)).await? {
-                Reply::UnknownTransfer => {
-                    answer_of(item, Reply::BatchStopped).expect("it is final")
-                }
-                _ => {
-                    self.retry_until_final(PaymentCall::Begin(step).into(), |it| {
-                        answer_of(item, it)
-                    })
-                    .await?
-                }
-            };
-            self.confirm(step.payment.id, answer).await
+            if self.call(Call::Lookup(step.payment.id)).await? != Reply::UnknownTransfer {
+                let replay = PaymentCall::Begin(step).into();
+                return self.retry_until_final(replay, |it| answer_of(item, it)).await;
+            }
+            self.confirm(Intent::of_first(step), &Reply::BatchStopped).await?;
+            Ok(answer_of(item, Reply::BatchStopped).expect("it is an answer"))
         };
         let (len, mut results) = (transfers.len(), Vec::new());
         let mut answers = stream::iter(transfers).map(answer).buffered(LOOKUPS_IN_FLIGHT);
@@ -173,14 +170,14 @@ impl Client {
         reply: Reply,
         answer_of: fn(T, Reply) -> Option<A>,
     ) -> Result<Option<Result<A, NoAnswer>>, LedgerChanged> {
-        let transfer = item.into().payment.first_leg();
-        if reply == Reply::Retry(RetryReason::OutcomeUnknown) {
-            self.doubts.open(&[transfer]);
+        let intent = Intent::of_first(item);
+        if reply.finality() == Finality::InDoubt {
+            self.doubts.open(&[intent]);
             self.note_lost_answers(1);
         }
-        let Some(answer) = answer_of(item, reply) else { return Ok(None) };
-        match self.confirm(transfer.id, answer).await {
-            Ok(answer) => Ok(Some(Ok(answer))),
+        let Some(answer) = answer_of(item, reply.clone()) else { return Ok(None) };
+        match self.confirm(intent, &reply).await {
+            Ok(()) => Ok(Some(Ok(answer))),
             Err(CallError::NoAnswer(unknown)) => Ok(Some(Err(unknown))),
             Err(CallError::LedgerChanged(change)) => Err(change),
         }

@@ -1,83 +1,143 @@
-//! Keeps `forbidden` from passing for final while an earlier attempt can still settle.
+//! Keeps a refusal from passing for final while an earlier attempt can still take effect.
 //!
-//! A node also answers `forbidden` if the debit account does not exist *yet*. An earlier attempt
-//! that waits in a frozen node would settle once it does, and a bank that had been told "not paid"
-//! would pay twice. Only another member's account is forbidden for good.
+//! The cause of a refusal can pass: an account is opened, a hold is posted, an act is approved, or the
+//! rules are switched. An earlier attempt that waits in a frozen node would then take effect, and a bank
+//! that had been told "not paid" would pay twice. [`Reply::finality`] says which refusals those are.
 
 use std::collections::HashMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use ledger::{AccountId, Transfer, TransferId};
-use service::Reply;
+use ledger::{AccountId, AdminOpId, FollowUp, PaymentStep, TransferId};
+use service::{Call, Finality, PaymentCall, Reply};
 
 use crate::{BalanceAnswer, CallError, Client, NoAnswer};
 
-const IN_DOUBT: &str = "the transfer was forbidden, but an earlier attempt has no answer, and can \
-    settle if the debit account is opened; if the account is wrong, correct it and keep the ID";
+/// One thing that a call asks for, and that takes effect at most once.
+#[derive(Clone, Copy)]
+pub(crate) struct Intent {
+    key: Key,
+    content: Content,
+}
 
-/// For each undecided ID, the debit accounts of its attempts that may still be waiting in a node.
-/// An attempt counts from when it is sent, because another call with the same ID may be answered
-/// meanwhile. It stays if the caller drops the call's future.
+/// What is decided once.
+#[derive(Clone, Copy, Eq, Hash, PartialEq)]
+enum Key {
+    First(TransferId),
+    /// A post and a void are rivals for one step.
+    Ending(TransferId),
+    Return(TransferId, [u8; 16]),
+    AdminOp(AdminOpId),
+}
+
+/// As much of a request as can make it hopeless.
+#[derive(Clone, Copy, PartialEq)]
+enum Content {
+    Debit(AccountId),
+    FollowUp(FollowUp),
+    AdminOp,
+}
+
+impl Intent {
+    pub fn all_of(call: &Call) -> Vec<Self> {
+        match call {
+            Call::Payment(call) if let PaymentCall::FollowUp(id, step) = **call => {
+                let key = match step {
+                    FollowUp::Post(_) | FollowUp::Void(_) => Key::Ending(id),
+                    FollowUp::Return(return_id, ..) => Key::Return(id, return_id.0),
+                };
+                vec![Self { key, content: Content::FollowUp(step) }]
+            }
+            Call::AdminOp(op) => vec![Self { key: Key::AdminOp(op.id), content: Content::AdminOp }],
+            call => {
+                let plain = call.transfers().iter().map(|&it| Self::of_first(it));
+                plain.chain(call.first_steps().iter().map(|&it| Self::of_first(it))).collect()
+            }
+        }
+    }
+
+    pub fn of_first(step: impl Into<PaymentStep>) -> Self {
+        let payment = step.into().payment;
+        Self { key: Key::First(payment.id), content: Content::Debit(payment.debit) }
+    }
+}
+
+/// For each undecided key, its attempts that may still be waiting in a node. An attempt counts from when
+/// it is sent, because another call with the same key may be answered meanwhile. It stays if the caller
+/// drops the call's future.
 #[derive(Default)]
-pub(crate) struct Doubts(Mutex<HashMap<TransferId, Vec<Attempts>>>);
+pub(crate) struct Doubts(Mutex<HashMap<Key, Vec<Attempts>>>);
 
 struct Attempts {
-    debit: AccountId,
+    content: Content,
     count: u64,
 }
 
 impl Doubts {
-    pub fn open(&self, transfers: &[Transfer]) {
-        let mut ids = self.ids();
-        for &Transfer { id, debit, .. } in transfers {
-            let all = ids.entry(id).or_default();
-            match all.iter_mut().find(|it| it.debit == debit) {
+    pub fn open(&self, intents: &[Intent]) {
+        let mut keys = self.keys();
+        for &Intent { key, content } in intents {
+            let all = keys.entry(key).or_default();
+            match all.iter_mut().find(|it| it.content == content) {
                 Some(attempts) => attempts.count += 1,
-                None => all.push(Attempts { debit, count: 1 }),
+                None => all.push(Attempts { content, count: 1 }),
             }
         }
     }
 
-    /// The call has its answer, or the node has said that it does no more with this attempt.
-    pub fn close(&self, transfers: &[Transfer]) {
-        let mut ids = self.ids();
-        for Transfer { id, debit, .. } in transfers {
-            let Some(all) = ids.get_mut(id) else { continue };
+    /// One attempt has its reply, and the node does no more with it.
+    pub fn close(&self, intents: &[Intent]) {
+        self.close_up_to(1, intents);
+    }
+
+    fn close_up_to(&self, most: u64, intents: &[Intent]) {
+        let mut keys = self.keys();
+        for Intent { key, content } in intents {
+            let Some(all) = keys.get_mut(key) else { continue };
             all.retain_mut(|it| {
-                it.count -= u64::from(it.debit == *debit);
+                it.count = it.count.saturating_sub(if it.content == *content { most } else { 0 });
                 it.count > 0
             });
             if all.is_empty() {
-                ids.remove(id);
+                keys.remove(key);
             }
         }
     }
 
-    fn debits(&self, id: TransferId) -> Vec<AccountId> {
-        self.ids().get(&id).into_iter().flatten().map(|it| it.debit).collect()
+    fn contents(&self, key: Key) -> Vec<Content> {
+        self.keys().get(&key).into_iter().flatten().map(|it| it.content).collect()
     }
 
-    fn ids(&self) -> MutexGuard<'_, HashMap<TransferId, Vec<Attempts>>> {
+    fn keys(&self) -> MutexGuard<'_, HashMap<Key, Vec<Attempts>>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl Client {
-    /// Returns a node's answer if it is final, and otherwise says that the outcome is unknown.
-    pub(crate) async fn confirm<Answer: Copy + Into<Reply>>(
-        &self,
-        id: TransferId,
-        answer: Answer,
-    ) -> Result<Answer, CallError> {
-        if !matches!(answer.into(), Reply::Forbidden | Reply::BatchStopped) {
-            self.doubts.ids().remove(&id);
-            return Ok(answer);
-        }
-        for debit in self.doubts.debits(id) {
-            if self.balance(debit).await? != BalanceAnswer::Forbidden {
-                return Err(NoAnswer { deadline: self.deadline, last: IN_DOUBT.into() }.into());
+    /// Succeeds if the reply holds for every attempt that this client has made. Otherwise the outcome is
+    /// unknown.
+    pub(crate) async fn confirm(&self, intent: Intent, reply: &Reply) -> Result<(), CallError> {
+        match (reply.finality(), intent.content) {
+            (Finality::Stored, _) => _ = self.doubts.keys().remove(&intent.key),
+            (Finality::NeverValid, Content::FollowUp(_) | Content::AdminOp) => {
+                self.doubts.close_up_to(u64::MAX, &[intent]);
             }
+            // A node of an earlier release does not tell another member's account from one that is not open.
+            (Finality::NeverValid, Content::Debit(_))
+            | (Finality::MayChange | Finality::NotTaken | Finality::InDoubt, _) => {}
         }
-        Ok(answer)
+        for content in self.doubts.contents(intent.key) {
+            if let Content::Debit(debit) = content
+                && self.balance(debit).await? == BalanceAnswer::Forbidden
+            {
+                continue;
+            }
+            let reason = wire::refusal(reply.clone()).reason;
+            let last = format!(
+                "this attempt was refused with {reason}, but an earlier one has no answer, and can still \
+                 take effect; keep the ID, also if you correct the request"
+            );
+            return Err(NoAnswer { deadline: self.deadline, last }.into());
+        }
+        Ok(())
     }
 }

@@ -7,7 +7,8 @@ use service::{Batch, Call, PaymentCall, PaymentReply, Reply, StepResult};
 
 use crate::{CallError, Client, LedgerChanged, NoAnswer};
 
-/// The answer to a step of a payment.
+/// The answer to a step of a payment. If an earlier attempt by this client could still overturn a refusal,
+/// the result is [`NoAnswer`] instead.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 #[must_use = "an answered step has not necessarily succeeded"]
 pub enum PaymentAnswer {
@@ -18,10 +19,12 @@ pub enum PaymentAnswer {
     Conflict,
     /// Only the payer may begin a payment, and only the payee may follow it up.
     Forbidden,
+    /// As [`TransferAnswer::DebitNotOpen`](crate::TransferAnswer::DebitNotOpen).
+    DebitNotOpen,
     /// As [`TransferAnswer::BatchStopped`](crate::TransferAnswer::BatchStopped).
     BatchStopped,
-    /// The step does not fit the earlier ones. It used nothing up. If it came too early, an attempt
-    /// that had no answer can still take effect once the step before it has.
+    /// The step does not fit the earlier ones. It used nothing up. If it came too early, keep a
+    /// return's ID, since an attempt from before a restart can take effect once the step before it has.
     Invalid(BadStep),
     /// The ledger's rules have no payments yet. The step used nothing up.
     NotEnabled,
@@ -39,6 +42,7 @@ impl PaymentAnswer {
             },
             Reply::Conflict => Self::Conflict,
             Reply::Forbidden => Self::Forbidden,
+            Reply::DebitNotOpen => Self::DebitNotOpen,
             Reply::BatchStopped => Self::BatchStopped,
             Reply::NeedsApproval(_) => Self::NeedsApproval,
             Reply::NotEnabled => Self::NotEnabled,
@@ -63,6 +67,7 @@ impl From<PaymentAnswer> for Reply {
             }
             PaymentAnswer::Conflict => Self::Conflict,
             PaymentAnswer::Forbidden => Self::Forbidden,
+            PaymentAnswer::DebitNotOpen => Self::DebitNotOpen,
             PaymentAnswer::BatchStopped => Self::BatchStopped,
             PaymentAnswer::Invalid(why) => PaymentReply::Invalid(why).into(),
             PaymentAnswer::NeedsApproval => Self::NeedsApproval(Box::default()),
@@ -75,9 +80,8 @@ impl Client {
     /// Pays or holds, and retries like [`Self::transfer`]. Make the step with
     /// [`Terms::first_step`](crate::Terms::first_step).
     pub async fn pay(&self, step: PaymentStep) -> Result<PaymentAnswer, CallError> {
-        let (client, call) = (self.pinned(), PaymentCall::Begin(step).into());
-        let answer = client.retry_until_final(call, |it| PaymentAnswer::of_first(step, it)).await?;
-        client.confirm(step.payment.id, answer).await
+        let call = PaymentCall::Begin(step).into();
+        self.retry_until_final(call, |it| PaymentAnswer::of_first(step, it)).await
     }
 
     /// Like [`Self::transfer_batch`], for the first steps of payments.

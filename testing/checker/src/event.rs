@@ -133,7 +133,7 @@ impl From<&Reply> for Answer {
             Reply::Conflict => Self::Conflict,
             Reply::Account(account) => Self::Account(account.account),
             Reply::UnknownAccount => Self::UnknownAccount,
-            Reply::Forbidden => Self::Forbidden,
+            Reply::Forbidden | Reply::DebitNotOpen => Self::Forbidden,
             Reply::NeedsApproval(_) => Self::NeedsApproval,
             Reply::Retry(reason) => Self::Retry(reason),
             _ => Self::Unrelated,

@@ -28,7 +28,7 @@ impl Found {
     pub fn of(reply: &Reply) -> Option<Self> {
         match reply {
             Reply::Decision(decision) => Some(Self::Decision(**decision)),
-            Reply::UnknownTransfer => Some(Self::Nothing),
+            Reply::UnknownTransfer | Reply::FundingId => Some(Self::Nothing),
             Reply::Forbidden => Some(Self::Forbidden),
             _ => None,
         }

@@ -45,7 +45,7 @@ impl StepAnswer {
                 PaymentReply::History(_) => Self::Unrelated,
             },
             (Reply::Conflict, _) => Self::Conflict,
-            (Reply::Forbidden, _) => Self::Forbidden,
+            (Reply::Forbidden | Reply::DebitNotOpen, _) => Self::Forbidden,
             (Reply::Retry(_) | Reply::NotEnabled | Reply::BatchStopped, _) => return None,
             _ => Self::Unrelated,
         })

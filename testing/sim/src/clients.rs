@@ -346,7 +346,7 @@ fn seen(reply: &Reply) -> impl Iterator<Item = Seen> {
         }
         Reply::Cutoff(_) => Some(Seen::Cutoff),
         Reply::Conflict => Some(Seen::Conflict),
-        Reply::Forbidden => Some(Seen::Forbidden),
+        Reply::Forbidden | Reply::DebitNotOpen => Some(Seen::Forbidden),
         Reply::Account(_) => Some(Seen::Read),
         Reply::Retry(RetryReason::Overloaded) => Some(Seen::RetryOverloaded),
         Reply::Retry(RetryReason::OtherSiteServes) => Some(Seen::RetryOtherSiteServes),

@@ -191,7 +191,7 @@ impl World<'_> {
     fn resolve_transfers(&mut self) {
         let mut open: BTreeSet<Transfer> = self.clients.workload.transfers().collect();
         for (transfer, reply) in self.clients.transfers() {
-            if reply.is_some_and(|reply| *reply != Reply::Forbidden) {
+            if reply.is_some_and(|reply| !matches!(reply, Reply::Forbidden | Reply::DebitNotOpen)) {
                 open.remove(&transfer);
             }
         }

@@ -1,51 +1,74 @@
-"""Remembers the attempts at undecided transfers that may still be waiting in a node.
+"""Remembers the attempts at undecided transfers and steps that may still be waiting in a node.
 
 An attempt counts from when it is sent, because another call with the same ID may be answered meanwhile.
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
+from meridian._finality import Finality, finality
 from meridian.v1 import ledger_pb2 as wire
 
 Sent = wire.Transfer | wire.Payment
-Content = tuple[int, bytes]  # The debit account, and the whole request.
+FollowUp = wire.Post | wire.Void | wire.Return
+Key = tuple[bytes, ...]  # What is decided once.
+
+
+class Content(NamedTuple):
+    debit: int | None  # Only a first step names one.
+    request: bytes
 
 
 class Doubts:
     def __init__(self) -> None:
-        # For each ID, how many attempts have each content.
-        self._attempts: dict[bytes, dict[Content, int]] = {}
+        # For each key, how many attempts have each content.
+        self._attempts: dict[Key, dict[Content, int]] = {}
 
     def open(self, call: wire.Call) -> None:
-        for transfer in transfers_of(call):
-            counts, content = self._attempts.setdefault(transfer.id, {}), _content(transfer)
+        for step in _steps_of(call):
+            counts, content = self._attempts.setdefault(_key(step), {}), _content(step)
             counts[content] = counts.get(content, 0) + 1
 
     def close(self, call: wire.Call, reply: wire.Reply) -> None:
         """Takes a node's reply to one attempt."""
-        transfers = transfers_of(call)
-        replies = reply.batch.replies if reply.HasField("batch") else [reply] * len(transfers)
-        for transfer, answer in zip(transfers, replies, strict=False):
-            if answer.WhichOneof("kind") in ("settled", "declined", "held", "conflict"):
-                self._attempts.pop(transfer.id, None)
-                continue
-            counts, content = self._attempts.get(transfer.id, {}), _content(transfer)
-            if answer.HasField("invalid") and answer.invalid.reason != "not_enabled":
-                counts.pop(content, None)  # Every attempt with this content is as malformed.
-            elif answer.retry.reason != wire.Retry.REASON_OUTCOME_UNKNOWN and content in counts:
-                counts[content] -= 1
-                if not counts[content]:
-                    del counts[content]
+        steps = _steps_of(call)
+        replies = reply.batch.replies if reply.HasField("batch") else [reply] * len(steps)
+        for step, answer in zip(steps, replies, strict=False):
+            counts, content = self._attempts.get(_key(step), {}), _content(step)
+            match finality(answer):
+                case Finality.STORED:
+                    counts.clear()
+                # A node of an earlier release also says `forbidden` of a debit account that is not open.
+                case Finality.NEVER_VALID if content.debit is None or answer.HasField("invalid"):
+                    counts.pop(content, None)
+                case Finality.NEVER_VALID | Finality.MAY_CHANGE | Finality.NOT_TAKEN:
+                    if (count := counts.pop(content, 0)) > 1:
+                        counts[content] = count - 1
+                case Finality.IN_DOUBT:
+                    pass
             if not counts:
-                self._attempts.pop(transfer.id, None)
+                self._attempts.pop(_key(step), None)
 
-    def debits(self, id: bytes) -> list[int]:
-        """Returns the accounts that an unanswered attempt with this ID could still debit."""
-        return [debit for debit, _ in self._attempts.get(id, ())]
+    def rivals(self, step: Sent | FollowUp) -> list[Content]:
+        """Returns what the unanswered attempts at this step ask for."""
+        return list(self._attempts.get(_key(step), ()))
 
 
-def _content(transfer: Sent) -> Content:
-    return transfer.debit, transfer.SerializeToString()
+def _key(step: Sent | FollowUp) -> Key:
+    if isinstance(step, wire.Return):
+        return step.id, step.return_id
+    # A post and a void are rivals for one step.
+    return (step.id,) if isinstance(step, Sent) else (step.id, b"ending")
+
+
+def _content(step: Sent | FollowUp) -> Content:
+    request = step.DESCRIPTOR.name.encode() + step.SerializeToString()
+    return Content(step.debit if isinstance(step, Sent) else None, request)
+
+
+def _steps_of(call: wire.Call) -> Sequence[Sent | FollowUp]:
+    kind = call.WhichOneof("kind")
+    return [getattr(call, kind)] if kind in ("post", "void_hold", "return_transfer") else transfers_of(call)
 
 
 def transfers_of(call: wire.Call) -> Sequence[Sent]:

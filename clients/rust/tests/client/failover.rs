@@ -146,7 +146,7 @@ async fn payments_wait_only_once_for_a_site_that_has_gone_silent() {
 }
 
 /// Runs a call until a node has its attempt, and returns it before it has read the answer.
-async fn sent<F: Future>(world: &World, call: F) -> Pin<Box<F>> {
+pub async fn sent<F: Future>(world: &World, call: F) -> Pin<Box<F>> {
     let (mut call, before) = (Box::pin(call), received(&world.nodes));
     while received(&world.nodes) == before {
         assert!(call.as_mut().now_or_never().is_none());
@@ -160,7 +160,7 @@ async fn forbidden_is_final_unless_a_call_was_dropped_before_its_answer() {
     let _clock = stop_the_clock();
     let world = World::start();
     let (bank, payment) = (client(&world, member(7)), transfer(1, 50, 3, 5));
-    assert_eq!(bank.transfer(payment).await.unwrap(), TransferAnswer::Forbidden);
+    assert_eq!(bank.transfer(payment).await.unwrap(), TransferAnswer::DebitNotOpen);
     drop(sent(&world, bank.transfer(payment)).await);
     assert!(matches!(bank.transfer(payment).await, Err(CallError::NoAnswer(_))));
 }
@@ -170,10 +170,10 @@ async fn forbidden_is_not_final_while_another_call_with_its_id_waits() {
     let _clock = stop_the_clock();
     let world = World::start();
     let (bank, payment) = (client(&world, member(7)), transfer(1, 50, 3, 5));
-    assert_eq!(bank.transfer(payment).await.unwrap(), TransferAnswer::Forbidden);
+    assert_eq!(bank.transfer(payment).await.unwrap(), TransferAnswer::DebitNotOpen);
     let waiting = sent(&world, bank.transfer(payment)).await;
     assert!(matches!(bank.transfer(payment).await, Err(CallError::NoAnswer(_))));
-    assert_eq!(waiting.await.unwrap(), TransferAnswer::Forbidden);
+    assert_eq!(waiting.await.unwrap(), TransferAnswer::DebitNotOpen);
 }
 
 #[tokio::test(start_paused = true)]

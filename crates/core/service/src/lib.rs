@@ -6,6 +6,7 @@
 
 mod acts;
 mod batch;
+mod finality;
 mod history;
 mod machines;
 mod members;
@@ -31,6 +32,7 @@ pub use acts::{
     ProposalCall, describe_payment, is_import,
 };
 pub use batch::{Batch, Chain};
+pub use finality::Finality;
 pub use history::{HistoryStatus, ObjectsStatus, StoreStatus};
 pub use machines::MachineChange;
 pub use members::{AccountList, DeclineList, MemberCall, MemberReply, OwnRefusal};
@@ -229,7 +231,7 @@ impl Call {
     }
 }
 
-/// Every call gets exactly one reply, within a bounded time.
+/// Every call gets exactly one reply, within a bounded time. [`Self::finality`] says which are final.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Reply {
     /// The transfer's final outcome and its settlement time. `replayed` is true if an earlier call
@@ -252,6 +254,8 @@ pub enum Reply {
     Decision(Box<Decision>),
     /// At some instant during the call, no transfer with this ID had been decided.
     UnknownTransfer,
+    /// The ID that was looked up is a funding's, so no transfer can ever have it.
+    FundingId,
     Feed(Box<FeedPage>),
     Statement(Box<StatementPage>),
     BadCursor(BadCursor),
@@ -289,8 +293,11 @@ pub enum Reply {
     /// The caller does not own the account, or the call is for operators only. A forbidden transfer
     /// does not use up its ID.
     Forbidden,
-    /// The transfer was not started, because an earlier one of its ordered batch debits an account
-    /// that is not open. Members see it as `forbidden` with a reason of its own.
+    /// A member's transfer debits an account that does not exist, and may yet be opened. Members see it as
+    /// `forbidden` with a reason of its own.
+    DebitNotOpen,
+    /// The transfer was not started, because an earlier one of its ordered batch got a refusal that may
+    /// change. Members see it as `forbidden` with a reason of its own.
     BatchStopped,
     /// This is not a final outcome: the call was refused, or its outcome is not known here. Send
     /// the same call again, to either site.

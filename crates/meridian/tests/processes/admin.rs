@@ -19,6 +19,20 @@ fn two_banks() -> TestDir {
 }
 
 #[test]
+fn a_fundings_id_is_not_taken_for_unused() {
+    let dir = two_banks();
+    let run =
+        |words: &str| dir.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish().1;
+    let id = |number: u8| format!("0c0ffee0-0000-4000-8000-00000000000{number}");
+    assert_eq!(run(&format!("accounts fund 1 --amount 30 --id {}", id(1)))["outcome"], "done");
+    let rows = format!("id,debit,credit,amount\n{},50,2,1\n{},1,2,1\n", id(2), id(1));
+    std::fs::write(dir.path().join("rows.csv"), rows).unwrap();
+    assert_eq!(run("batch rows.csv --member 7 --dry-run")["summary"]["conflict"]["rows"], 1);
+    let report = run("batch rows.csv --member 7 --ordered");
+    assert_eq!(report["results"][1]["outcome"], "conflict", "{report}");
+}
+
+#[test]
 fn changes_and_cutoffs_take_effect_once_and_are_remembered_after_a_power_cut() {
     let dir = two_banks();
     let run = |words: &str| dir.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish();

@@ -67,7 +67,7 @@ impl MemberCounts {
         match reply {
             Reply::Retry(RetryReason::RateLimited) => self.rate_limited.inc(),
             Reply::Retry(_) => self.unavailable.inc(),
-            Reply::Forbidden => self.forbidden.inc(),
+            Reply::Forbidden | Reply::DebitNotOpen => self.forbidden.inc(),
             _ => {}
         }
     }

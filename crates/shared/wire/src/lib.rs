@@ -12,7 +12,7 @@ pub mod text;
 use std::time::Duration;
 
 pub use machines::machine_change;
-pub use problem::{Class, Problem};
+pub use problem::{Class, Problem, refusal};
 pub use protobuf::{
     Terms, cursor, decode_call, decode_feed_query, decode_payment, decode_reply, decode_transfer,
     encode_call, encode_reply, feed_query, open_accounts, page_limit, statement_query, time_span,

@@ -4,7 +4,7 @@
 
 use ledger::{BadStep, Invalid};
 use serde::Serialize;
-use service::{BadCursor, OwnRefusal, RetryReason, Role};
+use service::{BadCursor, OwnRefusal, PaymentReply, Reply, RetryReason, Role};
 
 /// An error with a stable `reason` for programs, and a `message` for people.
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, thiserror::Error)]
@@ -49,8 +49,15 @@ impl Problem {
     }
 
     pub fn forbidden() -> Self {
-        let message = "a member may only debit and read its own accounts";
+        let message = "a member may only debit and read its own accounts, and may only post, void or \
+            return a payment to it that was not declined";
         Self::new(Class::Forbidden, "forbidden", message)
+    }
+
+    pub fn debit_not_open() -> Self {
+        let message = "the debit account is not open. This is not final: an earlier attempt that had no \
+            answer can still settle once it is. Keep the ID, also if you correct the transfer";
+        Self::new(Class::Forbidden, "debit_not_open", message)
     }
 
     pub fn lacks_role(role: Role) -> Self {
@@ -73,8 +80,8 @@ impl Problem {
 
     pub fn batch_stopped() -> Self {
         let message = "this transfer was not started, because an earlier one in its ordered batch \
-            debits an account that is not open; correct that one, and send the batch again with the \
-            same IDs";
+            was refused for a cause that can pass, such as a debit account that is not open; see to \
+            that one, and send the batch again with the same IDs";
         Self::new(Class::Forbidden, "batch_stopped", message)
     }
 
@@ -84,6 +91,10 @@ impl Problem {
 
     pub fn unknown_transfer() -> Self {
         Self::new(Class::NotFound, "unknown_transfer", "no transfer has used this ID so far")
+    }
+
+    pub fn funding_id() -> Self {
+        Self::new(Class::NotFound, "funding_id", "a funding has this ID, so no transfer can use it")
     }
 
     pub fn unknown_cutoff() -> Self {
@@ -103,6 +114,29 @@ impl Problem {
     /// Prefixes the message with the part of the request that it is about.
     pub fn within(self, part: impl std::fmt::Display) -> Self {
         Self { message: format!("{part}: {}", self.message), ..self }
+    }
+}
+
+/// The problem to report for a reply that is not a success.
+pub fn refusal(reply: Reply) -> Problem {
+    match reply {
+        Reply::Conflict => Problem::conflict(),
+        Reply::Forbidden => Problem::forbidden(),
+        Reply::DebitNotOpen => Problem::debit_not_open(),
+        Reply::LacksRole(role) => Problem::lacks_role(role),
+        Reply::NeedsApproval(act) => Problem::approval_required(&act),
+        Reply::BatchStopped => Problem::batch_stopped(),
+        Reply::UnknownAccount => Problem::unknown_account(),
+        Reply::Retry(reason) => reason.into(),
+        Reply::UnknownTransfer => Problem::unknown_transfer(),
+        Reply::FundingId => Problem::funding_id(),
+        Reply::BadCursor(why) => why.into(),
+        Reply::UnknownCutoff => Problem::unknown_cutoff(),
+        Reply::MachinesRefused(why) => Problem::machines_refused(why),
+        Reply::NotEnabled => Problem::not_enabled(),
+        Reply::Payment(reply) if let PaymentReply::Invalid(why) = *reply => why.into(),
+        // A reply that belongs to another kind of call.
+        _ => RetryReason::OutcomeUnknown.into(),
     }
 }
 

@@ -232,6 +232,7 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
         Reply::UnknownAccount => reply::Kind::UnknownAccount(Problem::unknown_account().into()),
         Reply::Decision(decision) => reply::Kind::Decision(pages::encode_decision(*decision)),
         Reply::UnknownTransfer => reply::Kind::UnknownTransfer(Problem::unknown_transfer().into()),
+        Reply::FundingId => reply::Kind::UnknownTransfer(Problem::funding_id().into()),
         Reply::Feed(page) => reply::Kind::Feed(pages::encode_feed(*page)),
         Reply::Statement(page) => reply::Kind::Statement(pages::encode_statement(*page)),
         Reply::BadCursor(why) => reply::Kind::BadCursor(Problem::from(why).into()),
@@ -263,6 +264,7 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
         Reply::Member(reply) => members::encode_reply(*reply),
         Reply::NotEnabled => reply::Kind::Invalid(Problem::not_enabled().into()),
         Reply::Forbidden => reply::Kind::Forbidden(Problem::forbidden().into()),
+        Reply::DebitNotOpen => reply::Kind::Forbidden(Problem::debit_not_open().into()),
         Reply::LacksRole(role) => reply::Kind::Forbidden(Problem::lacks_role(role).into()),
         Reply::NeedsApproval(act) => {
             reply::Kind::Forbidden(Problem::approval_required(&act).into())
@@ -333,12 +335,18 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
         reply::Kind::Forbidden(it) if it.reason == APPROVAL_REQUIRED => {
             Reply::NeedsApproval(act_in(&it.message).unwrap_or_default().into())
         }
+        reply::Kind::Forbidden(it) if it.reason == Problem::debit_not_open().reason => {
+            Reply::DebitNotOpen
+        }
         reply::Kind::Forbidden(_) => Reply::Forbidden,
         // A reason from a newer version still means "send it again".
         reply::Kind::Retry(retry) => {
             Reply::Retry(Numbered::of(retry.reason).unwrap_or(RetryReason::OutcomeUnknown))
         }
         reply::Kind::Decision(it) | reply::Kind::OpenHold(it) => pages::decode_decision(it)?,
+        reply::Kind::UnknownTransfer(it) if it.reason == Problem::funding_id().reason => {
+            Reply::FundingId
+        }
         reply::Kind::UnknownTransfer(_) => Reply::UnknownTransfer,
         reply::Kind::Feed(page) => pages::decode_feed(page)?,
         reply::Kind::Statement(page) => pages::decode_statement(page)?,

@@ -95,6 +95,7 @@ fn read(call: &Call, status: u16, fields: Fields) -> Option<Reply> {
         (Call::Balance(_), 404, Some("unknown_account")) => Reply::UnknownAccount,
         (Call::Lookup(_), 200, _) => Reply::Decision(fields.decision()?.into()),
         (Call::Lookup(_), 404, Some("unknown_transfer")) => Reply::UnknownTransfer,
+        (Call::Lookup(_), 404, Some("funding_id")) => Reply::FundingId,
         (Call::Balance(_) | Call::Lookup(_), 403, _) => Reply::Forbidden,
         _ => return None,
     })

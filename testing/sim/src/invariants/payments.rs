@@ -195,16 +195,18 @@ impl World<'_> {
     }
 
     fn right_reply(&self, caller: Caller, call: &Call, steps: &[StepDecision]) -> Option<Reply> {
+        let account = |id: AccountId| {
+            self.invariants.reference(self.setup.placement.of_account(id)).ledger().account(id)
+        };
         let owns = |id: AccountId| {
-            let account =
-                self.invariants.reference(self.setup.placement.of_account(id)).ledger().account(id);
-            caller == Caller::Operator || account.is_some_and(|it| caller.acts_for(it.member))
+            caller == Caller::Operator || account(id).is_some_and(|it| caller.acts_for(it.member))
         };
         let is_declined = |it: &StepDecision| matches!(it.outcome, Declined(_));
         let step = if let Call::Payment(step) = call { Some(**step) } else { None };
         match (step, steps.first()) {
             (Some(PaymentCall::Begin(step)), _) if !owns(step.payment.debit) => {
-                Some(Reply::Forbidden)
+                let is_open = account(step.payment.debit).is_some();
+                Some(if is_open { Reply::Forbidden } else { Reply::DebitNotOpen })
             }
             (Some(PaymentCall::Begin(step)), first) => replay_if(first?.step == step, first?),
             (Some(PaymentCall::FollowUp(..)), None) => invalid(BadStep::UnknownTransfer),

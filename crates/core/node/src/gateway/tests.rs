@@ -67,6 +67,20 @@ fn a_call_whose_turn_does_not_come_is_refused_long_before_its_deadline() {
 }
 
 #[test]
+fn a_logged_opening_that_is_given_up_has_an_unknown_outcome() {
+    let mut fixture = Fixture::with_calls(0, LEADER);
+    let Fixture { gateway, config, outbox } = &mut fixture;
+    let (account, member) = (5.try_into().unwrap(), 7.try_into().unwrap());
+    let opening = ledger::Opening::new(account, member, Default::default(), Default::default());
+    let call = Call::open_accounts(vec![opening.unwrap()]);
+    gateway.call(CallId(1), Caller::Operator, call, Round::default, config, outbox);
+    gateway.start_waiting_calls(config, outbox);
+    outbox.routes[0] = Route::NoQuorum;
+    gateway.leaders_changed(&[PartitionId(0)], outbox.now);
+    assert_eq!(fixture.run_until(fixture.config.tuning.tick), [RetryReason::OutcomeUnknown]);
+}
+
+#[test]
 fn a_caller_whose_queue_stands_is_refused_at_once_and_another_is_not() {
     let mut fixture = Fixture::with_calls(10, LEADER);
     let mut is_refused_after = |wait: Time, caller| {

@@ -163,7 +163,9 @@ async fn look_up(
             Reply::Decision(plain) => PaymentHistory::from(*plain),
             Reply::Payment(ref reply) if let PaymentReply::History(it) = &**reply => it.clone(),
             Reply::UnknownTransfer => return Ok(Reply::UnknownTransfer),
-            _ => return Ok(Reply::Conflict),
+            // A lookup is forbidden only if the ID holds a transfer between other members.
+            Reply::Forbidden | Reply::FundingId => return Ok(Reply::Conflict),
+            _ => return Ok(Reply::Retry(RetryReason::OutcomeUnknown)),
         };
         let replay = PaymentAnswer::Decided { result: history.steps[0].1, replayed: true };
         Ok(if history.terms == step { as_plain(replay) } else { Reply::Conflict })

@@ -17,8 +17,11 @@ use wire::text;
 
 use super::file::Row;
 use super::{SPOOL_FAILED, spool};
-use crate::commands::transfer::EARLIER_RUN;
 use crate::report::Report;
+
+/// The client knows only of its own attempts, and not of those of an earlier run.
+const EARLIER_RUN: &str = "If an earlier run with this ID had no final answer, it can still settle \
+    once the debit account is opened. Keep the ID when you correct the transfer.";
 
 /// What became of a row.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
@@ -55,7 +58,7 @@ impl Fate {
             Reply::Decided { .. } => Self::Replayed,
             Reply::Conflict => Self::Conflict,
             Reply::NeedsApproval(_) => Self::Unapproved,
-            Reply::Forbidden => Self::Forbidden,
+            Reply::Forbidden | Reply::DebitNotOpen => Self::Forbidden,
             Reply::BatchStopped | Reply::Retry(RetryReason::NotStarted) => Self::NotStarted,
             _ => Self::Unknown,
         }
@@ -111,11 +114,8 @@ impl Tally {
         }
 
         let id = text::of_id(transfer.id);
-        let mut result = TransferResult::new(Some(id.clone()), reply);
+        let result = TransferResult::new(Some(id.clone()), reply);
         if self.is_json && !self.is_dry_run {
-            if fate == Fate::Forbidden {
-                result.message = result.message.map(|message| format!("{message}\n{EARLIER_RUN}"));
-            }
             let comma = if is_first { "" } else { "," };
             write!(self.details, "{comma}{}", serde_json::to_string(&result)?)
         } else if !self.is_json && !fate.is_success() && fate != Fate::NotStarted {

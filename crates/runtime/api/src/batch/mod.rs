@@ -13,21 +13,20 @@
 //! when they are resent. Only a transfer whose ID is known to be used stands outside the order, since
 //! it can have no effect.
 //!
-//! `forbidden` is final in that sense only for another member's account, since owners never change.
-//! A debit account that is not open stops an ordered batch. Otherwise, once it had been opened, a
-//! copy of the batch would settle that transfer after the later ones. Only unused IDs are reported as
-//! stopped, since a member may take that for unpaid.
+//! A refusal that [may change](Finality::MayChange) is not final in that sense, and stops an ordered
+//! batch. Otherwise, once its cause had passed, a copy of the batch would settle that transfer after the
+//! later ones.
 
 mod independent;
+mod stopped;
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
 use ledger::{AccountId, Payment, PaymentStep, Rules, TransferId};
-use service::{Call, Chain, PaymentCall, PaymentReply, RETRY_AFTER, Reply, RetryReason};
+use service::{Call, Chain, Finality, PaymentCall, PaymentReply, Reply, RetryReason};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use wire::{BATCH_MAX, Problem};
 
 use crate::backend::{Answer, REPLY_TIMEOUT, Session};
@@ -41,9 +40,6 @@ const ITEM_BYTES: usize = 512;
 
 /// A resent ordered batch has its IDs looked up if at least this many steps are left.
 const STEPS_WORTH_A_LOOKUP: usize = 32;
-
-/// How many of a stopped batch's IDs are looked up at a time.
-const LOOKUPS_IN_FLIGHT: usize = 100;
 
 /// Runs the batch, and returns a result for each item. A malformed item keeps its problem, and does
 /// not affect the others. No transfer starts later than `start_within` from now.
@@ -68,8 +64,7 @@ async fn run_in_order(
     last_start: Instant,
 ) -> Vec<Result<Reply, Problem>> {
     let transfers: Vec<_> = items.iter().flatten().copied().collect();
-    let mut schedule = Schedule::new(transfers);
-    schedule.joined_max = if session.rules() >= Rules::V3 { BATCH_MAX } else { 0 };
+    let mut schedule = Schedule::new(transfers, session.rules());
     let (sender, mut answers) = mpsc::unbounded_channel();
     let (mut collected, mut may_look_up) = (Vec::new(), true);
     session.submit(schedule.start().into_iter(), &sender);
@@ -77,15 +72,7 @@ async fn run_in_order(
         && timeout(REPLY_TIMEOUT, answers.recv_many(&mut collected, BATCH_MAX)).await.is_ok()
     {
         let is_resent = collected.iter().any(|answer: &Answer| repeats_a_decision(&answer.reply));
-        let replies: Vec<_> = collected.drain(..).map(|it| (it.tag as usize, it.reply)).collect();
-        for (step, mut reply) in replies {
-            if is_forbidden(&reply)
-                && let Some(debit) = schedule.debit_before_others(step)
-            {
-                reply = why_forbidden(session, debit).await;
-            }
-            schedule.finish(step, reply);
-        }
+        collected.drain(..).for_each(|it| schedule.finish(it.tag as usize, it.reply));
         // If a resent batch spent its time on replays, one after another, it might never get further.
         if may_look_up && is_resent && schedule.steps_left() >= STEPS_WORTH_A_LOOKUP {
             may_look_up = false;
@@ -96,10 +83,7 @@ async fn run_in_order(
             session.submit(schedule.start().into_iter(), &sender);
         }
     }
-    if let Some(first) = schedule.stopped_at {
-        let (transfers, replies) = (&schedule.transfers[first..], &mut schedule.replies[first..]);
-        answer_stopped(session, transfers, replies, last_start).await;
-    }
+    stopped::answer(session, &schedule.transfers, &mut schedule.replies, last_start).await;
     let mut replies = schedule.replies.into_iter();
     let mut reply = |_| replies.next().expect("each well-formed item has a reply");
     items.into_iter().map(|item| item.map(&mut reply)).collect()
@@ -126,68 +110,6 @@ fn repeats_a_decision(reply: &Reply) -> bool {
     }
 }
 
-fn is_forbidden(reply: &Reply) -> bool {
-    match reply {
-        Reply::Batch(replies) => replies.first().is_some_and(is_forbidden),
-        reply => *reply == Reply::Forbidden,
-    }
-}
-
-/// Returns `Forbidden` for another member's account, `UnknownAccount` for one that is not open, and
-/// otherwise `Retry`.
-async fn why_forbidden(session: &Session, debit: AccountId) -> Reply {
-    match session.call(Call::Balance(debit)).await {
-        // The account has just been opened, or the read timed out. No transfer is in doubt.
-        Reply::Account(_) | Reply::Retry(RetryReason::OutcomeUnknown) => {
-            Reply::Retry(RetryReason::NotStarted)
-        }
-        reply => reply,
-    }
-}
-
-/// Takes the part of a batch that begins with the debit that stopped it. A stopped transfer whose ID is
-/// used gets the answer that is stored. If that cannot be learned in time, all of this part gets `retry`,
-/// so that no client resends the later transfers without the first.
-async fn answer_stopped(
-    session: &Session,
-    transfers: &[PaymentStep],
-    replies: &mut [Reply],
-    last_start: Instant,
-) {
-    let mut answers = stream::iter(0..transfers.len())
-        .map(|at| (transfers[at], replies[at].clone()))
-        .map(async |(transfer, reply)| {
-            if reply != Reply::BatchStopped {
-                return Some(reply);
-            }
-            match final_reply(session, Call::Lookup(transfer.payment.id), last_start).await? {
-                Reply::UnknownTransfer => Some(reply),
-                _ => final_reply(session, PaymentCall::Begin(transfer).into(), last_start).await,
-            }
-        })
-        .buffered(LOOKUPS_IN_FLIGHT);
-    let mut known = Vec::new();
-    while let Some(Some(reply)) = answers.next().await {
-        known.push(reply);
-    }
-    drop(answers);
-    if known.len() == replies.len() {
-        replies.swap_with_slice(&mut known);
-    } else {
-        replies.fill(Reply::Retry(RetryReason::NotStarted));
-    }
-}
-
-async fn final_reply(session: &Session, call: Call, last_start: Instant) -> Option<Reply> {
-    loop {
-        match session.call(call.clone()).await {
-            Reply::Retry(_) if Instant::now() < last_start => sleep(RETRY_AFTER).await,
-            Reply::Retry(_) => return None,
-            reply => return Some(reply),
-        }
-    }
-}
-
 /// Looks the IDs up, all at once. One whose lookup is refused counts as unused, which is safe.
 async fn used_ids(session: &Session, ids: Vec<TransferId>) -> HashSet<TransferId> {
     let (sender, mut answers) = mpsc::unbounded_channel();
@@ -196,7 +118,7 @@ async fn used_ids(session: &Session, ids: Vec<TransferId>) -> HashSet<TransferId
     let mut used = HashSet::new();
     while let Ok(Some(answer)) = timeout(REPLY_TIMEOUT, answers.recv()).await {
         // A lookup is forbidden only if the ID holds a transfer between other members.
-        if matches!(answer.reply, Reply::Decision(_) | Reply::Payment(_) | Reply::Forbidden) {
+        if answer.reply.finality() == Finality::Stored || answer.reply == Reply::Forbidden {
             used.insert(ids[answer.tag as usize]);
         }
     }
@@ -225,8 +147,6 @@ struct Schedule {
     /// How many later steps may join a step's call, or 0 if none ever may. It falls whenever the node leaves
     /// some of them out, because those count against the caller's rate limit again, and doubles otherwise.
     joined_max: usize,
-    /// The index of the transfer whose debit account is not open, if that has stopped the batch.
-    stopped_at: Option<usize>,
 }
 
 /// Debits of one account that go to the node in one call. A step waits for at most one earlier step.
@@ -241,7 +161,7 @@ struct Step {
 }
 
 impl Schedule {
-    fn new(transfers: Vec<PaymentStep>) -> Self {
+    fn new(transfers: Vec<PaymentStep>, rules: Rules) -> Self {
         let (mut steps, mut startable) = (Vec::<Step>::new(), Vec::new());
         let mut last_step = HashMap::with_capacity(transfers.len());
         for (index, Payment { id, debit, .. }) in transfers.iter().map(|it| it.payment).enumerate()
@@ -249,8 +169,14 @@ impl Schedule {
             let same_id = last_step.get(&id).copied();
             let earlier = steps.len().checked_sub(1);
             // The transfer extends the step before it, if that debits the same account and lacks its ID.
+            // Until payments are enabled, one of them would get a plain transfer in its call refused too.
             let chain = earlier.filter(|&step| {
-                same_id != Some(step) && transfers[steps[step].transfers[0]].payment.debit == debit
+                let first = transfers[steps[step].transfers[0]];
+                let is_alike =
+                    || first.as_transfer().is_some() == transfers[index].as_transfer().is_some();
+                same_id != Some(step)
+                    && first.payment.debit == debit
+                    && (rules >= Rules::PAYMENTS || is_alike())
             });
             let step = chain.unwrap_or(steps.len());
             if chain.is_none() {
@@ -264,7 +190,8 @@ impl Schedule {
             last_step.insert(id, step);
         }
         let replies = vec![Reply::Retry(RetryReason::NotStarted); transfers.len()];
-        Self { transfers, replies, steps, startable, running: 0, joined_max: 0, stopped_at: None }
+        let joined_max = if rules >= Rules::V3 { BATCH_MAX } else { 0 };
+        Self { transfers, replies, steps, startable, running: 0, joined_max }
     }
 
     /// In an ordered batch that has no step running, the number of steps that may still start.
@@ -340,20 +267,23 @@ impl Schedule {
         for &index in &indexes {
             self.replies[index] = Reply::Retry(RetryReason::NotStarted);
         }
-        if reply == Reply::UnknownAccount {
-            self.stopped_at = indexes.first().copied();
-            let rest = self.forbid_debits_from(step);
-            return self.stop(rest);
-        } else if is_forbidden(&reply) {
-            self.join_fewer(0);
-            let rest = self.forbid_debits_from(step);
-            return self.startable.extend(rest);
+        match reply.items().first() {
+            Some(Reply::DebitNotOpen) => {
+                let rest = self.refuse_debits_from(step, &Reply::DebitNotOpen);
+                return self.stop(rest);
+            }
+            Some(Reply::Forbidden) => {
+                self.join_fewer(0);
+                let rest = self.refuse_debits_from(step, &Reply::Forbidden);
+                return self.startable.extend(rest);
+            }
+            _ => {}
         }
+        let finality = reply.finality();
         let replies = match reply {
             Reply::Batch(replies) => replies,
             reply => vec![reply; indexes.len()],
         };
-        let are_final = !replies.iter().any(|reply| matches!(reply, Reply::Retry(_)));
         let (mut answered, mut next) = (replies.len(), Some(step));
         if answered < indexes.len() {
             self.join_fewer(answered);
@@ -365,21 +295,25 @@ impl Schedule {
             answered -= step.transfers.drain(..answered.min(step.transfers.len())).len();
             next = if step.transfers.is_empty() { step.next } else { next };
         }
-        self.startable.extend(next.filter(|_| are_final));
+        match finality {
+            Finality::Stored | Finality::NeverValid => self.startable.extend(next),
+            Finality::MayChange => self.stop(next),
+            Finality::NotTaken | Finality::InDoubt => {}
+        }
     }
 
     fn join_fewer(&mut self, answered: usize) {
         self.joined_max = self.joined_max.min(answered.max(1));
     }
 
-    /// Forbids this step's transfers, and those that directly follow them and debit the same account.
+    /// Refuses this step's transfers, and those that directly follow them and debit the same account.
     /// If the account were opened between two of them, a resend could settle the first after the second.
     /// Returns the step after them.
-    fn forbid_debits_from(&mut self, step: usize) -> Option<usize> {
+    fn refuse_debits_from(&mut self, step: usize, refusal: &Reply) -> Option<usize> {
         let (forbidden, mut next) = (self.debit(step), Some(step));
         while let Some(step) = next.filter(|&step| self.debit(step) == forbidden) {
             for index in self.steps[step].transfers.drain(..) {
-                self.replies[index] = Reply::Forbidden;
+                self.replies[index] = refusal.clone();
             }
             next = self.steps[step].next;
         }
@@ -394,12 +328,6 @@ impl Schedule {
             }
             next = self.steps[step].next;
         }
-    }
-
-    /// Returns this step's debit account, if a debit of another account waits for it.
-    fn debit_before_others(&self, step: usize) -> Option<AccountId> {
-        let mut later = self.steps_from(step);
-        self.debit(step).filter(|&debit| later.any(|step| self.debit(step) != Some(debit)))
     }
 
     fn debit(&self, step: usize) -> Option<AccountId> {
@@ -421,7 +349,7 @@ mod tests {
     /// An ordered batch under rules 3.
     fn joining(transfers: &[Transfer]) -> Schedule {
         let steps = transfers.iter().copied().map(Into::into).collect();
-        Schedule { joined_max: BATCH_MAX, ..Schedule::new(steps) }
+        Schedule::new(steps, Rules::V3)
     }
 
     /// Starts the only call that can, and returns its step and its IDs.
@@ -461,11 +389,37 @@ mod tests {
         assert_eq!(start(&mut schedule), (3, vec![5, 6]));
     }
 
+    fn with_reference(plain: Transfer) -> PaymentStep {
+        let reference = wire::text::reference("INV 7").unwrap();
+        wire::Terms { reference, ..Default::default() }.first_step(plain).unwrap()
+    }
+
+    #[test]
+    fn an_ordered_batch_stops_at_every_refusal_that_may_change() {
+        for refusal in [Reply::NeedsApproval("pay".into()), Reply::NotEnabled, Reply::DebitNotOpen]
+        {
+            let steps = [(1, 5), (2, 6), (3, 7)].map(transfer).map(with_reference);
+            let mut schedule = Schedule::new(steps.into(), Rules::V3);
+            schedule.start();
+            schedule.finish(0, refusal.clone());
+            assert_eq!(schedule.start(), [], "after {refusal:?}");
+            assert_eq!(schedule.replies, [refusal, Reply::BatchStopped, Reply::BatchStopped]);
+        }
+    }
+
+    #[test]
+    fn before_payments_are_enabled_a_plain_transfer_shares_no_call_with_one() {
+        let [plain, other] = [(1, 5), (2, 5)].map(transfer);
+        let steps = vec![plain.into(), with_reference(other)];
+        assert_eq!(Schedule::new(steps.clone(), Rules::V2).start(), [(0, Call::Transfer(plain))]);
+        assert_eq!(Schedule::new(steps, Rules::V3).start()[0].1.step_count(), 2);
+    }
+
     /// If account 50 were opened in between, a later transfer would settle, and a resend the first.
     #[test]
     fn successive_debits_of_an_account_are_forbidden_together() {
         let transfers = [(1, 50), (2, 50), (2, 50), (3, 1)].map(transfer);
-        let mut schedule = Schedule::new(transfers.map(Into::into).into());
+        let mut schedule = Schedule::new(transfers.map(Into::into).into(), Rules::V1);
         schedule.start();
         // Admission control let in only the start of the first chain.
         schedule.finish(0, Reply::Batch(vec![Reply::Forbidden]));

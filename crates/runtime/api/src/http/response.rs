@@ -6,7 +6,8 @@ use axum::response::{IntoResponse, Response};
 use ledger::{AccountReport, AccountStatus, DeclineReason, OpeningResult, StepOutcome, Timestamp};
 use schemars::JsonSchema;
 use serde::Serialize;
-use service::{PaymentReply, Reply, RetryReason, StepResult};
+use service::{PaymentReply, Reply, StepResult};
+pub(super) use wire::refusal;
 use wire::{Class, Problem};
 
 use crate::admin_json;
@@ -30,8 +31,8 @@ pub struct TransferResult {
     pub outcome: &'static str,
     /// Null if settled, held, voided or expired. Declined: insufficient_funds, unknown_account,
     /// account_blocked, account_closed, overflow, deadline_passed, too_many_holds. Conflict:
-    /// id_already_used. Forbidden: forbidden, batch_stopped, approval_required. Retry: overloaded,
-    /// other_site_serves, no_quorum, outcome_unknown, witness, draining, rate_limited,
+    /// id_already_used. Forbidden: forbidden, debit_not_open, batch_stopped, approval_required. Retry:
+    /// overloaded, other_site_serves, no_quorum, outcome_unknown, witness, draining, rate_limited,
     /// body_too_slow, not_started, disk_full. Invalid: invalid_ledger, invalid_parameter,
     /// malformed_json, missing_field, not_a_string, invalid_id, invalid_account, invalid_amount,
     /// same_account, batch_too_large, body_too_large, incomplete_body, wrong_content_type,
@@ -226,27 +227,6 @@ impl OpeningResults {
             OpeningResult::TooManyMembers => OpeningOutcome::TooManyMembers,
         };
         Self { results: results.into_iter().map(outcome).collect() }
-    }
-}
-
-/// Converts a reply that is not a success into the problem to report.
-pub(super) fn refusal(reply: Reply) -> Problem {
-    match reply {
-        Reply::Conflict => Problem::conflict(),
-        Reply::Forbidden => Problem::forbidden(),
-        Reply::LacksRole(role) => Problem::lacks_role(role),
-        Reply::NeedsApproval(act) => Problem::approval_required(&act),
-        Reply::BatchStopped => Problem::batch_stopped(),
-        Reply::UnknownAccount => Problem::unknown_account(),
-        Reply::Retry(reason) => reason.into(),
-        Reply::UnknownTransfer => Problem::unknown_transfer(),
-        Reply::BadCursor(why) => why.into(),
-        Reply::UnknownCutoff => Problem::unknown_cutoff(),
-        Reply::MachinesRefused(why) => Problem::machines_refused(why),
-        Reply::NotEnabled => Problem::not_enabled(),
-        Reply::Payment(reply) if let PaymentReply::Invalid(why) = *reply => why.into(),
-        // A reply that belongs to another kind of call.
-        _ => RetryReason::OutcomeUnknown.into(),
     }
 }
 

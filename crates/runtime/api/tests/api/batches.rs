@@ -241,7 +241,10 @@ async fn an_unopened_debit_account_stops_an_ordered_batch_and_a_foreign_one_does
         let (status, body) = bank.post("/v1/transfers/batch", batch).await;
         let results = body["results"].as_array().unwrap();
         let reasons = Vec::from_iter(results.iter().map(|it| it["reason"].as_str().unwrap_or("")));
-        assert_eq!(reasons, [&["forbidden", "", "forbidden", "forbidden"], &later[..]].concat());
+        assert_eq!(
+            reasons,
+            [&["forbidden", "", "debit_not_open", "debit_not_open"], &later[..]].concat()
+        );
         assert!(results.iter().all(|it| it["outcome"] != "retry"));
         assert_eq!((status, world.balance(2)), (200, paid));
     }
@@ -258,6 +261,26 @@ async fn a_stopped_batch_gives_the_stored_answers_of_used_ids() {
     let (_, body) = bank.post("/v1/transfers/batch", batch).await;
     let results = body["results"].as_array().unwrap();
     let reasons = Vec::from_iter(results.iter().map(|it| it["reason"].as_str().unwrap_or("")));
-    assert_eq!(reasons, ["forbidden", "", "batch_stopped", "id_already_used"]);
+    assert_eq!(reasons, ["debit_not_open", "", "batch_stopped", "id_already_used"]);
     assert_eq!((&results[1]["replayed"], world.balance(2)), (&json!(true), 8));
+}
+
+/// The limit allows a fraction of the lookups in the time that a batch has.
+#[tokio::test]
+async fn a_stopped_batch_gets_its_answers_under_a_limit_on_reads_and_is_charged_for_them() {
+    let world = World::start();
+    let limit = json!({ "limits": { "7": { "reads_per_s": 1 } } });
+    Connection::open(&world, Caller::Operator).await.post("/v1/policy", &limit).await;
+    let bank = Connection::open(&world, member(7)).await;
+    let read = async || bank.get("/v1/accounts/1").await.0;
+    until(async || read().await == 429).await;
+    let transfers =
+        Vec::from_iter((0..1_000).map(|id| order(id, if id == 0 { 50 } else { 1 }, 2, 1)));
+    let batch = json!({ "transfers": transfers, "ordered": true });
+    let (_, body) = bank.post("/v1/transfers/batch", batch).await;
+    let results = body["results"].as_array().unwrap();
+    assert_eq!(results[0]["reason"], "debit_not_open");
+    assert!(results[1..].iter().all(|it| it["reason"] == "batch_stopped"));
+    tokio::time::sleep(std::time::Duration::from_millis(1_100)).await;
+    assert_eq!((read().await, world.balance(2)), (429, 0));
 }

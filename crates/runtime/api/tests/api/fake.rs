@@ -376,6 +376,8 @@ pub struct Book {
     pub accounts: BTreeMap<AccountId, Account>,
     opened_by: BTreeMap<AccountId, Option<NonZeroU64>>,
     decisions: BTreeMap<TransferId, Decision>,
+    /// The reply to every step of a payment, and to every admin operation.
+    pub scripted: Option<Reply>,
 }
 
 impl Book {
@@ -411,6 +413,9 @@ impl Book {
                 };
                 Reply::Opened(openings.into_iter().map(open).collect())
             }
+            Call::Payment(_) | Call::AdminOp(_) if let Some(reply) = &self.scripted => {
+                reply.clone()
+            }
             other => unreachable!("{other:?} is not about the book"),
         }
     }
@@ -433,7 +438,9 @@ impl Book {
     }
 
     fn transfer(&mut self, caller: Caller, transfer: Transfer) -> Reply {
-        let Some(payer) = self.accounts.get_mut(&transfer.debit) else { return Reply::Forbidden };
+        let Some(payer) = self.accounts.get_mut(&transfer.debit) else {
+            return Reply::DebitNotOpen;
+        };
         match self.decisions.get(&transfer.id) {
             _ if !caller.acts_for(payer.member) => return Reply::Forbidden,
             Some(old) if old.transfer == transfer => {

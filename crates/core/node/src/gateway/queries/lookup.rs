@@ -23,6 +23,7 @@ pub(in crate::gateway) struct Lookup {
     /// The payment's accounts whose owners have not been read yet, and those that are the caller's.
     unread: Vec<AccountId>,
     own: Vec<AccountId>,
+    is_funding: bool,
 }
 
 impl Lookup {
@@ -36,6 +37,7 @@ impl Lookup {
             steps,
             unread,
             own,
+            is_funding: false,
         }
     }
 
@@ -57,8 +59,11 @@ impl Lookup {
     fn take_finding(&mut self, found: StepFinding, origin: CallRef, outbox: &mut Outbox) {
         if self.wanted.take_if(|wanted| *wanted == found.key).is_some()
             && let Finding::Decided(step, _) = found.finding
-            && step.decision.as_plain().is_none_or(|it| !it.transfer.is_reservation())
         {
+            if step.decision.as_plain().is_some_and(|it| it.transfer.is_reservation()) {
+                self.is_funding = true;
+                return;
+            }
             let payment = step.decision.step.payment;
             if self.steps.is_empty() && self.caller != Caller::Operator {
                 self.unread = payment.legs.as_slice().iter().map(|leg| leg.credit).collect();
@@ -82,6 +87,7 @@ impl Lookup {
             _ => !self.own.is_empty(),
         };
         match self.steps.first() {
+            None if self.is_funding => Reply::FundingId,
             None => Reply::UnknownTransfer,
             Some(first) if !is_shown(first) => Reply::Forbidden,
             Some(first) => {

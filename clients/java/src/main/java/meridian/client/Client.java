@@ -2,6 +2,7 @@ package meridian.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.Message;
 import io.grpc.ChannelCredentials;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
@@ -47,15 +48,9 @@ public final class Client implements AutoCloseable {
    */
   private static final int CURSOR_LEN_MAX = 10_000;
 
-  private static final Outcome IN_DOUBT =
-      new Outcome.Unknown(
-          "the transfer was forbidden, but an earlier attempt has no answer, and can settle if the"
-              + " debit account is opened; if the account is wrong, correct it and keep the ID");
-
-  private static final Outcome MALFORMED_IN_DOUBT =
-      new Outcome.Unknown(
-          "the transfer is malformed, but an earlier attempt with its ID has no answer, and can"
-              + " settle; correct it and keep the ID");
+  private static final String IN_DOUBT =
+      "this attempt was refused with %s, but an earlier one has no answer, and can still take"
+          + " effect; keep the ID, also if you correct the request";
 
   private static final String HELD_BACK =
       "it is held back, because an earlier transfer of its ordered batch has an unknown outcome";
@@ -67,8 +62,9 @@ public final class Client implements AutoCloseable {
                   .setReason("batch_stopped")
                   .setMessage(
                       "this transfer was not started, because an earlier one in its ordered batch"
-                          + " debits an account that is not open; correct that one, and send the"
-                          + " batch again with the same IDs"))
+                          + " was refused for a cause that can pass, such as a debit account that"
+                          + " is not open; see to that one, and send the batch again with the"
+                          + " same IDs"))
           .build();
 
   /** Completes the callers' futures, so that a slow callback cannot block the connections. */
@@ -175,31 +171,31 @@ public final class Client implements AutoCloseable {
 
   /** Pays or holds, and retries as {@link #transfer} does. */
   public CompletableFuture<PaymentOutcome> pay(Payment payment) {
-    return (pinnedTo == null ? pinned() : this).send(Codec.encode(payment));
+    return send(Codec.alone(Codec.encode(payment)));
   }
 
   /** As the payee, settles a hold. It ends whether it is settled, declined or has expired. */
   public CompletableFuture<PaymentOutcome> post(UUID id) {
-    return followUp(Wire.Call.newBuilder().setPost(Wire.Post.newBuilder().setId(Codec.encode(id))));
+    return send(Wire.Call.newBuilder().setPost(Wire.Post.newBuilder().setId(Codec.encode(id))));
   }
 
   /** As the payee, settles a part of a hold, and releases the rest. */
   public CompletableFuture<PaymentOutcome> post(UUID id, long amount) {
     var post = Wire.Post.newBuilder().setId(Codec.encode(id)).setAmount(amount);
-    return followUp(Wire.Call.newBuilder().setPost(post));
+    return send(Wire.Call.newBuilder().setPost(post));
   }
 
   /** As the payee, releases a hold. The code says why, in four letters or digits, or is empty. */
   public CompletableFuture<PaymentOutcome> voidHold(UUID id, String code) {
     var step = Wire.Void.newBuilder().setId(Codec.encode(id)).setCode(checked(code));
-    return followUp(Wire.Call.newBuilder().setVoidHold(step));
+    return send(Wire.Call.newBuilder().setVoidHold(step));
   }
 
   /** As the payee, sends all or a part of a settled transfer back. Store {@code returnId} first. */
   public CompletableFuture<PaymentOutcome> returnTransfer(
       UUID id, UUID returnId, long amount, String code) {
     var step = Wire.Return.newBuilder().setId(Codec.encode(id)).setReturnId(Codec.encode(returnId));
-    return followUp(
+    return send(
         Wire.Call.newBuilder().setReturnTransfer(step.setAmount(amount).setCode(checked(code))));
   }
 
@@ -210,8 +206,8 @@ public final class Client implements AutoCloseable {
    * {@link LedgerChanged}.
    *
    * @param ordered if true, the transfers take effect as if they had been sent one after another,
-   *     even across retries, and the batch stops at an unknown outcome or at a debit account that
-   *     is not open; otherwise they are independent
+   *     even across retries, and the batch stops at an unknown outcome or at a refusal whose
+   *     cause can pass, such as a debit account that is not open; otherwise they are independent
    */
   public List<Outcome> transferBatch(List<Transfer> transfers, boolean ordered) {
     var outcomes = payBatch(transfers.stream().map(Payment::of).toList(), ordered);
@@ -447,13 +443,11 @@ public final class Client implements AutoCloseable {
     return code;
   }
 
-  /** This client must be pinned. */
-  private CompletableFuture<PaymentOutcome> send(Wire.Payment sent) {
-    return finish(call(Codec.alone(sent)).thenCompose(reply -> outcome(sent, reply)));
-  }
-
-  private CompletableFuture<PaymentOutcome> followUp(Wire.Call.Builder call) {
-    return finish(call(call).thenApply(Codec::paymentOutcome));
+  /** Sends a call that takes one step. */
+  private CompletableFuture<PaymentOutcome> send(Wire.Call.Builder call) {
+    Client pinned = pinnedTo == null ? pinned() : this;
+    Message step = Codec.steps(call.build()).get(0);
+    return finish(pinned.call(call).thenCompose(reply -> pinned.outcome(step, reply)));
   }
 
   private static CompletableFuture<PaymentOutcome> finish(CompletableFuture<PaymentOutcome> step) {
@@ -481,7 +475,7 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Whether this part of an ordered batch debits an account that is not open. The node has seen
+   * Whether this part of an ordered batch has a refusal that may change. The node has seen
    * only the part, so the client must hold back the rest.
    *
    * @throws MeridianException.NoAnswer if that, or an outcome in the part, is unknown
@@ -491,8 +485,8 @@ public final class Client implements AutoCloseable {
     if (Arrays.stream(places).anyMatch(at -> outcomes[at] instanceof Outcome.Unknown)) {
       throw new MeridianException.NoAnswer(HELD_BACK);
     }
-    String stopped = BATCH_STOPPED.getForbidden().getReason();
-    return replies.stream().anyMatch(reply -> reply.getForbidden().getReason().equals(stopped))
+    // A node of an earlier release also says `forbidden` of a debit account that is not open.
+    return replies.stream().anyMatch(reply -> Finality.of(reply) == Finality.MAY_CHANGE)
         || IntStream.range(0, places.length)
             .filter(i -> replies.get(i).hasForbidden())
             .mapToLong(i -> all.get(places[i]).getDebit())
@@ -508,13 +502,17 @@ public final class Client implements AutoCloseable {
       var outcome =
           call(Wire.Call.newBuilder().setLookup(Wire.TransferQuery.newBuilder().setId(sent.getId())))
               .thenCompose(
-                  found -> found.hasUnknownTransfer() ? outcome(sent, BATCH_STOPPED) : send(sent));
+                  found -> isUnused(found) ? outcome(sent, BATCH_STOPPED) : send(Codec.alone(sent)));
       inFlight.add(() -> outcomes[at] = await(outcome));
       if (inFlight.size() == WINDOW) {
         inFlight.remove().run();
       }
     }
     inFlight.forEach(Runnable::run);
+  }
+
+  private static boolean isUnused(Wire.Reply found) {
+    return found.hasUnknownTransfer() && !found.getUnknownTransfer().getReason().equals("funding_id");
   }
 
   private CompletableFuture<Boolean> isForeign(long account) {
@@ -525,16 +523,21 @@ public final class Client implements AutoCloseable {
   /**
    * Returns the outcome that a node's final reply proves. This client must be pinned.
    *
-   * <p>{@code forbidden} also means that the debit account does not exist <em>yet</em>. An earlier
-   * attempt that waits in a frozen node would settle once it does. Only another member's account is
-   * forbidden for good. {@code invalid} says nothing of an earlier attempt with another content.
+   * <p>A refusal says nothing of an earlier attempt that waits in a frozen node. That may have
+   * another content, or take effect once the cause has passed, unless it debits another member's
+   * account.
    */
-  private CompletableFuture<PaymentOutcome> outcome(Wire.Payment sent, Wire.Reply reply) {
+  private CompletableFuture<PaymentOutcome> outcome(Message step, Wire.Reply reply) {
     var outcome = CompletableFuture.completedFuture(Codec.paymentOutcome(reply));
-    if (reply.hasForbidden() || reply.hasInvalid()) {
-      Outcome inDoubt = reply.hasForbidden() ? IN_DOUBT : MALFORMED_IN_DOUBT;
-      for (long debit : pinnedTo.doubts.debits(sent.getId())) {
-        outcome = outcome.thenCombine(isForeign(debit), (soFar, yes) -> yes ? soFar : inDoubt);
+    Finality finality = Finality.of(reply);
+    if (finality == Finality.NEVER_VALID || finality == Finality.MAY_CHANGE) {
+      Outcome inDoubt = new Outcome.Unknown(IN_DOUBT.formatted(Finality.reasonOf(reply)));
+      for (Message rival : pinnedTo.doubts.rivals(step)) {
+        var isHopeless =
+            rival instanceof Wire.Payment first
+                ? isForeign(first.getDebit())
+                : CompletableFuture.completedFuture(false);
+        outcome = outcome.thenCombine(isHopeless, (soFar, yes) -> yes ? soFar : inDoubt);
       }
     }
     return outcome;

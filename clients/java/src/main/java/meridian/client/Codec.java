@@ -1,6 +1,7 @@
 package meridian.client;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -63,9 +64,12 @@ final class Codec {
         Wire.PaymentBatch.newBuilder().setOrdered(ordered).addAllPayments(payments));
   }
 
-  /** The transfers and payments that a call begins. */
-  static List<Wire.Payment> payments(Wire.Call call) {
+  /** The steps that a call takes. A plain transfer counts as a payment. */
+  static List<? extends Message> steps(Wire.Call call) {
     return switch (call.getKindCase()) {
+      case POST -> List.of(call.getPost());
+      case VOID_HOLD -> List.of(call.getVoidHold());
+      case RETURN_TRANSFER -> List.of(call.getReturnTransfer());
       case TRANSFER -> List.of(plain(call.getTransfer()));
       case BATCH -> call.getBatch().getTransfersList().stream().map(Codec::plain).toList();
       case PAYMENT -> List.of(call.getPayment());

@@ -1,6 +1,7 @@
 package meridian.client;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -8,53 +9,66 @@ import java.util.Map;
 import meridian.v1.Wire;
 
 /**
- * Remembers the attempts at undecided transfers that may still be waiting in a node.
+ * Remembers the attempts at undecided transfers and steps that may still be waiting in a node.
  *
  * <p>An attempt counts from when it is sent, because another call with the same ID may be answered
  * meanwhile.
  */
 final class Doubts {
-  /** For each ID, how many attempts have each content. */
-  private final Map<ByteString, Map<Wire.Payment, Long>> attempts = new HashMap<>();
+  /** A post and a void are rivals for one step. */
+  private static final ByteString ENDING = ByteString.copyFromUtf8("ending");
+
+  /** What is decided once. {@code step} is empty for the first, and otherwise a return's ID. */
+  private record Key(ByteString id, ByteString step) {
+    static Key of(Message step) {
+      if (step instanceof Wire.Payment first) {
+        return new Key(first.getId(), ByteString.EMPTY);
+      }
+      if (step instanceof Wire.Return it) {
+        return new Key(it.getId(), it.getReturnId());
+      }
+      return new Key(step instanceof Wire.Post it ? it.getId() : ((Wire.Void) step).getId(), ENDING);
+    }
+  }
+
+  /** For each key, how many attempts have each content. */
+  private final Map<Key, Map<Message, Long>> attempts = new HashMap<>();
 
   synchronized void open(Wire.Call call) {
-    for (Wire.Payment transfer : Codec.payments(call)) {
-      var counts = attempts.computeIfAbsent(transfer.getId(), id -> new HashMap<>(2));
-      counts.merge(transfer, 1L, Long::sum);
+    for (Message step : Codec.steps(call)) {
+      attempts.computeIfAbsent(Key.of(step), key -> new HashMap<>(2)).merge(step, 1L, Long::sum);
     }
   }
 
   /** Takes a node's reply to one attempt. */
   synchronized void close(Wire.Call call, Wire.Reply reply) {
-    List<Wire.Payment> transfers = Codec.payments(call);
+    List<? extends Message> steps = Codec.steps(call);
     List<Wire.Reply> replies =
         reply.hasBatch()
             ? reply.getBatch().getRepliesList()
-            : Collections.nCopies(transfers.size(), reply);
-    for (int i = 0; i < Math.min(transfers.size(), replies.size()); i++) {
-      close(transfers.get(i), replies.get(i));
+            : Collections.nCopies(steps.size(), reply);
+    for (int i = 0; i < Math.min(steps.size(), replies.size()); i++) {
+      closeStep(steps.get(i), replies.get(i));
     }
   }
 
-  /** Returns the accounts that an unanswered attempt with this ID could still debit. */
-  synchronized List<Long> debits(ByteString id) {
-    return attempts.getOrDefault(id, Map.of()).keySet().stream()
-        .map(Wire.Payment::getDebit)
-        .distinct()
-        .toList();
+  /** Returns what the unanswered attempts at this step ask for. */
+  synchronized List<Message> rivals(Message step) {
+    return List.copyOf(attempts.getOrDefault(Key.of(step), Map.of()).keySet());
   }
 
-  private void close(Wire.Payment transfer, Wire.Reply reply) {
-    Map<Wire.Payment, Long> counts = attempts.get(transfer.getId());
-    if (counts == null || reply.getRetry().getReason() == Wire.Retry.Reason.REASON_OUTCOME_UNKNOWN) {
+  private void closeStep(Message step, Wire.Reply reply) {
+    Map<Message, Long> counts = attempts.get(Key.of(step));
+    Finality finality = Finality.of(reply);
+    if (counts == null || finality == Finality.IN_DOUBT) {
       return;
     }
-    // If one attempt is malformed, so is every other with the same content.
-    boolean isMalformed = reply.hasInvalid() && !reply.getInvalid().getReason().equals("not_enabled");
-    counts.computeIfPresent(transfer, (same, count) -> count > 1 && !isMalformed ? count - 1 : null);
-    boolean isDecided = reply.hasSettled() || reply.hasDeclined() || reply.hasHeld();
-    if (counts.isEmpty() || isDecided || reply.hasConflict()) {
-      attempts.remove(transfer.getId());
+    // A node of an earlier release also says `forbidden` of a debit account that is not open.
+    boolean endsAll =
+        finality == Finality.NEVER_VALID && (reply.hasInvalid() || !(step instanceof Wire.Payment));
+    counts.computeIfPresent(step, (same, count) -> count > 1 && !endsAll ? count - 1 : null);
+    if (counts.isEmpty() || finality == Finality.STORED) {
+      attempts.remove(Key.of(step));
     }
   }
 }

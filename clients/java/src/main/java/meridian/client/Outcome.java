@@ -22,8 +22,9 @@ public sealed interface Outcome extends PaymentOutcome {
    * not use up the ID. If an earlier attempt by this client could still settle, the outcome is
    * {@link Unknown} instead. Keep the ID when you correct the transfer.
    *
-   * <p>With the reason {@code batch_stopped}, an earlier transfer of its ordered batch debits an
-   * account that is not open.
+   * <p>The cause can pass if the reason is {@code debit_not_open}, {@code batch_stopped}, {@code
+   * not_enabled}, {@code unknown_transfer} or {@code not_settled}. An attempt from before a restart
+   * would then take effect, so keep the ID, or the return's ID.
    */
   record Rejected(String reason, String message) implements Outcome {}
 

@@ -16,12 +16,15 @@ import io.grpc.inprocess.InProcessServerBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -31,6 +34,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.client.MeridianException.LedgerChanged;
@@ -264,6 +268,62 @@ class ClientTest {
     assertEquals(FRESHLY_SETTLED, client.transferBatch(transfers, true).get(1000));
   }
 
+  record Row(Wire.Reply reply, Finality finality) {}
+
+  static List<Row> finalityTable() throws IOException {
+    var rows = new ArrayList<Row>();
+    for (String line : Files.readAllLines(Path.of("../../proto/finality.txt"))) {
+      String[] cells = line.split(" +");
+      if (!line.startsWith("#")) {
+        String reason =
+            cells[0].equals("retry")
+                ? "reason: REASON_" + cells[1].toUpperCase(Locale.ROOT)
+                : cells[1].equals("-") ? "" : "reason: '" + cells[1] + "'";
+        var finality = Finality.valueOf(cells[2].toUpperCase(Locale.ROOT));
+        rows.add(new Row(reply(cells[0] + " {" + reason + "}"), finality));
+      }
+    }
+    return rows;
+  }
+
+  @Test
+  void thePublishedTableSaysWhichRepliesAreFinal() throws IOException {
+    assertTrue(finalityTable().size() > 30);
+    finalityTable().forEach(row -> assertEquals(row.finality(), Finality.of(row.reply()), "" + row));
+    assertEquals(Finality.MAY_CHANGE, Finality.of(reply("invalid {reason: 'new'}")));
+    assertEquals(Finality.IN_DOUBT, Finality.of(reply("")));
+  }
+
+  @Test
+  void aRefusedStepIsUnknownIfTheRefusalMayChangeAndAnAttemptIsUnanswered() throws IOException {
+    List<Function<UUID, CompletableFuture<PaymentOutcome>>> steps =
+        List.of(
+            client::post, id -> client.voidHold(id, ""), id -> client.returnTransfer(id, NEW, 30, ""));
+    for (var step : steps) {
+      for (Row row : finalityTable().stream().filter(it -> !it.reply().hasRetry()).toList()) {
+        for (String first : List.of("NO_QUORUM", "OUTCOME_UNKNOWN")) {
+          home.says(reply("retry {reason: REASON_" + first + "}"), row.reply());
+          other.script = home.script;
+          assertEquals(
+              first.equals("OUTCOME_UNKNOWN") && row.finality() == Finality.MAY_CHANGE,
+              step.apply(UUID.randomUUID()).join() instanceof Outcome.Unknown,
+              first + ", and then " + row);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aPaymentThatIsNotEnabledStopsTheLaterPartsOfAnOrderedBatch() {
+    var firstPart = reply("batch {" + "replies {settled {}} ".repeat(999) + "}").toBuilder();
+    firstPart.getBatchBuilder().addReplies(reply("invalid {reason: 'not_enabled'}"));
+    home.says(
+        firstPart.build(), reply("unknown_transfer {reason: 'funding_id'}"), reply("conflict {}"));
+    other.script = home.script;
+    var transfers = debitsOf(LongStream.generate(() -> 1).limit(1001));
+    assertEquals(new Outcome.Conflict(), client.transferBatch(transfers, true).get(1000));
+  }
+
   @Test
   void newIdsAreDistinctAndCarryTheTime() {
     long before = System.currentTimeMillis();
@@ -426,7 +486,8 @@ class ClientTest {
   @Test
   void invalidIsFinalAfterAnAttemptWithTheSameContent() {
     home.script = call -> reply("retry {reason: REASON_OUTCOME_UNKNOWN}");
-    other.script = call -> reply(call.hasAccount() ? "account {}" : "invalid {}");
+    other.script =
+        call -> reply(call.hasAccount() ? "account {}" : "invalid {reason: 'invalid_amount'}");
     assertInstanceOf(Outcome.Rejected.class, pay());
   }
 

@@ -1,0 +1,55 @@
+package meridian.client;
+
+import java.util.Set;
+import meridian.v1.Wire;
+
+/**
+ * What a reply says of the request's other attempts, earlier or later. {@code proto/finality.txt}
+ * has the same rule, and a test compares the two.
+ */
+enum Finality {
+  /** The ID, or the step, has its outcome for good. */
+  STORED,
+  /** No attempt with this content can have an effect. */
+  NEVER_VALID,
+  /** The cause of this refusal can pass, and another attempt would then take effect. */
+  MAY_CHANGE,
+  /** The node does nothing more with this attempt. */
+  NOT_TAKEN,
+  /** This attempt itself may still take effect. */
+  IN_DOUBT;
+
+  private static final Set<String> NEVER_VALID_REASONS =
+      Set.of(
+          "forbidden",
+          "not_held",
+          "exceeds_hold",
+          "exceeds_original",
+          "too_many_returns",
+          "bad_reference",
+          "bad_code",
+          "bad_legs",
+          "bad_time",
+          "invalid_id",
+          "invalid_account",
+          "invalid_amount",
+          "same_account");
+
+  /** Takes the reply to one transfer or step. What this version does not know is not final. */
+  static Finality of(Wire.Reply reply) {
+    return switch (reply.getKindCase()) {
+      case SETTLED, DECLINED, HELD, VOIDED, EXPIRED, CONFLICT -> STORED;
+      case FORBIDDEN, INVALID ->
+          NEVER_VALID_REASONS.contains(reasonOf(reply)) ? NEVER_VALID : MAY_CHANGE;
+      default ->
+          switch (reply.getRetry().getReason()) {
+            case REASON_UNSPECIFIED, REASON_OUTCOME_UNKNOWN, UNRECOGNIZED -> IN_DOUBT;
+            default -> NOT_TAKEN;
+          };
+    };
+  }
+
+  static String reasonOf(Wire.Reply refusal) {
+    return (refusal.hasForbidden() ? refusal.getForbidden() : refusal.getInvalid()).getReason();
+  }
+}
