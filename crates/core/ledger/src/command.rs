@@ -5,10 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Decoder, Rows, encode};
 use crate::{
-    AdminOp, ArchiveOffset, Attribution, CutTag, Decision, Epoch, LivePosition, Mandate, MemberId,
-    Note, Opening, OpeningBatch, OpeningResult, OwnBlock, OwnChange, OwnOpening, ProposalAnswer,
-    ProposalStep, Receipt, RecentOutcome, StepDecision, StepRequest, Timestamp, Transfer,
-    TransferId, UnknownFormat, Upgrade, Uploaded, VerifyId,
+    AdminOp, ArchiveOffset, Attribution, CutTag, Decision, Epoch, KeyedStep, LivePosition, Mandate,
+    MemberId, Note, Opening, OpeningBatch, OpeningResult, OwnBlock, OwnChange, OwnOpening,
+    ProposalAnswer, ProposalStep, Receipt, RecentOutcome, StepDecision, StepRequest, Timestamp,
+    Transfer, TransferId, UnknownFormat, Upgrade, Uploaded, VerifyId,
 };
 
 /// One entry of a partition's log.
@@ -143,6 +143,8 @@ pub enum Command {
     Mandate(Box<Mandate>),
     /// Follows the switch in a new ledger's first entry, and turns the two-person rule on with it.
     BeginWithTwoPerson,
+    /// A [`Self::Proposal`] as it is logged from rules 5.
+    KeyedProposal(CallRef, Box<KeyedStep>),
 }
 
 impl Command {
@@ -185,6 +187,7 @@ impl Command {
             Self::Expire(most) => 1 + 2 * usize::from(*most),
             Self::Position(..) | Self::OpenOwn(..) => 4,
             Self::Proposal(_, asked) => 1 + asked.1.len_in_bytes() / 1024,
+            Self::KeyedProposal(_, asked) => 1 + asked.step.len_in_bytes() / 1024,
             _ => 1,
         }
     }

@@ -51,8 +51,8 @@ pub use admin::mandate::Mandate;
 pub use admin::opening_batch::OpeningBatch;
 pub use admin::operator::{BadOperatorName, OperatorName};
 pub use admin::proposals::{
-    Acts, Approval, Proposal, ProposalAnswer, ProposalNumber, ProposalQuery, ProposalRefusal,
-    ProposalStep,
+    Acts, Approval, Cover, KeySerial, KeyedStep, Proposal, ProposalAnswer, ProposalNumber,
+    ProposalQuery, ProposalRefusal, ProposalStep, Voter,
 };
 pub use admin::totals::{CutoffTotals, MemberTotals, Turnover};
 pub use backup::cut::{BackupCut, CutTag};

@@ -7,8 +7,8 @@ use std::fmt::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
 use ledger::{
-    AdminAction, AdminOp, Attribution, Change, FollowUp, OpenedSums, Opening, Payment, PaymentStep,
-    ProposalQuery, ProposalStep, ReasonCode, StepAction, TransferId,
+    AccountId, AdminAction, AdminOp, Attribution, Change, FollowUp, OpenedSums, Opening, Payment,
+    PaymentStep, ProposalQuery, ProposalStep, ReasonCode, StepAction, TransferId,
 };
 use sha2::{Digest, Sha256};
 use uuid::Uuid;
@@ -87,6 +87,15 @@ pub fn is_import(act: &str) -> bool {
     act.starts_with("open ") && act.contains(DIGEST_WORDS)
 }
 
+/// The accounts whose money or limit the act would change. An opening has none, since it names its owner.
+pub fn accounts_of_act(act: &str) -> impl Iterator<Item = AccountId> {
+    let terms = act.split(", ").next().filter(|_| !act.starts_with("open ")).unwrap_or_default();
+    terms
+        .split("account ")
+        .skip(1)
+        .filter_map(|rest| rest.split(' ').next()?.parse::<u64>().ok()?.try_into().ok())
+}
+
 /// A payment's amounts, accounts and reference, in words.
 pub fn describe_payment(Payment { debit, legs, reference, .. }: &Payment) -> String {
     let first = legs.first();
@@ -160,6 +169,33 @@ mod tests {
     use ledger::{Amount, Balance, Deadline, HoldSeconds, Leg, ReturnId, Timestamp};
 
     use super::*;
+
+    #[test]
+    fn an_act_names_the_accounts_that_it_changes_and_no_other() {
+        let account = |number: u64| AccountId::try_from(number).unwrap();
+        let (id, amount) = (TransferId(1), Amount::try_from(9).unwrap());
+        let op = |change| Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into());
+        let legs =
+            [2, 3].map(|it| Leg { credit: account(it), amount }).to_vec().try_into().unwrap();
+        let payment =
+            Payment { id, debit: account(1), legs, reference: "account 4 ".parse().unwrap() };
+        let hold = PaymentStep::first(payment, Deadline::LATEST, Some(HoldSeconds::MAX)).unwrap();
+        let opening =
+            Opening::new(account(8), 1.try_into().unwrap(), Balance(1), Default::default());
+        let calls = [
+            (PaymentCall::Begin(hold).into(), &[1, 2, 3][..]),
+            (op(Change::Fund(account(5), amount)), &[5]),
+            (op(Change::Withdraw(account(6), amount)), &[6]),
+            (op(Change::SetLimit(account(u64::MAX), 9.try_into().unwrap())), &[u64::MAX]),
+            (Call::open_accounts(vec![opening.unwrap()]), &[]),
+        ];
+        for (call, expected) in calls {
+            assert_eq!(
+                Vec::from_iter(accounts_of_act(&call.acts()[0]).map(AccountId::get)),
+                expected
+            );
+        }
+    }
 
     #[test]
     fn calls_that_differ_in_any_field_have_different_acts_that_fit_a_proposal() {

@@ -6,6 +6,7 @@
 
 mod acts;
 mod batch;
+mod credential;
 mod finality;
 mod history;
 mod machines;
@@ -29,9 +30,10 @@ use serde::{Deserialize, Serialize};
 
 pub use acts::{
     ACT_BYTES_MAX, ACTS_MAX, PROPOSAL_BYTES_MAX, PROPOSAL_SECONDS, PROPOSAL_SECONDS_MAX,
-    ProposalCall, describe_payment, is_import,
+    ProposalCall, accounts_of_act, describe_payment, is_import,
 };
 pub use batch::{Batch, Chain};
+pub use credential::Credential;
 pub use finality::Finality;
 pub use history::{HistoryStatus, ObjectsStatus, StoreStatus};
 pub use machines::MachineChange;
@@ -124,8 +126,8 @@ pub enum Call {
     Member(MemberId, Box<MemberCall>),
     /// Takes a step of a proposal, or reads the open ones. It is for operators only, and is idempotent.
     Proposal(Box<ProposalCall>),
-    /// A call that an operator makes in a member's name: see [`Self::sign`]. No client can send one.
-    Signed(Box<(Attribution, Call)>),
+    /// An operator's act or proposal: see [`Self::sign`] and [`Self::with_credential`]. No client can send one.
+    Signed(Box<(Attribution, Call, Credential)>),
     /// Records an act in the audit log, once for each ID. No client can send one.
     Note(Box<Note>),
 }
@@ -206,10 +208,24 @@ impl Call {
                     *attribution = by;
                 }
             }
-            call if call.is_in_a_members_name() => return Self::Signed((by, self).into()),
+            call if call.is_in_a_members_name() => {
+                return Self::Signed((by, self, Credential::default()).into());
+            }
             _ => {}
         }
         self
+    }
+
+    /// Adds the credential to a call that has been signed, if that may need an approval or concerns one.
+    pub fn with_credential(self, credential: impl FnOnce() -> Credential) -> Self {
+        match self.signature() {
+            None if !matches!(self, Self::Proposal(_)) => self,
+            by => Self::Signed((by.unwrap_or_default(), self.unsigned(), credential()).into()),
+        }
+    }
+
+    pub fn credential(&self) -> Credential {
+        if let Self::Signed(signed) = self { signed.2.clone() } else { Credential::default() }
     }
 
     fn is_in_a_members_name(&self) -> bool {

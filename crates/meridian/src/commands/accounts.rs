@@ -273,7 +273,7 @@ fn report(
     if *conflicts > 0 {
         let more = if *conflicts > conflicting.len() as u64 { " and more" } else { "" };
         text += &format!(
-            "\n{conflicts} already open on other terms, and unchanged: {}{more}",
+            "\n{conflicts} closed or already open on other terms, and unchanged: {}{more}",
             conflicting.join(" ")
         );
     }

@@ -311,3 +311,68 @@ fn over_http_a_refusal_names_its_act_and_an_approval_expires() {
         assert_eq!(fund().0, status);
     }
 }
+
+impl House {
+    fn propose(&self, words: &str, name: &str) -> String {
+        self.yes(&format!("{words} --as {name} --propose"))["proposal"].as_str().unwrap().to_owned()
+    }
+}
+
+#[test]
+fn an_ordered_batch_is_paid_as_far_as_any_proposals_approve_it() {
+    let house = House::start();
+    house.yes("approvals on --as alice");
+    let batch = |rows: std::ops::Range<u32>| {
+        let rows: String = rows.map(|it| format!("{},1,2,{}\n", id(it), 1 << it)).collect();
+        fs::write(house.0.path().join("rows.csv"), format!("id,debit,credit,amount\n{rows}"))
+            .unwrap();
+        "batch rows.csv --ordered"
+    };
+    let approve = |rows| {
+        let proposal = house.propose(batch(rows), "alice");
+        house.yes(&format!("approvals approve {proposal} --as bob"));
+        proposal
+    };
+    let first = approve(0..2);
+    approve(2..3);
+    house.no(&format!("{} --as alice", batch(0..5)));
+    assert_eq!(house.yes("balance 2")["balance"], "7");
+    // The rows that have been paid need no approval any more.
+    house.yes(&format!("approvals cancel {first} --as bob"));
+    approve(3..5);
+    house.yes(&format!("{} --as alice", batch(0..5)));
+    assert_eq!(house.yes("balance 2")["balance"], "31");
+}
+
+#[test]
+fn no_vote_of_a_revoked_key_counts_and_its_replacement_votes_anew() {
+    let house = House::start();
+    house.yes("approvals on --as alice");
+    let [proposed, approved] =
+        [1, 2].map(|it| format!("accounts fund 2 --amount 9 --id {}", id(it)));
+    let pending = house.propose(&proposed, "alice");
+    house.yes(&format!("approvals approve {} --as alice", house.propose(&approved, "bob")));
+    house.yes("certs revoke --operator alice");
+    assert_eq!(house.yes("approvals list")["proposals"], json!([]));
+    house.no(&format!("{approved} --as bob"));
+    let approval =
+        house.https("bob", "b1", &format!("POST /v1/proposals/{pending}/approve"), json!({}));
+    assert_eq!(approval.1["reason"], "unknown_proposal");
+    house.no(&format!("{proposed} --as bob"));
+    assert_eq!(house.yes("balance 2")["balance"], "0");
+    house.yes("certs rotate --operator alice");
+    for words in [proposed, approved] {
+        house.takes_two(&words);
+    }
+}
+
+#[test]
+fn money_is_not_proposed_for_an_account_that_has_no_owner_yet() {
+    let house = House::start();
+    let act = format!("fund account 3 with 9, ID {}", id(1));
+    let propose = || house.https("alice", "a1", "POST /v1/proposals", json!({ "acts": [act] }));
+    let (status, refusal) = propose();
+    assert_eq!((status, &refusal["reason"]), (409, &json!("unknown_account")));
+    house.yes("accounts open 3 --owner 7");
+    assert_eq!(propose().0, 200);
+}

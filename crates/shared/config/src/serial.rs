@@ -68,6 +68,14 @@ impl Serial {
         Self(RANGE | EVERY_NODE | self.0 & GENERATION)
     }
 
+    pub fn to_bytes(self) -> [u8; 16] {
+        self.0.to_be_bytes()
+    }
+
+    pub fn from_bytes(bytes: [u8; 16]) -> Self {
+        Self(u128::from_be_bytes(bytes))
+    }
+
     pub fn is_range(self) -> bool {
         self.0 & RANGE != 0
     }

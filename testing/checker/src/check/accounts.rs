@@ -40,6 +40,8 @@ struct AccountShard {
     legs: Vec<Leg>,
     /// Each hold as a debit, and its release as a credit. They change only what can be spent.
     holds: Vec<Leg>,
+    /// The room that holds reserve in the accounts that they will credit, and when they may be open.
+    reservations: foldhash::HashMap<AccountId, Vec<(Amount, Span)>>,
     declines: Vec<Decline>,
     reads: Vec<Read>,
     change_outcomes: Vec<ChangeOutcome>,
@@ -77,6 +79,10 @@ impl Accounts {
             Leg { account, change: -change, sent: held.from, acknowledged: held.to },
             Leg { account, change, sent, acknowledged: released.to },
         ]);
+    }
+
+    pub fn enter_reservation(&mut self, account: AccountId, amount: Amount, open: Span) {
+        self.of(account).reservations.entry(account).or_default().push((amount, open));
     }
 
     /// Records a decline. `account` is the debit account if the reason was insufficient funds, and
@@ -169,6 +175,7 @@ impl AccountShard {
                 legs,
                 timeline,
                 holds: &held,
+                reservations: self.reservations.get(&id).map_or(&[], Vec::as_slice),
                 settings,
                 change_outcomes,
             });
@@ -224,6 +231,7 @@ pub(super) struct Account<'a> {
     pub legs: &'a [Leg],
     pub timeline: &'a Timeline,
     pub holds: &'a Timeline,
+    reservations: &'a [(Amount, Span)],
     pub settings: &'a AccountSettings,
     pub change_outcomes: &'a [ChangeOutcome],
 }
@@ -286,6 +294,12 @@ impl Account<'_> {
         self.holds.possible_by(span.to).1.debits - self.holds.certain_before(span.from).1.credits
     }
 
+    pub fn most_reserved(&self, span: Span) -> i128 {
+        let open =
+            self.reservations.iter().filter(|(_, it)| it.from <= span.to && span.from <= it.to);
+        open.map(|(amount, _)| i128::from(amount.get())).sum()
+    }
+
     pub fn overflows(&self, change: i128) -> bool {
         i128::from(self.opening.balance.0) + change > i64::MAX.into()
     }
@@ -306,7 +320,9 @@ impl Account<'_> {
                 );
                 verdict.report(Promise::P6, explanation);
             }
-        } else if !self.overflows(possible.credits + amount) {
+        } else if !self.overflows(
+            possible.credits + self.most_reserved(Span { from: sent, to: answered }) + amount,
+        ) {
             // No debit is subtracted here. Even an acknowledged debit may not have been posted yet,
             // so its amount may still count towards an overflow.
             let explanation =

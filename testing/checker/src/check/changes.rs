@@ -47,15 +47,19 @@ impl Account<'_> {
             (Refusal::AccountBlocked, Change::Fund(..)) => self
                 .settings
                 .may_be_blocked_or_suspended(self.opening.account, self.opening.member, span),
-            (Refusal::FundsHeld, Change::Close(_) | Change::SetLimit(..)) => {
-                self.most_held(span) > 0
+            (Refusal::FundsHeld, Change::Close(_)) => {
+                self.most_held(span) + self.most_reserved(span) > 0
             }
+            (Refusal::FundsHeld, Change::SetLimit(..)) => self.most_held(span) > 0,
             (Refusal::NotEmpty, Change::Close(_)) => (least, most) != (0, 0),
             (Refusal::LimitInUse, Change::SetLimit(_, limit)) => {
                 least + i128::from(limit.get()) < 0
             }
-            (Refusal::Overflow, Change::Fund(_, amount)) => self
-                .overflows(self.timeline.possible_by(span.to).1.credits + i128::from(amount.get())),
+            (Refusal::Overflow, Change::Fund(_, amount)) => self.overflows(
+                self.timeline.possible_by(span.to).1.credits
+                    + self.most_reserved(span)
+                    + i128::from(amount.get()),
+            ),
             _ => false,
         }
     }

@@ -22,7 +22,7 @@ scripts![
 ];
 
 /// Lets half a second pass, in which the `short` nodes are within their reserve.
-fn report_space(world: &mut World, short: Nodes) {
+pub(super) fn report_space(world: &mut World, short: Nodes) {
     for _ in 0..2 {
         for node in world.running().iter() {
             let free_bytes = if short.has(node) { 1 } else { 9 };

@@ -10,6 +10,7 @@ use ledger::{
 use node::{CallId, Input, Message};
 use service::{Call, Caller, Cursor, FeedQuery, PaymentCall, PaymentHistory, PaymentReply, Reply};
 
+use super::full_disks::report_space;
 use super::helpers::{P0, append};
 use super::scripts;
 use crate::clock::{WallClock, ms};
@@ -32,6 +33,7 @@ scripts![
     returns_race_for_one_number: FirstRules,
     accounts_change_under_their_holds: FirstRules,
     posts_compete_for_the_room_in_an_account: FirstRules,
+    hold_is_posted_or_voided_although_the_disks_are_full: FirstRules,
     many_holds_expire_at_once_in_an_idle_cluster: FirstRules,
     hold_outlasts_a_power_loss_and_a_site: FirstRules,
     old_transfer_is_returned_from_the_archive: FirstRules,
@@ -233,6 +235,24 @@ fn posts_compete_for_the_room_in_an_account(world: &mut World) {
     let outcomes = ids.map(|id| follow(world, B1, id, POST)).map(|call| outcome(world, call));
     let has_both = [Settled, Declined(Overflow)].iter().all(|&it| outcomes.contains(&Some(it)));
     check!(has_both, "the posts get {outcomes:?}");
+}
+
+/// It would otherwise expire meanwhile.
+fn hold_is_posted_or_voided_although_the_disks_are_full(world: &mut World) {
+    switch_and_quiesce(world);
+    let [posted, voided] = [(); 2].map(|()| begin(world, 0, &[(1, 10)], 9));
+    report_space(world, ALL);
+    for (id, ending, outcome) in
+        [(posted, POST, Settled), (voided, FollowUp::Void(Default::default()), Voided)]
+    {
+        let call = follow(world, B1, id, ending);
+        expect_outcome(world, call, outcome);
+    }
+    let call = follow(world, B1, posted, give_back(1, 1));
+    world.expect("the return is answered", |world| world.clients.reply(call).is_some());
+    let reply = world.clients.reply(call);
+    check!(reply == Some(&Reply::Retry(service::RetryReason::DiskFull)), "a return gets {reply:?}");
+    report_space(world, W);
 }
 
 fn many_holds_expire_at_once_in_an_idle_cluster(world: &mut World) {

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::model::account_table::Row;
 use crate::model::booking::{PostingSource, book};
 use crate::{
-    AccountId, AccountStatus, AdminOpId, Amount, DeclineReason, MemberId, OverdraftLimit,
-    Partition, Record, Rules,
+    Account, AccountId, AccountStatus, AdminOpId, Amount, MemberId, OverdraftLimit, Partition,
+    Record, Rules,
 };
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -110,7 +110,7 @@ pub enum Refusal {
     LimitInUse,
     #[error("the balance would pass 9223372036854775807")]
     Overflow,
-    #[error("the account's open holds need these funds; wait until they have ended")]
+    #[error("the account's open holds need it or its funds; wait until they have ended")]
     FundsHeld,
     #[error("the account cannot spend that much")]
     InsufficientFunds,
@@ -172,6 +172,7 @@ impl Partition {
         let mut account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
         require(account.balance.0 == 0, Refusal::NotEmpty)?;
         require(self.held_funds.get(id) == 0, Refusal::FundsHeld)?;
+        require(self.reserved_room.get(id) == 0, Refusal::FundsHeld)?;
         account.status = AccountStatus::Closed;
         Ok(())
     }
@@ -185,11 +186,20 @@ impl Partition {
         Ok(())
     }
 
+    /// The account, if the issuer may move its money. From rules 5 its member's own block does not count,
+    /// because the member could set that again after each unblock.
+    fn open_to_issuer(&self, id: AccountId) -> Result<Account, Refusal> {
+        let account =
+            if self.rules() >= Rules::V5 { self.without_own_block(id) } else { self.account(id) };
+        let account = account.ok_or(Refusal::UnknownAccount)?;
+        require(account.status != AccountStatus::Closed, Refusal::AccountClosed)?;
+        require(account.status == AccountStatus::Open, Refusal::AccountBlocked)?;
+        Ok(account)
+    }
+
     fn fund(&mut self, order: AdminOpId, id: AccountId, amount: Amount) -> Result<(), Refusal> {
+        self.free_room(self.open_to_issuer(id)?, amount).or(Err(Refusal::Overflow))?;
         let mut account = self.accounts.get_mut(id).ok_or(Refusal::UnknownAccount)?;
-        let status = account.account(&self.state.suspended).status;
-        require(status != AccountStatus::Closed, Refusal::AccountClosed)?;
-        require(status == AccountStatus::Open, Refusal::AccountBlocked)?;
         let balance = account.balance.credit(amount).ok_or(Refusal::Overflow)?;
         book(
             &mut account,
@@ -202,13 +212,10 @@ impl Partition {
     }
 
     fn withdraw(&mut self, order: AdminOpId, id: AccountId, amount: Amount) -> Result<(), Refusal> {
+        self.open_to_issuer(id)?;
         let mut account = self.accounts.get_mut(id).ok_or(Refusal::UnknownAccount)?;
-        let balance = account.after_debit(amount, self.held_funds.get(id), &self.state.suspended);
-        let balance = balance.map_err(|reason| match reason {
-            DeclineReason::AccountBlocked => Refusal::AccountBlocked,
-            DeclineReason::AccountClosed => Refusal::AccountClosed,
-            _ => Refusal::InsufficientFunds,
-        })?;
+        let balance = account.after_spending(amount, self.held_funds.get(id));
+        let balance = balance.ok_or(Refusal::InsufficientFunds)?;
         let (source, change) = (PostingSource::Issuer(order), (-amount.signed(), balance));
         book(&mut account, source, change, &mut self.state, &mut self.records);
         Ok(())

@@ -5,8 +5,8 @@
 //!
 //! | Pass | What happens to a mandate's commands |
 //! |---|---|
-//! | 1 | They are barred, or else the partitions of their accounts are told to mark the feeds |
-//! | 2 | Barred ones stay undecided. The outcomes of the others are kept for the audit log |
+//! | 1 | They are barred or not |
+//! | 2 | Barred ones stay undecided. The others have the feeds marked, and their outcomes kept for the audit log |
 //! | 3 | Barred openings and changes are left out. The outcomes are reported in the next epoch |
 //!
 //! Invariant: while the two-person rule is on, no grave command takes effect without an approval that has
@@ -17,10 +17,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{Directive, Report};
-use crate::commit::message::Votes;
+use crate::commit::message::{Verdicts, Votes};
 use crate::{
     Approval, Attribution, AuditAction, CallRef, Command, Entry, Event, Leg, OwnAct, OwnChange,
-    Partition, Payment, PaymentKind, PaymentStep, StepDecision, Transfer,
+    Partition, Payment, PaymentKind, PaymentStep, Rules, StepDecision, Transfer,
 };
 
 /// Says that the entry's commands with this origin are an operator's.
@@ -82,6 +82,18 @@ fn step_of(command: &Command) -> Option<(CallRef, Option<PaymentStep>)> {
     plain.or(command.step().map(|it| (it.origin, Some(it.step))))
 }
 
+/// What marks each posting and notice of the step as an operator's.
+fn marks_of(step: &PaymentStep) -> impl Iterator<Item = (PaymentKind, Transfer)> {
+    let Payment { id, debit, ref legs, .. } = step.payment;
+    let legs = legs.as_slice().iter().map(move |&Leg { credit, amount }| Transfer {
+        id,
+        debit,
+        credit,
+        amount,
+    });
+    legs.filter_map(|leg| Some((PaymentKind::of(step.action)?, leg)))
+}
+
 impl Partition {
     /// The first pass.
     pub(crate) fn read_mandates(&mut self, entry: &Entry, votes: &mut [Votes]) {
@@ -100,18 +112,56 @@ impl Partition {
         if self.mandates.by_origin.is_empty() {
             return;
         }
+        if self.rules() >= Rules::V5 {
+            return self.bar_mixed_rounds(entry);
+        }
+        // The earlier rules mark a step before they know whether a member's request has won its key.
         for (origin, step) in entry.commands.iter().filter_map(step_of) {
-            if let Some(PaymentStep { payment: Payment { id, debit, legs, .. }, action }) = step
-                && let Some(kind) = PaymentKind::of(action)
+            if let Some(step) = step
                 && self.mandates.of(origin).is_some()
                 && !self.mandates.bars(origin)
             {
-                for &Leg { credit, amount } in legs.as_slice() {
-                    let mark = Directive::ByOperator(kind, Transfer { id, debit, credit, amount });
-                    for account in [debit, credit] {
-                        votes[self.placement().of_account(account).index()].directives.push(mark);
+                for (kind, leg) in marks_of(&step) {
+                    for account in [leg.debit, leg.credit] {
+                        let votes = &mut votes[self.placement().of_account(account).index()];
+                        votes.directives.push(Directive::ByOperator(kind, leg));
                     }
                 }
+            }
+        }
+    }
+
+    /// An approval may cover only the start of a chain. A late copy of the whole chain, from an earlier
+    /// round of the same call, must not pass under it.
+    fn bar_mixed_rounds(&mut self, entry: &Entry) {
+        let is_two_person = self.is_two_person();
+        for command in &entry.commands {
+            if let Command::Mandate(mandate) = command
+                && let Some((latest, is_barred)) =
+                    self.mandates.by_origin.get_mut(&mandate.origin.0)
+            {
+                *is_barred |= is_two_person && latest.is_grave && latest.round != mandate.round;
+            }
+        }
+    }
+
+    /// The second pass calls this for a request that has won its key. No other request for its ID can be
+    /// decided in this epoch, so the marks fit no member's.
+    #[inline]
+    pub(crate) fn mark_if_operators(
+        &mut self,
+        origin: CallRef,
+        step: impl FnOnce() -> PaymentStep,
+        verdicts: &mut [Verdicts],
+    ) {
+        if self.mandates.of(origin).is_none() || self.rules() < Rules::V5 {
+            return;
+        }
+        for mark @ (_, leg) in marks_of(&step()).filter(|it| !it.1.is_reservation()) {
+            self.state.oversight.operators_legs.insert(mark);
+            for account in [leg.debit, leg.credit] {
+                let verdicts = &mut verdicts[self.placement().of_account(account).index()];
+                verdicts.booking.get_or_insert_default().operators_legs.push(mark);
             }
         }
     }

@@ -54,7 +54,7 @@ pub(crate) enum Directive {
     Verify(VerifyId),
     Cut(CutTag),
     Upgrade(Rules),
-    /// Any partition sends this one, about its own entry: see `mandate`.
+    /// Before rules 5, any partition sends this one, about its own entry: see `mandate`.
     ByOperator(PaymentKind, Transfer),
     /// A new limit that lacks an approval. Only the account's partition knows whether it needs one. It
     /// has the round of the mandate.
@@ -185,6 +185,10 @@ impl Partition {
                 }
                 Command::Proposal(origin, asked) if oversees => {
                     let answer = self.take_proposal_step(asked.0, asked.1);
+                    events.push(Event::Proposal(origin, Box::new(answer.into())));
+                }
+                Command::KeyedProposal(origin, asked) if oversees => {
+                    let answer = self.take_keyed_step(*asked);
                     events.push(Event::Proposal(origin, Box::new(answer.into())));
                 }
                 _ => {}

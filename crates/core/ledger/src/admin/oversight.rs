@@ -43,6 +43,9 @@ impl Partition {
             state.oversight.is_on = true;
             state.oversight.log = ArchivedLog::new(state.dedup_window.least_len());
         }
+        if state.rules >= Rules::V5 {
+            state.voting_keys.get_or_insert_default();
+        }
         state.oversight.operators_legs.clear();
         self.mandates.clear();
     }

@@ -8,7 +8,11 @@
 //!
 //! Invariant: a proposal's number is that of its audit entry, so it never stands for other content.
 //! Otherwise a proposer could swap the content while the approver was reading it.
+//!
+//! Invariant: from rules 5, a proposal is void once a key that proposed or approved it is revoked. The
+//! ledger does not hold the revocations, so each question and each step names the [`Voter`]s to leave out.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -16,7 +20,7 @@ use std::sync::Arc;
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attribution, AuditAction, OperatorName, Partition, Timestamp};
+use crate::{AccountId, Attribution, AuditAction, OperatorName, Partition, Rules, Timestamp};
 
 const OPEN_MAX: usize = 10_000;
 const OPEN_BYTES_MAX: usize = 16 << 20;
@@ -45,6 +49,38 @@ pub struct Approval {
     pub proposed_by: OperatorName,
     pub approved_by: OperatorName,
     pub expires: Timestamp,
+}
+
+/// The serial number of an operator's certificate.
+pub type KeySerial = [u8; 16];
+
+/// Who has proposed or approved something. A vote from before rules 5 has no key.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct Voter {
+    pub name: OperatorName,
+    pub key: Option<KeySerial>,
+}
+
+/// The keys of each proposal's proposer and approver. Only the admin partition has any.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct VotingKeys(RedBlackTreeMapSync<ProposalNumber, [Option<KeySerial>; 2]>);
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct KeyedStep {
+    pub by: Attribution,
+    pub key: KeySerial,
+    pub step: ProposalStep,
+    /// Their proposals are dropped first.
+    pub revoked: BTreeSet<Voter>,
+}
+
+/// An approval for the first `len` of the acts that were asked about.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Cover {
+    pub approval: Approval,
+    pub len: usize,
+    /// Whose keys must not have been revoked.
+    pub voters: Vec<Voter>,
 }
 
 /// Each step may be repeated.
@@ -85,12 +121,18 @@ pub enum ProposalAnswer {
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize, thiserror::Error)]
 pub enum ProposalRefusal {
-    #[error("no open proposal has this number; it may have expired, or have been cancelled")]
+    #[error(
+        "no open proposal has this number; it may have expired or been cancelled, or a key that voted for it may have been revoked"
+    )]
     Unknown,
     #[error("you proposed this, so another operator must approve it")]
     OwnProposal,
     #[error("too many proposals are open; cancel some, or wait until they expire")]
     TooMany,
+    #[error(
+        "account {0} does not exist, so an approval could not say whose it is; open it first, or leave it out"
+    )]
+    UnknownAccount(AccountId),
 }
 
 /// Each with the bytes of its acts. Those that have expired are dropped at the next step.
@@ -98,39 +140,108 @@ pub enum ProposalRefusal {
 pub(crate) struct Proposals(RedBlackTreeMapSync<ProposalNumber, (Proposal, usize)>);
 
 impl Partition {
-    fn open_proposals(&self, from: Bound<ProposalNumber>) -> impl Iterator<Item = &Proposal> {
+    fn open_proposals(
+        &self,
+        from: Bound<ProposalNumber>,
+        revoked: &BTreeSet<Voter>,
+    ) -> impl Iterator<Item = &Proposal> {
         let all = self.state.oversight.proposals.0.range((from, Bound::Unbounded));
-        all.map(|(_, (proposal, _))| proposal).filter(|proposal| self.time() < proposal.expires)
+        all.map(|(_, (proposal, _))| proposal).filter(|it| self.is_open(it, revoked))
     }
 
-    pub fn proposals(&self, query: ProposalQuery) -> ProposalAnswer {
+    fn is_open(&self, proposal: &Proposal, revoked: &BTreeSet<Voter>) -> bool {
+        self.time() < proposal.expires && !self.voters_of(proposal).any(|it| revoked.contains(&it))
+    }
+
+    /// There are none before rules 5, when a revoked key could not be told from its replacement.
+    fn voters_of(&self, proposal: &Proposal) -> impl Iterator<Item = Voter> + use<> {
+        let all = self.state.voting_keys.as_ref();
+        let keys = all.map(|it| it.0.get(&proposal.number).copied().unwrap_or_default());
+        let names = [Some(proposal.proposed_by), proposal.approved_by];
+        let votes = names.into_iter().zip(keys.into_iter().flatten());
+        votes.filter_map(|(name, key)| Some(Voter { name: name?, key }))
+    }
+
+    /// Those of all open proposals, or `None` before rules 5.
+    pub fn voters(&self) -> Option<BTreeSet<Voter>> {
+        self.state.voting_keys.as_ref()?;
+        let nobody = BTreeSet::new();
+        let open = self.open_proposals(Bound::Unbounded, &nobody);
+        Some(open.flat_map(|it| self.voters_of(it)).collect())
+    }
+
+    pub fn proposals(&self, query: ProposalQuery, revoked: &BTreeSet<Voter>) -> ProposalAnswer {
         match query {
-            ProposalQuery::One(number) => self.open_proposal(number).into(),
+            ProposalQuery::One(number) => self.open_proposal(number, revoked).into(),
             ProposalQuery::After(number) => {
                 let abridged = |it: &Proposal| Proposal {
                     acts: Arc::new(it.acts.iter().take(LISTED_ACTS_MAX).cloned().collect()),
                     ..*it
                 };
-                let open = self.open_proposals(Bound::Excluded(number));
+                let open = self.open_proposals(Bound::Excluded(number), revoked);
                 let proposals = open.take(LISTED_MAX).map(abridged).collect();
                 ProposalAnswer::List { is_two_person: self.is_two_person(), proposals }
             }
         }
     }
 
-    fn open_proposal(&self, number: ProposalNumber) -> Result<Proposal, ProposalRefusal> {
-        let first = self.open_proposals(Bound::Included(number)).next();
+    fn open_proposal(
+        &self,
+        number: ProposalNumber,
+        revoked: &BTreeSet<Voter>,
+    ) -> Result<Proposal, ProposalRefusal> {
+        let first = self.open_proposals(Bound::Included(number), revoked).next();
         first.filter(|it| it.number == number).cloned().ok_or(ProposalRefusal::Unknown)
     }
 
-    /// The approval of an open proposal that has all these acts.
-    pub fn approval_of(&self, acts: &[String]) -> Option<Approval> {
-        self.open_proposals(Bound::Unbounded).find_map(|it| {
-            let Proposal { number: proposal, proposed_by, expires, .. } = *it;
-            let approval =
-                Approval { proposal, proposed_by, approved_by: it.approved_by?, expires };
-            acts.iter().all(|act| it.acts.contains(act)).then_some(approval)
-        })
+    /// The first approval that covers the longest start of these acts. Before rules 5 it must cover them all,
+    /// since nothing would keep a late copy of the rest from passing under it.
+    pub fn approval_of(&self, acts: &[String], revoked: &BTreeSet<Voter>) -> Option<Cover> {
+        let least = if self.rules() >= Rules::V5 { acts.len().min(1) } else { acts.len() };
+        let approved = self.open_proposals(Bound::Unbounded, revoked).filter_map(|it| {
+            let len = acts.iter().take_while(|&act| it.acts.contains(act)).count();
+            (len >= least).then_some((it, it.approved_by?, len))
+        });
+        let (found, approved_by, len) = approved.min_by_key(|&(.., len)| Reverse(len))?;
+        let Proposal { number: proposal, proposed_by, expires, .. } = *found;
+        let approval = Approval { proposal, proposed_by, approved_by, expires };
+        Some(Cover { approval, len, voters: self.voters_of(found).collect() })
+    }
+
+    pub(crate) fn take_keyed_step(
+        &mut self,
+        KeyedStep { by, key, step, revoked }: KeyedStep,
+    ) -> Result<Proposal, ProposalRefusal> {
+        self.drop_ended_proposals(&revoked);
+        let (audited, place) = (
+            self.audit_entry_count(),
+            match step {
+                ProposalStep::Propose { .. } => Some(0),
+                ProposalStep::Approve(_) => Some(1),
+                ProposalStep::Cancel(_) => None,
+            },
+        );
+        let proposal = self.take_proposal_step(by, step)?;
+        // A repeat writes no audit entry, and is no vote.
+        if let Some(place) = place.filter(|_| self.audit_entry_count() > audited)
+            && let Some(VotingKeys(all)) = &mut self.state.voting_keys
+        {
+            let mut keys = all.get(&proposal.number).copied().unwrap_or_default();
+            keys[place] = Some(key);
+            all.insert_mut(proposal.number, keys);
+        }
+        Ok(proposal)
+    }
+
+    fn drop_ended_proposals(&mut self, revoked: &BTreeSet<Voter>) {
+        let all = self.state.oversight.proposals.0.values().map(|(proposal, _)| proposal);
+        let ended = all.filter(|it| !self.is_open(it, revoked)).map(|it| it.number);
+        Vec::from_iter(ended).into_iter().for_each(|number| self.drop_proposal(number));
+    }
+
+    fn drop_proposal(&mut self, number: ProposalNumber) {
+        self.state.oversight.proposals.0.remove_mut(&number);
+        self.state.voting_keys.iter_mut().for_each(|keys| _ = keys.0.remove_mut(&number));
     }
 
     pub(crate) fn take_proposal_step(
@@ -138,15 +249,14 @@ impl Partition {
         by: Attribution,
         step: ProposalStep,
     ) -> Result<Proposal, ProposalRefusal> {
-        let (now, all) = (self.time(), &mut self.state.oversight.proposals.0);
-        let expired = all.values().filter(|(it, _)| it.expires <= now).map(|(it, _)| it.number);
-        Vec::from_iter(expired).iter().for_each(|number| _ = all.remove_mut(number));
+        let nobody = BTreeSet::new();
+        self.drop_ended_proposals(&nobody);
         match step {
             ProposalStep::Propose { acts, seconds } => self.propose(by, acts, seconds),
             ProposalStep::Approve(number) => self.approve(by, number),
             ProposalStep::Cancel(number) => {
-                let proposal = self.open_proposal(number)?;
-                self.state.oversight.proposals.0.remove_mut(&number);
+                let proposal = self.open_proposal(number, &nobody)?;
+                self.drop_proposal(number);
                 self.write_audit_entry(by, None, AuditAction::Cancelled(number));
                 Ok(proposal)
             }

@@ -97,9 +97,9 @@ fn without_transfers(body: &Body) -> Body {
             let (steps, quotes) = (steps.clone(), quotes.clone());
             Body::Votes(Votes { directives, stable, reports, steps, quotes, ..Votes::default() })
         }
-        Body::Verdicts(Verdicts { ids: _, credits: _, steps, debits }) => {
-            let (steps, debits) = (steps.clone(), debits.clone());
-            Body::Verdicts(Verdicts { steps, debits, ..Verdicts::default() })
+        Body::Verdicts(Verdicts { ids: _, credits: _, steps, debits, booking }) => {
+            let (steps, debits, booking) = (steps.clone(), debits.clone(), booking.clone());
+            Body::Verdicts(Verdicts { steps, debits, booking, ..Verdicts::default() })
         }
     }
 }

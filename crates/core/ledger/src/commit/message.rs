@@ -4,7 +4,7 @@
 //! and verdicts name no transfer. They are lists in the order of the requests that they answer.
 //!
 //! The steps of payments travel in a second part of each message, and the debits of ordered batches in a
-//! third. Each is left out if it is empty.
+//! third. Verdicts may have a fourth, the [`Booking`]. Each is left out if it is empty.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -15,7 +15,9 @@ use crate::commit::receipt::ReceiptChecksums;
 use crate::commit::shared::SharedBody;
 use crate::encoding::{Sink, encode};
 use crate::payments::message::{StepRequests, StepVerdicts, StepVotes};
-use crate::{DeclineReason, Epoch, Outcome, PartitionId, Request, Timestamp, Transfer};
+use crate::{
+    DeclineReason, Epoch, MemberId, Outcome, PartitionId, PaymentKind, Request, Timestamp, Transfer,
+};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct PassMessage {
@@ -46,6 +48,7 @@ enum Encoded<
     Debits,
     Quotes,
     Outcomes,
+    Booking,
 > {
     Requests(Requests),
     Votes(Votes),
@@ -56,6 +59,7 @@ enum Encoded<
     OrderedRequests(Requests, Option<StepRequests>, Debits),
     OrderedVotes(Votes, Option<StepVotes>, Quotes),
     OrderedVerdicts(Verdicts, Option<StepVerdicts>, Outcomes),
+    BookedVerdicts(Verdicts, Option<StepVerdicts>, Outcomes, Booking),
 }
 
 impl Serialize for Body {
@@ -66,6 +70,9 @@ impl Serialize for Body {
             }
             Self::Votes(it) if !it.quotes.is_empty() => {
                 Encoded::OrderedVotes(it, it.steps.as_ref(), &it.quotes)
+            }
+            Self::Verdicts(it @ Verdicts { booking: Some(booking), .. }) => {
+                Encoded::BookedVerdicts(it, it.steps.as_ref(), &it.debits, booking)
             }
             Self::Verdicts(it) if !it.debits.is_empty() => {
                 Encoded::OrderedVerdicts(it, it.steps.as_ref(), &it.debits)
@@ -104,6 +111,9 @@ impl<'de> Deserialize<'de> for Body {
             Encoded::OrderedVotes(it, steps, quotes) => Self::Votes(Votes { steps, quotes, ..it }),
             Encoded::OrderedVerdicts(it, steps, debits) => {
                 Self::Verdicts(Verdicts { steps, debits, ..it })
+            }
+            Encoded::BookedVerdicts(it, steps, debits, booking) => {
+                Self::Verdicts(Verdicts { steps, debits, booking: Some(booking), ..it })
             }
         })
     }
@@ -148,6 +158,10 @@ pub(crate) enum CreditVote {
     Decline(DeclineReason),
     /// The amount fits alone, but might overflow together with the epoch's other credits.
     Postpone,
+    /// From rules 5, for the first leg of a post that has several. It names the account's owner.
+    AcceptForPayee(MemberId),
+    /// Likewise for a later leg, whose account this member has blocked.
+    AcceptUnlessPayeeIs(MemberId),
 }
 
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -160,6 +174,18 @@ pub(crate) struct Verdicts {
     pub steps: Option<Box<StepVerdicts>>,
     #[serde(skip)]
     pub debits: Vec<Option<Outcome>>,
+    #[serde(skip)]
+    pub booking: Option<Box<Booking>>,
+}
+
+/// From rules 5, what the third pass needs to know about an entry and its requests do not say.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) struct Booking {
+    /// For each leg of a step, how many of the plain credits come before it in the entry. It is empty
+    /// unless a plain transfer is chained, since no other must keep its place behind a step.
+    pub credits_before: Vec<usize>,
+    /// The legs of the operators' requests that have won their keys.
+    pub operators_legs: Vec<(PaymentKind, Transfer)>,
 }
 
 impl Body {
@@ -186,6 +212,7 @@ impl Body {
                 credits: Vec::new(),
                 steps: None,
                 debits: Vec::new(),
+                booking: None,
             }),
         }
     }
@@ -212,7 +239,7 @@ impl Body {
                 steps: None,
                 quotes,
             }) => ids.len() + credits.len() + directives.len() + reports.len() + quotes.len() == 0,
-            Self::Verdicts(Verdicts { ids, credits, steps: None, debits }) => {
+            Self::Verdicts(Verdicts { ids, credits, steps: None, debits, booking: None }) => {
                 ids.is_empty() && credits.is_empty() && debits.is_empty()
             }
             _ => false,

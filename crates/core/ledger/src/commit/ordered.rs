@@ -14,13 +14,19 @@
 //!
 //! Invariant (P6): it is declined for funds only if the higher one does not. In between it stays
 //! undecided, like the rest of its chain, and its gateway logs it alone in its account's partition.
+//!
+//! The credits of earlier logs and commands, and the ends of holds, are booked before the batch. From rules 5
+//! the higher figure counts them. Otherwise a statement could show the funds for a debit that was declined.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use crate::commit::message::{CreditVote, Requests, Votes};
 use crate::model::booking::{PostingSource, book};
 use crate::{
-    AccountId, Command, DeclineReason, Divergence, Entry, Map, Outcome, Partition, Rules, Transfer,
+    AccountId, Amount, Command, DeclineReason, Divergence, Entry, Map, Outcome, Partition,
+    PaymentStep, Rules, StepAction, Transfer,
 };
 
 /// Asks an account's partition for a quote, and later to post the debit.
@@ -42,8 +48,28 @@ pub(crate) enum Quote {
 }
 
 /// By how much an entry's ordered transfers have changed each balance so far.
-#[derive(Default)]
-pub(crate) struct Tally(Map<AccountId, i128>);
+pub(crate) struct Tally<'a> {
+    changes: Map<AccountId, i128>,
+    entry: &'a Entry,
+    /// What the entry's other commands would credit to each account, once that has been needed.
+    other_credits: Option<Map<AccountId, i128>>,
+}
+
+impl<'a> Tally<'a> {
+    pub fn of(entry: &'a Entry) -> Self {
+        Self { changes: Map::default(), entry, other_credits: None }
+    }
+
+    fn other_credits(&mut self, account: AccountId) -> i128 {
+        let sums = self.other_credits.get_or_insert_with(|| {
+            let others = self.entry.commands.iter().filter(|it| !it.is_ordered());
+            let plain = others.clone().filter_map(Command::request).map(|it| it.transfer);
+            let legs = others.filter_map(Command::step).flat_map(|it| credited_by(&it.step));
+            sums(plain.map(|it| (it.credit, it.amount)).chain(legs))
+        });
+        sums.get(&account).copied().unwrap_or_default()
+    }
+}
 
 impl Partition {
     /// The first pass quotes each debit's account, from the state in which the epoch began.
@@ -53,7 +79,7 @@ impl Partition {
             return;
         }
         let mut rows = self.accounts.find_all(debits().map(|it| it.debit)).into_iter();
-        let mut wanted = sums(debits());
+        let mut wanted = sums(debits().map(|it| (it.debit, it.amount)));
         for command in &entry.commands {
             let (account, amount) = match command {
                 Command::Transfer(it) | Command::Chained(it) => {
@@ -66,8 +92,11 @@ impl Partition {
             };
             wanted.get_mut(&account).into_iter().for_each(|sum| *sum += amount.wide());
         }
+        let counts_gains = self.rules() >= Rules::V5;
+        let mut gains = if counts_gains { self.releasable(entry, &wanted) } else { Map::default() };
         for (requests, votes) in requests.iter().zip(votes) {
-            let own = sums(requests.debits.iter().map(|it| it.transfer));
+            let own =
+                sums(requests.debits.iter().map(|it| (it.transfer.debit, it.transfer.amount)));
             let quote = |(&Debit { transfer, .. }, row): (_, Option<_>)| {
                 let Some(row) = row.filter(|_| !transfer.is_reservation()) else {
                     return Quote::Decline(DeclineReason::UnknownAccount);
@@ -77,10 +106,27 @@ impl Partition {
                 let rivals = wanted[&transfer.debit] - own[&transfer.debit];
                 // However much the rivals want, they cannot take more than there is.
                 let least = (most - rivals).max(most.min(0));
+                let most = most + gains.get(&account.id).copied().unwrap_or_default();
                 account.status.refusal().map_or(Quote::Funds { least, most }, Quote::Decline)
             };
             votes.quotes = requests.debits.iter().zip(&mut rows).map(quote).collect();
+            // These are booked before any later log's batch. Their own log's second pass counts them itself.
+            for (account, amount) in
+                credits_in(requests).filter(|it| counts_gains && wanted.contains_key(&it.0))
+            {
+                *gains.entry(account).or_default() += amount.wide();
+            }
         }
+    }
+
+    /// The most that the holds which this entry ends could release in each of these accounts.
+    fn releasable(&self, entry: &Entry, accounts: &Map<AccountId, i128>) -> Map<AccountId, i128> {
+        let expires = entry.commands.iter().any(|it| matches!(it, Command::Expire(_)));
+        let endings = entry.commands.iter().filter_map(Command::step).map(|it| &it.step);
+        let payers = endings.filter(|it| it.ends_a_hold()).map(|it| it.payment.debit);
+        let payers = BTreeSet::from_iter(payers);
+        let released = accounts.keys().filter(|it| expires || payers.contains(it));
+        released.map(|&account| (account, self.held(account))).collect()
     }
 
     /// The second pass decides an ordered transfer whose ID is new. Returns `None` if its outcome
@@ -89,26 +135,36 @@ impl Partition {
         &self,
         transfer: Transfer,
         (quote, credit_vote): (Quote, CreditVote),
-        Tally(changes): &mut Tally,
+        tally: &mut Tally,
     ) -> Option<Outcome> {
         if self.rules() < Rules::V3 {
             return None;
         }
-        let change = |account| changes.get(&account).copied().unwrap_or_default();
-        let needed = transfer.amount.wide() - change(transfer.debit);
+        let change = |account| tally.changes.get(&account).copied();
+        let needed = transfer.amount.wide() - change(transfer.debit).unwrap_or_default();
+        let (payees_change, is_v5) = (change(transfer.credit), self.rules() >= Rules::V5);
         let reason = match (quote, credit_vote) {
             (Quote::Decline(reason), _) => reason,
-            (Quote::Funds { most, .. }, _) if needed > most => DeclineReason::InsufficientFunds,
+            (Quote::Funds { most, .. }, _) if needed > most => {
+                if is_v5 && needed <= most + tally.other_credits(transfer.debit) {
+                    return None;
+                }
+                DeclineReason::InsufficientFunds
+            }
             (Quote::Funds { least, .. }, _) if needed > least => return None,
             (_, CreditVote::Postpone) => return None,
-            // The vote did not know of the room that earlier debits have made.
-            (_, CreditVote::Decline(DeclineReason::Overflow)) if change(transfer.credit) < 0 => {
+            // The vote did not know of the room that earlier debits have made. Those of other logs are
+            // booked before an earlier credit of this batch.
+            (_, CreditVote::Decline(DeclineReason::Overflow))
+                if payees_change.is_some_and(|it| is_v5 || it < 0) =>
+            {
                 return None;
             }
             (_, CreditVote::Decline(reason)) => reason,
+            (_, CreditVote::AcceptForPayee(_) | CreditVote::AcceptUnlessPayeeIs(_)) => return None,
             (_, CreditVote::Accept) => {
-                *changes.entry(transfer.debit).or_default() -= transfer.amount.wide();
-                *changes.entry(transfer.credit).or_default() += transfer.amount.wide();
+                *tally.changes.entry(transfer.debit).or_default() -= transfer.amount.wide();
+                *tally.changes.entry(transfer.credit).or_default() += transfer.amount.wide();
                 return Some(Outcome::Settled);
             }
         };
@@ -135,9 +191,26 @@ impl Partition {
     }
 }
 
-/// The sum of the amounts for each debit account.
-fn sums(transfers: impl Iterator<Item = Transfer>) -> Map<AccountId, i128> {
+/// The sum of the amounts for each account.
+fn sums(amounts: impl Iterator<Item = (AccountId, Amount)>) -> Map<AccountId, i128> {
     let mut sums = Map::default();
-    transfers.for_each(|it| *sums.entry(it.debit).or_default() += it.amount.wide());
+    amounts.for_each(|(account, amount)| *sums.entry(account).or_default() += amount.wide());
     sums
+}
+
+/// What the step credits to each leg's account, if it settles.
+fn credited_by(step: &PaymentStep) -> impl Iterator<Item = (AccountId, Amount)> {
+    let legs = step.payment.legs.as_slice().iter().filter(|_| moves_money(step));
+    legs.map(|leg| (leg.credit, leg.amount))
+}
+
+fn moves_money(step: &PaymentStep) -> bool {
+    !matches!(step.action, StepAction::Hold(..) | StepAction::Void(_))
+}
+
+/// What these requests credit to the receiver's accounts, if all settle.
+fn credits_in(requests: &Requests) -> impl Iterator<Item = (AccountId, Amount)> {
+    let legs = requests.steps.iter().flat_map(|it| &it.legs).filter(|it| moves_money(&it.step));
+    let legs = legs.filter_map(|it| it.leg()).map(|leg| (leg.credit, leg.amount));
+    requests.credits.iter().map(|it| (it.credit, it.amount)).chain(legs)
 }

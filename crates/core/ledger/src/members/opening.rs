@@ -65,7 +65,12 @@ impl Partition {
             if state.payments.is_off() || sender != AuditLog::ADMIN_PARTITION {
                 OwnChange::NotEnabled
             } else if let Some(row) = self.accounts.get(account) {
-                opening.if_owned_by(row.member)
+                match opening.if_owned_by(row.member) {
+                    OwnChange::AlreadyMade if self.is_known_as_closed(row) => {
+                        OwnChange::AccountClosed
+                    }
+                    vote => vote,
+                }
             } else if state.suspended.contains(&member) {
                 OwnChange::MemberSuspended
             } else if state.positions.members.contains_key(&member) || newcomers.contains(&member) {

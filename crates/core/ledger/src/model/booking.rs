@@ -10,14 +10,15 @@ use crate::model::account_table::{Row, RowMut};
 use crate::model::new_records::NewRecords;
 use crate::partition::State;
 use crate::{
-    AccountId, AdminOpId, Balance, FeedChecksum, Opening, OpeningResult, Partition, PaymentKind,
-    Posting, PostingDetail, Record, Transfer, TransferId,
+    AccountId, AccountStatus, AdminOpId, Balance, FeedChecksum, Opening, OpeningResult, Partition,
+    PaymentKind, Posting, PostingDetail, Record, Rules, Transfer, TransferId,
 };
 
 impl Partition {
     pub(crate) fn open(&mut self, opening: Opening) -> OpeningResult {
         let row = Row::opened(opening, self.records.end(), &self.state.placement);
         match self.accounts.get(row.id) {
+            Some(known) if self.is_known_as_closed(known) => OpeningResult::Conflict,
             Some(known) if (known.member, known.terms) == (row.member, row.terms) => {
                 OpeningResult::AlreadyOpen
             }
@@ -33,6 +34,11 @@ impl Partition {
                 OpeningResult::Opened
             }
         }
+    }
+
+    /// Before rules 5, an opening takes a closed account for an open one.
+    pub(crate) fn is_known_as_closed(&self, row: &Row) -> bool {
+        row.status == AccountStatus::Closed && self.rules() >= Rules::V5
     }
 
     pub(crate) fn add_account(&mut self, opening: Opening, row: Row) {

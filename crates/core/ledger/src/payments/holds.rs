@@ -138,7 +138,7 @@ impl HeldFunds {
         self.alarm.is_raised()
     }
 
-    fn change(&mut self, account: AccountId, by: i128) {
+    pub fn change(&mut self, account: AccountId, by: i128) {
         for sums in &mut self.copies {
             let held = sums.entry(account).or_default();
             *held += by;

@@ -47,7 +47,7 @@ pub(crate) struct StepVotes {
 pub(crate) struct StepVerdicts {
     pub keys: Vec<Option<StepOutcome>>,
     pub legs: Vec<Option<StepOutcome>>,
-    /// The holds that have expired, if the receiver is their home or has their payee's account.
+    /// The holds that have expired, if the receiver is their home or has an account that they concern.
     pub expired: Vec<Payment>,
     /// Whether each account must be opened.
     pub openings: Vec<bool>,

@@ -25,6 +25,7 @@
 //! | `prefetch` | What each pass brings into the CPU's cache before it begins |
 //! | `codec` | Fast forms of the derived encodings |
 //! | `holds` | The open holds of a partition's accounts |
+//! | `incoming` | The room that those reserve in the accounts that they will credit |
 //! | `notice` | What a step leaves in the members' feeds |
 //!
 //! None of this happens before [`Rules::PAYMENTS`](crate::Rules::PAYMENTS).
@@ -32,6 +33,7 @@
 pub(crate) mod basis;
 mod codec;
 pub(crate) mod holds;
+pub(crate) mod incoming;
 pub(crate) mod message;
 pub(crate) mod notice;
 pub(crate) mod passes;

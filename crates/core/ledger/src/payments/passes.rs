@@ -8,6 +8,8 @@
 //!
 //! Invariant: a step has one outcome for all its legs, which are posted in one epoch (P12).
 
+use std::collections::BTreeSet;
+
 use crate::commit::message::{CreditVote, Requests, Verdicts, Votes};
 use crate::commit::passes::{Claim, Claimant};
 use crate::model::account_table::Row;
@@ -16,8 +18,8 @@ use crate::payments::holds::HoldKey;
 use crate::payments::message::{LegRequest, StepRequests, StepVerdicts};
 use crate::{
     AccountId, CallRef, Command, DeclineReason, Divergence, Entry, Event, Notice, Partition,
-    Payment, PaymentKind, PaymentStep, RecentStep, StepAction, StepDecision, StepOutcome,
-    StepRequest,
+    Payment, PaymentKind, PaymentStep, Placement, RecentStep, Rules, StepAction, StepDecision,
+    StepOutcome, StepRequest,
 };
 
 /// A step of this partition's entry, with the votes on it.
@@ -25,9 +27,26 @@ pub(crate) struct Ballot<'a> {
     request: &'a StepRequest,
     is_new: bool,
     /// The first decline among its legs, or else any postponement.
-    legs: CreditVote,
+    legs: LegsVote,
     /// The outcome of a post or a void, once the holds have been ended.
     ending: Option<StepOutcome>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum LegsVote {
+    Accept,
+    Decline(DeclineReason),
+    Postpone,
+}
+
+impl Ballot<'_> {
+    /// Tells each leg's partition where the step stands among the plain transfers.
+    pub fn note_places(&self, placement: Placement, verdicts: &mut [Verdicts]) {
+        for receiver in self.request.step.payment.credit_partitions(placement) {
+            let Verdicts { credits, booking, .. } = &mut verdicts[receiver.index()];
+            booking.get_or_insert_default().credits_before.push(credits.len());
+        }
+    }
 }
 
 // The first pass.
@@ -48,7 +67,7 @@ impl Partition {
         let mut claims = Vec::new();
         for (sender, (requests, votes)) in requests.iter().zip(votes).enumerate() {
             for (place, request) in requests.steps.iter().flat_map(|it| &it.legs).enumerate() {
-                let PaymentStep { payment: Payment { legs, .. }, action } = &request.step;
+                let PaymentStep { payment: Payment { id, legs, .. }, action } = &request.step;
                 let leg = request.leg().ok_or(Divergence::Message)?;
                 // Legs to one account that fit only one at a time would be postponed for ever.
                 let together = legs.total_to(leg.credit).unwrap_or(leg.amount);
@@ -57,12 +76,20 @@ impl Partition {
                 } else {
                     self.account(leg.credit)
                 };
-                let room = account.ok_or(DeclineReason::UnknownAccount);
-                let room = room.and_then(|it| it.room_for(together));
-                let vote = room.map_or_else(CreditVote::Decline, |_| CreditVote::Accept);
+                let is_reserved =
+                    *action == StepAction::Post && self.has_reserved(leg.credit, *id, together);
+                let room = account.ok_or(DeclineReason::UnknownAccount).and_then(|it| {
+                    if is_reserved { it.room_for(together) } else { self.free_room(it, together) }
+                });
+                let vote = room.map_or_else(CreditVote::Decline, |_| self.acceptance(request));
                 votes.steps.get_or_insert_default().legs.push(vote);
+                let takes_room = match action {
+                    StepAction::Hold(..) => self.rules() >= Rules::V5,
+                    StepAction::Void(_) => false,
+                    _ => !is_reserved,
+                };
                 if let Ok(room) = room
-                    && !matches!(action, StepAction::Hold(..) | StepAction::Void(_))
+                    && takes_room
                 {
                     let (account, amount, total) = (leg.credit, leg.amount, legs.total());
                     let claimant = Claimant::Leg(place);
@@ -71,6 +98,19 @@ impl Partition {
             }
         }
         Ok(claims)
+    }
+
+    /// The payee's block of any leg's account stops a post, but only the first leg's partition knows
+    /// who the payee is.
+    fn acceptance(&self, request: &LegRequest) -> CreditVote {
+        let PaymentStep { payment: Payment { legs, .. }, action } = &request.step;
+        let needs_owners =
+            *action == StepAction::Post && legs.as_slice().len() > 1 && self.rules() >= Rules::V5;
+        match request.leg().filter(|_| needs_owners).and_then(|leg| self.account(leg.credit)) {
+            Some(it) if request.place == 0 => CreditVote::AcceptForPayee(it.member),
+            Some(it) if it.status.refusal().is_some() => CreditVote::AcceptUnlessPayeeIs(it.member),
+            _ => CreditVote::Accept,
+        }
     }
 }
 
@@ -88,7 +128,11 @@ impl Partition {
         for command in &entry.commands {
             if let Some(request) = command.step() {
                 counted.resize(votes.len(), (0, 0));
-                ballots.push(self.count(request, votes, &mut counted).ok_or(Divergence::Message)?);
+                let ballot = self.count(request, votes, &mut counted).ok_or(Divergence::Message)?;
+                if ballot.is_new {
+                    self.mark_if_operators(request.origin, || request.step, verdicts);
+                }
+                ballots.push(ballot);
             } else if let &Command::Expire(most) = command {
                 for _ in 0..most {
                     match self.state.payments.holds.earliest() {
@@ -112,15 +156,26 @@ impl Partition {
         votes: &[&Votes],
         counted: &mut [(usize, usize)],
     ) -> Option<Ballot<'a>> {
-        let (payment, mut legs) = (&request.step.payment, CreditVote::Accept);
+        let (payment, mut legs, mut payee) = (&request.step.payment, LegsVote::Accept, None);
         let home = self.placement().of_id(payment.id).index();
         let is_new = *votes[home].steps.as_ref()?.keys.get(counted[home].0)?;
         let is_new = is_new && !self.mandates.bars(request.origin);
         counted[home].0 += 1;
         for voter in payment.credit_partitions(self.placement()).map(|it| it.index()) {
-            let vote = *votes[voter].steps.as_ref()?.legs.get(counted[voter].1)?;
+            let vote = match *votes[voter].steps.as_ref()?.legs.get(counted[voter].1)? {
+                CreditVote::AcceptForPayee(owner) => {
+                    payee = Some(owner);
+                    LegsVote::Accept
+                }
+                CreditVote::AcceptUnlessPayeeIs(owner) if payee == Some(owner) => {
+                    LegsVote::Decline(DeclineReason::AccountBlocked)
+                }
+                CreditVote::Accept | CreditVote::AcceptUnlessPayeeIs(_) => LegsVote::Accept,
+                CreditVote::Decline(reason) => LegsVote::Decline(reason),
+                CreditVote::Postpone => LegsVote::Postpone,
+            };
             counted[voter].1 += 1;
-            if vote != CreditVote::Accept && !matches!(legs, CreditVote::Decline(_)) {
+            if vote != LegsVote::Accept && !matches!(legs, LegsVote::Decline(_)) {
                 legs = vote;
             }
         }
@@ -135,8 +190,10 @@ impl Partition {
         let payment = self.release_hold(key)?;
         self.notify(payment.debit, &self.expiry_of(payment).step, StepOutcome::Expired)?;
         let home = self.placement().of_id(payment.id);
-        let payee = self.placement().of_account(payment.legs.first().credit);
-        for receiver in [home].into_iter().chain((payee != home).then_some(payee)) {
+        // From rules 5 each leg's account has room to release. Before, only the payee is told.
+        let legs = if self.rules() >= Rules::V5 { usize::MAX } else { 1 };
+        let legs = payment.credit_partitions(self.placement()).take(legs);
+        for receiver in BTreeSet::from_iter(legs.chain([home])) {
             verdicts[receiver.index()].steps.get_or_insert_default().expired.push(payment);
         }
         Ok(())
@@ -160,11 +217,11 @@ impl Partition {
             return self.expire(key, verdicts).map(|()| None);
         }
         let payer = self.without_own_block(step.payment.debit).ok_or(Divergence::CheckValue)?;
-        let outcome = match payer.status.refusal().map_or(legs, CreditVote::Decline) {
+        let outcome = match payer.status.refusal().map_or(legs, LegsVote::Decline) {
             _ if step.action != StepAction::Post => StepOutcome::Voided,
-            CreditVote::Accept => StepOutcome::Settled,
-            CreditVote::Decline(reason) => StepOutcome::Declined(reason),
-            CreditVote::Postpone => return Ok(None),
+            LegsVote::Accept => StepOutcome::Settled,
+            LegsVote::Decline(reason) => StepOutcome::Declined(reason),
+            LegsVote::Postpone => return Ok(None),
         };
         self.release_hold(key)?;
         self.debit_payer(step, outcome)?;
@@ -201,13 +258,13 @@ impl Partition {
     fn draw_funds(
         &mut self,
         step: &PaymentStep,
-        legs: CreditVote,
+        legs: LegsVote,
     ) -> Result<Option<StepOutcome>, Divergence> {
         let decline = |reason| Ok(Some(StepOutcome::Declined(reason)));
         let payer = match (self.able_payer(step), legs) {
-            (Err(reason), _) | (_, CreditVote::Decline(reason)) => return decline(reason),
-            (_, CreditVote::Postpone) => return Ok(None),
-            (Ok(row), CreditVote::Accept) => row.member,
+            (Err(reason), _) | (_, LegsVote::Decline(reason)) => return decline(reason),
+            (_, LegsVote::Postpone) => return Ok(None),
+            (Ok(row), LegsVote::Accept) => row.member,
         };
         let expires = step.expires_if_held_at(self.time());
         if let Some(expires) = expires {
@@ -256,11 +313,16 @@ impl Partition {
 // The third pass.
 impl Partition {
     /// Completes the steps that one partition has decided, and the holds that have expired there.
+    /// The first few legs may be done already.
     pub(crate) fn finish_steps(
         &mut self,
         requests: &Requests,
         verdicts: &Verdicts,
+        legs_done: usize,
     ) -> Result<(), Divergence> {
+        for place in legs_done..requests.steps.as_ref().map_or(0, |it| it.legs.len()) {
+            self.finish_leg(requests, verdicts, place)?;
+        }
         let (no_requests, no_verdicts) = (StepRequests::default(), StepVerdicts::default());
         let requests = requests.steps.as_deref().unwrap_or(&no_requests);
         let verdicts = verdicts.steps.as_deref().unwrap_or(&no_verdicts);
@@ -268,18 +330,6 @@ impl Partition {
             != (verdicts.keys.len(), verdicts.legs.len(), verdicts.openings.len())
         {
             return Err(Divergence::Message);
-        }
-        for (request, &outcome) in requests.legs.iter().zip(&verdicts.legs) {
-            match outcome {
-                Some(StepOutcome::Settled) => {
-                    self.credit_leg(request).ok_or(Divergence::Message)?
-                }
-                Some(outcome) if request.place == 0 => {
-                    let payee = request.step.payment.legs.first().credit;
-                    self.notify(payee, &request.step, outcome)?;
-                }
-                _ => {}
-            }
         }
         for (request, &outcome) in requests.keys.iter().zip(&verdicts.keys) {
             match outcome {
@@ -291,6 +341,7 @@ impl Partition {
         }
         for &payment in &verdicts.expired {
             let (expiry, payee) = (self.expiry_of(payment), payment.legs.first().credit);
+            payment.legs.as_slice().iter().for_each(|it| self.release_room(it.credit, payment.id));
             if self.placement().of_account(payee) == self.id() {
                 self.notify(payee, &expiry.step, expiry.outcome)?;
             }
@@ -299,6 +350,30 @@ impl Partition {
             }
         }
         self.finish_openings(&requests.openings, &verdicts.openings)
+    }
+
+    pub(crate) fn finish_leg(
+        &mut self,
+        requests: &Requests,
+        verdicts: &Verdicts,
+        place: usize,
+    ) -> Result<(), Divergence> {
+        let request = requests.steps.as_ref().and_then(|it| it.legs.get(place));
+        let outcome = verdicts.steps.as_ref().and_then(|it| it.legs.get(place));
+        let (request, &outcome) = request.zip(outcome).ok_or(Divergence::Message)?;
+        let Some(outcome) = outcome else { return Ok(()) };
+        let (step, account) = (&request.step, request.leg().ok_or(Divergence::Message)?.credit);
+        if step.ends_a_hold() {
+            self.release_room(account, step.payment.id);
+        } else if outcome == StepOutcome::Held {
+            let sum = step.payment.legs.total_to(account).ok_or(Divergence::Message)?;
+            self.reserve_room(account, step.payment.id, sum);
+        }
+        match outcome {
+            StepOutcome::Settled => self.credit_leg(request).ok_or(Divergence::Message),
+            _ if request.place == 0 => self.notify(account, step, outcome),
+            _ => Ok(()),
+        }
     }
 
     fn credit_leg(&mut self, request: &LegRequest) -> Option<()> {

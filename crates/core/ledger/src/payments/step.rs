@@ -138,7 +138,7 @@ impl PaymentStep {
         Transfer::new(id, debit, leg.credit, leg.amount).ok().filter(|&it| Self::from(it) == *self)
     }
 
-    pub(crate) fn ends_a_hold(&self) -> bool {
+    pub fn ends_a_hold(&self) -> bool {
         matches!(self.action, StepAction::Post | StepAction::Void(_) | StepAction::Expire)
     }
 

@@ -15,6 +15,7 @@ mod proofs;
 mod random;
 mod receipts;
 mod replica;
+mod rules_5;
 mod times;
 mod transfers;
 mod upgrades;

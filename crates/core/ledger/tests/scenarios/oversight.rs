@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use meridian_ledger::Change::{Block, Fund, SetLimit, SetTwoPerson, Withdraw};
 use meridian_ledger::{
     AdminAction, AdminOp, Approval, ArchiveOffset, Attribution, AuditAction, CallRef, Change,
-    Command, Event, FeedItem, Mandate, Note, PaymentKind, Proposal, ProposalAnswer,
+    Command, Event, FeedItem, KeyedStep, Mandate, Note, PaymentKind, Proposal, ProposalAnswer,
     ProposalRefusal, ProposalStep, Rules, StepOutcome, StepRequest, Timestamp, TransferId, Upgrade,
+    Voter,
 };
 
 use crate::bank::{ADMIN, Bank, account, opening, transfer};
@@ -51,7 +52,11 @@ impl Bank {
 
     fn approval_of(&self, acts: &[&str]) -> Option<Approval> {
         let acts = Vec::from_iter(acts.iter().map(ToString::to_string));
-        self.replica(ADMIN).partition().approval_of(&acts)
+        self.replica(ADMIN)
+            .partition()
+            .approval_of(&acts, &BTreeSet::new())
+            .filter(|it| it.len == acts.len())
+            .map(|it| it.approval)
     }
 
     fn approve(&mut self) -> Option<Approval> {
@@ -300,4 +305,59 @@ fn a_funding_that_has_reserved_no_id_takes_effect_only_until_the_switch() {
     bank.finish();
     assert_eq!(bank.statement(1), [(30, 30)]);
     assert!(matches!(bank.replica(ADMIN).events.last(), Some(Event::AdminOpUndecided(..))));
+}
+
+fn voter(name: &str, key: u8) -> Voter {
+    Voter { name: by(name).operator, key: Some([key; 16]) }
+}
+
+impl Bank {
+    fn vote(&mut self, voter: Voter, step: ProposalStep, revoked: &[Voter]) -> Option<Proposal> {
+        let (by, revoked) = (by(&voter.name.to_string()), revoked.iter().copied().collect());
+        let step = KeyedStep { by, key: voter.key.unwrap(), step, revoked };
+        self.queue(ADMIN, Command::KeyedProposal(CALL, step.into()));
+        self.run_epoch();
+        let Some(Event::Proposal(_, answer)) = self.replica(ADMIN).events.last() else { panic!() };
+        if let ProposalAnswer::One(it) = &**answer { Some(it.clone()) } else { None }
+    }
+}
+
+#[test]
+fn a_proposal_is_void_once_the_key_of_either_of_its_votes_is_revoked() {
+    let (alice, bob, carol) = (voter("alice", 1), voter("bob", 2), voter("carol", 3));
+    for revoked in [alice, bob] {
+        let mut bank = Bank::with_two_person();
+        let number = bank.vote(alice, propose("it"), &[]).unwrap().number;
+        bank.vote(bob, ProposalStep::Approve(number), &[]).unwrap();
+        // A repeat with another key does not take the vote over.
+        bank.vote(voter("alice", 4), propose("it"), &[]).unwrap();
+        bank.vote(voter("bob", 5), ProposalStep::Approve(number), &[]).unwrap();
+        let checkpoints = bank.checkpoints();
+        bank.restart(checkpoints);
+        bank.finish();
+        let admin = bank.replica(ADMIN).partition();
+        assert_eq!(admin.voters(), Some([alice, bob].into()));
+        let is_approved = |revoked| admin.approval_of(&["it".into()], &[revoked].into()).is_some();
+        assert_eq!([carol, revoked].map(is_approved), [true, false]);
+        assert_eq!(bank.vote(carol, ProposalStep::Approve(number), &[revoked]), None);
+        let anew = bank.vote(carol, propose("it"), &[]).unwrap();
+        assert!(anew.number != number && anew.approved_by.is_none());
+    }
+}
+
+#[test]
+fn a_late_copy_of_a_chain_does_not_pass_under_the_approval_of_its_start() {
+    let mut bank = Bank::with_two_person();
+    let (approval, log) = (bank.approve(), bank.partition_of(1));
+    let chain = [transfer(1, 1, 2, 5), transfer(2, 1, 2, 90)];
+    let approved =
+        Mandate { origin: CALL, attribution: by("alice"), is_grave: true, approval, round: 1 };
+    bank.send_chain(&chain);
+    bank.queue(log, mandate(None));
+    for outcome in [None, Some(meridian_ledger::Outcome::Settled)] {
+        bank.send(&chain[..1]);
+        bank.queue(log, Command::Mandate(approved.into()));
+        bank.finish();
+        assert_eq!(chain.map(|it| bank.outcome(it)), [outcome, None]);
+    }
 }

@@ -1,11 +1,11 @@
-//! The gateway's part in admin operations, notes and proposals, and in reading cut-offs and the audit log.
+//! The gateway's part in admin operations and notes, and in reading cut-offs and the audit log.
 //! All of these go to the admin partition.
 
 use ledger::{
     AdminOp, AdminOutcome, ArchiveOffset, AuditLog, AuditRequest, CallRef, Command, CutoffNumber,
     Epoch, Note, RecentOutcome, ScanResult, StepKey,
 };
-use service::{AUDIT_PAGE_MAX, Caller, ProposalCall, Reply, RetryReason};
+use service::{AUDIT_PAGE_MAX, Caller, Reply, RetryReason};
 
 use crate::message::{Query, Request, Response};
 use crate::outbox::{Outbox, Source};
@@ -24,7 +24,6 @@ pub(super) enum AdminTask {
         is_single: bool,
         starts: u32,
     },
-    Proposal(Box<ProposalCall>),
 }
 
 pub(super) enum Write {
@@ -89,14 +88,6 @@ impl AdminTask {
                     Query::Audit(*request),
                 );
             }
-            Self::Proposal(call) => match &**call {
-                ProposalCall::Step(by, step) => {
-                    outbox.log(partition, Command::Proposal(origin, (*by, step.clone()).into()))
-                }
-                ProposalCall::Read(query) => {
-                    outbox.read(partition, origin, Query::Proposals(*query))
-                }
-            },
         }
     }
 
@@ -150,7 +141,6 @@ impl AdminTask {
             (Self::Write { .. }, Response::Busy(_)) => {
                 Some(Reply::Retry(RetryReason::OutcomeUnknown))
             }
-            (Self::Proposal(_), Response::Proposal(answer)) => Some(Reply::Proposal(answer)),
             _ => None,
         }
     }

@@ -3,9 +3,13 @@
 //!
 //! The task runs first, as if it needed none. So a retry of a finished act gets its stored answer after
 //! the approval has expired, and a ledger without the two-person rule takes no further round.
+//!
+//! A mandate has one approval. A chain is therefore cut where that ends, and the API offers the rest again.
 
-use ledger::{Attribution, AuditLog, CallRef, Command, Mandate, PartitionId};
-use service::{Call, Caller, Reply, RetryReason};
+use std::collections::BTreeSet;
+
+use ledger::{Attribution, AuditLog, CallRef, Command, Cover, Mandate, PartitionId, Voter};
+use service::{Call, Caller, Credential, Reply, RetryReason};
 
 use super::task::Task;
 use crate::message::{Query, Response};
@@ -17,13 +21,19 @@ pub(super) struct OperatorTask {
     /// Its origin is filled in when it is logged.
     mandate: Mandate,
     seeks_approval: bool,
+    /// While it does, the places of the acts that it asks about.
+    unanswered: Vec<usize>,
+    credential: Credential,
+    /// The voters that have been met, and whose keys are revoked.
+    revoked: BTreeSet<Voter>,
 }
 
 impl OperatorTask {
-    pub fn new(task: Task, call: Call, attribution: Attribution) -> Self {
+    pub fn new(task: Task, call: Call, attribution: Attribution, credential: Credential) -> Self {
         let (origin, is_grave) = (CallRef(0), call.is_grave());
         let mandate = Mandate { origin, attribution, is_grave, approval: None, round: 0 };
-        Self { task, call, mandate, seeks_approval: false }
+        let (unanswered, revoked) = Default::default();
+        Self { task, call, mandate, seeks_approval: false, unanswered, credential, revoked }
     }
 
     pub fn involves(&self, test: &dyn Fn(PartitionId) -> bool) -> bool {
@@ -32,7 +42,10 @@ impl OperatorTask {
 
     pub fn start(&mut self, origin: CallRef, outbox: &mut Outbox) {
         if self.seeks_approval {
-            let query = Query::Approval(self.call.acts().into());
+            let acts = self.call.acts();
+            let acts = self.unanswered.iter().filter_map(|&place| acts.get(place).cloned());
+            let query =
+                Query::Approval(self.mandate.round, (acts.collect(), self.revoked.clone()).into());
             outbox.read(AuditLog::ADMIN_PARTITION, origin, query);
         } else {
             outbox.accompany(self.mandate(origin), |outbox| self.task.start(origin, outbox));
@@ -54,12 +67,21 @@ impl OperatorTask {
             Response::NeedsApproval(round) if round == self.mandate.round => {
                 self.mandate.round = round.checked_add(1)?;
                 self.seeks_approval = true;
+                self.unanswered = match &self.task {
+                    Task::Transfer(chain) => chain.unanswered_places(),
+                    _ => vec![0],
+                };
             }
-            Response::Approval { found: None, is_two_person: true } if self.seeks_approval => {
+            // It is about other acts, if some have been answered since.
+            Response::Approval { round, .. } if round != self.mandate.round => return None,
+            Response::Approval { found: None, is_two_person: true, .. } if self.seeks_approval => {
                 return Some(self.refuse());
             }
-            Response::Approval { found, .. } if self.seeks_approval => {
-                (self.mandate.approval, self.seeks_approval) = (found.map(|it| *it), false);
+            Response::Approval { found: None, .. } if self.seeks_approval => {
+                (self.mandate.approval, self.seeks_approval) = (None, false);
+            }
+            Response::Approval { found: Some(cover), .. } if self.seeks_approval => {
+                self.take(*cover)?
             }
             _ if self.seeks_approval => return None,
             response => {
@@ -70,6 +92,24 @@ impl OperatorTask {
         }
         self.start(origin, outbox);
         None
+    }
+
+    /// Takes the approval, or notes its revoked voters for the next question. Returns `None` for a late
+    /// answer to an earlier question.
+    fn take(&mut self, Cover { approval, len, mut voters }: Cover) -> Option<()> {
+        voters.retain(|it| self.credential.has_revoked(it));
+        if !voters.is_empty() {
+            let known = self.revoked.len();
+            self.revoked.extend(voters);
+            return (self.revoked.len() > known).then_some(());
+        }
+        if let (Task::Transfer(chain), Some(&uncovered)) =
+            (&mut self.task, self.unanswered.get(len))
+        {
+            chain.cut_at(uncovered);
+        }
+        (self.mandate.approval, self.seeks_approval) = (Some(approval), false);
+        Some(())
     }
 
     /// A chain keeps the answers of those transfers that had been decided before.

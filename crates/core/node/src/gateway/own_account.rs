@@ -2,6 +2,9 @@
 //!
 //! The ledger checks the owner itself, and each command is idempotent without an ID: an opening by its
 //! account's number, and a block by the revision that it makes.
+//!
+//! A block that names no revision first logs revision 0, which changes nothing and shows the present one. It
+//! then names the next, and never another. Otherwise it could block again after a lost answer and an unblock.
 
 use ledger::{
     AccountId, AuditLog, CallRef, Command, MemberId, OwnBlock, OwnChange, OwnOpening, PartitionId,
@@ -29,7 +32,7 @@ impl OwnAccountTask {
 
     /// An odd revision is a block, so an account that was seen blocked keeps its revision.
     pub fn block(member: MemberId, account: AccountId, seen: Option<u32>, at: &Placement) -> Self {
-        let (partition, revision) = (at.of_account(account), Some(seen.unwrap_or(0) | 1));
+        let (partition, revision) = (at.of_account(account), Some(seen.map_or(0, |it| it | 1)));
         Self { partition, member, account, revision, blocks_anyway: seen.is_none() }
     }
 
@@ -64,18 +67,20 @@ impl OwnAccountTask {
             return None;
         }
         let done = |replayed, block_revision| MemberReply::Changed { replayed, block_revision };
+        let is_probe = self.blocks_anyway && tried == Some(0);
         let refusal = match change {
+            OwnChange::AlreadyMade if is_probe => return self.aim_at(1, origin, outbox),
             OwnChange::Made => return Some(done(false, self.revision).into()),
             OwnChange::AlreadyMade => return Some(done(true, self.revision).into()),
             OwnChange::Stale(revision) if self.blocks_anyway && revision % 2 == 1 => {
                 return Some(done(true, Some(revision)).into());
             }
-            OwnChange::Stale(revision) if self.blocks_anyway => {
-                if Some(revision | 1) > self.revision {
-                    self.revision = Some(revision | 1);
-                    self.start(origin, outbox);
-                }
-                return None;
+            OwnChange::Stale(revision) if is_probe => {
+                return self.aim_at(revision | 1, origin, outbox);
+            }
+            // The revision was made during this call, by it or by another, and has been lifted since.
+            OwnChange::Stale(_) if self.blocks_anyway => {
+                return Some(done(true, self.revision).into());
             }
             OwnChange::NotEnabled => return Some(Reply::NotEnabled),
             OwnChange::NotYours if self.revision.is_some() => return Some(Reply::Forbidden),
@@ -87,6 +92,12 @@ impl OwnAccountTask {
             OwnChange::AccountClosed => OwnRefusal::AccountClosed,
         };
         Some(MemberReply::Refused(refusal).into())
+    }
+
+    fn aim_at(&mut self, revision: u32, origin: CallRef, outbox: &mut Outbox) -> Option<Reply> {
+        self.revision = Some(revision);
+        self.start(origin, outbox);
+        None
     }
 }
 
@@ -106,9 +117,35 @@ mod tests {
         let mut task = OwnAccountTask::block(member, account, None, &placement);
         let mut outbox = Outbox::new(NodeId(0), 1, 1, Time::ZERO);
         let mut hear = |change, tried| task.on_change(change, Some(tried), CallRef(0), &mut outbox);
-        assert_eq!(hear(OwnChange::Stale(2), 1), None);
+        assert_eq!(hear(OwnChange::Stale(2), 0), None);
         assert_eq!(hear(OwnChange::Made, 1), None);
         let made = MemberReply::Changed { replayed: false, block_revision: Some(3) };
         assert_eq!(hear(OwnChange::Made, 3), Some(made.into()));
+    }
+
+    #[test]
+    fn a_block_whose_answer_is_lost_does_not_block_again_after_an_unblock() {
+        let placement = Placement { key: [0; 16], partitions: NonZeroU16::MIN };
+        let (member, account) = (7.try_into().unwrap(), 1.try_into().unwrap());
+        let mut task = OwnAccountTask::block(member, account, None, &placement);
+        let (mut outbox, mut revision, mut blocks) =
+            (Outbox::new(NodeId(0), 1, 1, Time::ZERO), 0, 0);
+        loop {
+            let tried = task.revision.unwrap();
+            let change = if tried == revision {
+                OwnChange::AlreadyMade
+            } else if tried != revision + 1 {
+                OwnChange::Stale(revision)
+            } else {
+                // It is made, its answer is lost, and the member unblocks.
+                (revision, blocks) = (tried + 1, blocks + 1);
+                assert_eq!(blocks, 1);
+                continue;
+            };
+            if let Some(reply) = task.on_change(change, Some(tried), CallRef(0), &mut outbox) {
+                let done = MemberReply::Changed { replayed: true, block_revision: Some(1) };
+                return assert_eq!((reply, blocks), (done.into(), 1));
+            }
+        }
     }
 }

@@ -125,7 +125,10 @@ impl StepTask {
         match **next {
             _ if !self.is_permitted && self.account.is_some() => None,
             Err(ref reply) => Some(reply.clone()),
-            Ok(_) if outbox.is_out_of_space => Some(self.give_up(RetryReason::DiskFull)),
+            // A hold would otherwise expire while its post was refused. It ends only once, either way.
+            Ok(request) if outbox.is_out_of_space && !request.step.ends_a_hold() => {
+                Some(self.give_up(RetryReason::DiskFull))
+            }
             Ok(request) => {
                 let command = request.into_command(false);
                 let check = CheckValue::of_commands(std::slice::from_ref(&command));

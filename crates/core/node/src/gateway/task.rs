@@ -5,13 +5,15 @@ use ledger::{
     PartitionId, Rules,
 };
 use service::{
-    Call, Caller, MemberCall, MemberReply, PaymentCall, ProposalCall, Reply, RetryReason,
+    Call, Caller, Credential, MemberCall, MemberReply, PaymentCall, ProposalCall, Reply,
+    RetryReason,
 };
 
 use super::admin::{AdminTask, Write};
 use super::funding::FundingTask;
 use super::operator::OperatorTask;
 use super::own_account::OwnAccountTask;
+use super::proposal::ProposalTask;
 use super::queries::{Accounts, Declines, Feed, HistoryQuery, Lookup, Statement};
 use super::step::StepTask;
 use super::transfer::TransferTask;
@@ -39,6 +41,7 @@ pub(super) enum Task {
         batch: Box<OpeningBatch>,
     },
     Admin(AdminTask),
+    Proposal(Box<ProposalTask>),
     Funding(Box<FundingTask>),
     Step(Box<StepTask>),
     /// Any partition can log the question. Each member has its own, which spreads the load.
@@ -66,11 +69,18 @@ impl Task {
         if caller == Caller::Operator
             && let Some(by) = call.signature()
         {
-            let call = call.unsigned();
+            let (credential, call) = (call.credential(), call.unsigned());
+            if let Call::Proposal(call) = call {
+                return Ok(Self::of_proposal(*call, credential, config));
+            }
             let task = Self::of(call.clone(), caller, config)?;
-            return Ok(Self::Operator(OperatorTask::new(task, call, by).into()));
+            return Ok(Self::Operator(OperatorTask::new(task, call, by, credential).into()));
         }
         Self::of(call, caller, config)
+    }
+
+    fn of_proposal(call: ProposalCall, credential: Credential, config: &Config) -> Self {
+        Self::Proposal(ProposalTask::new(call, credential, &config.placement).into())
     }
 
     fn of(call: Call, caller: Caller, config: &Config) -> Result<Self, Reply> {
@@ -120,7 +130,7 @@ impl Task {
             }
             Call::AdminOp(op) => Ok(Self::Admin(AdminTask::write(Write::Op(op)))),
             Call::Note(note) => Ok(Self::Admin(AdminTask::write(Write::Note(note)))),
-            Call::Proposal(call) => Ok(Self::Admin(AdminTask::Proposal(call))),
+            Call::Proposal(call) => Ok(Self::of_proposal(*call, Credential::default(), config)),
             Call::Signed(_) => Err(Reply::Forbidden),
             Call::Cutoff(number) => Ok(Self::Admin(AdminTask::cutoff(number, caller))),
             Call::Audit { after, limit } => Ok(Self::Admin(AdminTask::audit(after, limit))),
@@ -170,9 +180,7 @@ impl Task {
         match self {
             Self::Transfer(task) => task.len(),
             Self::Open { results, .. } => 1 + results.len() / OPENINGS_PER_WEIGHT,
-            Self::Admin(AdminTask::Proposal(call)) if let ProposalCall::Step(_, step) = &**call => {
-                1 + step.len_in_bytes() / PROPOSAL_BYTES_PER_WEIGHT
-            }
+            Self::Proposal(task) => 1 + task.len_in_bytes() / PROPOSAL_BYTES_PER_WEIGHT,
             Self::Gated(_, Some(task)) => task.weight(),
             Self::Operator(it) => it.task.weight(),
             _ => 1,
@@ -208,6 +216,7 @@ impl Task {
             Self::Query(query) => query.involves(&test),
             Self::Open { shares, .. } => shares.iter().any(|share| test(share.partition)),
             Self::Admin(_) | Self::Gated(..) => test(AuditLog::ADMIN_PARTITION),
+            Self::Proposal(task) => task.involves(test),
             Self::Funding(task) => task.involves(test),
             Self::Step(task) => task.involves(test),
             Self::Position(_, partition) => test(*partition),
@@ -230,6 +239,7 @@ impl Task {
                 }
             }
             Self::Admin(task) => task.start(origin, outbox),
+            Self::Proposal(task) => task.start(origin, outbox),
             Self::Funding(task) => task.start(origin, outbox),
             Self::Step(task) => task.start(origin, outbox),
             &mut Self::Position(member, partition) => {
@@ -282,6 +292,7 @@ impl Task {
                 }
                 shares.is_empty().then(|| Reply::Opened(std::mem::take(results)))
             }
+            (Self::Proposal(task), response) => task.on_response(response, origin, outbox),
             (Self::Funding(task), response) => task.on_response(response, origin, outbox),
             (Self::Step(task), response) => task.on_response(response, origin, outbox),
             (Self::Position(..), Response::Position(position, time)) => {

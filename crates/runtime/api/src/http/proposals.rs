@@ -113,6 +113,7 @@ async fn answer(session: Caller, call: Call) -> Response {
                 ProposalRefusal::Unknown => (Class::NotFound, "unknown_proposal"),
                 ProposalRefusal::OwnProposal => (Class::Conflict, "own_proposal"),
                 ProposalRefusal::TooMany => (Class::Conflict, "too_many_proposals"),
+                ProposalRefusal::UnknownAccount(_) => (Class::Conflict, "unknown_account"),
             };
             Err(Problem::new(class, reason, why.to_string()).into())
         }

@@ -35,6 +35,9 @@ impl Story<'_> {
                 to: if_certain(ending.map_or(Time::NEVER, |it| it.shown.seen)),
             };
             accounts.enter_hold(payment.debit, payment.legs.total(), Span { from, to }, released);
+            for leg in payment.legs.as_slice() {
+                accounts.enter_reservation(leg.credit, leg.amount, Span { from, to: released.to });
+            }
         }
     }
 

@@ -1,8 +1,7 @@
 //! Holds, their three endings and the races between those, and deadlines.
 
 use meridian_ledger::DeclineReason::{
-    AccountBlocked, AccountClosed, DeadlinePassed, InsufficientFunds, Overflow, TooManyHolds,
-    UnknownAccount,
+    AccountBlocked, DeadlinePassed, InsufficientFunds, Overflow, TooManyHolds, UnknownAccount,
 };
 use meridian_ledger::Foregone::{Conflict, Invalid, Replay};
 use meridian_ledger::StepOutcome::{Declined, Expired, Held, Settled, Voided};
@@ -144,14 +143,13 @@ fn a_post_is_not_decided_in_the_epoch_of_its_own_hold() {
 }
 
 #[test]
-fn a_block_or_the_payees_closure_declines_the_post_but_stops_no_void_or_expiry() {
+fn a_block_declines_the_post_but_stops_no_void_or_expiry() {
     let member = |number: u64| number.try_into().unwrap();
     for (change, reason) in [
         (Change::Block(account(1)), AccountBlocked),
         (Change::Block(account(2)), AccountBlocked),
         (Change::Suspend(member(1)), AccountBlocked),
         (Change::Suspend(member(2)), AccountBlocked),
-        (Change::Close(account(2)), AccountClosed),
     ] {
         for (ending, time, outcome) in
             [(POST, 0, Declined(reason)), (void(), 0, Voided), (POST, 1_000, Expired)]
@@ -187,8 +185,9 @@ fn p10_no_closure_or_lower_limit_takes_the_funds_of_a_hold_away() {
 }
 
 #[test]
-fn a_hold_takes_no_room_so_its_post_may_be_postponed_and_then_overflow() {
-    let mut bank = Bank::with_payments(&[(100, 0), (i64::MAX - 10, 0), (100, 0)]);
+fn by_rules_4_a_hold_takes_no_room_so_its_post_may_be_postponed_and_then_overflow() {
+    let mut bank =
+        Bank::under(meridian_ledger::Rules::V4, &[(100, 0), (i64::MAX - 10, 0), (100, 0)]);
     assert_eq!(bank.begin(hold(9, 1, &[(2, 11)])), Declined(Overflow));
     let together = [hold(1, 1, &[(2, 8)]), hold(2, 1, &[(2, 1)]), transfer(3, 3, 2, 2).into()];
     assert_eq!(bank.race(together.map(|it| bank.first(it))), [Held, Held, Settled].map(Some));

@@ -1,0 +1,117 @@
+//! The gateway's part in the two-person rule's proposals.
+//!
+//! It first asks who has voted, so that the step or the read can leave out what a revoked key has voted for.
+//!
+//! Invariant: a new proposal moves money only in accounts that exist. An owner never changes, so the
+//! approver can see whose they are. Otherwise one operator could open an approved number for any member.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::{
+    AccountId, AuditLog, CallRef, Command, KeyedStep, PartitionId, Placement, ProposalAnswer,
+    ProposalRefusal, ProposalStep, Voter,
+};
+use service::{Credential, ProposalCall, Reply, accounts_of_act};
+
+use crate::message::{Query, Response};
+use crate::outbox::Outbox;
+
+pub(super) struct ProposalTask {
+    call: ProposalCall,
+    credential: Credential,
+    /// The accounts that are not yet known to exist.
+    unchecked: BTreeMap<PartitionId, BTreeSet<AccountId>>,
+    voters: Voters,
+}
+
+enum Voters {
+    Awaited,
+    /// The ledger's rules keep no keys.
+    Unkeyed,
+    Revoked(BTreeSet<Voter>),
+}
+
+impl ProposalTask {
+    pub fn new(call: ProposalCall, credential: Credential, placement: &Placement) -> Self {
+        let mut unchecked = BTreeMap::<_, BTreeSet<_>>::new();
+        if let ProposalCall::Step(_, ProposalStep::Propose { acts, .. }) = &call {
+            for account in acts.iter().flat_map(|act| accounts_of_act(act)) {
+                unchecked.entry(placement.of_account(account)).or_default().insert(account);
+            }
+        }
+        Self { call, credential, unchecked, voters: Voters::Awaited }
+    }
+
+    /// The length of its acts.
+    pub fn len_in_bytes(&self) -> usize {
+        match &self.call {
+            ProposalCall::Step(_, step) => step.len_in_bytes(),
+            ProposalCall::Read(_) => 0,
+        }
+    }
+
+    pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
+        test(AuditLog::ADMIN_PARTITION) || self.unchecked.keys().copied().any(test)
+    }
+
+    pub fn start(&self, origin: CallRef, outbox: &mut Outbox) {
+        for (&partition, accounts) in &self.unchecked {
+            outbox.read(partition, origin, Query::FirstUnknown(accounts.iter().copied().collect()));
+        }
+        if matches!(self.voters, Voters::Awaited) {
+            outbox.read(AuditLog::ADMIN_PARTITION, origin, Query::Voters);
+        }
+        self.ask_if_ready(origin, outbox);
+    }
+
+    fn ask_if_ready(&self, origin: CallRef, outbox: &mut Outbox) {
+        let revoked = match &self.voters {
+            _ if !self.unchecked.is_empty() => return,
+            Voters::Awaited => return,
+            Voters::Unkeyed => None,
+            Voters::Revoked(voters) => Some(voters.clone()),
+        };
+        let partition = AuditLog::ADMIN_PARTITION;
+        match (self.call.clone(), revoked) {
+            (ProposalCall::Step(by, step), Some(revoked)) => {
+                let step = KeyedStep { by, key: self.credential.key, step, revoked };
+                outbox.log(partition, Command::KeyedProposal(origin, step.into()))
+            }
+            (ProposalCall::Step(by, step), None) => {
+                outbox.log(partition, Command::Proposal(origin, (by, step).into()))
+            }
+            (ProposalCall::Read(query), revoked) => {
+                let query = Query::Proposals((query, revoked.unwrap_or_default()).into());
+                outbox.read(partition, origin, query)
+            }
+        }
+    }
+
+    /// Returns the reply to the caller, if this response completes the call.
+    pub fn on_response(
+        &mut self,
+        response: Response,
+        origin: CallRef,
+        outbox: &mut Outbox,
+    ) -> Option<Reply> {
+        match response {
+            Response::Proposal(answer) => return Some(Reply::Proposal(answer)),
+            Response::FirstUnknown(partition, unknown) => {
+                self.unchecked.remove(&partition)?;
+                if let Some(account) = unknown {
+                    let refusal = ProposalAnswer::Refused(ProposalRefusal::UnknownAccount(account));
+                    return Some(Reply::Proposal(refusal.into()));
+                }
+            }
+            Response::Voters(all) if matches!(self.voters, Voters::Awaited) => {
+                self.voters = all.map_or(Voters::Unkeyed, |mut voters| {
+                    voters.retain(|it| self.credential.has_revoked(it));
+                    Voters::Revoked(voters)
+                });
+            }
+            _ => return None,
+        }
+        self.ask_if_ready(origin, outbox);
+        None
+    }
+}
