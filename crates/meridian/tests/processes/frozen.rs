@@ -225,23 +225,18 @@ fn an_intact_policy_that_does_not_parse_stops_the_node_and_is_kept() {
     assert_eq!(fs::read_to_string(file).unwrap(), policy);
 }
 
-mod known_issues {
-    use super::*;
+/// The earlier release's `recover` was interrupted when it had sealed only the witness.
+#[test]
+fn a_recovery_can_be_finished_although_the_survivors_that_it_had_not_sealed_were_migrated() {
+    let dir = thaw("d1827beb/young.tar.xz");
+    let file = dir.path().join("nodes/witness/data/identity");
+    let identity = fs::read_to_string(&file).unwrap();
+    let sealed = format!("{}\nsealed", identity.split_once("\nchecksum").unwrap().0);
+    let checksum = crc32fast::hash(sealed.as_bytes());
+    fs::write(file, format!("{sealed}\nchecksum {checksum:08x}\n")).unwrap();
 
-    /// The earlier release's `recover` was interrupted when it had sealed only the witness.
-    #[test]
-    #[should_panic(expected = "an earlier release has not finished")]
-    fn a_recovery_can_be_finished_although_the_survivors_that_it_had_not_sealed_were_migrated() {
-        let dir = thaw("d1827beb/young.tar.xz");
-        let file = dir.path().join("nodes/witness/data/identity");
-        let identity = fs::read_to_string(&file).unwrap();
-        let sealed = format!("{}\nsealed", identity.split_once("\nchecksum").unwrap().0);
-        let checksum = crc32fast::hash(sealed.as_bytes());
-        fs::write(file, format!("{sealed}\nchecksum {checksum:08x}\n")).unwrap();
-
-        for name in ["a1", "a2", "a3", "witness"] {
-            dir.spawn(&format!("migrate --name {name} --cluster lab.json")).finish();
-        }
-        dir.succeed("recover --lost b --yes --accept-loss any --cluster lab.json");
+    for name in ["a1", "a2", "a3", "witness"] {
+        dir.spawn(&format!("migrate --name {name} --cluster lab.json")).finish();
     }
+    dir.succeed("recover --lost b --yes --accept-loss any --cluster lab.json");
 }

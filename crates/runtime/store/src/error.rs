@@ -72,11 +72,6 @@ pub enum Error {
     )]
     NeedsMigration { dir: PathBuf, found: u8 },
     #[error(
-        "the data directory {0} is sealed for a recovery that an earlier release has not finished; run \
-         that release's `meridian recover` again, and migrate afterwards"
-    )]
-    SealedByEarlierRelease(PathBuf),
-    #[error(
         "cannot read a file in {dir}: {cause}. It stays where it is; run the release that wrote it"
     )]
     UnknownFormat { dir: PathBuf, cause: io::Error },

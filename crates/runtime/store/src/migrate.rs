@@ -31,6 +31,8 @@ const STEPS: [&[Step]; (FORMAT - OLDEST_FORMAT) as usize] = [
     &[],
     // From 19 to 20. The earlier release would overlook the files of a checkpoint after its thirteenth.
     &[],
+    // From 20 to 21. The earlier release cannot read this one's checkpoints, or a recovery's note.
+    &[],
 ];
 
 /// Whether the directory has data that [`migrate`] would convert.
@@ -48,8 +50,8 @@ fn migrate_by(steps: &[&[Step]], dir: &Path, identity: &Identity) -> Result<Opti
         return Ok(None);
     }
     let claim = Claim::new(dir)?;
-    let found = claim.change(|data_dir| Ok(data_dir.format_for(identity)))??;
-    let record = |format| claim.change(|data_dir| data_dir.set_format(identity, format));
+    let file = claim.change(|data_dir| Ok(data_dir.identity_to_migrate(identity)))??;
+    let (found, record) = (file.format, |format| claim.change(|it| it.set_format(&file, format)));
     if let Format::Whole(..FORMAT) = found {
         claim.change(check_is_readable)?;
     }
@@ -117,6 +119,7 @@ fn retire_log(data_dir: &DataDir) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::data_dir::IdentityFile;
     use crate::files::replace;
 
     #[test]
@@ -124,7 +127,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (dir, [cluster, node, layout]) = (dir.path(), ["ours", "a1", "usual"].map(Into::into));
         let identity = Identity { cluster, node, layout };
-        DataDir::unlocked(dir).set_format(&identity, Format::Whole(OLDEST_FORMAT)).unwrap();
+        let format = Format::Whole(OLDEST_FORMAT);
+        let file = IdentityFile { identity: identity.clone(), format, sealed: false };
+        DataDir::unlocked(dir).set_format(&file, format).unwrap();
         let first: Step = |it| replace(&it.dir.join("first"), b"");
         let second: Step = |it| fs_err::write(it.dir.join("later/second"), b"");
         let both = [first, second];
