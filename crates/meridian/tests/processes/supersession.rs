@@ -135,3 +135,35 @@ fn a_witness_that_claims_a_later_ledger_stops_neither_backups_nor_its_own_revoca
     dir.succeed("backup take --to backups --cluster lab.json");
     dir.succeed("certs revoke --node witness --cluster lab.json");
 }
+
+/// A site that was given up amid an upgrade hangs up on any other protocol than its own.
+#[test]
+fn a_node_of_an_earlier_release_and_ledger_is_told_of_its_successor_in_its_own_protocol() {
+    let dir = TestDir::with_lab();
+    let old = dir.cluster().id;
+    dir.succeed("lab kill all --dir .");
+    dir.succeed("recover --lost a --yes --timeout 60 --cluster lab.json");
+    let cluster = dir.cluster();
+    let greet = |name, protocol: u8, ledger: uuid::Uuid| {
+        let (b1, tls) =
+            (cluster.node("b1").unwrap(), cluster.peer_client_tls(cluster.node(name).unwrap()));
+        let tls = ClientConnection::new(tls.unwrap(), b1.server_name()).unwrap();
+        let mut stream = StreamOwned::new(tls, TcpStream::connect(&b1.peer).unwrap());
+        stream.sock.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let hello = [&[protocol, protocol, protocol, 0, 1], &ledger.as_bytes()[..]].concat();
+        stream.write_all(&hello).and_then(|()| stream.flush()).unwrap();
+        let mut answer = Vec::new();
+        let _ = stream.read_to_end(&mut answer);
+        answer
+    };
+    for (name, protocol, rules_bytes) in [("a1", 14, 0), ("a2", 18, 1)] {
+        greet(name, protocol, old);
+        let answer = greet(name, protocol, old);
+        let rest = &answer[5 + service::RELEASE.len()..];
+        assert_eq!((&answer[..3], &rest[..16]), (&[protocol; 3][..], &cluster.id.as_bytes()[..]));
+        assert_eq!(rest[24 + rules_bytes..], [1], "it says that it is a successor");
+    }
+    // A node of this very ledger must go on hearing that the releases do not fit.
+    greet("a3", 18, cluster.id);
+    assert!(greet("a3", 18, cluster.id)[0] > 18);
+}

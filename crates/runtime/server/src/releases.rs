@@ -42,6 +42,11 @@ impl Releases {
         }
     }
 
+    /// See [`crate::handshake::Handshake::earlier_protocol`].
+    pub fn earlier_protocol_of(&self, peer: &str) -> Option<u8> {
+        self.lock().get(peer).filter(|it| it.is_left_behind).map(|it| it.protocol.writes)
+    }
+
     pub fn add_to(&self, status: &mut Status) {
         let releases = self.lock();
         for node in &mut status.nodes {
