@@ -52,10 +52,15 @@ impl BackupDirectory {
     ) -> Result<()> {
         let Name { series, segment } = name.parse().map_err(anyhow::Error::msg)?;
         let (manifest, partition) = (self.manifest(number, trust)?, PartitionId(series.partition));
-        // Another ledger may have other records in that place, and no object is ever replaced.
+        // Another ledger may have other records in that place, and no object is ever replaced. Only a
+        // recovered ledger goes on using earlier ones' objects, and the cluster file may have missed a later.
+        let is_inherited = manifest.cluster == cluster.id
+            && series.ledger < cluster.id
+            && cluster.origin.is_none();
         ensure!(
-            [series.ledger, cluster.id].contains(&manifest.cluster),
-            "this is a backup of ledger {}; use one of the present ledger, or of the one in the object's name",
+            manifest.cluster == series.ledger || is_inherited,
+            "this is a backup of ledger {}; use one of the ledger in the object's name, or of one that was \
+             recovered from it, with its cluster file",
             manifest.cluster
         );
         ensure!(partition.index() < manifest.partitions.len(), "the backup has no such partition");

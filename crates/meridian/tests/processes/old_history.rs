@@ -93,6 +93,14 @@ fn old_records_give_the_same_answers_from_object_storage_whatever_happens_to_one
         "a later one",
     );
 
+    // This host's file and backups may be those of a ledger that has been replaced.
+    let successor = config::new_ledger_id(Some(dir.cluster().id)).to_string();
+    let of_successor = name.replace(&dir.cluster().id.to_string(), &successor);
+    dir.refuse(
+        &format!("backup upload backups --object {of_successor} --cluster lab.json"),
+        "this is a backup of ledger",
+    );
+
     dir.succeed("lab restore --from backups --dir .");
     assert!(NODES.iter().all(|node| !first_segment(&dir, node).exists()));
     assert_eq!(old_answers(&dir), answers);
