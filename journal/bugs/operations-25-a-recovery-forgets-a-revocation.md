@@ -1,6 +1,6 @@
 # operations-25: A recovery made a revoked certificate work again, although the surviving witness had the revocation
 
-**Status:** Fixed. A revocation that no survivor has is still lost, which no protocol can prevent.
+**Status:** Fixed. A revocation that neither a survivor nor the operator's host has is still lost.
 
 **Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
@@ -16,7 +16,8 @@ names its ledger, and one of another ledger was ignored. So every statement that
 Of an earlier ledger's statement, a node takes the revocations and the rate limits, and not the topology, the drains or the eviction. It has them before it serves, because a
 recovered ledger waits for its witness, which sends its statements ahead of any other message.
 
-If the witness is lost too, no survivor knows of the revocation. The command's last steps and docs/recovery.md now tell the operator to check.
+If the witness is lost too, no survivor knows of the revocation, but the admin host that made it does. It records each in `issued/`, and `recover` and `restore` save those on the nodes before they start.
+`a_recovery_without_the_witness_keeps_the_revocations_that_its_host_has_made` tests that. The operator must repeat another host's.
 
 ## Tests
 `a_revocation_that_only_the_witness_has_outlasts_a_recovery` failed with "the stolen certificate works again". In the lab the certificate is now refused after the recovery.

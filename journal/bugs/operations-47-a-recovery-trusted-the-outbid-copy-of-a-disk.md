@@ -13,7 +13,8 @@ The command took a disk for an old one only if another survivor had heard its ma
 
 ## Fix
 A survivor counts as lost if a surviving data node has stored a greater claim for its machine than its own disk has. That holds for the witness's disk too. The witness's own word on claims is not used.
-An old disk of which no survivor has any later news still cannot be detected, as docs/recovery.md says.
+If no survivor has any later news, the disks are those of a ledger that has simply done less, so nothing on them can show it. `backup take` therefore records its cut on its host, and `recover` warns if the survivors have less:
+`a_recovery_does_not_promise_that_nothing_is_lost_if_its_host_has_backed_up_more`. A loss after that backup, or one that only another host's backup shows, still goes unnoticed. The verdict states its assumption, in JSON too.
 
 ## Tests
 `a_disk_counts_as_lost_if_a_data_node_knows_of_a_later_start_of_its_machine` failed without the fix. Both seeds passed with the fix alone added to that commit. It was not run on real processes.

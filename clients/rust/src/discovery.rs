@@ -42,6 +42,7 @@ pub async fn discover(
         predecessor: None,
         origin: None,
         begins_with_two_person: None,
+        keeps_two_person: false,
         partitions: NonZeroU16::MIN,
         ca,
         ca_key: PathBuf::new(),

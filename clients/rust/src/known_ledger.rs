@@ -26,12 +26,18 @@ struct State {
     newest: Uuid,
     /// The predecessor of `newest`, if a node or a cluster file has reported it.
     predecessor: Option<Predecessor>,
+    has_met_another: bool,
 }
 
 impl KnownLedger {
     /// Starts with `id` as the accepted ledger.
     pub fn new(id: Uuid) -> Self {
-        Self(Arc::new(Mutex::new(State { accepted: id, newest: id, predecessor: None })))
+        Self(Arc::new(Mutex::new(State {
+            accepted: id,
+            newest: id,
+            predecessor: None,
+            has_met_another: false,
+        })))
     }
 
     /// Returns the ledger ID that calls are sent with. Store it, and start from it after a restart.
@@ -42,6 +48,11 @@ impl KnownLedger {
     /// Returns the change of ledger that has not been accepted yet, if there is one.
     pub fn change(&self) -> Option<LedgerChanged> {
         self.check(self.id()).err()
+    }
+
+    /// Whether any answer has come from an older or a newer ledger than its request named.
+    pub fn has_met_another(&self) -> bool {
+        self.state().has_met_another
     }
 
     /// Accepts a new ledger, so that later calls are sent to it. Calls and feeds that began earlier
@@ -73,6 +84,9 @@ impl KnownLedger {
             served.ok_or_else(|| AttemptError("it does not say which ledger it serves".into()))?;
         let loss = text(LOSS_HEADER).map(Loss::from_header).filter(|&loss| loss != Loss::Unknown);
         self.learn(served, loss.map(|loss| Predecessor { ledger: named, loss }));
+        if served != named {
+            self.state().has_met_another = true;
+        }
         if served < named {
             return Err(AttemptError(format!(
                 "it serves ledger {served}, which is older than {named}"

@@ -100,11 +100,11 @@ pub fn revoke(
         answers.update(Answers::gather_any(&cluster, Some(&amendment))?);
     };
 
-    // This lets the replacement be issued here while no node can be asked. A caller's revocation
+    // This lets the replacement be issued here while no node can be asked, and a restore or a
+    // recovery repeat the revocation. A caller's revocation
     // counts only once it has succeeded: see `CertificateSurvey::ranges`.
     let is_sure = |it: &Serial| doubt.is_none() || !it.is_range_of_caller();
-    if cluster.issued_dir().exists()
-        && let Err(error) = cluster.record_ranges(amendment.revoke.iter().copied().filter(is_sure))
+    if let Err(error) = cluster.record_revocations(amendment.revoke.iter().copied().filter(is_sure))
     {
         remark(format!("warning: {error}"));
     }

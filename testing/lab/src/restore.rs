@@ -47,6 +47,7 @@ impl Lab {
                 stores_of: stores_of.as_ref(),
                 fill: Vec::new(),
                 origin,
+                stopped: Vec::new(),
             },
             progress,
         )?;

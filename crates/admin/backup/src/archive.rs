@@ -90,7 +90,9 @@ impl Archive {
             let batch =
                 batch.and_then(|it| if it.end() > at { Ok(it) } else { Err(self.damage(at)) });
             let batch = batch.and_then(|it| self.hash(at.0, &it.bytes, &mut hash).map(|()| it));
-            next = batch.as_ref().ok().map(ArchiveBatch::end);
+            if let Ok(batch) = &batch {
+                next = Some(batch.end());
+            }
             Some(batch)
         })
     }

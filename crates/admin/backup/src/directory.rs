@@ -8,7 +8,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use config::DocumentSigner;
+use config::{DocumentSigner, Presence};
 use ledger::{BackupCut, PartitionId};
 use rustix::fs::{AtFlags, Mode, OFlags, fstat, statat};
 
@@ -61,8 +61,12 @@ impl BackupDirectory {
         let mut named = BTreeSet::new();
         for entry in fs_err::read_dir(&self.0)? {
             let path = entry?.path();
-            let number = path.file_name().and_then(|name| name.to_str()?.parse().ok());
-            named.extend(number.filter(|&it| it > 0 && path == self.subdirectory(it).0));
+            if let Some(Ok(number @ 1..)) =
+                path.file_name().and_then(|it| it.to_str()).map(str::parse)
+                && path == self.subdirectory(number).0
+            {
+                named.insert(number);
+            }
         }
         let mut numbers = Vec::new();
         for number in named {
@@ -78,7 +82,7 @@ impl BackupDirectory {
 
     fn ensure_is_not_one_backup(&self) -> Result<()> {
         ensure!(
-            !Subdirectory(self.0.clone()).snapshot(PartitionId(0)).exists(),
+            !Subdirectory(self.0.clone()).snapshot(PartitionId(0)).try_exists()?,
             "{} is a single backup; name the directory that holds the numbered ones",
             self.0.display()
         );
@@ -97,6 +101,18 @@ impl BackupDirectory {
             "{directory} holds no backup {number}; see `meridian backup list`"
         );
         Ok(number)
+    }
+
+    /// The newest manifest that can be read, whoever has signed it.
+    pub(crate) fn newest_intact(&self) -> Result<Presence<Manifest>> {
+        let mut found = Presence::Absent;
+        for number in self.numbers()?.into_iter().rev() {
+            match self.manifest(number, &Trust::Anyone) {
+                Ok(manifest) => return Ok(Presence::Present(manifest)),
+                Err(defect) => found = Presence::Unknown(defect.to_string()),
+            }
+        }
+        Ok(found)
     }
 
     pub fn manifest(&self, number: u32, trust: &Trust) -> Result<Manifest, Defect> {
@@ -155,6 +171,7 @@ impl BackupDirectory {
             }
             write(&partial.subdirectory.snapshot(snapshot.partition()), &snapshot.to_bytes())?;
         }
+        let _ = std::fs::remove_file(partial.subdirectory.no_base());
         write(&partial.subdirectory.0.join(MANIFEST), manifest.encode(signer)?.as_bytes())?;
         fs_err::File::open(&partial.subdirectory.0)?.sync_all()?;
         fs_err::rename(&partial.subdirectory.0, self.subdirectory(manifest.number).0)?;
@@ -169,6 +186,11 @@ impl BackupDirectory {
 }
 
 impl Subdirectory {
+    /// An empty file, which says that this backup has turned out not to continue from the last one.
+    pub fn no_base(&self) -> PathBuf {
+        self.0.join("no-base")
+    }
+
     pub fn records(&self, partition: PartitionId) -> PathBuf {
         self.0.join(format!("{}.records", partition.0))
     }

@@ -30,6 +30,7 @@ pub(crate) fn to_hex(bytes: &[u8]) -> String {
 }
 
 /// Accepts only what [`to_hex`] writes.
+#[expect(clippy::disallowed_methods, reason = "the callers refuse the signature")]
 pub(crate) fn from_hex(text: &str) -> Option<Vec<u8>> {
     let byte = |at| u8::from_str_radix(text.get(at..at + 2)?, 16).ok();
     let bytes = (0..text.len()).step_by(2).map(byte).collect::<Option<Vec<_>>>()?;

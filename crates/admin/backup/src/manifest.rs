@@ -99,6 +99,7 @@ impl Manifest {
         Ok(format!("{file:#}\n"))
     }
 
+    #[expect(clippy::disallowed_methods, reason = "it refuses the manifest")]
     pub(crate) fn decode(bytes: &[u8], trust: &Trust) -> Result<Self, String> {
         let file: Value =
             serde_json::from_slice(bytes).map_err(|error| format!("it is damaged: {error}"))?;

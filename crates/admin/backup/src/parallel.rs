@@ -32,6 +32,7 @@ impl WorkerPool {
     }
 
     /// Runs `work` on every job. Returns the results in the order of the jobs, or the first error.
+    #[expect(clippy::disallowed_methods, reason = "the first failure is kept, and returned")]
     pub fn run<Job: Send, Done: Send>(
         self,
         jobs: impl IntoIterator<Item = Job, IntoIter: Send>,

@@ -58,6 +58,7 @@ impl Copied {
 
     /// Returns the state after the records that this signer has noted, if they are still there and
     /// do not go beyond `limit`.
+    #[expect(clippy::disallowed_methods, reason = "what cannot be read is copied again")]
     pub fn resumed(
         mut self,
         subdirectory: &Subdirectory,
@@ -79,6 +80,7 @@ impl Copied {
     }
 }
 
+#[expect(clippy::disallowed_methods, reason = "what cannot be read is copied again")]
 fn read_note(path: &Path) -> Option<(u64, Vec<u8>)> {
     let text = std::fs::read_to_string(path).ok()?;
     let (end, signature) = text.split_once(' ')?;

@@ -1,10 +1,11 @@
 //! Reads from the running cluster for a backup. It uses one node until that node fails, and then
 //! moves to the next.
 
+use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use client::{BackupClient, Endpoint};
 use ledger::{ArchiveBatch, ArchiveOffset, AuditLog, BackupCut, CutTag, PartitionId};
 use tokio::runtime::Handle;
@@ -15,9 +16,11 @@ use crate::turns::{RETRY_PAUSE, Turns};
 /// A cut normally takes milliseconds. After this long, the request is assumed to have been lost or
 /// superseded by another cut, and a new one is requested.
 const CUT_TIMEOUT: Duration = Duration::from_secs(1);
-/// How many times nodes may report no valid record at an offset before the backup concludes that
-/// the histories differ. One replica may be damaged there, but this many are unlikely to be.
-const MISSES_MAX: usize = 3;
+/// How often one attempt goes over to a later cut.
+const ADOPTIONS_MAX: usize = 8;
+/// How many nodes must report no valid record at an offset before the backup concludes that the
+/// histories differ. One replica may be damaged there.
+const MISSES_MIN: usize = 2;
 
 /// The error for a cluster whose archive does not continue from the records that were already
 /// copied.
@@ -61,7 +64,8 @@ impl Source {
             // Try another node, because one that is cut off from the others accepts the request but
             // cannot forward it.
             self.turns.begin_at_random();
-            sleep(RETRY_PAUSE);
+            // Two backups that ask in step would keep replacing each other's cuts.
+            sleep(RETRY_PAUSE * rand::random_range(1..=10));
         }
     }
 
@@ -71,10 +75,10 @@ impl Source {
             Ok(client.begin_cut(tag).await?)
         })?;
         let admin = self.snapshot(AuditLog::ADMIN_PARTITION, |snapshot| snapshot.tag() == tag)?;
-        let (partitions, cut) = (admin.placement().all(), admin.epoch());
-        let others =
-            partitions.skip(1).map(|it| self.snapshot(it, |snapshot| snapshot.epoch() == cut));
-        std::iter::once(Ok(admin)).chain(others).collect()
+        let partitions = admin.placement().all().collect::<Vec<_>>();
+        gather(&partitions, admin, BackupCut::epoch, |partition, cut| {
+            self.snapshot(partition, |snapshot| snapshot.epoch() >= cut)
+        })
     }
 
     fn snapshot(
@@ -100,13 +104,12 @@ impl Source {
         from: ArchiveOffset,
         to: ArchiveOffset,
     ) -> Result<ArchiveBatch> {
-        let mut misses = 0;
+        let mut misses = Misses::default();
         let batch = self.try_each_node(Duration::ZERO, self.timeout, async |client| {
             let bytes = client.records(partition, from..to).await?;
             let batch = Some(store::sound_records(from, bytes)).filter(|batch| batch.end() > from);
-            misses += usize::from(batch.is_none());
             ensure!(
-                batch.is_some() || misses > MISSES_MAX,
+                batch.is_some() || misses.show_another_history(&client.node.name),
                 "it has no sound record at byte {}",
                 from.0
             );
@@ -140,5 +143,68 @@ impl Source {
                 None => anyhow!("{}: {error}", client.node.name),
             })
         })
+    }
+}
+
+/// Collects one cut's snapshots, given the first partition's. `fetch` returns one of that cut or a later.
+///
+/// A replica keeps only its latest cut, so another backup's may replace this one. That serves as well,
+/// and asking for a third would spoil the other backup's in turn.
+fn gather<T, E: Copy + Ord>(
+    partitions: &[PartitionId],
+    first: T,
+    epoch_of: impl Fn(&T) -> E,
+    mut fetch: impl FnMut(PartitionId, E) -> Result<T>,
+) -> Result<Vec<T>> {
+    let mut cut = epoch_of(&first);
+    let mut snapshots = vec![first];
+    for &partition in &partitions[1..] {
+        snapshots.push(fetch(partition, cut)?);
+        cut = snapshots.iter().map(&epoch_of).fold(cut, E::max);
+    }
+    for _ in 0..ADOPTIONS_MAX {
+        for (snapshot, &partition) in snapshots.iter_mut().zip(partitions) {
+            if epoch_of(snapshot) < cut {
+                *snapshot = fetch(partition, cut)?;
+                cut = epoch_of(snapshot);
+            }
+        }
+        if snapshots.iter().all(|it| epoch_of(it) == cut) {
+            return Ok(snapshots);
+        }
+    }
+    bail!("other backups keep asking for new cuts")
+}
+
+/// The nodes that have no valid record at some offset.
+#[derive(Default)]
+struct Misses(BTreeSet<String>);
+
+impl Misses {
+    /// Notes one. If it has missed before, every other node has had its turn since.
+    fn show_another_history(&mut self, node: &str) -> bool {
+        !self.0.insert(node.to_owned()) && self.0.len() >= MISSES_MIN
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_damaged_replica_does_not_pass_for_another_history_however_often_it_is_asked() {
+        let mut misses = Misses::default();
+        assert!((0..100).all(|_| !misses.show_another_history("a1")));
+        assert!(!misses.show_another_history("a2"), "a3 has not been asked since");
+        assert!(misses.show_another_history("a1"));
+    }
+
+    #[test]
+    fn a_backup_whose_cut_is_replaced_takes_the_later_one_whole() {
+        let partitions = [0, 1, 2, 3].map(PartitionId);
+        let mut latest = [5, 9, 9, 12].into_iter().chain(std::iter::repeat(12));
+        let fetch = |partition, _| Ok((partition, latest.next().unwrap()));
+        let snapshots = gather(&partitions, (partitions[0], 5), |it| it.1, fetch).unwrap();
+        assert_eq!(snapshots, partitions.map(|it| (it, 12)));
     }
 }

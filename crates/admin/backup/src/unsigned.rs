@@ -28,6 +28,7 @@ pub(crate) fn decode(mut file: Value, trust: &Trust) -> Result<Manifest, String>
 }
 
 /// Fills in the fields that the format lacks.
+#[expect(clippy::disallowed_methods, reason = "the caller refuses the manifest")]
 fn complete(mut backup: Value) -> Option<Manifest> {
     for increment in backup.get_mut("pieces")?.as_array_mut()? {
         increment.as_object_mut()?.insert("hashes".into(), json!([]));

@@ -147,8 +147,40 @@ pub enum Command {
     KeyedProposal(CallRef, Box<KeyedStep>),
 }
 
+/// The two encodings of a request to move or hold money.
+#[derive(Clone, Copy, Debug)]
+pub enum PaymentRequest<'a> {
+    Plain(&'a Request),
+    Step(&'a StepRequest),
+}
+
+impl PaymentRequest<'_> {
+    pub fn origin(self) -> CallRef {
+        match self {
+            Self::Plain(request) => request.origin,
+            Self::Step(request) => request.origin,
+        }
+    }
+
+    /// A plain transfer is a payment's first step, without terms.
+    pub fn widened(self) -> StepRequest {
+        match self {
+            Self::Plain(&Request { transfer, origin, absent_below }) => {
+                StepRequest { step: transfer.into(), origin, absent_below, basis: None }
+            }
+            Self::Step(request) => *request,
+        }
+    }
+}
+
 impl Command {
-    pub fn request(&self) -> Option<&Request> {
+    /// Other crates get neither half alone, because code that forgot the other would pass every test with
+    /// plain transfers.
+    pub fn payment(&self) -> Option<PaymentRequest<'_>> {
+        self.request().map(PaymentRequest::Plain).or_else(|| self.step().map(PaymentRequest::Step))
+    }
+
+    pub(crate) fn request(&self) -> Option<&Request> {
         match self {
             Self::Transfer(request) | Self::Chained(request) => Some(request),
             Self::Ordered(request) | Self::ChainedOrdered(request) => Some(request),
@@ -164,7 +196,7 @@ impl Command {
         matches!(self, Self::Chained(_) | Self::ChainedStep(_) | Self::ChainedOrdered(_))
     }
 
-    pub fn step(&self) -> Option<&StepRequest> {
+    pub(crate) fn step(&self) -> Option<&StepRequest> {
         match self {
             Self::Step(request) | Self::ChainedStep(request) => Some(request),
             _ => None,

@@ -23,11 +23,13 @@
 //! | `watermark` | How much of the archive is in object storage |
 
 mod admin;
+mod after_loss;
 mod backup;
 mod checkpoint;
 mod command;
 mod commit;
 mod encoding;
+mod intent;
 mod members;
 mod model;
 mod partition;
@@ -58,12 +60,13 @@ pub use admin::totals::{CutoffTotals, MemberTotals, Turnover};
 pub use backup::cut::{BackupCut, CutTag};
 pub use backup::rebuild::{BadCut, Rebuild};
 pub use checkpoint::CheckpointImage;
-pub use command::{CallRef, Command, DecisionNotice, Entry, Event, Request};
+pub use command::{CallRef, Command, DecisionNotice, Entry, Event, PaymentRequest, Request};
 pub use commit::epoch::{Epoch, Step};
 pub use commit::executor::{Advance, Executor};
 pub use commit::message::PassMessage;
 pub use commit::receipt::{Divergence, ExecutionDigest, Receipt};
 pub use encoding::{UnknownFormat, append_encoded, crc_of_encoded, decode_exact};
+pub use intent::{Intent, IntentKey};
 pub use members::OwnChange;
 pub use members::blocking::OwnBlock;
 pub use members::directory::{AccountsCursor, AccountsPage};

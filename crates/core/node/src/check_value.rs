@@ -39,10 +39,13 @@ impl CheckValue {
     }
 
     pub(crate) fn of_commands(commands: &[Command]) -> Self {
-        let requests = commands.iter().filter_map(Command::request);
-        let steps = commands.iter().filter_map(Command::step).map(Self::of_request);
-        let requests = requests.map(|it| Self::of(&[it.transfer]).absent_below(it.absent_below));
-        requests.chain(steps).chain(commands.iter().map(Self::of_order)).sum()
+        let requests = commands.iter().filter_map(Command::payment).map(|request| match request {
+            ledger::PaymentRequest::Plain(it) => {
+                Self::of(&[it.transfer]).absent_below(it.absent_below)
+            }
+            ledger::PaymentRequest::Step(it) => Self::of_request(it),
+        });
+        requests.chain(commands.iter().map(Self::of_order)).sum()
     }
 
     /// Covers how a command depends on those before it. Without that, a transfer could overtake another,

@@ -144,8 +144,7 @@ impl Outbox {
 
     /// Tells the gateways that these commands will not be logged. They repeat the other kinds anyway.
     pub fn dropped(&mut self, commands: &[Command]) {
-        let origin =
-            |it: &Command| it.request().map(|it| it.origin).or(it.step().map(|it| it.origin));
+        let origin = |it: &Command| Some(it.payment()?.origin());
         let mut origins: Vec<_> = commands.iter().filter_map(origin).collect();
         origins.dedup();
         origins.into_iter().for_each(|origin| self.respond(origin, Response::Dropped));

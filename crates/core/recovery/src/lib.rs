@@ -32,7 +32,7 @@ mod up_to_date;
 
 pub use epochs::Epochs;
 pub use fallback::Fallback;
-pub use plan::{Plan, Refusal, Roster};
+pub use plan::{Operator, Plan, Refusal, Roster};
 pub use procedure::{Machines, Outcome, Stop, recover};
 pub use risk::{Reason, Risk};
 pub use survivor::{Folder, Folders, Step, StepRefused};

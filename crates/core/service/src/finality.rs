@@ -101,6 +101,7 @@ fn of_member_reply(reply: &MemberReply) -> Finality {
         MemberReply::Refused(
             OwnRefusal::MemberSuspended
             | OwnRefusal::OverQuota
+            | OwnRefusal::OpeningsPaused
             | OwnRefusal::PartitionFull
             | OwnRefusal::StaleRevision,
         ) => Finality::MayChange,

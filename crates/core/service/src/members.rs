@@ -76,4 +76,5 @@ pub enum OwnRefusal {
     PartitionFull,
     AccountClosed,
     StaleRevision,
+    OpeningsPaused,
 }

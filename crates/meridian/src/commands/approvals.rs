@@ -12,7 +12,7 @@ use service::Role;
 use crate::admin_op::AdminOpArgs;
 use crate::arguments::ClientArgs;
 use crate::proposing::{ProposeArgs, acts_of, describe, report};
-use crate::report::Report;
+use crate::report::{Report, remark};
 use crate::runtime::block_on;
 
 const EXAMPLE: &str = "\
@@ -103,11 +103,28 @@ pub fn run(Args { action }: Args) -> Result<Report> {
             let text = format!("Proposal {proposal} is cancelled.");
             report(it.cancel(proposal).await, |cancelled| Report::new(&cancelled, text))
         }),
-        Action::On(operation) => operation.submit_change(Change::SetTwoPerson(true)),
+        Action::On(operation) => switch(operation, true),
+        Action::Off { operation, propose } if !propose.propose => switch(operation, false),
         Action::Off { operation, propose } => {
             operation.submit_or_propose(Change::SetTwoPerson(false), propose)
         }
     }
+}
+
+/// This host remembers the switch, because a restore or a recovery may lose it.
+fn switch(operation: AdminOpArgs, is_on: bool) -> Result<Report> {
+    let mut cluster = operation.client.cluster_for(Role::Treasury)?;
+    let report = operation.submit_change(Change::SetTwoPerson(is_on))?;
+    if report.is_yes() {
+        let saved = cluster.lock_and_reload().and_then(|_lock| {
+            cluster.keeps_two_person = is_on;
+            cluster.save()
+        });
+        if let Err(error) = saved {
+            remark(format!("warning: a restore from this host will not know of this: {error}"));
+        }
+    }
+    Ok(report)
 }
 
 fn with(

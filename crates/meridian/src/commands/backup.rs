@@ -233,13 +233,14 @@ fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Rep
     let options =
         Options { full, bytes_per_second, site, timeout: Duration::from_secs(timeout.into()) };
     let (started, progress) = (Instant::now(), Progress::start());
-    let Taken { manifest, why_full, why_unreported } = backup::take(
-        &cluster.load_for(service::Role::Backup)?,
-        &BackupDirectory::new(&to),
-        options,
-        SystemTime::now(),
-        &|line| progress.show(line),
-    )?;
+    let cluster = cluster.load_for(service::Role::Backup)?;
+    let Taken { manifest, cut, why_full, why_unreported, unlisted } =
+        backup::take(&cluster, &BackupDirectory::new(&to), options, SystemTime::now(), &|line| {
+            progress.show(line)
+        })?;
+    if let Err(error) = crate::last_backup::record(&cluster, cut) {
+        remark(format!("warning: a recovery from this host will not know of this backup: {error}"));
+    }
     let (seconds, mut json) = (started.elapsed().as_millis() as f64 / 1e3, summary(&manifest));
     let mut text = format!(
         "Took backup {} in {seconds:.1} s: {}.\nIt contains everything that was acknowledged \
@@ -255,6 +256,10 @@ fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Rep
         text += &format!("No node could be told, so the backup will count as missed: {why}\n");
         json["why_unreported"] = why.into();
     }
+    for why in &unlisted {
+        text += &format!("The backup may not list one of this host's certificates: {why}\n");
+    }
+    json["unlisted"] = unlisted.into();
     (json["seconds"], json["why_full"]) = (seconds.into(), why_full.into());
     Ok(Report::new(&json, text))
 }

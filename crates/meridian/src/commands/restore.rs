@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use backup::{BackupDirectory, Destination};
+use backup::{BackupDirectory, Destination, Restored};
 use config::{Cluster, Origin};
 use serde_json::json;
 
@@ -19,6 +19,11 @@ would keep answering members. The command refuses while it can reach any of them
 Example:
   meridian restore --from /backups/prod --succeeds prod/cluster.json --dir prod2 \\
     --site-a 10.1.0.1,10.1.0.2,10.1.0.3 --site-b 10.2.0.1,10.2.0.2,10.2.0.3 --witness witness.example.com";
+
+/// What `Partition::begin_after_loss` means for an operator.
+pub const AFTER_LOSS: &str = "
+Open proposals need their approval again. Members can open no accounts until you set their quotas again, so that
+none takes the number of another's lost account. Check the two-person rule with `meridian approvals list`.";
 
 /// Create a new cluster from a backup
 ///
@@ -66,15 +71,18 @@ pub struct Args {
     /// [default: all nodes]
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     fill: Vec<String>,
+    /// Old nodes that you know to be stopped for good, although their addresses do not show it
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    stopped: Vec<String>,
 }
 
 pub fn run(
-    Args { from, which, succeeds, rehearsal, stores_of, dir, machines, fill, .. }: Args,
+    Args { from, which, succeeds, rehearsal, stores_of, dir, machines, fill, stopped, .. }: Args,
 ) -> Result<Report> {
     let predecessor = succeeds.as_deref().map(Cluster::load).transpose()?;
     let stores_of = stores_of.as_deref().map(Cluster::load).transpose()?;
     let file = dir.join("cluster.json");
-    anyhow::ensure!(!file.exists(), "{} exists; restore into a new directory", file.display());
+    anyhow::ensure!(!file.try_exists()?, "{} exists; restore into a new directory", file.display());
     which.if_sound(&BackupDirectory::new(&from), succeeds.as_deref(), |checked, progress| {
         let (mut json, text) = describe(&checked);
         if checked.manifest.signer.is_none() && predecessor.is_none() && !rehearsal {
@@ -86,15 +94,22 @@ pub fn run(
             predecessor: predecessor.as_ref(),
             stores_of: stores_of.as_ref().or(predecessor.as_ref().filter(|_| !rehearsal)),
             fill,
+            stopped,
             operator: which.acting_as.unwrap_or_default(),
             origin: if rehearsal { Origin::Rehearsal } else { Origin::Restore },
         };
-        let cluster = checked.restore(destination, progress)?;
+        let Restored { cluster, has_made_operator } = checked.restore(destination, progress)?;
         json["restored"] =
             json!({ "cluster": cluster.file, "id": cluster.id, "nodes": cluster.nodes });
+        json["made_operator_key"] = has_made_operator.into();
+        let new_key = if has_made_operator {
+            "\nThis host had no operator's key, so `operator/operator.key` is new. It has every role."
+        } else {
+            ""
+        };
         let certificates = match predecessor {
             Some(_) => "Read `meridian certs list`. Revoke the keys of lost admin hosts, and any \
-                certificate that was revoked after the backup",
+                certificate that another host revoked after the backup",
             None => "Issue every member a certificate with `meridian certs issue`",
         };
         let last_steps = if rehearsal {
@@ -107,7 +122,7 @@ pub fn run(
             )
         };
         let text = format!(
-            "{text}\nRestored it as cluster {}, in {}.\n\n{}{last_steps}\n\ndocs/operations.md has \
+            "{text}\nRestored it as cluster {}, in {}.{new_key}{AFTER_LOSS}\n\n{}{last_steps}\n\ndocs/operations.md has \
              every step.",
             cluster.id,
             dir.display(),

@@ -19,14 +19,14 @@ use crate::harness::{LIGHT_LOAD, TIMEOUT, TestDir, https, https_stream, member, 
 use crate::impostor::{GOSSIP, Impostor};
 use crate::recovery::block_on;
 
-const TAKE: &str = "backup take --to backups --cluster lab.json";
+pub const TAKE: &str = "backup take --to backups --cluster lab.json";
 const CHECK: &str = "backup check backups --cluster lab.json";
-const ELSEWHERE: &str = "--dir new --site-a h1,h2,h3 --site-b h4,h5,h6 --witness h7";
+pub const ELSEWHERE: &str = "--dir new --site-a h1,h2,h3 --site-b h4,h5,h6 --witness h7";
 const ID: &str = "--id 0c0ffee0-0000-4000-8000-00000000000";
 
 /// Starts a lab in which member 7 has account 1, with a balance of 100. Member 8 has account 2, and
 /// member 9 has account 3.
-fn three_banks() -> TestDir {
+pub fn three_banks() -> TestDir {
     let dir = TestDir::new();
     let accounts = "account,member,opening_balance,overdraft_limit\n1,7,100,0\n2,8,0,0\n3,9,0,0\n";
     fs::write(dir.path().join("accounts.csv"), accounts).unwrap();
@@ -609,7 +609,8 @@ fn the_certificates_that_work_after_a_restore_can_be_listed_and_revoked() {
     let count = |holder: &str| {
         list["certificates"].as_array().unwrap().iter().filter(|it| it["holder"] == holder).count()
     };
-    assert_eq!(["operator bob", "operator operator"].map(count), [1, 2], "{list}");
+    assert_eq!(["operator bob", "operator operator"].map(count), [1, 1], "{list}");
+    dir.succeed("certs rotate --operator operator --cluster lab.json");
     assert!(list.to_string().contains(&seen.to_string()), "{list}");
     let old = config::Cluster::load(&dir.path().join("former/1/lab.json")).unwrap();
     let bob = old.clone().acting_as("bob".parse().unwrap());

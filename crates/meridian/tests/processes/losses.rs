@@ -8,7 +8,7 @@ use std::process::Command;
 use config::Cluster;
 use ledger::TransferId;
 use replication::disk::{Entry, LogWrite};
-use serde_json::json;
+use serde_json::{Value, json};
 use store::offline;
 
 use crate::harness::{TestDir, until};
@@ -176,17 +176,19 @@ fn yes_accepts_neither_a_loss_nor_lost_machines_that_may_be_running() {
     assert!(was_settled(&dir, 1));
 }
 
-/// Site A logs the invoice but cannot commit it. Site B then serves alone, spends the money, declines the
-/// invoice, and is destroyed with the witness.
-#[test]
-fn a_recovery_without_the_witness_lists_the_declined_transfer_that_it_pays() {
+/// Site A logs these requests but cannot commit them. Site B then serves alone, spends the money, declines the
+/// invoice, which has these `terms`, settles the transfer `CREDIT`, and is destroyed with the witness.
+fn lose_the_only_record_of_a_decline(terms: &str) -> TestDir {
     let dir = start_lab(1);
     assert!(!was_settled(&dir, 1));
     dir.succeed("verify --cluster lab.json --wait 60");
     let id = wire::text::of_id(TransferId(INVOICE));
     lab(&dir, &["pause a", "kill a"]);
     assert_eq!(pay(&dir, 2, [3, 5], 900)["outcome"], "settled");
-    assert_eq!(pay(&dir, INVOICE, [3, 4], 900)["outcome"], "declined");
+    let invoice =
+        format!("transfer --debit 3 --credit 4 --amount 900 --id {id} {terms} --timeout 60");
+    assert_eq!(ask(&dir, &invoice)["outcome"], "declined");
+    assert_eq!(pay(&dir, CREDIT, [6, 7], 50)["outcome"], "settled");
     lab(&dir, &["kill all", "wipe witness"]);
 
     // No test can cut a link at that very moment, so this writes the entry that site A would have.
@@ -200,16 +202,21 @@ fn a_recovery_without_the_witness_lists_the_declined_transfer_that_it_pays() {
             .map(|it| node::entry::decode(&it.data, it.term, &[]))
             .collect()
     };
-    let is_invoice =
-        |it: &ledger::Command| it.request().is_some_and(|it| it.transfer.id.0 == INVOICE);
-    let mut at_b = ["b1", "b2"]
+    let has_id = |id| {
+        move |it: &ledger::Command| {
+            it.payment().is_some_and(|it| it.widened().step.payment.id.0 == id)
+        }
+    };
+    let at_b = ["b1", "b2"]
         .into_iter()
         .flat_map(|node| decoded(&log_of(node).entries))
         .flat_map(|it| it.commands);
-    let mut commands = vec![at_b.find(is_invoice).unwrap()];
+    let mut commands =
+        Vec::from([INVOICE, CREDIT].map(|id| at_b.clone().find(has_id(id)).unwrap()));
     // A funding's reservation is decided again too, but is no bank's transfer.
     let transfer = ledger::Transfer::reservation(ledger::TransferId(!INVOICE));
-    let reservation = ledger::Request { transfer, ..*commands[0].request().unwrap() };
+    let ledger::StepRequest { origin, absent_below, .. } = commands[0].payment().unwrap().widened();
+    let reservation = ledger::Request { transfer, origin, absent_below };
     commands.push(ledger::Command::Transfer(reservation));
     let logs = ["a1", "a2", "a3"].into_iter().map(|node| (node, log_of(node)));
     let (leader, mut log) =
@@ -226,12 +233,64 @@ fn a_recovery_without_the_witness_lists_the_declined_transfer_that_it_pays() {
     });
     let write = LogWrite { node_state: None, groups: vec![log.into_write()] };
     offline::Claim::new(&cluster.node(leader).unwrap().data).unwrap().write_log(write).unwrap();
+    dir
+}
 
-    let report = dir.succeed(
-        "recover --lost b --stopped b --yes --accept-loss --timeout 60 --cluster lab.json",
-    );
-    assert_eq!(balance(&dir, 4), 1_900);
-    assert_eq!(report["doubtful"], json!([{ "id": id, "debit": "3" }]));
-    let list = dir.path().join(format!("doubtful-{}.csv", dir.cluster().id));
-    assert_eq!(fs::read_to_string(list).unwrap(), format!("id,debit\n{id},3\n"));
+const WITHOUT_B: &str =
+    "recover --lost b --stopped b --yes --accept-loss --timeout 60 --cluster lab.json";
+
+#[test]
+fn a_recovery_without_the_witness_waits_for_the_senders_and_then_pays_only_what_was_settled() {
+    for terms in ["", "--reference invoice-17"] {
+        let dir = lose_the_only_record_of_a_decline(terms);
+        let before = contents(&dir.path().join("nodes"));
+        let questions = |options: &str| {
+            let (status, report) = dir.spawn(&format!("{WITHOUT_B} {options}")).finish();
+            assert_eq!(
+                (status, &report["reason"]),
+                (Some(1), &json!("answers_needed")),
+                "{report}"
+            );
+            fs::read_to_string(dir.path().join(report["questions"].as_str().unwrap())).unwrap()
+        };
+        let invoice = wire::text::of_id(TransferId(INVOICE)).to_string();
+        let asked = questions("");
+        // As a spreadsheet saves it.
+        let declined = asked.replace(&format!(",,{invoice}"), &format!(",No,{invoice}"));
+        let declined = format!("\u{feff}{}", declined.replace(',', ";").replace('\n', "\r\n"));
+        fs::write(dir.path().join("first.csv"), declined).unwrap();
+        let rest = questions("--answers first.csv");
+        assert!(asked.contains(&invoice) && !rest.contains(&invoice), "{asked}{rest}");
+        assert_eq!(contents(&dir.path().join("nodes")), before);
+
+        let keep = |row: &str| row.replacen(",,", ",yes,", 1) + "\n";
+        fs::write(dir.path().join("rest.csv"), String::from_iter(rest.lines().map(keep))).unwrap();
+        dir.succeed(&format!("{WITHOUT_B} --answers first.csv --answers rest.csv"));
+        assert_eq!([3, 4, 7].map(|it| balance(&dir, it)), [1_000, 1_000, 1_050]);
+        rejoin(&dir, &["b1", "b2", "b3"]);
+        assert_eq!(pay(&dir, INVOICE, [3, 999], 1)["outcome"], "declined");
+    }
+}
+
+#[test]
+fn a_recovery_that_is_told_not_to_wait_lists_the_declined_transfer_that_it_pays() {
+    for terms in ["", "--reference invoice-17"] {
+        let dir = lose_the_only_record_of_a_decline(terms);
+        let report = dir.succeed(&format!("{WITHOUT_B} --keep-unanswered"));
+        assert_eq!(balance(&dir, 4), 1_900);
+        let row = |it: &Value| {
+            format!("{},{}", it["id"].as_str().unwrap(), it["debit"].as_str().unwrap())
+        };
+        let mut doubtful = Vec::from_iter(report["doubtful"].as_array().unwrap().iter().map(row));
+        doubtful.sort();
+        let expected = [(INVOICE, 3), (CREDIT, 6)];
+        assert_eq!(
+            doubtful,
+            expected.map(|(id, debit)| format!("{},{debit}", wire::text::of_id(TransferId(id))))
+        );
+        let list = dir.path().join(format!("doubtful-{}.csv", dir.cluster().id));
+        let list = fs::read_to_string(list).unwrap();
+        assert!(list.starts_with("id,debit,") && list.lines().count() == 3, "{list}");
+        assert!(doubtful.iter().all(|row| list.contains(&format!("\n{row},0,"))), "{list}");
+    }
 }

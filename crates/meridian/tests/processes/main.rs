@@ -39,6 +39,7 @@ mod recovery_by_shell;
 mod revocation;
 mod scale;
 mod sentinel;
+mod successors;
 mod supersession;
 mod upgrade;
 mod verify;

@@ -524,6 +524,37 @@ fn a_site_that_returns_while_the_survivors_are_sealed_can_still_be_kept() {
     assert_eq!(machines.pay(0)["replayed"], true);
 }
 
+#[test]
+fn a_lost_machine_that_the_shell_reaches_and_cannot_read_is_not_taken_for_a_dead_one() {
+    let machines = Installation::after_the_loss_of_the_holder();
+    fs::write(machines.path("a2", "var/lib/meridian/identity"), "meridian-format 999\n").unwrap();
+    let (status, report) = machines.run(RECOVER);
+    assert!(status == Some(1) && report.to_string().contains("--stopped a2"), "{report}");
+    machines.succeed(&format!("{RECOVER} --stopped a2"));
+}
+
+/// Only the survivors reach the site that has returned.
+#[test]
+fn one_sealed_survivor_does_not_let_a_recovery_give_up_a_site_that_the_others_hear() {
+    let machines = Installation::serving();
+    machines.systemctl("stop", &[SITE_A, SITE_B].concat());
+    for name in ["b1", "b2", "witness"] {
+        fs::write(machines.path(name, "fail-before-Seal"), "").unwrap();
+    }
+    SITE_A.iter().for_each(|it| fs::write(machines.path(it, "unreachable"), "").unwrap());
+    assert_eq!(machines.run(RECOVER).0, Some(2));
+    machines.systemctl("start", &["a1", "a2", "a3", "b1", "b2"]);
+    until(|| machines.run("status").1["mode"] == "normal");
+
+    let mut file = machines.operators_file();
+    let site_a = file.nodes.iter_mut().filter(|it| it.site == config::Site::A);
+    site_a.for_each(|it| it.api = it.api.replace(":7400", ":7409"));
+    file.save().unwrap();
+    let (status, report) = machines.run(RECOVER);
+    assert!(status == Some(1) && report.to_string().contains("still answers b"), "{report}");
+    assert_eq!(machines.operators_file().id, file.id);
+}
+
 /// Site A serves with the old witness. Neither the operator's calls nor site B reach it, but the shell does.
 #[test]
 fn a_recovery_stops_and_seals_the_lost_machines_that_its_shell_reaches() {

@@ -138,8 +138,7 @@ pub(crate) fn inherit(
     for signed in stored.iter().take(NODES_MAX) {
         let read = |it| Statement::of(it, old_ledger, witness_of(cluster), &ours);
         if let Some(statement) = signed.verify(cluster)?.and_then(read) {
-            let Policy { revoked, limits, .. } = Arc::unwrap_or_clone(statement.policy);
-            file.enforce(|ours| ours.merge(Policy { revoked, limits, ..Policy::default() }));
+            file.enforce(|ours| ours.merge(Arc::unwrap_or_clone(statement.policy).for_successor()));
         }
     }
     file.save().map(drop)

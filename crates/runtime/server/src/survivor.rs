@@ -4,7 +4,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use config::{Cluster, Loss, Origin, PolicyFile, Predecessor, Site, Stamp};
+use config::{Amendment, Cluster, Loss, Origin, PolicyFile, Predecessor, Site, Stamp};
 use ledger::PartitionId;
 use recovery::{Folder, Plan, Roster, Step};
 use replication::{Address, Machine, SitesKey};
@@ -209,17 +209,20 @@ impl Survivor<'_> {
     }
 }
 
-/// Leaves a note that the node will bring into the new ledger's audit log.
-fn note_recovery(plan: &Plan, data: &Path) -> Result<(), config::Error> {
+/// Saves the revocations that the operator's host knows of, and leaves a note that the node will bring into
+/// the new ledger's audit log.
+fn note_recovery(plan: &Plan, data: &Path) -> Result<()> {
     let Plan { ledger, old_ledger, survivors, risk, operator, .. } = plan;
     let survivors = Vec::from_iter(survivors.keys().map(String::as_str)).join(", ");
     let loss = if risk.is_some() { "transfers may be lost" } else { "no transfer is lost" };
     let what = format!("recover ledger {old_ledger} as {ledger}, from {survivors}; {loss}");
-    let at_ms = telemetry::unix_time().as_millis() as u64;
-    let stamp = Stamp { at_ms, by: operator.parse().unwrap_or_default() };
+    let stamp = Stamp { at_ms: plan.made_at_ms(), by: operator.parse().unwrap_or_default() };
     let file = PolicyFile::open(data)?;
     file.add_note(config::note("recover", ledger, stamp, what));
-    file.save().map(drop)
+    let revoke = plan.revoked.iter().map(|it| it.parse()).collect::<Result<_, _>>();
+    let revoke = revoke.map_err(anyhow::Error::msg).context("the plan revokes no serial number")?;
+    file.change(|it| it.amend(Amendment { revoke, ..Amendment::default() }, stamp))?;
+    Ok(())
 }
 
 /// Makes a cluster file that of the recovered ledger.
@@ -243,7 +246,7 @@ pub fn roster(cluster: &Cluster) -> Roster {
     };
     let machines = cluster.nodes.iter().map(machine).collect();
     Roster {
-        operator: String::new(),
+        operator: Default::default(),
         ledger: cluster.id,
         version: cluster.topology_version,
         machines,

@@ -84,6 +84,7 @@ impl Cluster {
             predecessor: None,
             origin: None,
             begins_with_two_person: None,
+            keeps_two_person: false,
             partitions,
             ca: beside("ca.pem"),
             ca_key: beside("authority").join("ca.key"),

@@ -36,6 +36,10 @@ pub struct Cluster {
     /// It is absent if the ledger was restored, or began before there was such a rule.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub begins_with_two_person: Option<bool>,
+    /// Whether `meridian approvals` last turned the two-person rule on from this host. A restore or a
+    /// recovery may lose that act, and then repeats it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_two_person: bool,
     pub partitions: NonZeroU16,
     /// Each node's memory for the ID index's Bloom filters: see [`Self::filter_bytes`].
     #[serde(default, skip_serializing_if = "Option::is_none")]

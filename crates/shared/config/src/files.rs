@@ -52,3 +52,8 @@ fn draft(path: &Path, text: &str, mode: u32) -> io::Result<NamedTempFile> {
 fn directory_of(path: &Path) -> &Path {
     path.parent().unwrap_or(path)
 }
+
+/// Replaces a file that holds no secret, atomically and durably.
+pub fn save_public(path: &Path, text: &str) -> Result<(), Error> {
+    replace(path, text, PUBLIC)
+}

@@ -5,17 +5,24 @@
 //! | `SERIAL.pem` | A copy of a certificate that was issued here |
 //! | `SERIAL.listed` | The holder and expiry of a certificate that a restored backup lists |
 //! | `RANGE.revoked` | A revocation by name, which the holder's next certificate must come after |
+//! | `SERIAL.revoked` | The revocation of one certificate. A restore or a recovery repeats both kinds |
 //!
 //! No file is secret or ever changes, so two hosts' directories are merged by copying.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use service::Role;
 
 use crate::error::OfFile;
 use crate::files::{PUBLIC, replace};
 use crate::{Certificate, Cluster, DocumentVerifier, Error, Generations, Serial};
+
+const REVOKED: &str = "revoked";
+
+fn is_revocation(record: &Path) -> bool {
+    record.extension() == Some(REVOKED.as_ref())
+}
 
 impl Cluster {
     /// The copy of the certificate with this serial number, if it was issued from this directory.
@@ -34,18 +41,20 @@ impl Cluster {
 
     /// Returns every certificate that this directory records, sorted by holder and then by expiry.
     pub fn issued(&self) -> Result<Vec<Certificate>, Error> {
-        let mut issued = Vec::new();
-        for (_, path) in self.records()? {
-            match path.extension().and_then(|it| it.to_str()) {
-                Some("pem") => issued.push(Certificate::load(&path)?),
-                Some("listed") => {
-                    let json = fs::read(&path).of_file("read", &path)?;
-                    issued.push(serde_json::from_slice(&json).of_file("read", &path)?);
-                }
-                _ => {}
-            }
-        }
-        Ok(Certificate::sorted(issued))
+        Ok(Certificate::sorted(self.issued_each()?.into_iter().collect::<Result<Vec<_>, _>>()?))
+    }
+
+    /// The same in any order, with an error in the place of each file that cannot be read.
+    pub fn issued_each(&self) -> Result<Vec<Result<Certificate, Error>>, Error> {
+        let listed = |path: &Path| {
+            serde_json::from_slice(&fs::read(path).of_file("read", path)?).of_file("read", path)
+        };
+        let read = |(_, path): (_, PathBuf)| match path.extension()?.to_str()? {
+            "pem" => Some(Certificate::load(&path)),
+            "listed" => Some(listed(&path)),
+            _ => None,
+        };
+        Ok(self.records()?.into_iter().filter_map(read).collect())
     }
 
     /// The holders' generations, as this directory and these further ranges show them.
@@ -53,15 +62,30 @@ impl Cluster {
         &self,
         ranges: impl IntoIterator<Item = Serial>,
     ) -> Result<Generations, Error> {
-        let recorded = self.records()?.into_iter().map(|(serial, _)| serial);
+        // Any number can be revoked, also one that no certificate has.
+        let is_real =
+            |(serial, path): &(Serial, PathBuf)| serial.is_range() || !is_revocation(path);
+        let recorded = self.records()?.into_iter().filter(is_real).map(|(serial, _)| serial);
         Ok(Generations::new(self.id, recorded.chain(ranges)))
     }
 
     /// Records the ranges among these revoked numbers.
     pub fn record_ranges(&self, revoked: impl IntoIterator<Item = Serial>) -> Result<(), Error> {
-        let ranges = revoked.into_iter().filter(|it| it.is_range());
-        let files = ranges.map(|it| self.issued_file(it).with_extension("revoked"));
+        self.record_revocations(revoked.into_iter().filter(|it| it.is_range()))
+    }
+
+    pub fn record_revocations(
+        &self,
+        revoked: impl IntoIterator<Item = Serial>,
+    ) -> Result<(), Error> {
+        let files = revoked.into_iter().map(|it| self.issued_file(it).with_extension(REVOKED));
         files.filter(|it| !it.exists()).try_for_each(|it| replace(&it, "", PUBLIC))
+    }
+
+    /// The certificates and ranges that this host knows to be revoked.
+    pub fn recorded_revocations(&self) -> Result<Vec<Serial>, Error> {
+        let revoked = self.records()?.into_iter().filter(|(_, path)| is_revocation(path));
+        Ok(revoked.map(|(serial, _)| serial).collect())
     }
 
     /// Records certificates that were issued elsewhere.

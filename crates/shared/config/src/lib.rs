@@ -34,6 +34,7 @@ mod notary;
 mod notes;
 mod policy;
 mod policy_file;
+mod presence;
 #[cfg(feature = "authority")]
 mod request;
 #[cfg(feature = "authority")]
@@ -51,6 +52,7 @@ pub use error::Error;
 pub use exit::exit;
 pub use explain::explain;
 pub use file::Cluster;
+pub use files::save_public;
 pub use generations::Generations;
 pub use history::{AccessKey, Bucket, History, ObjectStore, StorePlace};
 pub use identity::Identity;
@@ -67,6 +69,7 @@ pub use policy::{
     REVOCATION_SPREADS_WITHIN, Stamp, Versioned,
 };
 pub use policy_file::PolicyFile;
+pub use presence::{Presence, presence_of};
 pub use revocation_check::could_serve_without;
 pub use serial::Serial;
 pub use sightings::{Sighting, Sightings};

@@ -260,6 +260,12 @@ impl Policy {
         }
     }
 
+    /// What a restored or recovered ledger keeps. Drains and evictions concern only the present machines.
+    pub fn for_successor(self) -> Self {
+        let Self { revoked, limits, drained: _, evicted: _, evict_over_ms } = self;
+        Self { revoked, limits, evict_over_ms, ..Self::default() }
+    }
+
     pub fn merge(&mut self, other: Self) {
         for (serial, stamp) in other.revoked {
             self.revoked.entry(serial).and_modify(|ours| *ours = stamp.min(*ours)).or_insert(stamp);

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{MetadataExt, symlink};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use ledger::Placement;
 
@@ -39,26 +39,41 @@ impl Cluster {
         let mut cluster = Self::plan(file, placement.partitions, nodes)?;
         cluster.id = new_ledger_id(predecessor.map(|it| it.id).max(Some(backed_up.ledger)));
         (cluster.predecessor, cluster.origin) = (Some(backed_up), Some(origin));
+        cluster.keeps_two_person = predecessor.is_some_and(|it| it.keeps_two_person);
         match predecessor.filter(|_| origin == Origin::Restore) {
             Some(predecessor) => {
                 cluster.inherit(predecessor)?;
                 cluster.record_ranges(policy.ranges())?;
                 cluster.begin_generation_of_nodes()?;
                 let authority = Authority::load(&cluster)?;
-                let operator = (!cluster.operator.key.exists())
-                    .then(|| Identity::Operator(Default::default()));
-                for holder in cluster
-                    .nodes
-                    .iter()
-                    .map(|node| Identity::Node(node.name.clone()))
-                    .chain(operator)
-                {
-                    cluster.issue_by(&authority, &holder, None)?;
+                for node in &cluster.nodes {
+                    cluster.issue_by(&authority, &Identity::Node(node.name.clone()), None)?;
                 }
             }
             None => cluster.create_authority()?,
         }
         cluster.write_key_and_save(placement.key)
+    }
+
+    /// Gives the operator `operator` a key, unless this directory has any operator's, or `policy` has
+    /// revoked that name. Returns whether it did.
+    pub fn issue_first_operator(&self, policy: &Policy) -> Result<bool, Error> {
+        let holder = Identity::Operator(Default::default());
+        let has_key =
+            self.operators_files()?.iter().any(|it| it.extension() == Some("key".as_ref()));
+        if has_key || policy.ranges().any(|it| it.is_of(&holder)) {
+            return Ok(false);
+        }
+        self.issue_by(&Authority::load(self)?, &holder, None).map(|_| true)
+    }
+
+    fn operators_files(&self) -> Result<Vec<PathBuf>, Error> {
+        let directory = self.directory().join("operator");
+        let entries = match fs::read_dir(&directory) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries.of_file("list", &directory)?,
+        };
+        entries.map(|entry| Ok(entry.of_file("list", &directory)?.path())).collect()
     }
 
     /// Names another cluster's object stores in this one's file, and copies the credentials that lie beside
@@ -120,8 +135,19 @@ impl Cluster {
             let name = record.file_name().expect("it is named for a serial number");
             copy(&record, &self.issued_dir().join(name), PUBLIC)?;
         }
+        // `issued/` need not list an operator whose key is here.
+        for file in predecessor.operators_files()? {
+            let mode = match file.extension().and_then(|it| it.to_str()) {
+                Some("key") => SECRET,
+                Some("pem") => PUBLIC,
+                _ => continue,
+            };
+            let name = file.file_name().expect("it has an extension");
+            copy(&file, &self.directory().join("operator").join(name), mode)?;
+        }
         for certificate in self.issued()? {
-            let was_issued_there = self.issued_file(certificate.serial).exists();
+            let record = self.issued_file(certificate.serial);
+            let was_issued_there = record.try_exists().of_file("find", &record)?;
             if !was_issued_there || matches!(certificate.identity, Identity::Node(_)) {
                 continue;
             }
@@ -131,7 +157,7 @@ impl Cluster {
             );
             let Credentials { cert, key } = &ours;
             for (from, to, mode) in [(&theirs.cert, cert, PUBLIC), (&theirs.key, key, SECRET)] {
-                if from.exists() {
+                if from.try_exists().of_file("copy", from)? {
                     copy(from, to, mode)?;
                 }
             }

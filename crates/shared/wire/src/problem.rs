@@ -185,7 +185,12 @@ pub(crate) fn bad_step(reason: &str) -> Option<BadStep> {
     BAD_STEPS.iter().find(|it| it.1 == reason).map(|it| it.0)
 }
 
-const OWN_REFUSALS: [(OwnRefusal, &str, &str); 6] = [
+const OWN_REFUSALS: [(OwnRefusal, &str, &str); 7] = [
+    (
+        OwnRefusal::OpeningsPaused,
+        "openings_paused",
+        "a restore or a recovery may have lost accounts; ask an operator to open yours again, and to set your quota",
+    ),
     (OwnRefusal::AccountTaken, "account_taken", "another member has this account number"),
     (OwnRefusal::MemberSuspended, "member_suspended", "a suspended member cannot open accounts"),
     (

@@ -65,6 +65,9 @@ impl World<'_> {
             (MemberCall::Open(_), MemberReply::Refused(OwnRefusal::OverQuota)) => {
                 earlier(sent).next().is_none() && (opened == QUOTA || !self.had_quota(member, sent))
             }
+            (MemberCall::Open(_), MemberReply::Refused(OwnRefusal::OpeningsPaused)) => {
+                self.topology.log_cuts().iter().any(|cut| node::loss::Loss::of(cut).is_some())
+            }
             (MemberCall::Block(..), &MemberReply::Changed { block_revision: Some(told), .. }) => {
                 told % 2 == 1 && (known..=revision).contains(&told)
             }

@@ -79,7 +79,7 @@ struct Command<'a, 'run> {
 pub fn roster(ledger: Uuid, topology: &Topology) -> Roster {
     let listed = |node| Some(Machine { leaving: false, ..topology.machine(node)?.clone() });
     Roster {
-        operator: String::new(),
+        operator: Default::default(),
         ledger,
         version: topology.version(),
         machines: topology.nodes().filter_map(listed).collect(),
@@ -300,6 +300,17 @@ impl Machines for Command<'_, '_> {
         }
         self.last_seen.extend(folders.clone());
         failure.map_or(Ok(folders), Err)
+    }
+
+    /// The operator asks the members, who know what the old ledger has declined.
+    fn withholds(&self, request: &ledger::Intent) -> bool {
+        let ledger::Intent::Payment(step) = *request else { return false };
+        let id = step.payment.id;
+        let reference = self.world.invariants.reference(self.world.setup.placement.of_id(id));
+        let plain = reference.decision(id).map(|(_, it)| ledger::StepDecision::from(it));
+        let mut decisions = reference.steps(id).map(|(_, it)| it).chain(plain);
+        decisions
+            .any(|it| it.step == step && matches!(it.outcome, ledger::StepOutcome::Declined(_)))
     }
 
     /// Real ledger IDs begin with the time, so a new one is greater than all earlier ones,

@@ -276,9 +276,22 @@ impl World<'_> {
             .iter()
             .filter_map(|reference| reference.last_committed_by(u64::MAX));
         let gives_up_commits = lasts.zip(&kept).any(|(last, kept)| !kept.holds(last));
+        // A sender cannot tell whether its decline came from the kept entry. If so, that record is left out.
+        let loss = topology.log_cuts().last().and_then(node::loss::Loss::of);
+        let withholds = loss.is_some_and(|it| !it.withheld.is_empty());
         for (old, new) in self.invariants.references().iter().zip(invariants.references()) {
+            let balances_agree = || {
+                let balance =
+                    |of: &Reference, account| of.ledger().account(account).map(|it| it.balance);
+                let mut accounts =
+                    self.clients.workload.openings().into_iter().map(|it| it.account);
+                old.ledger().epoch() != new.ledger().epoch()
+                    || accounts.all(|it| balance(old, it) == balance(new, it))
+            };
             check!(
-                gives_up_commits || new.archive.starts_with(&old.archive),
+                gives_up_commits
+                    || withholds && balances_agree()
+                    || new.archive.starts_with(&old.archive),
                 "p{}: every commit has survived, and yet the new ledger has another history",
                 old.ledger().id().0
             );

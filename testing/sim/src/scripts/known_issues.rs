@@ -14,7 +14,6 @@ use super::duplicates::{
     settle_on_three_voters_and_freeze_two,
 };
 use super::helpers::{P0, P1, append};
-use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
 use crate::clock::ms;
 use crate::failure::check;
 use crate::faults::FOR_EVER;
@@ -43,7 +42,6 @@ macro_rules! known_issues {
 }
 
 known_issues![
-    recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
     only_copy_of_an_entry_comes_before_a_damaged_one => "partitions settle transfers",
     node_that_has_posted_a_corrupt_amount_does_not_report_the_balance => "b3 has reported a wrong balance",
     corrupt_machine_halts_no_healthy_one => "b3 halts, because",
@@ -134,13 +132,6 @@ fn send_wrong_verdicts(world: &mut World, sender: Nodes, receivers: Nodes) {
     (0..3).for_each(|_| pay(world));
     world.corrupt_sent_verdicts(sender.id());
     (0..5).for_each(|_| pay(world));
-}
-
-/// Site A's disks would be the same if site B had stored the entry and answered `settled`. Only site B
-/// and the witness knew which it was.
-fn recovery_without_the_witness_does_not_pay_a_declined_transfer(world: &mut World) {
-    let declined = decline_at_b_what_a_has_logged(world);
-    expect_it_to_stay_unpaid(world, declined, B | W);
 }
 
 /// a1 and a2 have every entry between them, but each store drops those before its damaged one.

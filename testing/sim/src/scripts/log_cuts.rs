@@ -41,7 +41,13 @@ scripts![
     recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down,
     second_recovery_does_not_pay_a_transfer_that_was_declined_before_the_first,
     recovery_keeps_a_last_entry_that_the_lost_site_took_over,
+    recovery_without_the_witness_does_not_pay_a_declined_transfer,
 ];
+
+fn recovery_without_the_witness_does_not_pay_a_declined_transfer(world: &mut World) {
+    let declined = decline_at_b_what_a_has_logged(world);
+    expect_it_to_stay_unpaid(world, declined, B | W);
+}
 
 fn recovery_does_not_pay_a_transfer_that_the_lost_site_declined(world: &mut World) {
     let declined = decline_at_b_what_a_has_logged(world);
@@ -197,7 +203,7 @@ fn recovery_keeps_a_last_entry_that_the_lost_site_took_over(world: &mut World) {
 
 /// Site A logs a transfer just before it is cut off. Site B spends the money on another, and then
 /// declines the first.
-pub fn decline_at_b_what_a_has_logged(world: &mut World) -> Transfer {
+fn decline_at_b_what_a_has_logged(world: &mut World) -> Transfer {
     world.quiesce();
     let [first, other] = spend_twice(world);
     world.hold(|packet| append(packet, A, B));
@@ -224,7 +230,7 @@ fn decline_at(world: &mut World, gateway: Nodes, [first, other]: [Transfer; 2]) 
 }
 
 /// The simulated members resend what they were told to, so this looks before they can.
-pub fn expect_it_to_stay_unpaid(world: &mut World, declined: Transfer, lost: Nodes) {
+fn expect_it_to_stay_unpaid(world: &mut World, declined: Transfer, lost: Nodes) {
     world.kill(lost);
     world.repair_links();
     recover(world, lost);
@@ -559,7 +565,7 @@ fn receipted(world: &World, node: Nodes, partition: PartitionId) -> Option<Epoch
 }
 
 fn cut_of(plan: &Plan) -> LogCut {
-    *plan.start.topology.log_cuts().last().expect("a recovery cuts the logs")
+    plan.start.topology.log_cuts().last().expect("a recovery cuts the logs").clone()
 }
 
 /// The leader allows a replica to lag by some hundreds of milliseconds on its own clock, which here

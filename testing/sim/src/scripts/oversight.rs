@@ -84,7 +84,7 @@ fn operators_transfer_that_is_delayed_past_the_rule_is_barred(world: &mut World)
     world.quiesce();
     let transfer = world.clients.workload.probe_transfer_between(P2, P1);
     let gateway = if world.leader(P2) == Some(B3.id()) { B2 } else { B3 };
-    let has_it = |it: &Envelope| matches!(&it.message, Message::Commands(_, batch, _) if batch.iter().any(|it| it.request().is_some()));
+    let has_it = |it: &Envelope| matches!(&it.message, Message::Commands(_, batch, _) if batch.iter().any(|it| it.payment().is_some()));
     world.hold(has_it);
     let call = world.call(gateway.id(), Caller::Operator, Call::Transfer(transfer));
     world.reach("the transfer is on its way", |world| world.network.is_holding_a_packet());

@@ -136,6 +136,7 @@ impl Partition {
             _ if self.state.payments.is_off() => return Err(Refusal::NotEnabled),
             Change::Withdraw(account, amount) => self.withdraw(id, account, amount)?,
             Change::SetQuota(member, accounts) => {
+                self.state.paused_openings.remove(&member);
                 self.state.payments.quotas.allow(member, accounts)
             }
             _ if self.state.oversight.is_off() => return Err(Refusal::NotEnabled),

@@ -139,6 +139,15 @@ pub enum ProposalRefusal {
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Proposals(RedBlackTreeMapSync<ProposalNumber, (Proposal, usize)>);
 
+impl Proposals {
+    pub fn withdraw_approvals(&mut self) {
+        let unapproved = |(&number, (proposal, bytes)): (_, &(Proposal, usize))| {
+            (number, (Proposal { approved_by: None, ..proposal.clone() }, *bytes))
+        };
+        self.0 = self.0.iter().map(unapproved).collect();
+    }
+}
+
 impl Partition {
     fn open_proposals(
         &self,

@@ -32,4 +32,6 @@ pub enum OwnChange {
     AccountClosed,
     /// The account has this revision, which is not the one before that in the request.
     Stale(u32),
+    /// See [`crate::Partition::has_paused_openings_of`].
+    Paused,
 }

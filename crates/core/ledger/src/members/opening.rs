@@ -31,6 +31,10 @@ impl Quotas {
         self.0.entry(member).or_default().allowed = accounts;
     }
 
+    pub fn members(&self) -> impl Iterator<Item = MemberId> {
+        self.0.keys().copied()
+    }
+
     fn charge(&mut self, member: MemberId) -> bool {
         self.0.get_mut(&member).filter(|it| it.used < it.allowed).map(|it| it.used += 1).is_some()
     }
@@ -98,6 +102,9 @@ impl Partition {
         let vote = votes[voter].steps.as_ref().and_then(|it| it.openings.get(verdicts.len()));
         let result = match (*vote.ok_or(Divergence::Message)?, opened.get(&opening.account)) {
             (OwnChange::Made, Some(&owner)) => opening.if_owned_by(owner),
+            (OwnChange::Made, None) if self.has_paused_openings_of(opening.member) => {
+                OwnChange::Paused
+            }
             (OwnChange::Made, None) if self.state.payments.quotas.charge(opening.member) => {
                 opened.insert(opening.account, opening.member);
                 OwnChange::Made

@@ -87,6 +87,7 @@ impl OwnAccountTask {
             OwnChange::NotYours => OwnRefusal::AccountTaken,
             OwnChange::Stale(_) => OwnRefusal::StaleRevision,
             OwnChange::MemberSuspended => OwnRefusal::MemberSuspended,
+            OwnChange::Paused => OwnRefusal::OpeningsPaused,
             OwnChange::OverQuota => OwnRefusal::OverQuota,
             OwnChange::PartitionFull => OwnRefusal::PartitionFull,
             OwnChange::AccountClosed => OwnRefusal::AccountClosed,

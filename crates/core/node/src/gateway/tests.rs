@@ -300,8 +300,9 @@ impl ChainFixture {
             Effect::Send(_, Message::Commands(_, commands, _)) => commands,
             _ => Vec::new(),
         });
-        let gist =
-            |it: Command| (it.request().unwrap().transfer.id.0, matches!(it, Command::Chained(_)));
+        let gist = |it: Command| {
+            (it.payment().unwrap().widened().step.payment.id.0, matches!(it, Command::Chained(_)))
+        };
         commands.map(gist).collect()
     }
 

@@ -69,7 +69,7 @@ impl Disk {
         let machines = old.nodes().map(|node| (node, old.machine(node).unwrap().clone()));
         let start = NewStart::new(
             disk.grant,
-            LogCut { term, last_epoch: 0, stable_epoch: 0 },
+            LogCut { term, ..LogCut::default() },
             disk.logs.values().map(keep).collect(),
             (&old, machines.collect(), old.version() + 1),
         );

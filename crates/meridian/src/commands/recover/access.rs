@@ -11,8 +11,8 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use config::{Cluster, Node};
+use anyhow::{Context, Result, anyhow, ensure};
+use config::{Cluster, Node, Presence};
 use lab::{Lab, Target};
 use recovery::{Folder, Folders, Step};
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,18 @@ enum Transport {
     Lab(Lab),
     Shell(String),
 }
+
+/// The shell has reached the machine, and `meridian` has failed there.
+#[derive(Debug)]
+struct FailedThere(String);
+
+impl std::fmt::Display for FailedThere {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for FailedThere {}
 
 /// What `meridian recover-step` reads from its standard input.
 #[derive(Deserialize, Serialize)]
@@ -62,10 +74,10 @@ impl Access {
         self.is_untouched
     }
 
-    /// Returns the directories of those lost machines that the shell reaches in time. A lab's lost
-    /// machines stand for ones that are out of reach.
-    pub fn probe(&self, cluster: &Cluster, lost: &[String]) -> Folders {
-        let Transport::Shell(shell) = &self.transport else { return Folders::new() };
+    /// Returns the directory of each lost machine that the shell reaches in time. It is unknown if `meridian`
+    /// runs there, and cannot describe it. A lab's lost machines stand for ones that are out of reach.
+    pub fn probe(&self, cluster: &Cluster, lost: &[String]) -> Vec<(String, Presence<Folder>)> {
+        let Transport::Shell(shell) = &self.transport else { return Vec::new() };
         announce(&Step::Probe, lost);
         // A probe changes nothing, so one that is late can be left to end by itself.
         let ask = |name: &String| {
@@ -76,15 +88,24 @@ impl Access {
             answer
         };
         let (answers, began): (Vec<_>, _) = (lost.iter().map(ask).collect(), Instant::now());
-        let mut reached = Folders::new();
-        for (name, answer) in lost.iter().zip(answers) {
+        let presence = |(name, answer): (&String, mpsc::Receiver<Result<Folder>>)| {
             let answer = answer.recv_timeout(PROBE_TIMEOUT.saturating_sub(began.elapsed()));
-            match answer.unwrap_or_else(|_| Err(anyhow!("no answer within {PROBE_TIMEOUT:?}"))) {
-                Ok(directory) => drop(reached.insert(name.clone(), directory)),
-                Err(error) => remark(format_args!("{name} cannot be fenced: {error:#}")),
-            }
-        }
-        reached
+            let answer =
+                answer.unwrap_or_else(|_| Err(anyhow!("no answer within {PROBE_TIMEOUT:?}")));
+            let presence = match answer {
+                Ok(directory) => Presence::Present(directory),
+                Err(error) => {
+                    remark(format_args!("{name} cannot be fenced: {error:#}"));
+                    if error.is::<FailedThere>() {
+                        Presence::Unknown(format!("{error:#}"))
+                    } else {
+                        Presence::Absent
+                    }
+                }
+            };
+            (name.clone(), presence)
+        };
+        lost.iter().zip(answers).map(presence).collect()
     }
 
     /// Performs a step on all the named machines concurrently. It waits for every one of them, even
@@ -159,18 +180,24 @@ fn through_shell(shell: &str, cluster: &Cluster, node: &Node, step: &Step) -> Re
     // message is more useful than a broken pipe.
     let _ = child.stdin.take().expect("it is piped").write_all(&serde_json::to_vec(&request)?);
     let output = child.wait_with_output()?;
-    if !output.status.success() {
-        let message = String::from_utf8_lossy(&output.stderr);
-        bail!("`{line}` failed: {}", message.trim().trim_start_matches("error: "));
-    }
     // A login script may print lines of its own first.
     let answer =
         output.stdout.trim_ascii_end().rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
+    if !output.status.success() {
+        let message = String::from_utf8_lossy(&output.stderr);
+        let message = format!("`{line}` failed: {}", message.trim().trim_start_matches("error: "));
+        // Every release reports its failures as JSON, and a shell does not.
+        return Err(if answer.starts_with(b"{") {
+            FailedThere(message).into()
+        } else {
+            anyhow!(message)
+        });
+    }
     serde_json::from_slice(answer)
         .with_context(|| format!("`{line}` did not describe a data directory"))
 }
 
-fn authority(cluster: &Cluster) -> Result<String> {
+pub fn authority(cluster: &Cluster) -> Result<String> {
     std::fs::read_to_string(&cluster.ca)
         .with_context(|| format!("cannot read {}", cluster.ca.display()))
 }

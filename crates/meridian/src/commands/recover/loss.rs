@@ -1,16 +1,17 @@
 //! What a recovery may lose: the verdict, the loss that a script accepts, and the doubtful transfers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use config::{Cluster, Loss};
-use ledger::{AccountId, TransferId};
+use ledger::{Intent, IntentKey};
 use recovery::{Folders, Plan, Risk};
-use serde_json::{Value, json};
+use serde_json::Value;
 use uuid::Uuid;
-use wire::text::of_id;
+
+use super::questions::{COLUMNS, cells, describe};
 
 pub fn verdict_on(risk: Option<&Risk>) -> String {
     match (risk, resend_since(risk)) {
@@ -55,39 +56,38 @@ impl FromStr for AcceptedLoss {
     }
 }
 
-/// For each recovered ledger, the transfers that it decides without being sent them again. If the
+/// For each recovered ledger, the requests that it decides without being sent them again. If the
 /// recovery lost anything, the members may have been told other outcomes for those.
 #[derive(Default)]
-pub struct Doubtful(BTreeMap<Option<Uuid>, BTreeSet<(TransferId, AccountId)>>);
+pub struct Doubtful(BTreeMap<Option<Uuid>, BTreeMap<IntentKey, Intent>>);
 
 impl Doubtful {
     pub fn note(&mut self, directories: &Folders) {
         for directory in directories.values() {
             let transfers = directory.epochs.values().flat_map(|it| &it.executed_again);
-            self.0.entry(directory.ledger).or_default().extend(transfers);
+            self.0.entry(directory.ledger).or_default().extend(transfers.map(|it| (it.key(), *it)));
         }
     }
 
-    fn of(&self, plan: &Plan) -> impl Iterator<Item = &(TransferId, AccountId)> {
-        self.0.get(&Some(plan.ledger)).filter(|_| plan.risk.is_some()).into_iter().flatten()
+    fn of(&self, plan: &Plan) -> impl Iterator<Item = &Intent> {
+        self.0
+            .get(&Some(plan.ledger))
+            .filter(|_| plan.risk.is_some())
+            .into_iter()
+            .flat_map(BTreeMap::values)
     }
 
     pub fn to_json(&self, plan: &Plan) -> Value {
-        self.of(plan)
-            .map(|(id, debit)| json!({ "id": of_id(*id), "debit": debit.to_string() }))
-            .collect()
+        self.of(plan).map(describe).collect()
     }
 
     /// Call it before the survivors start, because they then drop the logs from which the list is read.
     pub fn save(&self, cluster: &Cluster, plan: &Plan) -> Result<()> {
-        let rows: String =
-            self.of(plan).map(|(id, debit)| format!("{},{debit}\n", of_id(*id))).collect();
+        let rows: String = self.of(plan).map(|it| cells(it) + "\n").collect();
         if rows.is_empty() {
             return Ok(());
         }
-        let file = file_of(cluster, plan);
-        std::fs::write(&file, format!("id,debit\n{rows}"))
-            .with_context(|| format!("cannot write {}", file.display()))
+        Ok(config::save_public(&file_of(cluster, plan), &format!("{}\n{rows}", COLUMNS.join(",")))?)
     }
 
     /// A line for the operator, unless there are none.

@@ -26,13 +26,7 @@ pub struct Memory {
 type Verdict = Result<StepOutcome, &'static str>;
 
 pub fn request_of(command: &Command) -> Option<StepRequest> {
-    let widen = |&Request { transfer, origin, absent_below }: &Request| StepRequest {
-        step: transfer.into(),
-        origin,
-        absent_below,
-        basis: None,
-    };
-    command.request().map(widen).or(command.step().copied())
+    command.payment().map(meridian_ledger::PaymentRequest::widened)
 }
 
 fn sum(step: &PaymentStep, counts: impl Fn(&&Leg) -> bool) -> i128 {
@@ -78,7 +72,11 @@ impl NaiveLedger {
         for (log, command) in
             (0..).zip(logs).flat_map(|(log, it)| it.iter().map(move |it| (log, it)))
         {
-            let rank = (log, command.step().is_some(), requests.len());
+            let rank = (
+                log,
+                matches!(command.payment(), Some(meridian_ledger::PaymentRequest::Step(_))),
+                requests.len(),
+            );
             requests.extend(request_of(command).map(|request| (rank, command, request)));
         }
         let mut ranked = Vec::from_iter(requests.iter().map(|&(rank, _, request)| (rank, request)));
@@ -116,13 +114,18 @@ impl NaiveLedger {
                 if is_broken { Err("broken chain") } else { self.draw(step, fit) }
             });
             self.seen.extend(verdict.err().map(|why| format!("{}{why}", name(&step))));
-            answers.push(match (verdict, command.request()) {
+            answers.push(match (verdict, command.payment()) {
                 (Err(_), _) => Event::Undecided(origin, step.payment.id, epoch),
-                (Ok(outcome), None) => Event::StepDecided(
-                    origin,
-                    StepDecision { step, outcome, time: self.time }.into(),
-                ),
-                (Ok(outcome), Some(&Request { transfer, .. })) => {
+                (Ok(outcome), None | Some(meridian_ledger::PaymentRequest::Step(_))) => {
+                    Event::StepDecided(
+                        origin,
+                        StepDecision { step, outcome, time: self.time }.into(),
+                    )
+                }
+                (
+                    Ok(outcome),
+                    Some(meridian_ledger::PaymentRequest::Plain(&Request { transfer, .. })),
+                ) => {
                     let outcome = if let Declined(why) = outcome {
                         Outcome::Declined(why)
                     } else {

@@ -1,0 +1,23 @@
+# operations-135: After a loss, a resent payment could reach another bank, and a member's block was gone
+
+**Status:** Partly fixed. A lost block stays lifted until its member repeats it.
+
+**Found by:** A model that tested 45a28ac3 from outside.
+
+## How it showed
+Member 2 opened account 555, and was paid. After a restore, member 3 opened 555. The payer resent, was told `settled` again, and member 3 had the money. A block that a member had made after the backup was lifted.
+
+## Cause
+A free number goes to whoever asks first, and a transfer does not name its payee. The members' steps covered only transfers.
+
+## Fix
+After a restore, or a recovery that may lose anything, members' own openings get `openings_paused` until an operator sets that member's quota again ([decision 346](../decisions/346-a-loss-withdraws-permissions.md)).
+
+The ledger cannot bring a lost block back: its state is the same whether or not there was one. Only the member's own requests, or an operator's, can debit that account, and a member that sends `Meridian-Ledger` is refused until it
+accepts the new ID. Step 2 now has it repeat its blocks at that moment. A member that sends no such header is not stopped.
+
+## Tests
+`after_a_loss_no_member_takes_the_number_of_anothers_lost_account`, and `known_issues::a_block_that_a_restore_has_lost_lets_no_money_out`, which is expected to fail.
+
+## Cost
+An operator must set each quota again. The ledger's state has version 18, in data format 21.

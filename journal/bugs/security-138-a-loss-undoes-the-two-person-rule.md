@@ -1,0 +1,21 @@
+# security-138: A restore or a recovery turned the two-person rule off, and revived a cancelled proposal
+
+**Status:** Fixed, unless the rule was turned on from another host or over HTTP, and every copy of that entry is lost.
+
+**Found by:** A model that read 45a28ac3.
+
+## How it showed
+By reading. `approvals on`, or a cancellation, that came after the backup was gone, and neither command said so. A restore also dropped `evict --over-ms`.
+
+## Cause
+Both are ordinary entries of the log. The backup copied only two fields of the policy.
+
+## Fix
+Every open proposal loses its approval after a loss. `approvals on` and `off` record the rule in the host's cluster file, and a successor made from that file begins with it on. Both commands say so.
+`Policy::for_successor` names every field, and keeps the threshold.
+
+## Tests
+`a_loss_neither_turns_the_two_person_rule_off_nor_revives_a_cancelled_approval`, and `a_restore_keeps_the_eviction_threshold_and_the_revocations_that_its_host_made_after_the_backup`.
+
+## Cost
+Approved proposals must be approved again.
