@@ -1,6 +1,6 @@
 # promises-2: A node that held commits which the others had lost waited silently
 
-**Status:** Partly fixed. Four limits remain, each with a test that is expected to fail. In one of them, no node can recognise the commit.
+**Status:** Partly fixed. Three limits remain, each with a test that is expected to fail. A commit that its node does not know of is kept since [the ledger waits for its learners](replication-111-the-ledger-resumed-without-its-learners.md), unless that node ran on another disk meanwhile.
 
 **Found by:** The reviewing models of `eb8aab4`.
 

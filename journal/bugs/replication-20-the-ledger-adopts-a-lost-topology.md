@@ -1,6 +1,6 @@
 # replication-20: A node that returns from a lost history makes the ledger adopt that history's moves
 
-**Status:** Partly fixed. It remains for a node that meets the returning one while it knows of no working leader of partition 0.
+**Status:** Partly fixed. A node without a leader can still adopt the lost topology, after which the ledger may wait for a recovery. It deletes no log that the ledger relies on.
 
 **Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
@@ -49,3 +49,11 @@ A node that has just lost partition 0's leader may learn of a new topology up to
 
 ## Review
 A second model found by running that the fix let a returning node delete the only copy of the lost commits: see [replication-22](replication-22-a-node-deleted-the-only-lost-commits.md). Every node learnt of an added machine with each link of a1 cut in turn, in either direction or both. By reading, the fence holds and a deposed leader's version cannot commit, but a second returning node may have a lost topology with the very version that the leader chose.
+
+## No log is deleted for a lost move
+A leader confirms a former log only if its own log has let that replica go: it has committed a `Vacated`, has the position at which the topology says that the move ended, and no longer counts the node as a voter.
+A node that gets the replica back keeps its log, and [starts again to read it](replication-41-a-voter-and-the-leaders-wait-for-each-other.md).
+`a_node_deletes_no_log_for_a_move_that_only_a_lost_history_has_made` fails without the fix, with "a2 has deleted its log".
+
+The topology does not say which `Vacated` ended a move. So a learner's log can still go, if the group has made some other move and both histories have an entry of the same term at that index.
+The leader then has all that the log had committed. Storing that number would change the format of the topology. Nothing here was run on real processes.

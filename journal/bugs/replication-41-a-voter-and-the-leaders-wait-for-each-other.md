@@ -1,6 +1,6 @@
 # replication-41: After a power loss, a voter with an old disk and the leaders waited for each other
 
-**Status:** Partly fixed. The ledger resumes by itself, unless the old disk has an unconfirmed log of the very partition that needs the voter. Restarting that node then ends the wait.
+**Status:** Fixed.
 
 **Found by:** The reviewing model of an earlier fix.
 
@@ -29,3 +29,7 @@ No format or protocol changes. A node with lost commits could start an empty rep
 
 ## Review
 A second model read the fix, and found nothing beyond the cost above. No unconfirmed log is deleted, and a node that has withdrawn still deletes none.
+
+## The rest
+A node whose former log is in the way of a replica that the group relies on exits with status 1, and the next start reads that log.
+`the_ledger_resumes_after_a_power_loss_although_a_voters_disk_has_a_former_log_in_its_place` demands the exit, and service after the start. It was not run on real processes.

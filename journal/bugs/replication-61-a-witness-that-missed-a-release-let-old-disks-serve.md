@@ -1,6 +1,6 @@
 # replication-61: A site on disks from when it served alone served again, if the witness had missed the release or lost its disk
 
-**Status:** Fixed. What remains is a quorum whose disks have gone back, which is outside the fault model.
+**Status:** Fixed, but for the three cases in the last section.
 
 **Found by:** A testing model of the core, on real processes.
 
@@ -45,3 +45,10 @@ The script with the empty witness failed at its last step, because it restarted 
 
 The remaining case spends the money twice on real processes too. The fix that was not built would not help if the witness died a moment earlier, before the change of voters. Site A would then still vote alone, and its old disks would lose the same transfer.
 In both cases the grant is never released, so the status does not say that transfers are saved in both sites.
+
+## One machine no longer answers for its site
+A model that read 45a28ac3 pointed out that a replica of site B which was behind, old or damaged ended the wait for its whole site, and that so did one replica of site A that had never stopped.
+The poll now waits for every replica of the silent site, unless the witness has run throughout, or the restarted voters are no quorum.
+`site_gets_back_its_old_disks_and_meets_only_an_old_machine_of_the_other`, the same with `a_damaged_machine`, and `two_voters_go_back_and_the_third_has_run_on_and_missed_everything` cover it.
+
+The cost is that all of the absent site must start, or be given up. [Decision 340](../decisions/340-after-a-full-stop-wait-for-whoever-may-know-more.md) has the three cases that remain.

@@ -32,3 +32,10 @@ In 1 of over 350 random runs of a simulator that reported the condition, it did 
 
 The testing model also removed only the record of the `Close`, and kept the heard commit. Of the four scripts for `RecordClosing`, `site_gets_back_its_old_disks_while_the_other_site_holds_the_grant` then failed 19 of 30 runs, and the others none.
 With the switch, each fails 19 of 30. So the record is still tested by itself, but by one script and not by four.
+
+## A restart of the witness undid the stop
+A witness that restarted took the old log for proof of a grant that it had forgotten, and gave site A a new one. It now keeps a release that it finds on its own disk, or whose `Close` a replica reports.
+It gives that site no grant for an eviction or a failure either. An empty witness that hears of no `Close` still ends the wait, and so does one that hears every replica and finds none.
+
+We did not let the data nodes store the stop. A false witness could then stop the ledger until a recovery, and the witness's word must do no harm that outlasts its replacement.
+`a_restart_of_the_witness_does_not_let_a_site_serve_whose_grant_it_has_released` fails without the fix. It costs nothing in an honest history.

@@ -28,4 +28,4 @@ It does not help that the witness was already silent before the freeze, because 
 | Let the sentinel process prove that the machine kept running | It is sound, because a revert takes the sentinel back too. But it covers only a freeze of the one process, such as SIGSTOP. Real freezes of a whole site are of its virtual machines, so it would mend the lab and not the product |
 | The hypervisor's generation counter | The real answer, because it changes on a revert and not on a pause. We have no hypervisor to try it on |
 
-None was built. The first wait ends as soon as any witness runs, even an empty one, and the status says so.
+None was built. We thought that any witness could end the first wait, even an empty one. That [lost the very transfers above](../bugs/replication-110-an-empty-witness-ends-a-wait-that-guards-transfers.md), so it takes the witness's own disk, or a recovery.

@@ -1,7 +1,7 @@
 package main
 
 // Faults in which a part of the cluster stays away. Most are power losses. The cluster must then refuse every call until
-// the absent voter is back, and must serve afterwards.
+// the absent machine is back, and must serve afterwards.
 
 import (
 	"os"
@@ -32,31 +32,25 @@ func (l *Lab) awaitAfterAPowerLoss(absent string) {
 	l.expectServiceWith("start", absent)
 }
 
-// losePowerWithout requires a refusal if the absent machine votes, and service if it is only a learner.
-func (l *Lab) losePowerWithout(absent string) (votes bool) {
-	votes = l.votes(absent)
+// losePowerWithout requires a refusal, even if the absent machine is only a learner.
+func (l *Lab) losePowerWithout(absent string) {
+	l.awaitSteadyVoters()
 	l.do("kill", "all")
 	l.doToAllBut(absent, "start")
-	if votes {
-		l.expectRefusal("without-" + absent)
-	} else {
-		l.expectService("without-" + absent)
-	}
-	return votes
+	l.expectRefusal("without-" + absent)
 }
 
-// replaceAfterAPowerLoss replaces the machine that stayed down. A replacement needs a ledger that serves, so that of a
-// voter must fail, and must not end the wait. The voter is then started on an empty disk first, as the runbook says.
+// replaceAfterAPowerLoss replaces the machine that stayed down. A replacement needs a ledger that serves, so it must
+// fail, and must not end the wait. The machine is then started on an empty disk first, as the runbook says.
 func (l *Lab) replaceAfterAPowerLoss(absent string) {
-	if l.losePowerWithout(absent) {
-		l.log("replace-too-early", absent)
-		early := meridian("lab", "replace", absent, "--dir", l.dir)
-		l.require(early.Status != 0, "machines: a voter is not replaced while the ledger waits for it", absent, early)
-		l.expectRefusal("without-" + absent)
-		l.do("wipe", absent)
-		l.expectServiceWith("start", absent)
-		l.leader()
-	}
+	l.losePowerWithout(absent)
+	l.log("replace-too-early", absent)
+	early := meridian("lab", "replace", absent, "--dir", l.dir)
+	l.require(early.Status != 0, "machines: a voter is not replaced while the ledger waits for it", absent, early)
+	l.expectRefusal("without-" + absent)
+	l.do("wipe", absent)
+	l.expectServiceWith("start", absent)
+	l.leader()
 	l.expectServiceWith("replace", absent)
 	l.startReplacedMachine(absent)
 }
@@ -73,11 +67,7 @@ func (l *Lab) learnerBeside(node string) string {
 	return learners[l.random.IntN(len(learners))]
 }
 
-// votes says whether the machine is a voter of some partition, once the voters have stopped changing.
-func (l *Lab) votes(name string) bool {
-	time.Sleep(2 * time.Second)
-	return slices.ContainsFunc(l.status().Partitions, func(it partitionStatus) bool { return slices.Contains(it.Voters, name) })
-}
+func (l *Lab) awaitSteadyVoters() { time.Sleep(2 * time.Second) }
 
 // losePowerAroundTheLeader restarts all other machines while the leader is frozen. The leader then returns with
 // acknowledgements from before the power loss. All are frozen first, so that no site gets the grant between the kills.
@@ -94,7 +84,7 @@ func (l *Lab) losePowerAroundTheLeader(leader string) {
 func (l *Lab) losePowerAndTheLastWrites(leader string) {
 	forgetful := []string{l.anotherIn(siteOf(leader), leader), l.nodeIn(otherSite(leader))}
 	snapshots := []string{l.snapshotDisk(forgetful[0]), l.snapshotDisk(forgetful[1])}
-	votes := l.votes(leader)
+	l.awaitSteadyVoters()
 	l.do("kill", "all")
 	for i, name := range forgetful {
 		l.log("earlier-disk", snapshots[i])
@@ -102,9 +92,7 @@ func (l *Lab) losePowerAndTheLastWrites(leader string) {
 		check(os.Rename(snapshots[i], l.data(name)))
 	}
 	l.doToAllBut(leader, "start")
-	if votes {
-		l.expectRefusal("without-" + leader)
-	}
+	l.expectRefusal("without-" + leader)
 	l.expectServiceWith("start", leader)
 }
 

@@ -111,7 +111,11 @@ func (r *Round) fault() {
 	case !r.hasSpoilt && !slices.Contains(r.removing, name):
 		r.hasSpoilt = true
 		earlier := r.copies[r.disk(name)]
-		d.try(map[string]string{"wipe": "wipe", "old": "kill"}[kind], name)
+		if kind == "wipe" {
+			d.wipe(name)
+		} else {
+			d.try("kill", name)
+		}
 		if kind == "old" && earlier != "" {
 			d.log("earlier-disk", name)
 			check(os.RemoveAll(d.data(name)))
@@ -123,6 +127,7 @@ func (r *Round) fault() {
 
 // undoOrders undoes the drains and evictions, and returns whether the cluster has nothing left to do.
 func (r *Round) undoOrders() bool {
+	r.mountTheWitnessIfAsked()
 	seen := r.status()
 	if seen.Evicted != "" {
 		r.begin("evict", seen.Evicted, "--undo")

@@ -71,7 +71,7 @@ func injectRandomRounds(d *Scene) {
 			d.try(repairs[next]...)
 			sleep(oneOf(d, 0, 0, 0, 100, 700))
 		}
-		d.insist("serving", 40*time.Second, d.settlesSomewhere)
+		d.insist("serving", 40*time.Second, func() bool { d.mountTheWitnessIfAsked(); return d.settlesSomewhere() })
 		if d.random.IntN(4) == 0 || time.Since(since) >= length() {
 			hasWiped = false
 			d.insist("normal", 150*time.Second, func() bool { return d.status().isReady() })
@@ -133,7 +133,7 @@ func (d *Scene) injectAtRandom(paused map[string]bool, hasWiped *bool) {
 		}
 		mark(targets, false)
 	case kind == "wipe" && !*hasWiped:
-		d.try("wipe", node)
+		d.wipe(node)
 		*hasWiped = true
 	case kind == "sentinel" && !slices.Contains(stopped, node):
 		d.killTheSentinel(node)
@@ -141,6 +141,28 @@ func (d *Scene) injectAtRandom(paused map[string]bool, hasWiped *bool) {
 		d.try("start", oneOf(d, stopped...))
 	}
 	mark(d.stopped(), false)
+}
+
+// wipe empties a disk. The witness's is kept aside, because the ledger waits for it if a site restarts meanwhile.
+func (d *Scene) wipe(name string) {
+	if name == "witness" && d.try("kill", name).Status == 0 {
+		check(os.RemoveAll(d.unmountedWitness()))
+		check(os.CopyFS(d.unmountedWitness(), os.DirFS(d.data(name))))
+	}
+	d.try("wipe", name)
+}
+
+func (d *Scene) unmountedWitness() string { return d.data("witness") + ".unmounted" }
+
+// mountTheWitnessIfAsked follows the runbook. It fails the run unless `wipe` has taken that disk away.
+func (d *Scene) mountTheWitnessIfAsked() {
+	if slices.ContainsFunc(d.status().Waiting, func(it string) bool { return strings.HasPrefix(it, "the witness's own disk") }) {
+		d.try("kill", "witness")
+		d.log("earlier-disk", "witness")
+		check(os.RemoveAll(d.data("witness")))
+		check(os.Rename(d.unmountedWitness(), d.data("witness")))
+		d.try("start", "witness")
+	}
 }
 
 // killTheSentinel kills the child process that closes a node's sockets when the node dies.

@@ -80,8 +80,8 @@ func table(d *Scene) {
 			d.do("kill all")
 			d.doToEach("start", siteOf(l), "witness")
 			d.awaitRefusal("a site dies, and then the other and the witness lose power", forVoters, far[0])
-			d.do("start " + far[0])
-			d.awaitService("a machine of the dead site returns after that power loss", replay)
+			d.do("start " + otherSite(l))
+			d.awaitService("the dead site returns after that power loss", replay)
 		},
 		func(l string) { cut("any", "the link is cut in one direction", func() { d.do("cut b:a --one-way") }) },
 		func(l string) {

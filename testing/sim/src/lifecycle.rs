@@ -84,10 +84,16 @@ impl World<'_> {
         self.check_earlier_histories();
     }
 
-    /// Runs until `done` is true, and fails the run as stuck if that takes longer than `TIMEOUT`.
+    /// Runs until `done` is true, and fails the run as stuck if that takes longer than `TIMEOUT`. An operator
+    /// acts only if the status asks for the witness's own disk.
     pub fn await_that(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
-        let end = self.now + TIMEOUT;
+        let (end, mut asked_since, mut has_tried) = (self.now + TIMEOUT, None, false);
         while !done(self) {
+            asked_since =
+                self.asks_for_the_witnesss_disk().then(|| asked_since.unwrap_or(self.now));
+            if asked_since.take_if(|since| self.now > *since + ms(1500)).is_some() {
+                self.end_the_wait_for_the_witnesss_disk(std::mem::replace(&mut has_tried, true));
+            }
             if self.now > end {
                 self.describe();
                 fail!(Stuck, "timed out waiting until {what}");

@@ -7,7 +7,7 @@
 use node::Input;
 use std::time::Duration;
 
-use replication::{Maintenance, NodeId, Site};
+use replication::{Displaced, Maintenance, NodeId, Site};
 
 use crate::coverage::Seen;
 use crate::failure::check;
@@ -38,8 +38,11 @@ impl World<'_> {
     pub fn exit_if_stopped(&mut self, node: NodeId) {
         if let Some(why) = self.node(node).and_then(|node| node.replicator().displaced()) {
             say!(self, Events, "{} stops: {why:?}", name(node));
-            check!(self.duplicated.has(node), "{} stops for no reason: {why:?}", name(node));
             self.kill(node.into());
+            if why == Displaced::ForItsFormerLog {
+                return self.start(node.into());
+            }
+            check!(self.duplicated.has(node), "{} stops for no reason: {why:?}", name(node));
         } else if self.node(node).is_some_and(|node| node.replication.has_stopped()) {
             say!(self, Events, "{} has stopped", name(node));
             self.trace.coverage.note(Seen::Stopped);

@@ -54,6 +54,19 @@ fn lose_an_invoice_on_all_disks_but_one() -> TestDir {
     dir
 }
 
+/// The ledger waits for a3, which starts without its volume. It is left stopped, with that volume back.
+fn resume_without_the_disk_of_a3(dir: &TestDir) {
+    on_each(dir, "start", &ALL_BUT_A3);
+    await_a_wait_for(dir, "a3 to report");
+    let data = dir.cluster().node("a3").unwrap().data.clone();
+    let volume = data.with_extension("unmounted");
+    fs::rename(&data, &volume).and_then(|()| fs::create_dir(&data)).unwrap();
+    lab(dir, &["start a3"]);
+    (2..=10).for_each(|id| assert!(!was_settled(dir, id)));
+    lab(dir, &["kill a3"]);
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(volume, &data)).unwrap();
+}
+
 /// Follows "Give a history up" in the runbook. A member that knows only the old ledger must be stopped.
 #[track_caller]
 fn give_up(dir: &TestDir, nodes: &[&str]) {
@@ -88,8 +101,7 @@ fn pay_the_invoice_once(dir: &TestDir) {
 #[test]
 fn the_procedure_for_a_node_that_holds_lost_transfers_ends_with_a_new_ledger_id() {
     let dir = lose_an_invoice_on_all_disks_but_one();
-    on_each(&dir, "start", &ALL_BUT_A3);
-    (2..=10).for_each(|id| assert!(!was_settled(&dir, id)));
+    resume_without_the_disk_of_a3(&dir);
     lab(&dir, &["start a3"]);
     until(|| ask(&dir, "status")["waiting_for"].to_string().contains("a3 to be examined"));
     give_up(&dir, &["a3"]);
@@ -100,8 +112,7 @@ fn the_procedure_for_a_node_that_holds_lost_transfers_ends_with_a_new_ledger_id(
 #[test]
 fn the_procedure_for_two_histories_ends_with_a_new_ledger_id() {
     let dir = lose_an_invoice_on_all_disks_but_one();
-    on_each(&dir, "start", &ALL_BUT_A3);
-    (2..=10).for_each(|id| assert!(!was_settled(&dir, id)));
+    resume_without_the_disk_of_a3(&dir);
     lab(&dir, &["kill all", "start a3"]);
     until(|| ask(&dir, "status")["seen_by"] == "a3");
     lab(&dir, &["start all"]);

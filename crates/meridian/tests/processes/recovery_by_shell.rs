@@ -336,7 +336,8 @@ fn a_site_and_the_witness_are_lost_together_and_a_new_witness_at_another_address
     // The lost machines return as they were. Site B loses power, and the new witness its disk.
     machines.systemctl("start", &["old", "a1", "a2", "a3"]);
     machines.systemctl("stop", &SURVIVORS);
-    machines.empty("witness");
+    let [data, volume] = ["var/lib/meridian", "volume"].map(|it| machines.path("witness", it));
+    fs::rename(&data, &volume).and_then(|()| fs::create_dir(&data)).unwrap();
     machines.systemctl("start", &SURVIVORS);
     // They wait for site A, and its machines of the old ledger do not count.
     let waiting_for = || machines.run("status").1["waiting_for"].to_string();
@@ -347,6 +348,11 @@ fn a_site_and_the_witness_are_lost_together_and_a_new_witness_at_another_address
     until(|| waiting_for().contains("a1, a2 to come back"));
     assert_ne!(machines.run("balance 2 --timeout 3").0, Some(0));
     machines.start_empty(&["a1", "a2"]);
+    // Only that disk can show that site B's are the newest.
+    until(|| waiting_for().contains("the witness's own disk"));
+    machines.systemctl("stop", &["witness"]);
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(volume, data)).unwrap();
+    machines.systemctl("start", &["witness"]);
     assert_eq!(machines.pay(1)["outcome"], "settled");
     machines.rejoin(&SITE_A);
 

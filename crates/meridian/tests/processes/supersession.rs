@@ -7,7 +7,9 @@ use rustls::{ClientConnection, StreamOwned};
 use serde_json::{Value, json};
 use service::Caller;
 
+use crate::certificates::superseded_in;
 use crate::harness::{TIMEOUT, TestDir, https_once, until};
+use crate::recovery::await_a_wait_for;
 
 #[derive(Clone, Copy)]
 enum Claim {
@@ -103,9 +105,13 @@ fn restart_after_a_lie_with_b3_down() -> TestDir {
 #[test]
 fn false_news_that_has_outlasted_a_restart_is_revoked_once_every_node_runs() {
     let dir = restart_after_a_lie_with_b3_down();
+    // After a full stop the ledger waits for b3 too, so that needs a new key before it loses the old one.
+    dir.succeed("certs rotate --node b3 --cluster lab.json");
     dir.succeed("lab wipe b3 --dir .");
     dir.succeed("lab start b3 --dir .");
-    until(|| dir.spawn(REVOKE_B3).finish().0 == Some(0));
+    let stolen = superseded_in(&dir.cluster(), "--node b3");
+    let revoke = format!("certs revoke {stolen} --force --cluster lab.json");
+    until(|| dir.spawn(&revoke).finish().0 == Some(0));
     dir.succeed(PAY);
 }
 
@@ -117,6 +123,8 @@ fn false_news_that_has_outlasted_a_restart_is_deleted_if_a_node_cannot_be_starte
         std::fs::remove_file(dir.cluster().node(node).unwrap().data.join("superseded")).unwrap();
     }
     start_all_but_b3(&dir);
+    await_a_wait_for(&dir, "b3 to report");
+    dir.succeed("recover --lost b3 --stopped b3 --yes --timeout 60 --cluster lab.json");
     dir.succeed(PAY);
     dir.succeed(REVOKE_B3);
     lie(&dir, "b3", Claim::HasHeardOfOne);

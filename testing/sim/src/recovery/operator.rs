@@ -171,6 +171,38 @@ impl World<'_> {
         self.start(ALL);
     }
 
+    /// Whether the witness has really lost a disk, and the ledger waits for that because a site has restarted.
+    pub fn asks_for_the_witnesss_disk(&self) -> bool {
+        let asks = |node: &node::Node| {
+            node.status().waiting_for.iter().any(|it| it.starts_with("the witness's own disk"))
+        };
+        self.bad_disks().has(W.id())
+            && self.running().iter().filter_map(|it| self.node(it)).any(asks)
+    }
+
+    /// Follows the runbook. The witness gets back a volume that has its record. If there is none, or that has
+    /// been tried, the ledger is recovered.
+    pub fn end_the_wait_for_the_witnesss_disk(&mut self, has_tried: bool) {
+        let has_record = |disk: &&Contents| {
+            let has_term = |partition| {
+                let log = disk.logs.get(&crate::invariants::group(partition));
+                stored_ballot(log.map(|log| &log.state[..]), true).0 > 0
+            };
+            disk.metadata.ledger == Some(self.ledgers.active)
+                && disk.lost_ends.is_empty()
+                && self.partitions().all(has_term)
+        };
+        let volume = self.machine(W.id()).unmounted().find(has_record).cloned();
+        if let Some(volume) = volume.filter(|_| !has_tried) {
+            self.machine_mut(W.id()).volumes.push(volume);
+            self.swap_disk(W.id(), BadDisk::Earlier(self.machine(W.id()).volumes.len() - 1));
+            self.start(W);
+        } else {
+            self.ledgers.is_unfinished = true;
+            self.finish_recoveries();
+        }
+    }
+
     /// Cuts the power, so that the disks stay as a dry run has just found them, and runs the command.
     pub fn recover_at_once(&mut self, lost: Nodes) {
         self.kill(ALL);

@@ -4,6 +4,7 @@ use ledger::Transfer;
 use node::Time;
 use recovery::Refusal;
 use replication::ChangeRefused;
+use replication::simulation::Rule;
 use service::{Call, Caller, Reply};
 
 use super::machines::{A4, make_change};
@@ -21,6 +22,8 @@ scripts![
     wiped_node_votes_and_serves_without_the_old_history,
     node_without_the_old_history_calls_no_old_id_new,
     site_of_wiped_nodes_votes_only_with_a_whole_history,
+    site_of_wiped_nodes_votes_only_with_two_whole_copies,
+    second_wiped_node_of_a_site_copies_the_history_before_it_votes,
     sites_only_whole_copy_is_not_replaced,
     last_whole_copies_are_not_replaced_while_the_other_site_serves,
     sites_only_whole_copy_is_not_moved_away,
@@ -39,6 +42,11 @@ fn make_history(world: &mut World) -> Transfer {
     let (old, _) = world.clients.transfers().find(is_decided).expect("the load has run");
     world.wait(3000..=3100);
     old
+}
+
+/// A site can have two such copies from an earlier release, or from an old disk.
+fn allow_two_partial_copies_in_a_site(world: &mut World) {
+    world.remove_rule(Rule::WholeNeighbours);
 }
 
 /// Restarts the nodes on empty disks, which fill no gap until `let_backfill_go_on`.
@@ -114,7 +122,29 @@ fn site_of_wiped_nodes_votes_only_with_a_whole_history(world: &mut World) {
     let_backfill_go_on(world);
 }
 
+fn site_of_wiped_nodes_votes_only_with_two_whole_copies(world: &mut World) {
+    make_history(world);
+    world.kill(B);
+    world.wait_about_a_second();
+    wipe(world, B);
+    expect_usual_voters(world);
+    for lost in [B1, B2, B3] {
+        check!(has_the_whole_history(world, B - lost), "only {lost} has the history in site B");
+    }
+    let_backfill_go_on(world);
+}
+
+fn second_wiped_node_of_a_site_copies_the_history_before_it_votes(world: &mut World) {
+    make_history(world);
+    wipe_and_catch_up(world, B1);
+    wipe(world, B2);
+    world.expect("b2 has caught up", |world| world.view(B2.id()).has_caught_up());
+    check!(has_the_whole_history(world, B2), "only b3 has the history in site B");
+    let_backfill_go_on(world);
+}
+
 fn sites_only_whole_copy_is_not_replaced(world: &mut World) {
+    allow_two_partial_copies_in_a_site(world);
     make_history(world);
     wipe_and_catch_up(world, B1);
     wipe_and_catch_up(world, B2);
@@ -130,6 +160,7 @@ fn sites_only_whole_copy_is_not_replaced(world: &mut World) {
 
 /// Site A has serving leaders, but none of its running machines has the old history.
 fn last_whole_copies_are_not_replaced_while_the_other_site_serves(world: &mut World) {
+    allow_two_partial_copies_in_a_site(world);
     make_history(world);
     wipe_and_catch_up(world, A1);
     wipe_and_catch_up(world, A2);
@@ -195,6 +226,7 @@ fn recovery_keeps_a_copy_whose_gap_a_survivors_log_reaches(world: &mut World) {
 }
 
 fn recovery_is_refused_if_no_survivor_has_the_old_history(world: &mut World) {
+    allow_two_partial_copies_in_a_site(world);
     make_history(world);
     wipe_and_catch_up(world, A1);
     wipe_and_catch_up(world, A2);

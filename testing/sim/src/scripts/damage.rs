@@ -4,6 +4,7 @@
 //! cluster must use it, and must not merely wait.
 
 use replication::disk::LogWrite;
+use replication::simulation::Rule;
 
 use super::degraded::start_after_news_of_site_b;
 use super::forks::is_heartbeat;
@@ -106,6 +107,7 @@ fn log_outlives_a_restart_so_that_an_older_checkpoint_can_replace_its_own(world:
     pay_until(world, |world| {
         (world.replicas_of(P0) - A3).iter().all(|it| checkpoint(world, it.into()) > newer)
     });
+    world.remove_rule(Rule::WaitForLearners);
     world.restart(ALL - A3);
     world.expect_service();
     world.kill(ALL);
@@ -193,6 +195,12 @@ fn ledger_is_recovered_after_two_voters_have_given_up_their_logs(world: &mut Wor
     world.wait_about_a_second();
     recover_every_commit(world, lost);
     world.restart(DATA - lost);
+    if lost.has(A1.id()) {
+        world.expect_refusal_at(A);
+        world.expect_reason(A2, "a1 to report");
+        world.rejoin(A1);
+        world.start(A1);
+    }
     world.expect_service();
     world.restart(W);
     world.expect_service();
@@ -388,7 +396,7 @@ fn last_copies_and_the_witness_all_lose_the_ends_of_their_logs(world: &mut World
     mount_volumes(world, A1 | A3 | B1 | W);
 }
 
-/// The learner still has the transfer, but is not waited for unless the others show a loss.
+/// The learner still has the transfer. The others show a loss even without it.
 fn two_voters_and_the_witness_lose_the_ends_of_their_logs_while_the_learner_is_down(
     world: &mut World,
 ) {
@@ -420,6 +428,7 @@ fn last_two_machines_and_the_witness_lose_the_ends_of_their_logs(world: &mut Wor
 
 /// A restart does not make the nodes forget their losses.
 fn expect_a_wait_after_truncation(world: &mut World, truncated: Nodes, started: Nodes) {
+    world.remove_rule(Rule::WaitForLearners);
     truncated.iter().for_each(|node| world.swap_disk(node, Truncated));
     start_after_news_of_site_b(world, started);
     world.expect_refusal_at(A & started);
@@ -464,6 +473,7 @@ fn witness_admits_its_loss_until_its_disk_has_reached_its_floor(world: &mut Worl
 /// Its position reaches its floor as soon as it rejoins, but a crash before its next write would bring the
 /// loss back. Random runs must not yet spend its share of the bad disks on other nodes.
 fn witness_counts_as_a_bad_disk_for_as_long_as_its_disk_admits_a_loss(world: &mut World) {
+    world.remove_rule(Rule::WitnessRecord);
     world.quiesce();
     world.wait_about_a_second();
     world.kill(ALL);
@@ -506,6 +516,7 @@ fn emptied_witness_has_rejoined_without_a_position_when_two_voters_lose_their_di
     world.hold(|packet| append(packet, ALL, A2 | B2 | B3));
     lose_power_as_a_transfer_settles(world);
     world.swap_disk(W.id(), Empty);
+    world.remove_rule(Rule::WitnessRecord);
     world.hold(|packet| raft(packet, ALL, ALL));
     world.start(ALL);
     world.reach("the witness has rejoined", |world| world.p0_replica(W).admitted);
@@ -513,9 +524,11 @@ fn emptied_witness_has_rejoined_without_a_position_when_two_voters_lose_their_di
     world.kill(ALL);
     world.repair_links();
     (A1 | B1).iter().for_each(|node| world.swap_disk(node, Empty));
+    world.setup.tuning.replication.removed = Some(Rule::WaitForLearners);
     world.start(ALL - A3);
     world.expect_refusal_at(DATA);
     world.expect_reason(A2, "Mount their volumes");
+    world.setup.tuning.replication.removed = Some(Rule::WitnessRecord);
     mount_volumes(world, A1 | B1);
 }
 

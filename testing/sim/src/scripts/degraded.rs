@@ -87,14 +87,16 @@ pub fn start_after_news_of_site_b(world: &mut World, nodes: Nodes) {
     world.start(nodes);
 }
 
-/// Site A and the witness have all restarted. They must wait until the witness has heard from site B.
+/// Site A and the witness have all restarted. They must wait until the witness has heard from all of site B.
 pub fn expect_a_wait_for_news_of_site_b(world: &mut World) {
     world.expect_refusal_at(A);
     world.expect_reason(A1, "site b to say what it has");
     world.cut(A, B);
-    world.start(B1);
-    world.reach("the witness has heard from b1", |it| it.replicator(W.id()).is_alive(B1.id()));
-    world.kill(B1);
+    world.start(B);
+    world.reach("the witness has heard from site B", |world| {
+        (B & world.running()).iter().all(|node| world.replicator(W.id()).is_alive(node))
+    });
+    world.kill(B);
 }
 
 fn site_dies_and_then_the_leader(world: &mut World) {
@@ -410,7 +412,7 @@ fn only_site_and_the_witness_restart_and_only_the_site_reaches_the_other(world: 
     lose_site_b(world);
     world.restart(A | W);
     world.cut(B, W);
-    world.start(B1);
+    world.start(B);
     world.expect_service_at(A);
 }
 
@@ -462,6 +464,9 @@ fn one_of_two_voters_restarts(world: &mut World) {
 fn two_voters_and_the_witness_restart(world: &mut World) {
     lose_site_b_and_a3(world);
     world.restart(A1 | A2 | W);
+    world.expect_refusal_at(A);
+    world.expect_reason(A1, "a3 to report");
+    world.start(A3);
     expect_a_wait_for_news_of_site_b(world);
     world.expect_service();
 }

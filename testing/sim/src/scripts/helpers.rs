@@ -8,7 +8,7 @@ use std::time::Duration;
 use ledger::PartitionId;
 use node::{CallId, Message, Stream};
 use replication::Site;
-use replication::simulation::{Grant, PacketKind, ReplicaProbe};
+use replication::simulation::{Grant, PacketKind, ReplicaProbe, Rule};
 use service::{Call, Caller, Reply};
 
 use crate::clock::ms;
@@ -39,6 +39,12 @@ impl World<'_> {
         self.reach("a1 leads the usual voters", |world| {
             world.leader(P0) == Some(A1.id()) && world.voters(P0) == Some(world.usual_voters(P0))
         });
+    }
+
+    /// Takes a wait away from the nodes that start from now on, so that a script can test a second line of
+    /// defence behind it.
+    pub(super) fn remove_rule(&mut self, rule: Rule) {
+        self.setup.tuning.replication.removed.get_or_insert(rule);
     }
 
     /// Lets the cluster react to the faults so far.

@@ -49,6 +49,7 @@ known_issues![
     reverted_voter_meets_only_peers_that_it_never_answered_since: ProductionRoles => "without the committed entry",
     reverted_voters_peers_freeze_before_they_tell_of_its_answers => "without the committed entry",
     reverted_voter_votes_before_the_news_of_its_answers_arrives: ProductionRoles => "without the committed entry",
+    reverted_voter_takes_over_with_its_site: ProductionRoles => "without the committed entry",
     reverted_leader_meets_a_quorum_that_it_never_answered_since: ProductionRoles => "differs from the reference",
     witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters: ProductionRoles => "partitions settle transfers",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
@@ -160,6 +161,19 @@ fn reverted_voter_meets_only_peers_that_it_never_answered_since(world: &mut Worl
     settle_on_three_voters_and_freeze_two(world);
     revert(world, snapshot);
     world.reconnect(A2, others);
+    world.expect_refusal_at(B2);
+}
+
+/// Three of the four data voters commit, and the grant then goes to site B. To that site and the witness, this
+/// is the same as if site A had died, in which case they must serve. So no larger quorum without a grant helps.
+fn reverted_voter_takes_over_with_its_site(world: &mut World) {
+    let (snapshot, others) = (quiesce_and_take_snapshot(world, B1), B2 | B3 | W);
+    world.cut(A | B1, others);
+    world.pay_until_settled(A1);
+    world.kill(A);
+    world.wait(20..=30);
+    revert(world, snapshot);
+    world.reconnect(B1, others);
     world.expect_refusal_at(B2);
 }
 

@@ -202,13 +202,17 @@ fn only_site_and_the_witness_wake_one_after_another(world: &mut World) {
     world.expect_service();
 }
 
-/// The freeze counts as a crash of two voters, so the third must come back.
+/// The freeze counts as a crash of two voters, so the third must come back, with its own disk.
 fn site_is_frozen_while_the_witness_is_dead(world: &mut World) {
     world.kill(W);
     freeze(world, A, 1500);
     world.expect_refusal_at(DATA);
     world.expect_reason(B1, "witness to report");
     world.swap_disk(W.id(), BadDisk::Empty);
+    world.start(W);
+    world.expect_refusal_at(DATA);
+    world.expect_reason(B1, "the witness's own disk");
+    world.swap_disk(W.id(), BadDisk::Earlier(world.machine(W.id()).volumes.len() - 1));
     world.start(W);
     world.expect_service();
 }

@@ -28,6 +28,9 @@ scripts![
     site_gets_back_its_old_disks_and_reaches_the_witness_first,
     site_gets_back_its_old_disks_and_the_witness_has_heard_nothing_since,
     site_gets_back_its_old_disks_and_meets_only_an_empty_machine_of_the_other,
+    site_gets_back_its_old_disks_and_meets_only_an_old_machine_of_the_other,
+    site_gets_back_its_old_disks_and_meets_only_a_damaged_machine_of_the_other,
+    two_voters_go_back_and_the_third_has_run_on_and_missed_everything,
 ];
 
 fn site_gets_back_its_disks_from_when_it_served_alone(world: &mut World) {
@@ -130,11 +133,24 @@ fn site_gets_back_its_old_disks_and_the_witness_has_heard_nothing_since(world: &
     world.expect_reason(A1, "site b to say what it has");
 }
 
-/// b1 and b2 have the later transfers, and b3 cannot speak for them.
 fn site_gets_back_its_old_disks_and_meets_only_an_empty_machine_of_the_other(world: &mut World) {
+    meet_only_b3(world, &[BadDisk::Empty]);
+}
+
+fn site_gets_back_its_old_disks_and_meets_only_an_old_machine_of_the_other(world: &mut World) {
+    meet_only_b3(world, &[BadDisk::Old]);
+}
+
+/// b3 admits a loss, and has no later checkpoint that would show what site A lacks.
+fn site_gets_back_its_old_disks_and_meets_only_a_damaged_machine_of_the_other(world: &mut World) {
+    meet_only_b3(world, &[BadDisk::Old, BadDisk::Truncated]);
+}
+
+/// b1 and b2 have the later transfers, and b3 cannot speak for them.
+fn meet_only_b3(world: &mut World, faults: &[BadDisk]) {
     commit_in_both_sites_while_the_witness_is_down(world);
     world.kill(ALL);
-    world.swap_disk(B3.id(), BadDisk::Empty);
+    faults.iter().for_each(|&bad| world.swap_disk(B3.id(), bad));
     start_site_a_on_its_backups(world);
     world.repair_links();
     let out_of_reach = world.rng.pick(&[A, W, Nodes::default()]);
@@ -144,6 +160,26 @@ fn site_gets_back_its_old_disks_and_meets_only_an_empty_machine_of_the_other(wor
     world.expect_reason(A1, "site b to say what it has");
     world.repair_links();
     mount_volumes(world, A & world.setup.nodes);
+}
+
+/// a3 has never stopped, which says nothing about what a1 and a2 have done since it last heard from them.
+fn two_voters_go_back_and_the_third_has_run_on_and_missed_everything(world: &mut World) {
+    lose_site_b(world);
+    world.stop_load();
+    world.wait(300..=320);
+    world.back_up();
+    world.cut(A3, ALL);
+    world.start(B);
+    world.reach("the grant is released", |world| world.holder().is_none());
+    world.pay_until_settled(B1);
+    world.kill(ALL - A3);
+    (A1 | A2 | W).iter().for_each(|node| world.swap_disk(node, BadDisk::Old));
+    world.wait(200..=300);
+    world.repair_links();
+    world.start(A | W);
+    world.expect_refusal_at(A);
+    world.expect_reason(A1, "site b to say what it has");
+    mount_volumes(world, A1 | A2 | W);
 }
 
 /// That is a quorum of bad disks, so site B waits too.

@@ -2,7 +2,7 @@
 //!
 //! The topology cannot show that a replica moved in the ledger's history, or that its log is of that
 //! history. So the node names each such log's last commit in its heartbeats, and the group's leader
-//! answers whether it has that commit.
+//! answers whether it has that commit, and has committed the move.
 //!
 //! Invariant: the node deletes no former log that has yet to be confirmed.
 //!
@@ -12,6 +12,7 @@ use super::ClusterView;
 use crate::log::marks::Marks;
 use crate::log_id::LogId;
 use crate::packet::Verdict;
+use crate::replica_status::ReplicaStatus;
 use crate::topology::{GroupId, NodeId};
 
 impl ClusterView {
@@ -61,13 +62,22 @@ impl ClusterView {
     /// leader until then.
     pub fn may_use_place_of(&self, group: GroupId) -> bool {
         let is_polled = || {
-            let statuses = self.data_statuses(group).map(|(_, status)| status);
-            let newest = statuses.max_by_key(|status| (status.durable, status.committed));
+            let newest = self.newest_status(group);
             self.group_config(group).data().has(self.me)
                 && self.newest_leader(group).is_none()
                 && newest.is_some_and(|status| status.possible_voters.has(self.me))
         };
         self.former_logs.is_empty() || !self.former_logs.contains_key(&group) && is_polled()
+    }
+
+    /// Whether the group has this node as a replica again, and no leader will let it delete the former log that is
+    /// in the way. The group's log then counts it as a voter, or has never let any replica go.
+    pub fn needs_former_log(&self, group: GroupId) -> bool {
+        let relies_on_it = |it: &ReplicaStatus| it.possible_voters.has(self.me) || it.vacated == 0;
+        self.former_logs.contains_key(&group)
+            && self.group_config(group).data().has(self.me)
+            && !self.has_withdrawn
+            && self.newest_status(group).is_some_and(relies_on_it)
     }
 
     pub fn note_withdrawal(&mut self) {

@@ -5,6 +5,12 @@ use crate::replica_status::ReplicaStatus;
 use crate::topology::{GroupId, NodeId, Site};
 
 impl ClusterView {
+    /// The status of the live replica whose disk has the newest log.
+    pub fn newest_status(&self, group: GroupId) -> Option<&ReplicaStatus> {
+        let statuses = self.data_statuses(group).map(|(_, status)| status);
+        statuses.max_by_key(|status| (status.durable, status.committed))
+    }
+
     pub fn newest_leader(&self, group: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
         self.data_statuses(group)
             .filter(|(_, status)| status.leads)

@@ -47,6 +47,24 @@ pub fn reconcile(grant: Grant, uses: impl Iterator<Item = Use>) -> Grant {
     }
 }
 
+/// A site whose log still uses a grant although that has been released. Its disks have then gone back to a
+/// time before the `Close`, and another grant would let it serve from a history that lacks later commits.
+///
+/// A release is believed if a replica has committed its `Close`. One that this witness found on its disk is
+/// believed too, until every replica has reported without it. So a restart of the witness does not undo a true
+/// release, and an empty witness undoes a false one.
+pub fn outdated_site(cluster: &ClusterView, grant_at_start: Grant) -> Option<Site> {
+    let grant = Some(cluster.grant()).filter(|grant| grant.released)?;
+    let is_closed = |&group: &GroupId| {
+        let mut statuses =
+            cluster.group_config(group).data().iter().map(|it| cluster.status(it, group));
+        statuses.any(|it| it.map_or(grant == grant_at_start, |it| it.closed >= grant.number))
+    };
+    let mut uses =
+        cluster.topology().groups().filter(is_closed).filter_map(|it| use_in(cluster, it));
+    uses.find(|it| it.votes_alone).map(|it| it.site)
+}
+
 /// The grant that the replicas' statuses call for.
 pub fn decide(cluster: &ClusterView, flapping: bool) -> Grant {
     let (grant, groups) = (cluster.grant(), || cluster.topology().groups());

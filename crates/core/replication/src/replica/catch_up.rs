@@ -20,6 +20,7 @@ use crate::liveness::clock::Time;
 use crate::log::Log;
 use crate::log::config::Applied;
 use crate::log_id::LogId;
+use crate::rules::Rule;
 use crate::topology::NodeId;
 use crate::topology::voters::NodeSet;
 
@@ -153,10 +154,23 @@ impl Replica {
         (self.catch_up.fetching, self.catch_up.is_source_far) = (Some(index), is_far);
         // A site that votes must have the whole history, or the loss of the other would lose it. And a
         // replica that has a checkpoint stays a whole copy, from which alone a recovery could start.
-        let may_defer_history =
-            !is_far && !cluster.lacking_history(self.group).has(from) && self.has_no_checkpoint();
+        let is_spare = self.are_neighbours_whole(cluster, from, index);
+        let may_defer_history = !is_far && is_spare && self.has_no_checkpoint();
         cluster.emit(Effect::FetchCheckpoint { group: self.group, from, may_defer_history });
         true
+    }
+
+    /// Whether both other replicas of this site have the whole history through `index`. With fewer, the site could
+    /// serve alone on one copy of it, as after a restore that filled one machine.
+    fn are_neighbours_whole(&self, cluster: &ClusterView, source: NodeId, index: u64) -> bool {
+        let mut needed = self.group_config.beside(self.me);
+        if !cluster.tuning().keeps(Rule::WholeNeighbours) {
+            needed = NodeSet::EMPTY.with(source);
+        }
+        let whole = cluster
+            .live_statuses(needed, self.group)
+            .filter(|(_, status)| status.missing_history == 0 && status.durable.index >= index);
+        whole.count() == needed.len() as usize
     }
 
     fn has_no_checkpoint(&self) -> bool {

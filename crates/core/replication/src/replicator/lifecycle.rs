@@ -12,7 +12,7 @@
 
 use std::sync::Arc;
 
-use super::Replicator;
+use super::{Displaced, Replicator};
 use crate::disk::GroupWrite;
 use crate::effect::Effect;
 use crate::membership::machines::{Change, ChangeRefused};
@@ -160,6 +160,9 @@ impl Replicator {
             if is_missing && cluster.may_use_place_of(group) {
                 cluster.emit(Effect::Hold(group));
                 self.remains.insert(group, Remains::FilesBeingMade);
+            }
+            if cluster.needs_former_log(group) {
+                self.displaced.get_or_insert(Displaced::ForItsFormerLog);
             }
         }
     }

@@ -104,6 +104,11 @@ impl Voters {
         self.incoming | self.outgoing
     }
 
+    /// Whether `nodes` includes a majority of one set at least, and so may have committed an entry.
+    pub fn is_quorum_of_either(self, nodes: NodeSet) -> bool {
+        [self.incoming, self.outgoing].into_iter().any(|half| Self::simple(half).is_quorum(nodes))
+    }
+
     /// Whether `nodes` includes a majority of both sets.
     pub fn is_quorum(self, nodes: NodeSet) -> bool {
         [self.incoming, self.outgoing].iter().all(|&half| 2 * (half & nodes).len() > half.len())

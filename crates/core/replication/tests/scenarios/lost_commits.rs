@@ -2,7 +2,7 @@
 //! have prevented. Its disk is the only record of them.
 
 use meridian_replication::disk::Entry;
-use meridian_replication::{Change, GroupId, Mode, NodeId, Site};
+use meridian_replication::{Change, Displaced, GroupId, Maintenance, Mode, NodeId, Site};
 
 use crate::SECOND;
 use crate::world::{ALL, Disk, GROUPS, MS, SITE_A, SITE_B, WITNESS, World};
@@ -38,7 +38,7 @@ fn lose_the_last_commits(restarts: u32, take_a3_away: fn(&mut World)) -> World {
     world.machine(3).disk.given_up = true;
     world.rewind_history(&history);
     world.proposing = false;
-    world.start(OTHERS);
+    world.start_without_the_learners(OTHERS);
     world.run(SECOND);
     world
 }
@@ -72,7 +72,7 @@ fn grow_the_logs(world: &mut World, seconds: u32) {
 
 fn restart_the_others(world: &mut World) {
     world.kill(ALL);
-    world.start(OTHERS);
+    world.start_without_the_learners(OTHERS);
     world.run(SECOND);
 }
 
@@ -249,8 +249,12 @@ fn the_ledger_waits_for_an_operator_to_choose_between_two_histories_of_which_nei
         }
 
         world.kill(&[3]);
+        let own = std::mem::take(&mut world.machine(3).disk);
+        world.start(&[3]);
         world.run(SECOND);
         assert!(world.serves());
+        world.kill(&[3]);
+        world.machine(3).disk = own;
         assert_a3_keeps_its_disk_and_is_named(&mut world);
     }
 }
@@ -305,7 +309,7 @@ fn lost_epochs_are_not_believed_by_a_node_that_shares_no_group_with_them() {
         world.machine(node).disk.given_up = true;
     }
     world.cut(&[3, 6], &[1, 2, 4, 5]);
-    world.start(&others);
+    world.start_without_the_learners(&others);
     world.run(SECOND);
     [3, 6].into_iter().for_each(|node| world.machine(node).paused = false);
     world.run(300 * MS);
@@ -343,7 +347,7 @@ fn two_histories_that_both_serve_both_withdraw_and_keep_their_logs() {
     world.cut(SITE_A, SITE_B);
     world.run(SECOND);
     let earlier: Vec<_> = gone_back.iter().map(|&node| world.machine(node).disk.clone()).collect();
-    let old_b3 = world.machine(6).disk.clone();
+    let old_site_b: Vec<_> = SITE_B.iter().map(|&node| world.machine(node).disk.clone()).collect();
     world.heal();
     world.run(5 * SECOND);
     world.kill(SITE_A);
@@ -354,16 +358,14 @@ fn two_histories_that_both_serve_both_withdraw_and_keep_their_logs() {
         world.machine(node).disk = disk;
         world.machine(node).disk.given_up = true;
     }
-    // Site A would wait for news of site B. So the witness alone meets b3, on an old disk too.
-    world.cut(&gone_back, &[4, 5]);
-    world.cut(&[6], &[4, 5]);
-    let own = std::mem::replace(&mut world.machine(6).disk, old_b3);
-    world.start(&[6, 7]);
+    // Site A would wait for news of site B. So the witness alone meets copies of that site on old disks too.
+    let running: Vec<_> = SITE_B.iter().map(|&it| std::mem::take(world.machine(it))).collect();
+    SITE_B.iter().zip(old_site_b).for_each(|(&node, disk)| world.machine(node).disk = disk);
+    world.start(&[SITE_B, WITNESS].concat());
     world.run(100 * MS);
-    world.machine(6).disk = own;
-    world.heal();
+    SITE_B.iter().zip(running).for_each(|(&node, machine)| *world.machine(node) = machine);
     world.cut(&gone_back, SITE_B);
-    world.start(&[1, 2, 3, 6]);
+    world.start(SITE_A);
     world.run(2 * SECOND);
     world.proposing = false;
     world.run(100 * MS);
@@ -375,6 +377,35 @@ fn two_histories_that_both_serve_both_withdraw_and_keep_their_logs() {
     assert_eq!(overview.mode, Mode::Unavailable);
     let is_named = |it: &String| it.starts_with("a1, a2, a3, b1, b2, b3 to be examined");
     assert!(overview.waiting_for.iter().any(is_named), "{:?}", overview.waiting_for);
+}
+
+/// Site A goes on from disks on which it served alone. The witness has stored the release of that grant.
+#[test]
+fn a_restart_of_the_witness_does_not_let_a_site_serve_whose_grant_it_has_released() {
+    let [mut world, mut released] = [(); 2].map(|()| {
+        let mut world = World::founded_as_in_production();
+        world.kill(SITE_B);
+        world.run(SECOND);
+        world
+    });
+    released.start(SITE_B);
+    released.run(5 * SECOND);
+    assert_eq!(released.node(7).grant_holder(), None);
+    for _ in 0..3 {
+        world.start(SITE_A);
+        world.run(2 * SECOND);
+    }
+    assert_eq!(world.node(1).overview().mode, Mode::Degraded);
+
+    world.machine(7).disk = released.machine(7).disk.clone();
+    for evicted in [None, Some(Site::B)] {
+        world.start(WITNESS);
+        world.node(7).set_maintenance(Maintenance { evicted, ..Maintenance::default() });
+        world.run(3 * SECOND);
+        let overview = world.node(1).overview();
+        assert_eq!(overview.mode, Mode::Unavailable);
+        assert!(overview.waiting_for[0].contains("votes alone without the grant"), "{overview:?}");
+    }
 }
 
 fn last_entries_of_all(world: &mut World) -> Vec<Vec<Option<Entry>>> {
@@ -680,6 +711,21 @@ fn a_lost_commit_can_leave_the_same_disks_as_an_entry_that_never_committed() {
     }
 }
 
+#[test]
+fn a_node_keeps_a_lost_commit_that_it_does_not_know_to_be_committed() {
+    let mut world = leave_an_entry_on_a3_alone(true);
+    world.start(OTHERS);
+    world.run(SECOND);
+    let entry = last_entries(&world.machine(3).disk).swap_remove(0).unwrap();
+    assert_eq!(entry.data, "acknowledged");
+    world.start(&[3]);
+    world.run(SECOND);
+    for node in 1..=6 {
+        let log = &world.machine(node).disk.logs[&GroupId(0)].1;
+        assert!(log.contains(&entry), "node {node} lacks the entry");
+    }
+}
+
 /// Replicas moved to a4 in the lost history, and in that one alone. a3 and a4 are down.
 fn resume_without_the_moves_to_a4() -> World {
     let mut world = World::founded_as_in_production();
@@ -699,7 +745,7 @@ fn resume_without_the_moves_to_a4() -> World {
     OTHERS.iter().zip(earlier).for_each(|(&node, disk)| world.machine(node).disk = disk);
     world.machine(3).disk.given_up = true;
     world.rewind_history(&history);
-    world.start(OTHERS);
+    world.start_without_the_learners(OTHERS);
     world.run(SECOND);
     assert!(world.serves());
     world
@@ -725,6 +771,32 @@ fn the_ledger_does_not_adopt_the_moves_of_a_lost_history() {
         restart_the_others(&mut world);
         assert!(world.serves(), "the ledger does not resume");
     }
+}
+
+/// a2 alone hears of the lost topology, while it reaches no leader. The ledger's own then gives it its replicas back.
+#[test]
+fn a_node_deletes_no_log_for_a_move_that_only_a_lost_history_has_made() {
+    let mut world = resume_without_the_moves_to_a4();
+    world.start(&[3]);
+    let lost = world.node(3).topology().clone();
+    world.kill(&[3]);
+    let has_moved = |&group: &GroupId| !lost.group_config(group).data().has(NodeId(2));
+    let moved = lost.groups().find(has_moved).expect("a replica has moved from a2");
+    world.cut(&[2], &[1, 4, 5, 6, 7]);
+    world.run(300 * MS);
+    world.node(2).learn_topology(lost);
+    world.run(100 * MS);
+    let length = |world: &mut World| world.machine(2).disk.logs[&moved].1.len();
+    let before = world.machine(2).disk.logs[&moved].1.clone();
+    world.heal();
+    for _ in 0..1000 {
+        world.run(MS);
+        assert!(length(&mut world) >= before.len(), "a2 has deleted its log");
+    }
+    assert_eq!(world.node(2).displaced(), Some(Displaced::ForItsFormerLog));
+    world.start(&[2]);
+    world.run(2 * SECOND);
+    assert!(world.node(1).is_caught_up(NodeId(2), moved) && world.serves());
 }
 
 /// a4 was added in both histories, and got its replicas only in the lost one. Its disk is the only
@@ -945,9 +1017,11 @@ fn lose_power_with_a_voters_former_log_in_its_place() -> World {
     world
 }
 
+/// Only a start reads a log from the disk, so the node asks for one.
 #[test]
-fn a_restart_lets_a_voter_use_the_former_log_of_a_replica_that_has_come_back() {
+fn the_ledger_resumes_after_a_power_loss_although_a_voters_disk_has_a_former_log_in_its_place() {
     let mut world = lose_power_with_a_voters_former_log_in_its_place();
+    assert_eq!(world.node(2).displaced(), Some(Displaced::ForItsFormerLog));
     world.kill(&[2]);
     world.start(&[2]);
     world.run(3 * SECOND);
@@ -957,15 +1031,6 @@ fn a_restart_lets_a_voter_use_the_former_log_of_a_replica_that_has_come_back() {
 
 mod known_issues {
     use super::*;
-
-    /// Only a start reads a log from the disk, and an unconfirmed one must not be deleted.
-    #[test]
-    #[should_panic(expected = "a2 to hear from the leaders")]
-    fn the_ledger_resumes_after_a_power_loss_although_a_voters_disk_has_a_former_log_in_its_place()
-    {
-        let mut world = lose_power_with_a_voters_former_log_in_its_place();
-        assert!(world.serves(), "{:?}", world.node(1).overview().waiting_for);
-    }
 
     /// The ledger's topology has no such machine, so no node takes its heartbeats.
     #[test]
@@ -995,19 +1060,6 @@ mod known_issues {
         world.run(SECOND);
         let has_its_replicas = (0..GROUPS).all(|group| world.node(1).holds_group(GroupId(group)));
         assert!(has_its_replicas, "a1 has adopted the lost moves");
-    }
-
-    #[test]
-    #[should_panic(expected = "a3 has lost its log")]
-    fn a_node_keeps_a_lost_commit_that_it_does_not_know_to_be_committed() {
-        let mut world = leave_an_entry_on_a3_alone(true);
-        world.start(OTHERS);
-        world.run(SECOND);
-        let entry = last_entries(&world.machine(3).disk).swap_remove(0).unwrap();
-        assert_eq!(entry.data, "acknowledged");
-        world.start(&[3]);
-        world.run(SECOND);
-        assert!(world.machine(3).disk.logs[&GroupId(0)].1.contains(&entry), "a3 has lost its log");
     }
 
     /// The peers' checkpoints keep only every fourth entry from that long ago, and the lost one is not among them.

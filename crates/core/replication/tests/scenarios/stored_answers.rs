@@ -77,7 +77,7 @@ fn a_stored_answer_to_a_machine_of_a_lost_topology_stops_nobody() {
     OTHERS.iter().zip(earlier).for_each(|(&node, disk)| world.machine(node).disk = disk);
     world.topology = (*first_topology).clone();
     world.cut(&[3], &[1, 2, 4, 5, 7, 8]);
-    world.start(OTHERS);
+    world.start_without_the_learners(OTHERS);
     world.run(3 * SECOND);
     world.add("a4", Site::A);
     world.run(3 * SECOND);

@@ -290,6 +290,14 @@ impl World {
         }
     }
 
+    /// Starts them without the rule that they wait for every learner. That stands for learners that run on
+    /// empty or old disks for a moment, and leaves the processes of the real ones as they are.
+    pub fn start_without_the_learners(&mut self, nodes: &[u8]) {
+        let before = self.tuning.removed.replace(simulation::Rule::WaitForLearners);
+        self.start(nodes);
+        self.tuning.removed = before;
+    }
+
     /// Delivers a packet at once.
     pub fn inject(&mut self, from: u8, to: u8, packet: Packet) {
         self.schedule(NodeId(to), Duration::ZERO, Event::Packet(NodeId(from), packet));

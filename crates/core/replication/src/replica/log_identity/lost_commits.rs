@@ -72,14 +72,25 @@ impl Replica {
     }
 
     /// Compares the log of a replica that has moved away with this one, if this replica leads. There is no
-    /// verdict yet on a log that may only be ahead of this one.
-    pub fn judge(&self, marks: Marks, recovered_in: u64) -> Option<Verdict> {
+    /// verdict yet on a log that may only be ahead of this one, or that this log has not let go.
+    pub fn judge(&self, holder: NodeId, marks: Marks, recovered_in: u64) -> Option<Verdict> {
         self.leading()?;
         let own = self.committed_position();
         if marks.contradict_log(self.log(), own, recovered_in) {
             return Some(Verdict::Contradicted);
         }
-        (marks.committed().index <= own.index).then_some(Verdict::Confirmed)
+        (marks.committed().index <= own.index && self.has_let_go_of(holder))
+            .then_some(Verdict::Confirmed)
+    }
+
+    /// Whether this log has committed the move by which the topology has taken the replica from `holder`. A move
+    /// that only a lost history made would otherwise delete a copy that this history's commits rely on.
+    fn has_let_go_of(&self, holder: NodeId) -> bool {
+        let moved_at = self.group_config.changed_at;
+        self.log_config.vacated > 0
+            && !self.log_config.possible_voters.has(holder)
+            && moved_at.index <= self.committed_here()
+            && self.log().history().has(moved_at)
     }
 
     /// Whether this group has a leader of another history, which could commit with the nodes of that

@@ -1,0 +1,77 @@
+//! What a poll must wait for, beyond the voters, once a whole quorum has restarted.
+//!
+//! Such a quorum may have committed an entry and then gone back to earlier disks, and its disks need show no
+//! sign of that. So the poll waits for everything else that could show it: every learner, and the witness's
+//! own record. One dead machine, site or link restarts no quorum, and so causes neither wait.
+//!
+//! See "After a full stop" in docs/design/replication.md.
+
+use crate::cluster_view::ClusterView;
+use crate::log_id::LogId;
+use crate::replica_status::ReplicaStatus;
+use crate::rules::Rule;
+use crate::topology::group_config::GroupConfig;
+use crate::topology::voters::NodeSet;
+use crate::topology::{GroupId, Site};
+
+/// Whether the group has yet to commit after a bootstrap, a restore or a disaster recovery. Disks are rightly
+/// empty until then, and machines rightly absent.
+pub fn is_first_start(cluster: &ClusterView, newest: &ReplicaStatus) -> bool {
+    let recovered_in = cluster.topology().log_cuts.last().map(|cut| cut.term);
+    newest.committed <= LogId::RESTORED || Some(newest.committed.term) <= recovered_in
+}
+
+/// The site that has no votes in the `newest` log, if there is one.
+pub fn site_left_out(group_config: &GroupConfig, newest: &ReplicaStatus) -> Option<Site> {
+    let has_no_votes = |&site: &Site| (group_config.site(site) & newest.possible_voters).is_empty();
+    Site::BOTH.into_iter().find(has_no_votes)
+}
+
+/// Whether a quorum consists of voters that may each lack an entry which it has acknowledged.
+pub fn has_quorum_stopped(cluster: &ClusterView, group: GroupId, newest: &ReplicaStatus) -> bool {
+    let is_whole = |node, status: &ReplicaStatus| {
+        if node == cluster.witness() { status.rejoined } else { status.reaches_floor }
+    };
+    let voters = newest.voters.all();
+    let whole = cluster.live_statuses(voters, group).filter(|&(node, it)| is_whole(node, it));
+    newest.voters.is_quorum_of_either(voters - whole.map(|(node, _)| node).collect())
+}
+
+/// The learners that are down, and may have the last copies of what a stopped quorum has committed. Those of
+/// a site that has no votes are not among them: see `restart_recovery::silent_site`.
+pub fn absent_learners(cluster: &ClusterView, group: GroupId, newest: &ReplicaStatus) -> NodeSet {
+    let group_config = cluster.group_config(group);
+    let left_out = site_left_out(group_config, newest).map(|site| group_config.site(site));
+    let learners = group_config.data() - newest.possible_voters - left_out.unwrap_or_default();
+    let are_needed = cluster.tuning().keeps(Rule::WaitForLearners)
+        && !is_first_start(cluster, newest)
+        && has_quorum_stopped(cluster, group, newest);
+    if are_needed { learners - cluster.peers.alive() } else { NodeSet::EMPTY }
+}
+
+/// A site that has restarted, if the witness has lost the record of what that site has committed alone.
+///
+/// The site may have served alone, and then have gone back to earlier disks. The other site would know
+/// nothing of that, however long it has run, so an empty witness must not pass for one that gave no grant.
+pub fn site_without_record(
+    cluster: &ClusterView,
+    group: GroupId,
+    newest: &ReplicaStatus,
+) -> Option<Site> {
+    let group_config = cluster.group_config(group);
+    let (_, witness) =
+        cluster.live_statuses(group_config.all() - group_config.data(), group).next()?;
+    let is_record_lost = !witness.rejoined
+        && (witness.term == 0 || witness.lost_end.is_some())
+        && !is_first_start(cluster, newest)
+        && cluster.tuning().keeps(Rule::WitnessRecord);
+    let rejoined = cluster.data_statuses(group).filter(|(_, it)| it.rejoined);
+    let rejoined: NodeSet = rejoined.map(|(node, _)| node).collect();
+    // A site commits alone only on two of its replicas.
+    let may_have_forgotten = |&site: &Site| {
+        let restarted = group_config.site(site) - rejoined;
+        restarted.len() >= 2
+            && newest.voters.is_quorum_of_either(restarted.with(group_config.witness))
+    };
+    Site::BOTH.into_iter().filter(|_| is_record_lost).find(may_have_forgotten)
+}

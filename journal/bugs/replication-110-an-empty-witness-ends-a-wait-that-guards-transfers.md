@@ -1,0 +1,22 @@
+# replication-110: Starting the witness empty, as the manual advised, lost acknowledged transfers in silence
+
+**Status:** Fixed.
+
+**Found by:** A model that tested 45a28ac3 from outside.
+
+## How it showed
+Site B was cut off, and site A settled a transfer alone. The witness died, and site A went back to disks from before the cut. The ledger waited for the witness, and the manual said that an empty one would do.
+With an empty one it served as `normal`, and the same money was paid again.
+
+## Cause
+Only the witness's disk knew of the grant. An empty witness answered the poll like one that had given none, and one lost disk is no lost quorum.
+
+## Fix
+A witness that is empty or admits a loss completes no poll while a site has restarted that could have committed alone with it. The status asks for its own disk, or for `meridian recover`: see [decision 340](../decisions/340-after-a-full-stop-wait-for-whoever-may-know-more.md).
+
+## Tests
+`site_that_served_alone_goes_back_and_the_witness_starts_empty` loses the transfer without `Rule::WitnessRecord`. `power_fails_and_the_witnesss_disk_is_destroyed` and, on real processes,
+`the_wait_for_the_witnesss_own_disk_ends_with_a_recovery` run the way out. The first reproduction waits, and names the reason.
+
+## Cost
+If the witness's disk is destroyed and a site restarts or freezes before the empty witness has rejoined, the ledger needs a recovery, and so a new ID.
