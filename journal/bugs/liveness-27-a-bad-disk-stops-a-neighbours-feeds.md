@@ -20,7 +20,10 @@ the same candidates, and only if it is not behind, not draining and has a workin
 
 ## Cost
 While the fault lasts, each page that needs the bad disk takes 200 ms longer, because the gateway remembers nothing between calls. A scan that is merely slow is repeated on a second disk instead of the same one, and
-that disk can be in the other site. The status still does not name a disk on which only scans fail, and two bad disks can still stop a gateway's pages.
+that disk can be in the other site. The status still does not name a disk on which only scans fail.
+
+At first only two replicas took turns, so two bad disks still stopped a gateway's pages. The repeats now go round all that are fit, of which a call has time for four.
+`site_whose_disks_cannot_read_serves_feeds_from_the_other` tests three bad disks.
 
 ## Review
 A testing model who did not write the fix read how a feed and a statement take late, repeated and lagging responses. A feed takes only a response for its present place, and a statement has its barrier at either replica.

@@ -1,6 +1,6 @@
 # 200 A reserve of disk, which the gateways keep
 
-**Status:** Current.
+**Status:** Current, but [365](365-every-command-passes-one-gate.md) changes what is refused, what counts as short, and the mode.
 
 - All replicas grow at the same rate, so all disks filled together, every node exited, and reads stopped too.
 - Each node now tells the others its free space four times a second. While two replicas of a partition are within their reserve, every gateway

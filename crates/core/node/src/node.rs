@@ -18,7 +18,7 @@ pub enum Input {
     Message(NodeId, Message),
     /// This peer's address has refused a connection. See [`Replicator::connection_refused`].
     ConnectionRefused(NodeId),
-    /// A new connection to this peer has been made, so earlier messages may have been lost.
+    /// Earlier messages to this peer may have been lost: its connection is new, or was full.
     Reconnected(NodeId),
     /// The topology that a data node showed as it connected. See [`Replicator::learn_topology`].
     Topology(std::sync::Arc<Topology>),
@@ -52,8 +52,8 @@ impl Input {
     /// it on.
     pub fn is_for_execution(&self) -> bool {
         use Done::{ArchiveRead, Archived, LookedUp, Offloaded};
-        use Input::{Abandon, Call, Cut, Disk, DiskSpace, Upgrade, Verify};
-        matches!(self, Call(..) | Abandon(_) | Cut(_) | Verify(_) | Upgrade(_) | DiskSpace(_))
+        use Input::{Abandon, Call, Cut, Disk, Upgrade, Verify};
+        matches!(self, Call(..) | Abandon(_) | Cut(_) | Verify(_) | Upgrade(_))
             || self.affects_later_calls()
             || matches!(self, Disk(Archived(..) | LookedUp(_) | ArchiveRead(_) | Offloaded(_)))
     }

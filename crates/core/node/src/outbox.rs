@@ -4,7 +4,7 @@
 //! A message to this same node is queued and then handled like any other, so no part needs to know
 //! whether a replica is local.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
 use ledger::{CallRef, Command, Epoch, PartitionId, Scan, Timestamp};
@@ -15,20 +15,36 @@ use crate::disk::{ArchiveRead, Job, Lookup};
 use crate::message::{Message, Query, QueryMessage, Request, Response, first_origin, gateway_of};
 use crate::{CheckValue, Effect, Time};
 
-/// Which replica of a partition is asked.
+/// A batch with this much work takes no further call's commands. A leader logs each batch whole, so one
+/// large batch would make an entry, and a receipt, that holds up every link.
+const FULL_BATCH_WEIGHT: usize = 1024;
+
+/// Which replica of a partition is asked, by its place among those that are fit to answer.
 #[derive(Clone, Copy)]
-pub(crate) enum Source {
-    Nearest,
-    /// The next nearest, or the nearest if no other is fit to answer.
-    Second,
-}
+pub(crate) struct Source(usize);
 
 impl Source {
-    /// The source for a scan whose call has been started this many times. The two take turns,
-    /// because a replica whose disk cannot read says nothing, and may execute as fast as any other.
+    const NEAREST: Self = Self(0);
+
+    /// The source for a scan whose call has been started this many times. The replicas take turns,
+    /// because one whose disk cannot read says nothing, and may execute as fast as any other.
     pub fn of_scan(starts: u32) -> Self {
-        if starts.is_multiple_of(2) { Self::Second } else { Self::Nearest }
+        Self(starts.saturating_sub(1) as usize)
     }
+}
+
+/// A command that has yet to join its partition's batch.
+pub(crate) struct Staged {
+    pub partition: PartitionId,
+    pub command: Command,
+    check: CheckValue,
+}
+
+#[derive(Clone, Default)]
+struct Batch {
+    commands: Vec<Command>,
+    check: CheckValue,
+    weight: usize,
 }
 
 pub(crate) struct Outbox {
@@ -40,8 +56,8 @@ pub(crate) struct Outbox {
     pub routes: Vec<Route>,
     /// For each partition, the replica that answers this node's gateway: see `exchange`.
     pub nearest: Vec<Option<NodeId>>,
-    /// For each partition, the replica that is [`Source::Second`].
-    pub second_nearest: Vec<Option<NodeId>>,
+    /// For each partition, the other replicas that are fit to answer, the nearest first.
+    pub further: Vec<Vec<NodeId>>,
     /// Whether some partitions are on other machines, so that each epoch waits for hops between those.
     pub is_apart: bool,
     /// Whether the gateway must log nothing that would be kept for ever: see `reserve`.
@@ -50,11 +66,10 @@ pub(crate) struct Outbox {
     pub local: VecDeque<Message>,
     /// For each peer, the requests and responses that go to it as one message in this poll.
     queries: Vec<(NodeId, Vec<QueryMessage>)>,
-    /// For each partition, the commands that go to its leader as one batch in this poll.
-    batches: Vec<(Vec<Command>, CheckValue)>,
-    /// These two describe the call whose task is running: see [`Self::log_once`].
-    drops_commands: bool,
-    has_commands: bool,
+    /// For each partition, the commands that go to its leader in this poll.
+    batches: Vec<Vec<Batch>>,
+    /// The commands since the last [`Self::batch_staged`]. The gateway may take a task's out again.
+    pub staged: Vec<Staged>,
     pub barriers: Barriers,
     /// The ID lookups and the archive scans that go to the disk as two batches, at the end of the
     /// poll.
@@ -71,14 +86,13 @@ impl Outbox {
             wall_clock: Timestamp::default(),
             routes: vec![Route::Pending; partitions],
             nearest: vec![None; partitions],
-            second_nearest: vec![None; partitions],
+            further: vec![Vec::new(); partitions],
             is_apart: false,
             is_out_of_space: false,
             local: VecDeque::new(),
             queries: Vec::new(),
             batches: vec![Default::default(); partitions],
-            drops_commands: false,
-            has_commands: false,
+            staged: Vec::new(),
             barriers: Barriers::new(first_origin(me, incarnation)),
             lookups: Vec::new(),
             scans: Vec::new(),
@@ -113,32 +127,32 @@ impl Outbox {
 
     /// The same for a transfer, with the check value that has followed it since it arrived.
     pub fn log_checked(&mut self, partition: PartitionId, command: Command, check: CheckValue) {
-        if self.drops_commands {
-            return;
+        self.staged.push(Staged { partition, command, check });
+    }
+
+    /// Moves the staged commands into the batches. Those for one partition stay together, because a chain
+    /// and its mandate must be logged in one entry.
+    pub fn batch_staged(&mut self) {
+        for Staged { partition, .. } in &self.staged {
+            let batches = &mut self.batches[partition.index()];
+            if batches.last().is_none_or(|it| it.weight >= FULL_BATCH_WEIGHT) {
+                batches.push(Batch::default());
+            }
         }
-        let (commands, sum) = &mut self.batches[partition.index()];
-        commands.push(command);
-        *sum += check;
-        self.has_commands = true;
+        for Staged { partition, command, check } in self.staged.drain(..) {
+            let batch = self.batches[partition.index()].last_mut().expect("it was just made");
+            batch.weight += command.weight();
+            batch.check += check;
+            batch.commands.push(command);
+        }
     }
 
-    /// Runs a step of a task. If `is_logged` says that its commands are on their way already, the
-    /// step's are dropped, which to the task is a lost message. Otherwise it is set if there are any.
-    pub fn log_once<T>(&mut self, is_logged: &mut bool, step: impl FnOnce(&mut Self) -> T) -> T {
-        (self.drops_commands, self.has_commands) = (*is_logged, false);
-        let result = step(self);
-        *is_logged |= self.has_commands;
-        self.drops_commands = false;
-        result
-    }
-
-    /// Runs a step of a task, and adds `companion` to each batch to which the step has added.
+    /// Runs a step of a task, and logs `companion` in each partition in which the step has logged.
     pub fn accompany<T>(&mut self, companion: Command, step: impl FnOnce(&mut Self) -> T) -> T {
-        let before: Vec<_> = self.batches.iter().map(|(commands, _)| commands.len()).collect();
+        let before = self.staged.len();
         let result = step(self);
-        for ((commands, _), before) in self.batches.iter_mut().zip(before) {
-            commands.extend((commands.len() > before).then(|| companion.clone()));
-        }
+        let partitions: BTreeSet<_> = self.staged[before..].iter().map(|it| it.partition).collect();
+        partitions.into_iter().for_each(|it| self.log(it, companion.clone()));
         result
     }
 
@@ -156,10 +170,12 @@ impl Outbox {
         if let Some((barrier, partitions)) = self.barriers.take_due() {
             partitions.into_iter().for_each(|it| self.log(it, Command::Barrier(barrier)));
         }
+        self.batch_staged();
         for partition in (0..self.batches.len() as u16).map(PartitionId) {
-            let (batch, check) = mem::take(&mut self.batches[partition.index()]);
-            if let Some(leader) = self.leader(partition).filter(|_| !batch.is_empty()) {
-                self.send(leader, Message::Commands(partition, batch, check));
+            for Batch { commands, check, .. } in mem::take(&mut self.batches[partition.index()]) {
+                if let Some(leader) = self.leader(partition) {
+                    self.send(leader, Message::Commands(partition, commands, check));
+                }
             }
         }
     }
@@ -171,7 +187,7 @@ impl Outbox {
 
     /// Asks the nearest replica after a barrier, so the answer is linearizable.
     pub fn read(&mut self, partition: PartitionId, origin: CallRef, query: Query) {
-        self.read_from(Source::Nearest, partition, origin, query);
+        self.read_from(Source::NEAREST, partition, origin, query);
     }
 
     pub fn read_from(
@@ -191,13 +207,13 @@ impl Outbox {
     }
 
     pub fn send_request(&mut self, partition: PartitionId, request: Request) {
-        self.send_request_to(Source::Nearest, partition, request);
+        self.send_request_to(Source::NEAREST, partition, request);
     }
 
     pub fn send_request_to(&mut self, source: Source, partition: PartitionId, request: Request) {
-        let second =
-            self.second_nearest[partition.index()].filter(|_| matches!(source, Source::Second));
-        if let Some(replica) = second.or(self.nearest[partition.index()]).or(self.leader(partition))
+        let further = &self.further[partition.index()];
+        let other = (source.0 % (1 + further.len())).checked_sub(1).map(|it| further[it]);
+        if let Some(replica) = other.or(self.nearest[partition.index()]).or(self.leader(partition))
         {
             self.send_query(replica, QueryMessage::Request(partition, request));
         }

@@ -1,17 +1,18 @@
 //! Keeps a reserve of disk, so that disks which fill up stop new transfers and not the nodes.
 //!
 //! Every data node tells the others how much space it has, and each gateway decides by itself to log
-//! nothing that would be kept for ever. Reads go on, because their barriers leave the log again with
+//! next to nothing that would be kept for ever: see `gateway::rationing`. Reads go on, because their barriers leave the log again with
 //! the next checkpoint. A wrong or old report can only cost time.
 //!
 //! The ledger can spare one replica of a partition, so one short disk stops nothing. That node uses its
-//! reserve up, and exits.
+//! reserve up, and exits. It then still counts as short, or disks that fill one after another would end
+//! their nodes one by one.
 
 use std::collections::BTreeMap;
 
-use replication::{Location, NodeId, Topology};
+use replication::{Location, NodeId, NodeSet, Topology};
 use serde::{Deserialize, Serialize};
-use service::{DiskSpace, Status};
+use service::{DiskSpace, Mode, Status};
 
 use crate::outbox::Outbox;
 use crate::{Message, Time};
@@ -26,25 +27,40 @@ pub struct SpaceReport {
     /// A node that an operator has drained or evicted does not count, so a full one can be given up. One
     /// that is only slow does.
     is_in_service: bool,
+    /// The nodes that the sender has seen fall silent within their reserve. A gateway that has restarted
+    /// since learns of them from this.
+    gone_short: NodeSet,
+}
+
+impl SpaceReport {
+    fn is_short(&self) -> bool {
+        self.is_in_service && self.space.is_in_reserve()
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Reserve {
     reports: BTreeMap<NodeId, (Time, SpaceReport)>,
+    gone_short: NodeSet,
 }
 
 impl Reserve {
     /// Sends this node's space to every data node, itself included.
     pub fn announce(
+        &self,
         space: DiskSpace,
         is_in_service: bool,
         topology: &Topology,
         outbox: &mut Outbox,
     ) {
         let holds_data = |&node: &NodeId| topology.location(node) != Location::Witness;
+        let gone_short = self.gone_short;
         if holds_data(&outbox.me) {
             for node in topology.nodes().filter(holds_data) {
-                outbox.send(node, Message::DiskSpace(SpaceReport { space, is_in_service }));
+                outbox.send(
+                    node,
+                    Message::DiskSpace(SpaceReport { space, is_in_service, gone_short }),
+                );
             }
         }
     }
@@ -57,7 +73,11 @@ impl Reserve {
         outbox: &mut Outbox,
     ) {
         self.reports.insert(from, (outbox.now, report));
-        self.reports.retain(|_, (heard, _)| outbox.now < *heard + REPORT_EXPIRES_AFTER);
+        let has_expired =
+            |_: &_, (heard, _): &mut (Time, _)| outbox.now >= *heard + REPORT_EXPIRES_AFTER;
+        let expired = self.reports.extract_if(.., has_expired);
+        let gone: NodeSet = expired.filter(|(_, (_, it))| it.is_short()).map(|it| it.0).collect();
+        self.gone_short = (self.gone_short | gone).without(from);
         let is_out = topology.groups().any(|group| self.is_out_of_space(&topology.replicas(group)));
         match (std::mem::replace(&mut outbox.is_out_of_space, is_out), is_out) {
             (false, true) => tracing::warn!(
@@ -75,7 +95,10 @@ impl Reserve {
         let reports = replicas.iter().filter_map(|node| Some(self.reports.get(node)?.1));
         let in_service = reports.filter(|report| report.is_in_service);
         let short = in_service.clone().filter(|report| report.space.is_in_reserve()).count();
-        short > usize::from(in_service.count() >= REPLICAS_TO_SPARE_ONE)
+        let gone = self.reports.values().fold(self.gone_short, |all, (_, it)| all | it.gone_short);
+        let has_lost_one =
+            replicas.iter().any(|it| gone.has(*it) && !self.reports.contains_key(it));
+        short > usize::from(in_service.count() >= REPLICAS_TO_SPARE_ONE && !has_lost_one)
     }
 
     pub fn add_to(&self, status: &mut Status, topology: &Topology, outbox: &Outbox) {
@@ -83,12 +106,15 @@ impl Reserve {
         for node in topology.nodes() {
             let Some((_, report)) = self.reports.get(&node) else { continue };
             let name = topology.name(node);
-            short.extend((report.is_in_service && report.space.is_in_reserve()).then_some(name));
+            short.extend(report.is_short().then_some(name));
             let shown = status.nodes.iter_mut().filter(|it| it.name == name);
             shown.for_each(|it| it.disk_space = Some(report.space));
         }
         status.out_of_space = outbox.is_out_of_space;
         if status.out_of_space {
+            if status.mode == Mode::Normal {
+                status.mode = Mode::Degraded;
+            }
             status
                 .waiting_for
                 .insert(0, format!("free space on the disks of {}", short.join(", ")));

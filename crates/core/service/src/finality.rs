@@ -5,7 +5,7 @@
 
 #![deny(clippy::wildcard_enum_match_arm)]
 
-use ledger::BadStep;
+use ledger::{BadStep, OpeningResult, ProposalAnswer};
 
 use crate::{MemberReply, OwnRefusal, PaymentReply, Reply, RetryReason};
 
@@ -29,6 +29,12 @@ impl Reply {
     /// A batch is as final as its least final reply.
     pub fn finality(&self) -> Finality {
         match self {
+            Self::Opened(results) if results.contains(&OpeningResult::MemberSuspended) => {
+                Finality::MayChange
+            }
+            Self::Proposal(answer) if matches!(**answer, ProposalAnswer::Refused(_)) => {
+                Finality::MayChange
+            }
             Self::Decided { .. }
             | Self::Conflict
             | Self::Account(_)

@@ -9,7 +9,8 @@ use crate::Versions;
 pub struct Status {
     /// The node that reports this status.
     pub seen_by: String,
-    /// `degraded` without a grant means that both sites serve, and a slow part makes calls late.
+    /// `degraded` without a grant means that both sites serve, and a slow part makes calls late, or full
+    /// disks refuse new transfers.
     pub mode: Mode,
     /// The site that the witness has chosen to serve alone.
     #[schemars(extend("enum" = ["a", "b", null]))]
@@ -82,7 +83,8 @@ impl Status {
 pub enum Mode {
     /// Every partition commits in both sites.
     Normal,
-    /// One site serves alone, under the grant. Or, if no site holds it, a slow part makes calls late.
+    /// One site serves alone, under the grant. Or, if no site holds it, a slow part makes calls late, or full
+    /// disks refuse new transfers.
     Degraded,
     /// One site serves under the grant, and the other is catching up.
     Recovering,

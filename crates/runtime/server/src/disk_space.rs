@@ -12,8 +12,8 @@ use service::DiskSpace;
 use crate::inbox::Inboxes;
 
 const INTERVAL: Duration = Duration::from_millis(250);
-/// Room for what is in flight when the gateways stop, and for the log's next segments. A log that grows
-/// for an absent peer does so with new transfers, and so takes its room from the space above the reserve.
+/// Room for what is in flight when the gateways stop, and for the log's next segments. Within the
+/// reserve a node keeps no log for an absent peer, and takes its checkpoints sooner.
 const RESERVE_MIN: u64 = 2 << 30;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
 /// A week, so that nights and weekends count for what they are.
@@ -22,14 +22,15 @@ const SAMPLES_KEPT: usize = 7 * 24 * 60;
 /// Reports to the node for ever.
 pub(crate) fn watch(data: &Path, inbox: &Inboxes) {
     let (checkpoints, mut growth) = (store::checkpoints_in(data), Growth::default());
-    let (started, mut checkpoint_bytes) = (Instant::now(), 0);
+    let (started, mut checkpoint_bytes, mut log_bytes) = (Instant::now(), 0, 0);
     loop {
         // A file that vanishes meanwhile makes the count fail, and the last one stands.
         checkpoint_bytes = bytes_in(&checkpoints).unwrap_or(checkpoint_bytes);
+        log_bytes = bytes_in(&store::log_in(data)).unwrap_or(log_bytes);
         // This goes through the C library, where a lab can answer for a disk that is not really full.
         if let Ok(disk) = fs2::statvfs(data) {
             let (size, free_bytes) = (disk.total_space(), disk.available_space());
-            let reserve_bytes = reserve(size, checkpoint_bytes);
+            let reserve_bytes = reserve(size, checkpoint_bytes, log_bytes);
             growth.note(started.elapsed(), size.saturating_sub(free_bytes));
             let seconds_left = growth.seconds_for(free_bytes.saturating_sub(reserve_bytes));
             let space = DiskSpace { size_bytes: size, free_bytes, reserve_bytes, seconds_left };
@@ -40,9 +41,9 @@ pub(crate) fn watch(data: &Path, inbox: &Inboxes) {
 }
 
 /// A checkpoint is written before the one that it replaces is deleted, and a site that catches up
-/// keeps an old one too.
-fn reserve(disk_size: u64, checkpoint_bytes: u64) -> u64 {
-    (RESERVE_MIN + 2 * checkpoint_bytes).min(disk_size / 4)
+/// keeps an old one too. A salvage or a migration writes a second log.
+fn reserve(disk_size: u64, checkpoint_bytes: u64, log_bytes: u64) -> u64 {
+    (RESERVE_MIN + 2 * checkpoint_bytes + log_bytes).min(disk_size / 4)
 }
 
 fn bytes_in(directory: &Path) -> io::Result<u64> {
@@ -113,8 +114,9 @@ mod tests {
     }
 
     #[test]
-    fn the_reserve_grows_with_the_checkpoints_but_leaves_most_of_a_small_disk() {
-        assert_eq!(reserve(1 << 40, 1 << 30), 4 << 30);
-        assert_eq!(reserve(1 << 30, 0), 1 << 28);
+    fn the_reserve_grows_with_the_checkpoints_and_the_log_but_leaves_most_of_a_small_disk() {
+        assert_eq!(reserve(1 << 40, 1 << 30, 0), 4 << 30);
+        assert_eq!(reserve(1 << 40, 1 << 30, 3 << 30), 7 << 30);
+        assert_eq!(reserve(1 << 30, 0, 0), 1 << 28);
     }
 }

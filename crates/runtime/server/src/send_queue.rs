@@ -13,6 +13,7 @@ pub(crate) struct SendQueue {
     ordinary: Vec<u8>,
     /// How much of `ordinary` has left.
     sent: usize,
+    has_dropped: bool,
 }
 
 impl SendQueue {
@@ -25,7 +26,15 @@ impl SendQueue {
             if overtakes { (&mut self.overtaking, 0) } else { (&mut self.ordinary, self.sent) };
         if lane.len() - sent < UNSENT_BYTES_MAX {
             push_frame(lane, encode);
+        } else {
+            self.has_dropped = true;
         }
+    }
+
+    /// Says once that frames have been dropped, as soon as there is room to send them again.
+    pub fn take_loss(&mut self) -> bool {
+        let unsent = self.overtaking.len() + self.ordinary.len() - self.sent;
+        unsent < UNSENT_BYTES_MAX / 2 && std::mem::take(&mut self.has_dropped)
     }
 
     /// Adds a frame that is neither dropped nor overtaken, because no later message may arrive without it.
@@ -97,5 +106,17 @@ mod tests {
         queue.push_before_all_later(|frame| frame.push(b'p'));
         assert_eq!(next_write(&mut queue), b"hp1");
         assert!(queue.is_empty());
+    }
+
+    #[test]
+    fn a_drop_is_reported_once_when_there_is_room_again() {
+        let mut queue = SendQueue::default();
+        queue.push(false, |frame| frame.push(b'1'));
+        assert!(!queue.take_loss());
+        queue.push(false, |frame| frame.resize(UNSENT_BYTES_MAX, b'2'));
+        queue.push(false, |frame| frame.push(b'3'));
+        assert!(!queue.take_loss());
+        assert_eq!(next_write(&mut queue), b"12");
+        assert_eq!([queue.take_loss(), queue.take_loss()], [true, false]);
     }
 }

@@ -1,15 +1,17 @@
 //! Scripts in which disks are down to their reserve. Each script makes the reports that a real node's
 //! monitor would.
 
+use ledger::OpeningResult;
 use node::Input;
-use replication::Site;
-use service::{Call, Caller, DiskSpace, MemberCall, Reply, RetryReason};
+use replication::{GroupId, Site};
+use service::{Call, Caller, DiskSpace, MemberCall, Mode, Reply, RetryReason};
 
 use super::helpers::P0;
 use super::scripts;
 use crate::clock::ms;
 use crate::failure::check;
 use crate::nodes::*;
+use crate::workload::open_new_accounts;
 use crate::world::World;
 
 scripts![
@@ -19,6 +21,9 @@ scripts![
     full_site_stops_new_transfers_until_it_is_evicted,
     sidelined_node_with_room_lets_the_ledger_spare_a_full_one,
     full_disks_keep_their_reserve_although_they_are_slow,
+    full_disks_answer_the_replay_of_an_opening,
+    node_that_exited_for_space_leaves_no_other_to_spare,
+    full_disks_keep_no_log_for_an_absent_node,
 ];
 
 /// Lets half a second pass, in which the `short` nodes are within their reserve.
@@ -57,6 +62,8 @@ fn full_disks_refuse_only_new_transfers_until_they_are_freed(world: &mut World) 
         let read = world.read(gateway);
         world.expect("a read is answered", |world| world.is_answered(read));
         world.expect_reason(gateway, "free space");
+        let mode = world.node(gateway.id()).map(|it| it.status().mode);
+        check!(mode == Some(Mode::Degraded), "the mode is {mode:?} while transfers are refused");
     }
     report_space(world, ALL);
     check!(archive_end(world) == before, "the archive grew within the reserve");
@@ -112,4 +119,55 @@ fn full_disks_keep_their_reserve_although_they_are_slow(world: &mut World) {
     report_space(world, full);
     expect_disk_full_at(world, A1);
     report_space(world, W);
+}
+
+fn full_disks_answer_the_replay_of_an_opening(world: &mut World) {
+    let opening = open_new_accounts(vec![world.openings()[0]]);
+    report_space(world, ALL);
+    let reply = world.reply_to(B2, opening);
+    check!(reply == Reply::Opened(vec![OpeningResult::Opened]), "the replay got {reply:?}");
+    report_space(world, W);
+}
+
+/// Even a gateway that has restarted since refuses.
+fn node_that_exited_for_space_leaves_no_other_to_spare(world: &mut World) {
+    report_space(world, B3);
+    world.kill(B3);
+    (0..6).for_each(|_| report_space(world, W));
+    world.expect_service_at(A1);
+    world.restart(A3);
+    (0..6).for_each(|_| report_space(world, B2));
+    expect_disk_full_at(world, A1);
+    expect_disk_full_at(world, A3);
+    world.start(B3);
+    (0..6).for_each(|_| report_space(world, B2));
+    world.expect_service_at(A1);
+    report_space(world, W);
+}
+
+/// Reads go on, and each logs a barrier.
+fn full_disks_keep_no_log_for_an_absent_node(world: &mut World) {
+    let tuning = &mut world.setup.tuning;
+    (tuning.replication.retain_absent_bytes, tuning.replication.retain_bytes_max) =
+        (1 << 20, 1 << 20);
+    tuning.checkpoint_after_bytes = 500;
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.quiesce();
+    world.kill(B3);
+    let missed = world.disk(A1).last_index(GroupId(0)) + 1;
+    for _ in 0..8 {
+        report_space(world, ALL);
+        for _ in 0..20 {
+            let read = world.read(A1);
+            world.expect("a read is answered", |world| world.is_answered(read));
+        }
+    }
+    for node in [A1, A2, A3, B1, B2] {
+        let is_kept = world.disk(node).entry(GroupId(0), missed).is_some();
+        check!(!is_kept, "{} keeps its log for b3", name(node.id()));
+    }
+    world.start(B3);
+    report_space(world, W);
+    world.expect("b3 catches up", World::is_normal);
 }

@@ -6,12 +6,13 @@ use std::rc::Rc;
 
 use ledger::PartitionId;
 use node::Message;
-use service::{Call, Caller, Reply};
+use service::{Call, Caller, MemberCall, MemberReply, OwnRefusal, Reply, RetryReason};
 
 use super::helpers::{P0, P1, append};
 use super::scripts;
 use crate::clock::{ms, us};
 use crate::failure::{check, fail};
+use crate::network::Envelope;
 use crate::nodes::*;
 use crate::workload::open_new_accounts;
 use crate::world::World;
@@ -23,7 +24,65 @@ scripts![
     unanswered_opening_is_sent_ever_more_seldom,
     transfers_that_a_leader_drops_are_sent_again,
     slow_commits_do_not_cap_the_rate,
+    flood_of_replays_does_not_take_one_whole_poll,
+    opening_with_a_copy_in_the_log_is_not_told_of_a_refusal,
+    opening_is_told_of_its_refusal_although_every_commit_is_slow,
 ];
+
+/// A replay needs neither a log nor a disk, so nothing else would interrupt the flood.
+fn flood_of_replays_does_not_take_one_whole_poll(world: &mut World) {
+    world.quiesce();
+    world.setup.tuning.bounds.local_messages = 40;
+    world.restart(ALL);
+    world.reach("a1 leads again", |world| world.is_normal() && world.p0_replica(A1).leads);
+    world.quiesce();
+    let transfer = Call::Transfer(world.clients.workload.probe_transfer(P0));
+    let first = world.reply_to(A1, transfer.clone());
+    world.require("it is decided", matches!(first, Reply::Decided { .. }));
+    world.run(ms(20));
+    let calls = [(); 200].map(|()| world.call(A1.id(), Caller::Operator, transfer.clone()));
+    let answered = |world: &World| calls.iter().filter(|&&it| world.is_answered(it)).count();
+    for _ in 0..10_000 {
+        let before = answered(world);
+        world.run(us(1));
+        let at_once = answered(world) - before;
+        check!(at_once <= 80, "{at_once} replays were answered at once");
+    }
+    world.expect("all are answered", |world| answered(world) == calls.len());
+}
+
+/// The member has no quota.
+fn opening_over_the_quota() -> Call {
+    let member = 999.try_into().expect("it is a member's number");
+    let open = MemberCall::Open(987_654.try_into().expect("it is an account's number"));
+    Call::Member(member, open.into())
+}
+
+/// The quota could be raised between the two copies, and the second would then open the account.
+fn opening_with_a_copy_in_the_log_is_not_told_of_a_refusal(world: &mut World) {
+    world.quiesce();
+    let commands = |it: &Envelope| it.goes(B3, ALL) && matches!(it.message, Message::Commands(..));
+    let sent = Rc::new(Cell::new(0));
+    let counted = sent.clone();
+    world.hold(move |packet| {
+        counted.set(counted.get() + u32::from(commands(packet)));
+        commands(packet)
+    });
+    let call = world.call(B3.id(), Caller::Operator, opening_over_the_quota());
+    world.reach("it has been sent twice", |_| sent.get() > 1);
+    world.release(commands);
+    world.expect("the gateway replies", |world| world.clients.reply(call).is_some());
+    let reply = world.clients.reply(call);
+    check!(reply == Some(&Reply::Retry(RetryReason::OutcomeUnknown)), "it got {reply:?}");
+}
+
+fn opening_is_told_of_its_refusal_although_every_commit_is_slow(world: &mut World) {
+    world.quiesce();
+    world.slow_disks(DATA, ms(220));
+    let replies = [(); 6].map(|()| world.reply_to(B3, opening_over_the_quota()));
+    let refusal = Reply::from(MemberReply::Refused(OwnRefusal::OverQuota));
+    check!(replies.contains(&refusal), "it got {replies:?}");
+}
 
 fn slow_commit_logs_a_transfer_once(world: &mut World) {
     world.quiesce();

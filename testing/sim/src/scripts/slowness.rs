@@ -28,6 +28,7 @@ scripts![
     disk_that_is_short_of_reads_is_reported,
     lookups_go_to_disks_that_have_time_or_are_refused,
     disk_that_cannot_read_stops_no_feed_or_statement: SixMachines,
+    site_whose_disks_cannot_read_serves_feeds_from_the_other,
     leadership_leaves_a_node_that_hears_no_second_clock,
 ];
 
@@ -240,6 +241,21 @@ fn disk_that_cannot_read_stops_no_feed_or_statement(world: &mut World) {
         let has_page =
             |call| matches!(world.clients.reply(call), Some(Reply::Feed(_) | Reply::Statement(_)));
         check!(calls.drain(..).all(has_page), "a feed or a statement waits for a3's disk");
+    }
+    world.heal();
+    world.resume();
+}
+
+fn site_whose_disks_cannot_read_serves_feeds_from_the_other(world: &mut World) {
+    world.quiesce();
+    (A & world.setup.nodes).iter().for_each(|node| world.overload_disk(node, 100));
+    let account = world.clients.workload.probe_account(P0);
+    let member =
+        world.invariants.reference(P0).ledger().account(account).expect("it is open").member;
+    for gateway in [A1, A2, A3] {
+        let feed = FeedQuery { member, after: Cursor::default(), limit: 10 };
+        let reply = world.reply_to(gateway, Call::Feed(feed));
+        check!(matches!(reply, Reply::Feed(_)), "a feed got {reply:?}");
     }
     world.heal();
     world.resume();

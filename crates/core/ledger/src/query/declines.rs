@@ -66,6 +66,8 @@ pub struct DeclinesScanResult {
     pub next: Option<u64>,
     /// Whether the span is over, so that it will get no more declines.
     pub is_final: bool,
+    /// The partition's time when it was read. No decline that it lists later is earlier.
+    pub read_at: Timestamp,
 }
 
 #[derive(Clone, Debug)]
@@ -85,6 +87,7 @@ impl Partition {
             declines: Vec::new(),
             next: None,
             is_final: request.span.ends_by(self.time()),
+            read_at: self.time(),
         };
         let index = members.get(&request.member).cloned().unwrap_or_default();
         DeclinesScan { request, index, page }

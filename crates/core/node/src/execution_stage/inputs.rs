@@ -9,7 +9,6 @@ use crate::disk::{Done, Job, LookupResult};
 use crate::handover::{News, Order, Question};
 use crate::message::{Delivery, EpochGoals, Message, Progress, Response, gateway_of};
 use crate::proxy::ReplicatorProxy;
-use crate::reserve::Reserve;
 use crate::{CallId, CheckValue, Effect, Input, Time, ToExecution, group};
 
 impl ExecutionStage {
@@ -84,9 +83,9 @@ impl ExecutionStage {
             Input::Upgrade(to) => self.outbox.log(AuditLog::ADMIN_PARTITION, Command::Upgrade(to)),
             Input::Disk(done) => self.disk_done(done),
             Input::DiskSpace(space) => {
-                let Self { replicator, outbox, .. } = self;
+                let Self { reserve, replicator, outbox, .. } = self;
                 let counts = !replicator.is_draining() || replicator.is_out_for_slowness();
-                Reserve::announce(space, counts, replicator.topology(), outbox)
+                reserve.announce(space, counts, replicator.topology(), outbox)
             }
             other => unreachable!("replication keeps {other:?} for itself"),
         }

@@ -49,6 +49,8 @@ pub struct ExecutionStage {
     next_tick: Time,
     /// Whether the last poll left work that can be done without further input.
     unfinished: bool,
+    /// What is left of [`crate::Bounds::local_messages`].
+    local_budget: usize,
     /// The urgency, from 70 to 100, at which this node takes a checkpoint. It is random, so that
     /// the replicas of a partition do not all write theirs at the same moment.
     checkpoint_at: u64,
@@ -80,7 +82,7 @@ impl ExecutionStage {
             clocks: Clocks::new(incarnation),
             announced: Epoch::default(),
             leaving: Vec::new(),
-            gateway: Gateway::new(config.me, incarnation),
+            gateway: Gateway::new(config.me, incarnation, config.placement),
             state_transfers: StateTransfers::default(),
             reserve: Reserve::default(),
             offloading: Offloading::new(),
@@ -89,6 +91,7 @@ impl ExecutionStage {
             utilisation: Utilisation::default(),
             next_tick: now,
             unfinished: true,
+            local_budget: bounds.local_messages,
             checkpoint_at: 70 + incarnation % 31,
             config,
         }

@@ -62,7 +62,10 @@ impl ExecutionStage {
         self.clocks.note_own(self.config.me, wall_clock, now);
         match scope {
             Scope::Intake => self.check_memory()?,
-            Scope::Full => self.execute()?,
+            Scope::Full => {
+                self.local_budget = self.config.tuning.bounds.local_messages;
+                self.execute()?
+            }
         }
         self.follow_routes();
         if scope == Scope::Full && now >= self.next_tick {
@@ -85,7 +88,7 @@ impl ExecutionStage {
     pub fn wake_at(&self) -> Time {
         if self.is_held_up() {
             return Time::MAX;
-        } else if self.unfinished {
+        } else if self.unfinished || !self.outbox.local.is_empty() {
             return self.outbox.now;
         }
         self.epoch_due().into_iter().fold(self.next_tick, Time::min)
@@ -194,12 +197,12 @@ impl ExecutionStage {
         if self.replicas.values().any(Replica::is_checkpointing) {
             return;
         }
-        let (tuning, held, now) = (&self.config.tuning, self.replicas.len(), self.outbox.now);
+        let (tuning, held, outbox) = (&self.config.tuning, self.replicas.len(), &self.outbox);
         let urgency =
-            |replica: &Replica| replica.checkpoint_urgency(&self.replicator, tuning, held, now);
+            |replica: &Replica| replica.checkpoint_urgency(&self.replicator, tuning, held, outbox);
         let most_urgent = self.replicas.values_mut().max_by_key(|replica| urgency(replica));
         if let Some(replica) = most_urgent.filter(|it| urgency(it) >= self.checkpoint_at) {
-            replica.begin_checkpoint(now);
+            replica.begin_checkpoint(outbox.now);
         }
     }
 
@@ -215,8 +218,8 @@ impl ExecutionStage {
     }
 
     /// Lets the cache misses of this node's requests to its own replicas overlap.
-    fn prefetch(&self) {
-        let requests = self.outbox.local.iter().filter_map(|message| match message {
+    fn prefetch(&self, len: usize) {
+        let requests = self.outbox.local.iter().take(len).filter_map(|message| match message {
             Message::Request(partition, request) => Some((*partition, &request.query)),
             _ => None,
         });
@@ -230,15 +233,17 @@ impl ExecutionStage {
     }
 
     /// Starts queued calls and delivers this node's messages to itself, until neither is left to
-    /// do.
+    /// do, or the budget is spent.
     fn deliver_local(&mut self) {
         loop {
             self.gateway.start_waiting_calls(&self.config, &mut self.outbox);
-            if self.outbox.local.is_empty() {
+            let len = self.outbox.local.len().min(self.local_budget);
+            if len == 0 {
                 return;
             }
-            self.prefetch();
-            for _ in 0..self.outbox.local.len() {
+            self.local_budget -= len;
+            self.prefetch(len);
+            for _ in 0..len {
                 let message =
                     self.outbox.local.pop_front().expect("only this loop removes local messages");
                 self.receive(self.config.me, message);

@@ -8,6 +8,10 @@
 //! That alone would cap the rate once a slow disk or link makes every call take longer, although the
 //! cluster could do as many. So the calls that arrive while one commits are allowed on top. The commit's
 //! time comes from replication. The calls' own would include their queue, and let that grow for ever.
+//!
+//! Commits are also late if the machines are short of CPU, and more calls would then make them later still.
+//! So the part of their time that this node's own stalls explain earns no allowance. And overdue calls
+//! count against all of the limit but its lower bound.
 
 use crate::Time;
 
@@ -20,6 +24,10 @@ const RUNNING_TICKS: usize = 2;
 const RUNNING_TICKS_APART: usize = 6;
 /// A call may need two commits, such as a barrier's and its own, or wait for the one before it.
 const COMMITS_PER_CALL: f64 = 2.0;
+/// A commit waits for about this many threads in turn, and each may be as late as this node's ticks are.
+const STALLS_PER_COMMIT: u32 = 8;
+/// The longest stall fades by one part in this many with each tick.
+const STALL_TICKS: u32 = 32;
 
 #[derive(Default)]
 pub(super) struct ConcurrencyLimit {
@@ -28,15 +36,18 @@ pub(super) struct ConcurrencyLimit {
     finished: usize,
     arrived: usize,
     committing: usize,
+    ticked_at: Option<Time>,
+    /// How late the latest ticks have been, at the worst.
+    stall: Time,
     /// See [`crate::outbox::Outbox::is_apart`].
     pub is_apart: bool,
 }
 
 impl ConcurrencyLimit {
-    /// Returns the limit, which is never below `least`.
-    pub fn len(&self, least: usize) -> usize {
+    /// Returns the limit, which is never below `least`, given the weight of the overdue calls.
+    pub fn len(&self, least: usize, overdue: usize) -> usize {
         let ticks = if self.is_apart { RUNNING_TICKS_APART } else { RUNNING_TICKS };
-        (self.finished * ticks / TICKS + self.committing).max(least)
+        (self.finished * ticks / TICKS + self.committing).saturating_sub(overdue).max(least)
     }
 
     pub fn note_arrived(&mut self, weight: usize) {
@@ -47,7 +58,15 @@ impl ConcurrencyLimit {
         self.finished += weight;
     }
 
+    /// Call it before each tick.
+    pub fn note_time(&mut self, now: Time, tick: Time) {
+        let late =
+            self.ticked_at.replace(now).map_or(Time::ZERO, |it| now.saturating_sub(it + tick));
+        self.stall = late.max(self.stall - self.stall / STALL_TICKS);
+    }
+
     pub fn tick(&mut self, tick: Time, commit_time: Time) {
+        let commit_time = commit_time.saturating_sub(self.stall * STALLS_PER_COMMIT);
         let windows = COMMITS_PER_CALL * commit_time.div_duration_f64(tick) / TICKS as f64;
         self.committing = (self.arrived as f64 * windows) as usize;
         self.finished -= self.finished.div_ceil(TICKS);
@@ -67,7 +86,7 @@ mod tests {
             limit.note_arrived(10 * finished);
             limit.note_finished(finished);
         }
-        limit.len(100)
+        limit.len(100, 0)
     }
 
     #[test]
@@ -82,7 +101,7 @@ mod tests {
         let mut limit = ConcurrencyLimit { is_apart: true, ..ConcurrencyLimit::default() };
         let (offered, mut finished) = (1_000, 0);
         for _ in 0..20 * TICKS {
-            finished = (limit.len(100) / 4).min(offered);
+            finished = (limit.len(100, 0) / 4).min(offered);
             limit.tick(TICK, Time::ZERO);
             limit.note_finished(finished);
         }
@@ -96,6 +115,21 @@ mod tests {
             limit.note_arrived(100);
             limit.tick(TICK, 30 * TICK);
         }
-        assert!((30 * 100..=2 * 30 * 100).contains(&limit.len(100)));
+        assert!((30 * 100..=2 * 30 * 100).contains(&limit.len(100, 0)));
+    }
+
+    #[test]
+    fn commits_that_are_late_because_this_node_stalls_earn_no_room() {
+        let limit_with_ticks_every = |interval: Time| {
+            let mut limit = ConcurrencyLimit::default();
+            for tick in 0..50 {
+                limit.note_arrived(100);
+                limit.note_time(interval * tick, TICK);
+                limit.tick(TICK, 15 * TICK);
+            }
+            limit.len(100, 0)
+        };
+        assert!(limit_with_ticks_every(TICK) >= 15 * 100);
+        assert_eq!(limit_with_ticks_every(3 * TICK), 100);
     }
 }

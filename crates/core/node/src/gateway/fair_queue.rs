@@ -70,6 +70,8 @@ pub(super) struct FairQueue {
     round_robin: VecDeque<QueueId>,
     /// The sum of the weights of all running calls, by kind.
     running: [usize; 2],
+    /// The sum of the weights of the calls that no longer count as running, because they are overdue.
+    pub overdue: usize,
 }
 
 #[derive(Default)]
@@ -77,7 +79,7 @@ struct CallerQueue {
     /// The queued calls, oldest first. Some may have been refused while they waited.
     waiting: VecDeque<CallRef>,
     running: usize,
-    /// How many turns the queue must sit out, because its last call counted as several.
+    /// How many turns the queue must sit out, because its calls counted as several.
     turns_owed: usize,
     /// A decaying count of the calls that have started in the last [`TICKS`].
     started: usize,
@@ -171,13 +173,22 @@ impl FairQueue {
 
     /// Records that a call of this weight has had its queue's turn.
     pub fn charge(&mut self, queue: QueueId, weight: usize) {
-        self.get(queue).turns_owed = weight - 1;
+        self.get(queue).turns_owed += weight - 1;
         self.get(queue).started += 1;
+    }
+
+    /// Records that a running call has caused more work than its weight.
+    pub fn charge_a_turn(&mut self, queue: QueueId) {
+        self.get(queue).turns_owed += 1;
     }
 
     pub fn tick(&mut self) {
         for queue in self.queues.values_mut().flatten() {
             queue.started -= queue.started.div_ceil(TICKS);
+            // A debt matters only while others wait, and must not outlast the flood that caused it.
+            if queue.waiting.is_empty() {
+                queue.turns_owed -= queue.turns_owed.div_ceil(TICKS);
+            }
             queue.wary_ticks = queue.wary_ticks.saturating_sub(1);
         }
     }

@@ -41,10 +41,6 @@ impl OwnAccountTask {
         Self { partition, member, account, revision, blocks_anyway: false }
     }
 
-    pub fn is_opening(&self) -> bool {
-        self.revision.is_none()
-    }
-
     pub fn start(&self, origin: CallRef, outbox: &mut Outbox) {
         let Self { partition, member, account, .. } = *self;
         let command = match self.revision {

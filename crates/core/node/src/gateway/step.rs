@@ -70,11 +70,6 @@ impl StepTask {
         self.look_up(origin, outbox);
     }
 
-    /// Clients take any other reason to mean that this attempt can no longer take effect.
-    pub fn give_up(&self, reason: RetryReason) -> Reply {
-        Reply::Retry(if self.has_logged { RetryReason::OutcomeUnknown } else { reason })
-    }
-
     fn ask_for_owner(&self, origin: CallRef, outbox: &mut Outbox) {
         if let Some(account) = self.account.filter(|_| !self.is_permitted) {
             outbox.ask(self.placement.of_account(account), origin, Query::Owner(account));
@@ -111,7 +106,7 @@ impl StepTask {
             }
             Response::Owner(_) | Response::Account(..) => return Some(Reply::Forbidden),
             Response::Busy(_) if !self.has_logged => {
-                return Some(self.give_up(RetryReason::Overloaded));
+                return Some(Reply::Retry(RetryReason::Overloaded));
             }
             // The step was logged after the call arrived, so its epoch serves as a barrier's would.
             Response::Undecided(_, epoch) if Some(epoch) > self.fresh_after => {
@@ -125,10 +120,6 @@ impl StepTask {
         match **next {
             _ if !self.is_permitted && self.account.is_some() => None,
             Err(ref reply) => Some(reply.clone()),
-            // A hold would otherwise expire while its post was refused. It ends only once, either way.
-            Ok(request) if outbox.is_out_of_space && !request.step.ends_a_hold() => {
-                Some(self.give_up(RetryReason::DiskFull))
-            }
             Ok(request) => {
                 let command = request.into_command(false);
                 let check = CheckValue::of_commands(std::slice::from_ref(&command));

@@ -25,6 +25,20 @@ use crate::outbox::Outbox;
 const OPENINGS_PER_WEIGHT: usize = 8;
 /// The largest proposal then weighs about as much as the largest batch of openings.
 const PROPOSAL_BYTES_PER_WEIGHT: usize = 2048;
+/// Every partition has a part in a member's position, and this many are as much work as a transfer.
+const PARTITIONS_PER_WEIGHT: usize = 2;
+
+/// What a call counts as against the gateway's limits, in plain transfers.
+#[derive(Clone, Copy)]
+pub(super) struct Cost {
+    /// The memory that it takes while it waits.
+    pub size: usize,
+    /// The work that it is known to cause. What its responses show beyond that is charged as they come.
+    pub work: usize,
+    /// Whether it is retried when it has had no response. A large batch of openings is not,
+    /// since it is usually slow because the log is busy, and a retry would add to that.
+    pub is_cheap_to_repeat: bool,
+}
 
 pub(super) enum Task {
     Transfer(TransferTask),
@@ -175,22 +189,24 @@ impl Task {
         })
     }
 
-    /// Returns how many calls the task counts as, against the gateway's limits.
-    pub fn weight(&self) -> usize {
+    pub fn cost(&self, partitions: usize) -> Cost {
+        let small = |work| Cost { size: 1, work, is_cheap_to_repeat: true };
+        let bulky = |size| Cost { size, work: size, is_cheap_to_repeat: size == 1 };
         match self {
-            Self::Transfer(task) => task.len(),
-            Self::Open { results, .. } => 1 + results.len() / OPENINGS_PER_WEIGHT,
-            Self::Proposal(task) => 1 + task.len_in_bytes() / PROPOSAL_BYTES_PER_WEIGHT,
-            Self::Gated(_, Some(task)) => task.weight(),
-            Self::Operator(it) => it.task.weight(),
-            _ => 1,
+            Self::Transfer(task) => Cost { size: task.len(), ..small(task.legs()) },
+            Self::Open { results, .. } => bulky(1 + results.len() / OPENINGS_PER_WEIGHT),
+            Self::Proposal(task) => bulky(1 + task.len_in_bytes() / PROPOSAL_BYTES_PER_WEIGHT),
+            Self::Position(..) => small(partitions.div_ceil(PARTITIONS_PER_WEIGHT)),
+            Self::Gated(_, Some(task)) => task.cost(partitions),
+            Self::Operator(it) => it.task.cost(partitions),
+            Self::Balance { .. }
+            | Self::Query(_)
+            | Self::Admin(_)
+            | Self::Funding(_)
+            | Self::Step(_)
+            | Self::OwnAccount(_)
+            | Self::Gated(_, None) => small(1),
         }
-    }
-
-    pub fn opens_accounts(&self) -> bool {
-        matches!(self, Self::Open { .. })
-            || matches!(self, Self::Operator(it) if it.task.opens_accounts())
-            || matches!(self, Self::OwnAccount(it) if it.is_opening())
     }
 
     /// Whether a lookup shows what has become of its commands. Otherwise it must log them again to
@@ -198,14 +214,6 @@ impl Task {
     pub fn can_look_up_its_outcome(&self) -> bool {
         matches!(self, Self::Transfer(_) | Self::Step(_))
             || matches!(self, Self::Operator(it) if it.task.can_look_up_its_outcome())
-    }
-
-    /// Whether the task is retried when it has had no response. A large batch of openings is not,
-    /// since it is usually slow because the log is busy, and a retry would add to that.
-    pub fn is_cheap_to_repeat(&self) -> bool {
-        matches!(self, Self::Transfer(_) | Self::Gated(..))
-            || self.weight() == 1
-            || matches!(self, Self::Operator(it) if it.task.is_cheap_to_repeat())
     }
 
     /// Whether `test` holds for any partition that the task still needs.
@@ -255,7 +263,6 @@ impl Task {
     pub fn give_up(&mut self, reason: RetryReason) -> Reply {
         match self {
             Self::Transfer(task) => task.give_up(reason),
-            Self::Step(task) => task.give_up(reason),
             Self::Operator(it) => it.task.give_up(reason),
             _ => Reply::Retry(reason),
         }

@@ -3,10 +3,10 @@
 use std::num::NonZeroU16;
 
 use ledger::{
-    ArchiveOffset, Command, Decision, DecisionNotice, Epoch, Outcome, Placement, Timestamp,
-    Transfer, TransferId,
+    AccountReport, AdminAction, ArchiveOffset, Change, Command, Decision, DecisionNotice, Epoch,
+    Leg, Outcome, OwnChange, PaymentStep, Placement, Timestamp, Transfer, TransferId,
 };
-use service::Chain;
+use service::{Chain, MemberCall, MemberReply, OwnRefusal, PaymentCall};
 
 use super::*;
 use crate::{Message, Tuning};
@@ -36,7 +36,7 @@ impl Fixture {
             Outbox::new(me, 1, 1, Time::ZERO),
         );
         outbox.routes[0] = route;
-        let mut gateway = Gateway::new(me, 1);
+        let mut gateway = Gateway::new(me, 1, placement);
         for id in 0..count {
             let call = Call::Balance(1.try_into().unwrap());
             gateway.call(CallId(id), Caller::Operator, call, Round::default, &config, &mut outbox);
@@ -229,11 +229,15 @@ fn large_proposals_go_to_the_log_one_at_a_time_and_once_and_each_fills_an_entry(
         let Fixture { gateway, config, outbox } = &mut fixture;
         gateway.call(id, Caller::Operator, call.clone(), Round::default, config, outbox);
     }
+    fixture.run_until(fixture.config.tuning.tick);
+    let mut cursor = fixture.gateway.calls.oldest();
+    while let Some((origin, pending)) = fixture.gateway.calls.next_from(&mut cursor) {
+        if matches!(pending.stage, Stage::Running { .. }) {
+            fixture.hear(origin, Response::Voters(None));
+        }
+    }
     fixture.run_until(fixture.config.tuning.resend_after * 3);
-    fixture.outbox.send_batches();
-    let Some(Effect::Send(_, Message::Commands(_, batch, _))) = fixture.outbox.effects.pop() else {
-        panic!("nothing is logged");
-    };
+    let batch = fixture.output().0.concat();
     assert_eq!(batch.len(), 1);
     assert!(batch[0].weight() >= fixture.config.tuning.bounds.full_entry_weight);
 }
@@ -424,4 +428,217 @@ fn the_gateway_itself_refuses_a_member_the_calls_that_are_for_operators() {
         assert_eq!(refusal(Caller::Member(owner)), Some(Reply::Forbidden), "{call:?}");
         assert_eq!(refusal(Caller::Operator), None, "{call:?}");
     }
+}
+
+impl Fixture {
+    /// With the usual tuning, under the newest rules.
+    fn usual() -> Self {
+        let mut fixture = Self::with_calls(0, LEADER);
+        fixture.config.tuning = Tuning::default();
+        fixture.gateway.note_rules(Rules::NEWEST);
+        fixture
+    }
+
+    /// Starts a call, and returns its name.
+    fn begin(&mut self, caller: Caller, call: Call) -> CallRef {
+        let Self { gateway, config, outbox } = self;
+        gateway.call(CallId(0), caller, call, Round::default, config, outbox);
+        let mut cursor = gateway.calls.oldest();
+        let newest = std::iter::from_fn(|| Some(gateway.calls.next_from(&mut cursor)?.0)).last();
+        gateway.start_waiting_calls(config, outbox);
+        newest.expect("the call is pending")
+    }
+
+    fn hear(&mut self, origin: CallRef, response: Response) {
+        self.gateway.on_response(origin, response, &mut self.outbox);
+    }
+
+    /// The batches that have been logged since the last call, without their barriers, and the replies.
+    fn output(&mut self) -> (Vec<Vec<Command>>, Vec<Reply>) {
+        self.outbox.send_batches();
+        let (mut batches, mut replies) = (Vec::new(), Vec::new());
+        for effect in self.outbox.effects.drain(..) {
+            match effect {
+                Effect::Send(_, Message::Commands(_, mut batch, _)) => {
+                    batch.retain(|it| !matches!(it, Command::Barrier(_)));
+                    batches.extend((!batch.is_empty()).then_some(batch));
+                }
+                Effect::Reply(_, reply) => replies.push(reply),
+                _ => {}
+            }
+        }
+        (batches, replies)
+    }
+
+    /// Starts a call, gives it these responses, and ends it. Returns whether it was logged. If not, it
+    /// must have been told that the disks are full.
+    fn is_logged(&mut self, caller: Caller, call: Call, responses: Vec<Response>) -> bool {
+        let origin = self.begin(caller, call);
+        responses.into_iter().for_each(|it| self.hear(origin, it));
+        let (batches, replies) = self.output();
+        assert_eq!(batches.is_empty(), replies == [Reply::Retry(RetryReason::DiskFull)]);
+        self.gateway.abandon(&[CallId(0)], &mut self.outbox);
+        self.outbox.effects.clear();
+        !batches.is_empty()
+    }
+}
+
+fn own_call(call: MemberCall) -> (Caller, Call) {
+    let member = 7.try_into().unwrap();
+    (Caller::Member(member), Call::Member(member, call.into()))
+}
+
+#[test]
+fn full_disks_take_a_members_block_and_its_replays_but_no_new_unblock_or_account() {
+    let mut fixture = Fixture::usual();
+    fixture.outbox.is_out_of_space = true;
+    let id = 1.try_into().unwrap();
+    let at_revision = |block_revision| {
+        let (member, status) = (7.try_into().unwrap(), ledger::AccountStatus::Open);
+        let (balance, limit) = Default::default();
+        let account = ledger::Account { id, member, balance, limit, status };
+        vec![Response::Account(id, Some(AccountReport { account, held: 0, block_revision }))]
+    };
+    let unknown = |account| vec![Response::FirstUnknown(PartitionId(0), account)];
+    for (call, responses, expected) in [
+        (MemberCall::Block(id, Some(0)), Vec::new(), true),
+        (MemberCall::Unblock(id, 1), at_revision(0), false),
+        (MemberCall::Unblock(id, 1), at_revision(1), false),
+        (MemberCall::Unblock(id, 1), at_revision(2), true),
+        (MemberCall::Open(id), unknown(Some(id)), false),
+        (MemberCall::Open(id), unknown(None), true),
+    ] {
+        let (caller, call) = own_call(call);
+        assert_eq!(fixture.is_logged(caller, call.clone(), responses), expected, "{call:?}");
+    }
+}
+
+#[test]
+fn full_disks_ration_the_operators_acts_and_keep_room_for_a_block() {
+    let mut fixture = Fixture::usual();
+    fixture.outbox.is_out_of_space = true;
+    let mut count_logged = |action, wait| {
+        fixture.outbox.now += wait;
+        let call = Call::AdminOp(ledger::AdminOp::new(TransferId(1), action).into());
+        let unused = || vec![Response::AdminOpUnknown(Rules::NEWEST, ArchiveOffset(0))];
+        (0..20_000)
+            .take_while(|_| fixture.is_logged(Caller::Operator, call.clone(), unused()))
+            .count()
+    };
+    let account = 1.try_into().unwrap();
+    let [block, unblock] =
+        [Change::Block(account), Change::Unblock(account)].map(AdminAction::Change);
+    assert_eq!(count_logged(AdminAction::CutOff, Time::ZERO), 4);
+    assert_eq!(count_logged(unblock, Time::ZERO), 0);
+    assert_eq!(count_logged(block, Time::ZERO), 8192);
+    assert_eq!(count_logged(block, Time::from_secs(3)), 3);
+}
+
+#[test]
+fn a_refusal_that_is_not_stored_is_final_only_without_a_copy_in_the_log() {
+    let over_quota = Reply::from(MemberReply::Refused(OwnRefusal::OverQuota));
+    let taken = Reply::from(MemberReply::Refused(OwnRefusal::AccountTaken));
+    for (copies, result, expected) in [
+        (1, OwnChange::OverQuota, over_quota),
+        (2, OwnChange::OverQuota, Reply::Retry(RetryReason::OutcomeUnknown)),
+        (2, OwnChange::NotYours, taken),
+    ] {
+        let mut fixture = Fixture::usual();
+        let (caller, call) = own_call(MemberCall::Open(1.try_into().unwrap()));
+        let origin = fixture.begin(caller, call);
+        fixture.run_until(fixture.config.tuning.resend_after * (copies - 1));
+        fixture.hear(origin, Response::ChangedOwn(result, None));
+        let (batches, replies) = fixture.output();
+        assert_eq!((batches.concat().len(), replies), (copies as usize, vec![expected]));
+    }
+}
+
+#[test]
+fn an_unanswered_block_is_logged_ever_more_seldom() {
+    let mut fixture = Fixture::usual();
+    let (caller, call) = own_call(MemberCall::Block(1.try_into().unwrap(), Some(0)));
+    fixture.begin(caller, call);
+    fixture.run_until(fixture.config.tuning.call_deadline);
+    assert_eq!(fixture.output().0.concat().len(), 4);
+}
+
+#[test]
+fn a_burst_of_payments_goes_to_the_leader_in_batches_that_each_fit_an_entry() {
+    let mut fixture = Fixture::usual();
+    let leg =
+        |credit: u64| Leg { credit: credit.try_into().unwrap(), amount: 1.try_into().unwrap() };
+    for id in 0..1_000 {
+        let mut step = PaymentStep::from(transfer(id, 5));
+        step.payment.legs = Vec::from([2, 3, 4, 5].map(leg)).try_into().unwrap();
+        let call = Call::Payment(PaymentCall::Begin(step).into());
+        let origin = fixture.begin(Caller::Member(7.try_into().unwrap()), call);
+        [owner(), unused(id)].into_iter().for_each(|it| fixture.hear(origin, it));
+    }
+    let batches = fixture.output().0;
+    let Tuning { concurrency_min, bounds, .. } = fixture.config.tuning;
+    let weights = batches.iter().map(|it| it.iter().map(Command::weight).sum::<usize>());
+    assert!(weights.max().unwrap() < 2 * bounds.full_entry_weight);
+    assert!(batches.concat().len() >= concurrency_min / 4);
+}
+
+#[test]
+fn a_position_counts_for_more_the_more_partitions_there_are() {
+    let (caller, call) = own_call(MemberCall::Position);
+    let task = Task::new(call, caller, &Fixture::usual().config).unwrap();
+    assert_eq!([1, 6, 256].map(|partitions| task.cost(partitions).work), [1, 3, 128]);
+}
+
+#[test]
+fn a_member_whose_call_took_many_responses_sits_out_as_many_turns() {
+    let mut fixture = Fixture::with_calls(0, LEADER);
+    let [flood, other] = [7, 8].map(|it: u64| Caller::Member(it.try_into().unwrap()));
+    let pay = || Call::Transfer(transfer(1, 5));
+    let first = fixture.begin(flood, pay());
+    let queued = Vec::from_iter([flood, other, other, other].map(|it| fixture.begin(it, pay())));
+    (0..64).for_each(|_| fixture.hear(first, Response::UnknownCutoff));
+    let (mut running, mut order) = (first, Vec::new());
+    for _ in &queued {
+        fixture.hear(running, Response::Owner(Some(9.try_into().unwrap())));
+        let Fixture { gateway, config, outbox } = &mut fixture;
+        gateway.start_waiting_calls(config, outbox);
+        let mut is_running = |it: &CallRef| {
+            gateway.calls.get(*it).is_some_and(|it| matches!(it.stage, Stage::Running { .. }))
+        };
+        running = queued.iter().copied().find(&mut is_running).unwrap();
+        order.push(gateway.calls.get(running).unwrap().caller);
+    }
+    assert_eq!(order, [other, other, other, flood]);
+}
+
+#[test]
+fn overdue_calls_count_against_all_of_the_limit_but_its_lower_bound() {
+    let mut fixture = Fixture::with_calls(0, LEADER);
+    let Tuning { tick, resend_after, .. } = fixture.config.tuning;
+    fixture.gateway.commit_time = 5 * tick;
+    let (mut most, mut members) = (0, 1_u64..);
+    while fixture.outbox.now < 3 * resend_after {
+        for member in members.by_ref().take(10) {
+            fixture
+                .begin(Caller::Member(member.try_into().unwrap()), Call::Transfer(transfer(1, 5)));
+        }
+        fixture.run_until(fixture.outbox.now + tick);
+        most = most.max(fixture.gateway.fair_queue.overdue);
+    }
+    assert!((50..=110).contains(&most), "{most} calls were overdue");
+}
+
+#[test]
+fn full_disks_take_only_a_few_large_proposals_but_every_cancellation() {
+    let mut fixture = Fixture::usual();
+    fixture.outbox.is_out_of_space = true;
+    let mut is_logged = |step: ledger::ProposalStep| {
+        let voters = vec![Response::Voters(Some(Default::default()))];
+        fixture.is_logged(Caller::Operator, step.into(), voters)
+    };
+    let acts = std::sync::Arc::<std::collections::BTreeSet<_>>::new(
+        (0..10_000).map(|it| format!("{it:190}")).collect(),
+    );
+    let propose = || ledger::ProposalStep::Propose { acts: acts.clone(), seconds: 1 };
+    assert_eq!([(); 3].map(|()| is_logged(propose())), [true, true, false]);
+    assert!(is_logged(ledger::ProposalStep::Cancel(Default::default())));
 }

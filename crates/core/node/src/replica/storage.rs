@@ -34,6 +34,9 @@ const ACCOUNT_BYTES: u64 = 32;
 /// The cost of a checkpoint grows with the number of accounts, so the log between two checkpoints
 /// grows by this much for each account.
 const LOG_BYTES_PER_ACCOUNT: u64 = 12;
+/// While the disks are down to their reserve, all of a node's logs together have about this much after
+/// their checkpoints. The files of a log that holds only barriers take five times as much.
+const LOG_BYTES_OUT_OF_SPACE: u64 = 32 << 20;
 /// A checkpoint that cannot be taken within this time gives way to those of other partitions.
 const CHECKPOINT_PATIENCE: Time = Time::from_secs(2);
 
@@ -368,7 +371,7 @@ impl Replica {
         replicator: &ReplicatorProxy,
         tuning: &Tuning,
         partitions_here: usize,
-        now: Time,
+        &Outbox { now, is_out_of_space, .. }: &Outbox,
     ) -> u64 {
         let Storage { checkpoint_asked_at, accounts_checkpointed, log_bytes, .. } = self.storage;
         if !replicator.holds_group(group(self.id))
@@ -382,6 +385,8 @@ impl Replica {
         let opened = self.ledger().account_count() as u64 - accounts_checkpointed;
         let worth =
             tuning.checkpoint_interval_bytes().max(accounts_checkpointed * LOG_BYTES_PER_ACCOUNT);
+        let room = LOG_BYTES_OUT_OF_SPACE / partitions_here as u64;
+        let worth = if is_out_of_space { worth.min(room) } else { worth };
         let logged = log_bytes.counted.saturating_sub(log_bytes.checkpointed);
         let uncovered = self.ledger().archive_end().0 - self.storage.archive_checkpointed.0;
         let allowed = tuning.offloading.map_or(u64::MAX, |it| it.checkpoint_every(partitions_here));

@@ -19,6 +19,10 @@ impl ReplicationStage {
             Input::Topology(topology) => self.replicator.learn_topology(topology),
             Input::Stop => self.begin_shutdown(),
             Input::Disk(done) => self.disk_done(done),
+            Input::DiskSpace(space) => {
+                self.replicator.set_short_of_space(space.is_in_reserve());
+                self.news.push(News::Input(input));
+            }
             other => self.news.push(News::Input(other)),
         }
     }

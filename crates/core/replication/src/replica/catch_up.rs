@@ -89,13 +89,17 @@ impl Replica {
         // A replica that lacks only the entries after `horizon` counts as caught up. If the leader
         // dropped those, it would make a healthy replica fetch one checkpoint after another.
         let horizon = self.leader.as_ref().map_or(u64::MAX, |leader| leader.peers.horizon());
+        // Reads log barriers, so even a ledger that refuses every transfer would fill the disk.
+        let back = |bytes| {
+            if cluster.is_short_of_space { u64::MAX } else { catch_up.index_back(log, bytes) }
+        };
         let needed_by = |node| {
             let status = cluster.status(node, self.group);
             let needed = status.map_or(0, |status| status.checkpoint.max(status.fetching));
             needed.max(if cluster.peers.alive().has(node) {
-                catch_up.index_back(log, tuning.retain_bytes_max).min(horizon)
+                back(tuning.retain_bytes_max).min(horizon)
             } else {
-                catch_up.index_back(log, tuning.retain_absent_bytes)
+                back(tuning.retain_absent_bytes)
             })
         };
         let own = catch_up.checkpoint.min(log.applied().index);

@@ -1,7 +1,8 @@
 //! A page of a member's declines, merged by time from the lists of all partitions.
 //!
 //! Each partition gives only its share of a page. The page therefore ends where the first of them that has
-//! more does, since what that one has left may be earlier than the rest.
+//! more does, since what that one has left may be earlier than the rest. Nor does it go beyond the time at which
+//! any partition was read, because the partitions may answer from different epochs.
 //!
 //! Invariant: each partition's cursor advances by exactly the declines that go into the page.
 
@@ -45,17 +46,20 @@ impl Declines {
     }
 
     fn page(&self, parts: &[&DeclinesScanResult]) -> DeclineList {
-        let unfinished = || parts.iter().filter(|it| it.next.is_some());
-        let horizon = unfinished().filter_map(|it| Some(it.declines.last()?.time)).min();
+        let complete_until = |part: &&DeclinesScanResult| match part.declines.last() {
+            Some(last) if part.next.is_some() => last.time,
+            _ => part.read_at,
+        };
+        let horizon = parts.iter().map(complete_until).min();
         let mut found: Vec<_> = (parts.iter().enumerate())
             .flat_map(|(index, part)| part.declines.iter().map(move |it| (index, *it)))
             .collect();
         found.sort_by_key(|(_, it)| it.time);
-        let is_due = |time| horizon.is_none_or(|horizon| time <= horizon);
-        let taken = found.partition_point(|(_, it)| is_due(it.time)).min(self.limit.into());
+        let taken =
+            found.partition_point(|(_, it)| Some(it.time) <= horizon).min(self.limit.into());
         let mut places: Vec<_> = parts.iter().map(|it| it.first).collect();
         found[..taken].iter().for_each(|&(index, _)| places[index] += 1);
-        let has_more = taken < found.len() || horizon.is_some();
+        let has_more = taken < found.len() || parts.iter().any(|it| it.next.is_some());
         DeclineList {
             declines: found[..taken].iter().map(|&(_, it)| it).collect(),
             next: has_more.then(|| self.codec.encode_in(self.ledger, &places)),
@@ -89,5 +93,49 @@ impl HistoryQuery for Declines {
         self.parts[part.partition.index()].1.get_or_insert(part);
         let parts: Vec<_> = self.parts.iter().map(|it| it.1.as_ref()).collect::<Option<_>>()?;
         Some(MemberReply::Declines(self.page(&parts)).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{Decline, DeclineReason, Leg, StepKey, Timestamp, TransferId};
+
+    use super::*;
+
+    fn part(partition: u16, times: &[u64], read_at: u64) -> DeclinesScanResult {
+        let (account, amount) = (1.try_into().unwrap(), 1.try_into().unwrap());
+        let decline = |&time: &u64| Decline {
+            key: StepKey::first(TransferId(time.into())),
+            debit: account,
+            first: Leg { credit: account, amount },
+            total: amount,
+            reference: Default::default(),
+            reason: DeclineReason::InsufficientFunds,
+            time: Timestamp(time),
+        };
+        DeclinesScanResult {
+            listed_after: Timestamp(0),
+            partition: PartitionId(partition),
+            first: 0,
+            declines: times.iter().map(decline).collect(),
+            next: None,
+            is_final: false,
+            read_at: Timestamp(read_at),
+        }
+    }
+
+    #[test]
+    fn a_page_holds_back_what_a_partition_that_was_read_earlier_could_still_precede() {
+        let placement = ledger::Placement { key: [0; 16], partitions: 2.try_into().unwrap() };
+        let (member, span) = (7.try_into().unwrap(), TimeSpan::default());
+        let codec = CursorCodec::new(placement, "declines 1", (member, span));
+        let (parts, starts) = Default::default();
+        let query = Declines { member, span, limit: 9, ledger: 0, codec, parts, starts };
+        let times_after = |read_at| {
+            let page = query.page(&[&part(0, &[10], read_at), &part(1, &[20, 40], 50)]);
+            (Vec::from_iter(page.declines.iter().map(|it| it.time.0)), page.next.is_some())
+        };
+        assert_eq!(times_after(20), (vec![10, 20], true));
+        assert_eq!(times_after(40), (vec![10, 20, 40], false));
     }
 }

@@ -1,0 +1,125 @@
+//! What has become of one call's commands. Every command of every task passes here on its way to a log.
+//!
+//! Invariant: a call is told that it had no effect only if no copy of its commands can have had any, or
+//! can still have any. The ledger does not store a refusal whose cause can pass, so it may refuse one copy
+//! and carry out another.
+
+use std::mem;
+
+use ledger::{CallRef, Command};
+use service::{Finality, Reply, RetryReason};
+
+use super::rationing::{Probe, Ration, Verdict};
+use crate::message::Response;
+use crate::outbox::{Outbox, Staged};
+
+#[derive(Default)]
+pub(super) struct Logging {
+    /// Whether its commands have gone to a leader, and nothing says that they are lost or executed. Further
+    /// commands are dropped meanwhile, which to the task is a lost message.
+    pub is_logged: bool,
+    /// Whether it has ever had commands, which can take effect after the call has ended.
+    pub has_logged: bool,
+    /// Whether it has been started again since, and whether it has then logged again.
+    is_restarted: bool,
+    has_copies: bool,
+    /// How many partitions have yet to execute their share of its openings.
+    open_shares: u16,
+    held: Option<Box<Held>>,
+}
+
+/// Commands that the disks have room for only if these reads show them to be replays.
+struct Held {
+    commands: Vec<Staged>,
+    probes: Vec<Probe>,
+}
+
+/// The disks have no room for the commands, and the call must end.
+#[must_use]
+pub(super) struct NoRoom;
+
+impl Logging {
+    pub fn note_start(&mut self) {
+        self.is_restarted |= self.has_logged;
+    }
+
+    pub fn note_response(&mut self, response: &Response) {
+        self.is_logged &= !response.is_of_execution();
+        if matches!(response, Response::Opened(..) | Response::NeedsApproval(_)) {
+            self.open_shares = self.open_shares.saturating_sub(1);
+        }
+    }
+
+    /// Takes the commands that a step of the task has staged. Returns whether it has logged any.
+    pub fn take_staged(
+        &mut self,
+        origin: CallRef,
+        ration: &mut Ration,
+        outbox: &mut Outbox,
+    ) -> Result<bool, NoRoom> {
+        if self.is_logged || outbox.staged.is_empty() {
+            outbox.staged.clear();
+            return Ok(false);
+        }
+        if outbox.is_out_of_space {
+            match ration.admit(&outbox.staged, outbox.now) {
+                Verdict::Log => {}
+                Verdict::Refuse => {
+                    outbox.staged.clear();
+                    return Err(NoRoom);
+                }
+                Verdict::LogIfReplays(probes) => {
+                    probes.iter().for_each(|probe| probe.ask(origin, outbox));
+                    self.held =
+                        Some(Held { commands: mem::take(&mut outbox.staged), probes }.into());
+                    return Ok(false);
+                }
+            }
+        }
+        self.log(outbox);
+        Ok(true)
+    }
+
+    /// Returns `None` unless the response is to a read for the commands that are held. Otherwise it
+    /// returns whether those have now been logged.
+    pub fn take_probed(
+        &mut self,
+        response: &Response,
+        outbox: &mut Outbox,
+    ) -> Option<Result<bool, NoRoom>> {
+        let Held { commands, probes } = self.held.as_deref_mut()?;
+        let answered = |(place, it): (_, &Probe)| Some((place, it.is_replay(response)?));
+        let (place, is_replay) = probes.iter().enumerate().find_map(answered)?;
+        if !is_replay {
+            return Some(Err(NoRoom));
+        }
+        probes.swap_remove(place);
+        let is_last = probes.is_empty();
+        if is_last {
+            outbox.staged.append(commands);
+            self.log(outbox);
+        }
+        Some(Ok(is_last))
+    }
+
+    fn log(&mut self, outbox: &mut Outbox) {
+        let shares = outbox.staged.iter().filter(|it| matches!(it.command, Command::Open(..)));
+        self.open_shares = self.open_shares.saturating_add(shares.count() as u16);
+        self.has_copies |= self.is_restarted;
+        (self.is_logged, self.has_logged, self.held) = (true, true, None);
+        outbox.batch_staged();
+    }
+
+    /// Takes from a reply whatever the call's commands could still make untrue.
+    pub fn qualify(&self, reply: Reply) -> Reply {
+        let is_in_doubt = self.has_copies || self.open_shares > 0;
+        if let Reply::Batch(replies) = reply {
+            return Reply::Batch(replies.into_iter().map(|it| self.qualify(it)).collect());
+        }
+        match reply.finality() {
+            Finality::NotTaken if self.has_logged => Reply::Retry(RetryReason::OutcomeUnknown),
+            Finality::MayChange if is_in_doubt => Reply::Retry(RetryReason::OutcomeUnknown),
+            _ => reply,
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! What a gateway may still log while the disks are down to their reserve: see `reserve`.
+//!
+//! Invariant: whatever callers send meanwhile, the archives grow by a bounded amount, and then by at most
+//! [`REFILL_BYTES_PER_S`] for each gateway. Every command of every call passes [`Ration::admit`], and
+//! [`Growth::of`] has no wildcard, so a new command does not compile until it has a row.
+
+#![deny(clippy::wildcard_enum_match_arm)]
+
+use ledger::{
+    AccountId, AdminAction, CallRef, Change, Command, OwnBlock, PartitionId, Placement,
+    ProposalStep,
+};
+
+use crate::Time;
+use crate::message::{Query, Response};
+use crate::outbox::{Outbox, Staged};
+
+/// What operators' acts may add to the archives at once. Half of it is kept for the urgent ones.
+const RATION_BYTES: u64 = 8 << 20;
+const REFILL_BYTES_PER_S: u64 = 512;
+/// An entry of the audit log, with the record of its change.
+const ACT_BYTES: u64 = 512;
+/// The positions of as many members as a ledger can have.
+const CUTOFF_BYTES: u64 = 1 << 20;
+
+/// What a command can add to the archives, which are kept for ever.
+enum Growth {
+    /// Nothing, or something that can happen only once for each open hold, proposal or unblocked account.
+    Bounded,
+    /// An operator's act that limits harm, or the record of a revocation or a backup.
+    Urgent(u64),
+    /// Any other act of an operator.
+    Routine(u64),
+    /// As much as callers like, unless this read shows that the command is a replay.
+    UnlessReplay(Probe),
+    Unbounded,
+}
+
+/// A read whose answer, once it shows a replay, holds for good: no account goes away, and no revision falls.
+pub(super) enum Probe {
+    AreOpen(PartitionId, Box<[AccountId]>),
+    HasRevision(PartitionId, OwnBlock),
+}
+
+pub(super) enum Verdict {
+    Log,
+    Refuse,
+    LogIfReplays(Vec<Probe>),
+}
+
+impl Growth {
+    fn of(Staged { partition, command, .. }: &Staged, placement: &Placement) -> Self {
+        match command {
+            Command::Barrier(_)
+            | Command::Position(..)
+            | Command::Mandate(_)
+            | Command::Verify(_)
+            | Command::Cut(_)
+            | Command::Upgrade(_)
+            | Command::Expire(_)
+            | Command::Uploaded(_)
+            | Command::BeginWithTwoPerson => Self::Bounded,
+            // The gateway has looked their IDs up, so none of these is a replay.
+            Command::Transfer(_)
+            | Command::Chained(_)
+            | Command::Ordered(_)
+            | Command::ChainedOrdered(_) => Self::Unbounded,
+            // The hold would otherwise expire while its post was refused.
+            Command::Step(it) | Command::ChainedStep(it) if it.step.ends_a_hold() => Self::Bounded,
+            Command::Step(_) | Command::ChainedStep(_) => Self::Unbounded,
+            Command::Open(_, openings, _) => {
+                let accounts = openings.iter().map(|it| it.account).collect();
+                Self::UnlessReplay(Probe::AreOpen(*partition, accounts))
+            }
+            Command::OpenOwn(_, it) => Self::UnlessReplay(Probe::AreOpen(
+                placement.of_account(it.account),
+                [it.account].into(),
+            )),
+            // An odd revision blocks, and no command makes revision 0.
+            Command::BlockOwn(_, it) if it.revision % 2 == 1 || it.revision == 0 => Self::Bounded,
+            Command::BlockOwn(_, it) => Self::UnlessReplay(Probe::HasRevision(*partition, *it)),
+            Command::AdminOp(_, op) | Command::LookedUpOp(_, op, _) => Self::of_action(op.action),
+            Command::Note(_, note, _) => Self::Urgent(ACT_BYTES + note.what.len() as u64),
+            Command::Proposal(_, asked) => Self::of_proposal(&asked.1),
+            Command::KeyedProposal(_, asked) => Self::of_proposal(&asked.step),
+        }
+    }
+
+    fn of_action(action: AdminAction) -> Self {
+        let AdminAction::Change(change) = action else { return Self::Routine(CUTOFF_BYTES) };
+        match change {
+            Change::Block(_) | Change::Suspend(_) | Change::SetTwoPerson(true) => {
+                Self::Urgent(ACT_BYTES)
+            }
+            Change::Unblock(_)
+            | Change::Reinstate(_)
+            | Change::SetTwoPerson(false)
+            | Change::Close(_)
+            | Change::SetLimit(..)
+            | Change::SetQuota(..) => Self::Routine(ACT_BYTES),
+            Change::Fund(..) | Change::Withdraw(..) => Self::Unbounded,
+        }
+    }
+
+    fn of_proposal(step: &ProposalStep) -> Self {
+        match step {
+            ProposalStep::Propose { .. } => Self::Routine(ACT_BYTES + step.len_in_bytes() as u64),
+            ProposalStep::Approve(_) | ProposalStep::Cancel(_) => Self::Bounded,
+        }
+    }
+}
+
+impl Probe {
+    pub fn ask(&self, origin: CallRef, outbox: &mut Outbox) {
+        match self {
+            Self::AreOpen(partition, accounts) => {
+                outbox.read(*partition, origin, Query::FirstUnknown(accounts.clone()))
+            }
+            Self::HasRevision(partition, block) => {
+                outbox.read(*partition, origin, Query::Account(block.account))
+            }
+        }
+    }
+
+    /// Whether the command is a replay, if the response is to this read.
+    pub fn is_replay(&self, response: &Response) -> Option<bool> {
+        match (self, response) {
+            (Self::AreOpen(partition, _), Response::FirstUnknown(from, unknown)) => {
+                (from == partition).then_some(unknown.is_none())
+            }
+            // An unblock of another member's account changes nothing either, and its reply must not
+            // depend on that account's revision.
+            (Self::HasRevision(_, block), Response::Account(_, account)) => {
+                Some(account.is_none_or(|it| {
+                    it.member != block.member || it.block_revision >= block.revision
+                }))
+            }
+            _ => None,
+        }
+    }
+}
+
+pub(super) struct Ration {
+    placement: Placement,
+    spent: u64,
+    refilled_at: Time,
+}
+
+impl Ration {
+    pub fn new(placement: Placement) -> Self {
+        Self { placement, spent: 0, refilled_at: Time::ZERO }
+    }
+
+    /// Judges the commands of one step of a call, which are logged together or not at all.
+    pub fn admit(&mut self, commands: &[Staged], now: Time) -> Verdict {
+        let seconds = now.saturating_sub(self.refilled_at).as_secs();
+        self.refilled_at += Time::from_secs(seconds);
+        self.spent = self.spent.saturating_sub(seconds * REFILL_BYTES_PER_S);
+        let mut probes = Vec::new();
+        for command in commands {
+            match Growth::of(command, &self.placement) {
+                Growth::Bounded => {}
+                Growth::Urgent(bytes) if self.spent + bytes <= RATION_BYTES => self.spent += bytes,
+                Growth::Routine(bytes) if self.spent + bytes <= RATION_BYTES / 2 => {
+                    self.spent += bytes
+                }
+                Growth::UnlessReplay(probe) => probes.push(probe),
+                Growth::Urgent(_) | Growth::Routine(_) | Growth::Unbounded => {
+                    return Verdict::Refuse;
+                }
+            }
+        }
+        if probes.is_empty() { Verdict::Log } else { Verdict::LogIfReplays(probes) }
+    }
+}
