@@ -15,7 +15,8 @@ The CSV reader trimmed any quote from either end of a field. The empty header co
 A field loses its quotes only if it has both. An empty header is ignored. Every route that has a body refuses a query string with `invalid_parameter`,
 and so do the reads of an account, a transfer and a cut-off. The Python example reads its file strictly too.
 
-A file that is cut off inside an amount without quotes is still valid CSV, so it cannot be told from a whole one.
+A file that is cut off inside an amount without quotes is still valid CSV, but it lacks its last line end. Such a file was later refused too
+([decision 351](../decisions/351-a-csv-row-is-refused-only-if-it-has-two-readings.md)), which `a_row_that_could_be_read_in_two_ways_is_refused` tests. A file that is cut off exactly between two rows still passes for whole.
 
 ## Tests
 `a_row_with_an_unclosed_quote_is_malformed_and_nothing_is_sent`, `an_empty_last_event_id_does_not_override_the_cursor` and

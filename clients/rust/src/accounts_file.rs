@@ -9,9 +9,14 @@ use std::path::{Path, PathBuf};
 use ledger::{MemberId, Opening};
 use wire::{Problem, text};
 
-use crate::{BadFile, Cell, Client, CsvFile, ImportError, ImportSummary, Repeats};
+use crate::{BadFile, Cell, Client, CsvFile, Holds, ImportError, ImportSummary, Repeats};
 
-const COLUMNS: [&str; 4] = ["account", "member", "opening_balance", "overdraft_limit"];
+const COLUMNS: [(&str, Holds); 4] = [
+    ("account", Holds::Number),
+    ("member", Holds::Number),
+    ("opening_balance", Holds::Money),
+    ("overdraft_limit", Holds::Limit),
+];
 const ROWS_PER_PROGRESS: u64 = 100_000;
 
 /// A CSV file of accounts whose rows have all been checked.
@@ -114,7 +119,7 @@ fn opening([account, member, balance, limit]: [Cell; 4]) -> Result<Opening, Prob
     Ok(Opening::new(
         account.parse(text::account)?,
         member.parse(text::member)?,
-        balance.money(text::balance)?,
-        limit.money(text::limit)?,
+        balance.parse(text::balance)?,
+        limit.parse(text::limit)?,
     )?)
 }

@@ -72,7 +72,7 @@ pub use backup::BackupClient;
 pub use certificates::CertificateSurvey;
 pub use client::{Client, Options};
 pub use config::{LedgerChanged, Loss};
-pub use csv_file::{BadFile, Cell, CsvFile, Repeats};
+pub use csv_file::{BadFile, Cell, CsvFile, Holds, Repeats};
 pub use discovery::{DiscoveryError, discover};
 pub use follower::Follower;
 pub use import::{ImportError, ImportSummary, import};

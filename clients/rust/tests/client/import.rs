@@ -135,7 +135,7 @@ fn a_file_gives_the_same_accounts_however_it_was_saved() {
     ];
     let utf_16 = format!("\u{feff}{clean}").encode_utf16().flat_map(u16::to_le_bytes).collect();
     let named = b"Member,name,account,overdraft_limit,opening_balance\n\
-        3,\"M\xfcller, A.\",51,0,70\n9,,52,0,5";
+        3,\"M\xfcller, A.\",51,0,70\n9,,52,0,5\n";
     for bytes in texts.map(String::into_bytes).into_iter().chain([utf_16, named.to_vec()]) {
         let (_file, checked) = check(&bytes);
         let read: Vec<_> = checked.unwrap().openings().unwrap().map(Result::unwrap).collect();

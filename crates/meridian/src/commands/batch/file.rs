@@ -7,7 +7,7 @@ use std::io::{self, BufReader, BufWriter, Seek, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use client::{Cell, CsvFile, Repeats, Terms};
+use client::{Cell, CsvFile, Holds, Repeats, Terms};
 use ledger::{PaymentStep, Transfer};
 use tempfile::SpooledTempFile;
 use wire::{Problem, text};
@@ -16,6 +16,12 @@ use super::{SPOOL_FAILED, spool};
 use crate::progress::Progress;
 use crate::report::remark_on_ignored_columns;
 
+const COLUMNS: [(&str, Holds); 4] = [
+    ("id", Holds::Word),
+    ("debit", Holds::Number),
+    ("credit", Holds::Number),
+    ("amount", Holds::Money),
+];
 const ROWS_PER_PROGRESS: u64 = 100_000;
 
 /// A transfer, after the number of its line.
@@ -29,18 +35,19 @@ pub struct CheckedFile {
 
 impl CheckedFile {
     pub fn read(path: &Path, has_references: bool, progress: &Progress) -> Result<Self> {
+        let [id, debit, credit, amount] = COLUMNS;
         if has_references {
-            let columns = ["id", "debit", "credit", "amount", "reference"];
+            let columns = [id, debit, credit, amount, ("reference", Holds::Text)];
             Self::read_columns(path, columns, payment, progress)
         } else {
             let plain = |cells: [Cell; 4]| transfer(cells).map(Into::into);
-            Self::read_columns(path, ["id", "debit", "credit", "amount"], plain, progress)
+            Self::read_columns(path, COLUMNS, plain, progress)
         }
     }
 
     fn read_columns<const N: usize>(
         path: &Path,
-        columns: [&'static str; N],
+        columns: [(&'static str, Holds); N],
         parse: fn([Cell; N]) -> Result<PaymentStep, Problem>,
         progress: &Progress,
     ) -> Result<Self> {
@@ -91,5 +98,5 @@ fn transfer([id, debit, credit, amount]: [Cell; 4]) -> Result<Transfer, Problem>
         problem
     })?;
     let (debit, credit) = (debit.parse(text::account)?, credit.parse(text::account)?);
-    Ok(Transfer::new(id, debit, credit, amount.money(text::amount)?)?)
+    Ok(Transfer::new(id, debit, credit, amount.parse(text::amount)?)?)
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use client::{Cell, CsvFile};
+use client::{Cell, CsvFile, Holds};
 use config::Cluster;
 use ledger::{Intent, IntentKey, StepAction};
 use recovery::Plan;
@@ -27,7 +27,9 @@ impl Answers {
     pub fn read(files: &[PathBuf]) -> Result<Self> {
         let mut answers = BTreeMap::new();
         for file in files {
-            for row in CsvFile::open(file, ["key", "keep"])?.rows(parse) {
+            for row in
+                CsvFile::open(file, [("key", Holds::Word), ("keep", Holds::Word)])?.rows(parse)
+            {
                 let (line, (key, Some(keep))) = row? else { continue };
                 let earlier = answers.insert(key, keep);
                 ensure!(

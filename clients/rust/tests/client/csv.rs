@@ -1,0 +1,87 @@
+//! A file of payments is read as it was meant, or is refused with the line and the cause.
+
+use meridian_client::{CsvFile, Holds};
+use wire::text;
+
+const ID: &str = "975835de-1c97-46ce-8000-0a0000000001";
+
+/// Returns the credit account, the amount and the reference of each row. `@` stands for an ID.
+fn read(text: &str) -> Result<Vec<(u64, u64, String)>, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, text.replace('@', ID)).unwrap();
+    let columns = [
+        ("id", Holds::Word),
+        ("credit", Holds::Number),
+        ("amount", Holds::Money),
+        ("reference", Holds::Text),
+    ];
+    let rows = CsvFile::open(file.path(), columns).map_err(|it| it.to_string())?.rows(
+        |[id, credit, amount, reference]| {
+            id.parse(text::id)?;
+            let reference = reference.parse(|text| Ok(text.to_owned()))?;
+            Ok((credit.parse(text::account)?.get(), amount.parse(text::amount)?.get(), reference))
+        },
+    );
+    rows.map(|row| row.map(|it| it.1).map_err(|it| it.to_string())).collect()
+}
+
+#[test]
+fn a_row_that_could_be_read_in_two_ways_is_refused() {
+    for (text, line, cause) in [
+        ("id,credit,amount,reference\n@,34,2,500\n", 2, "one number, 2,500"),
+        ("id,credit,amount,reference\n@,34,25,50,\n", 2, "one number, 25,50"),
+        ("id,credit,amount,reference\n\n@,34,1,250.00\n", 3, "one number, 1,250.00"),
+        ("id,amount,credit,reference\n@,25,90,34\n", 2, "one number, 25,90"),
+        ("reference,id,amount,credit,note\n,@,25,90,34\n", 2, "one number, 25,90"),
+        (
+            "id,credit,amount,reference,\"name\n@,34,1,,Ann\"\n@,34,2,,Bob\n",
+            1,
+            "quote is not closed",
+        ),
+        ("id,credit,amount,reference,\"name\n@,34,1,,Ann", 1, "quote is not closed"),
+        ("id,credit,amount,reference,name\n@,34,1,,\"Ann", 2, "quote is not closed"),
+        ("reference,id,credit,amount\n,@,34,\"25\"0\n", 2, "amount"),
+        ("reference,id,credit,amount\n,@,34,100\n,@,34,25", 3, "may have been cut off"),
+        ("reference;id;amount;credit\r\n;@;100;3", 2, "may have been cut off"),
+        ("id,credit,amount,reference\n@,34,100,INV 1", 2, "may have been cut off"),
+    ] {
+        let error = read(text).expect_err(text);
+        assert!(
+            error.contains(&format!("line {line}: ")) && error.contains(cause),
+            "{text}: {error}"
+        );
+    }
+}
+
+#[test]
+fn a_row_that_can_be_read_in_only_one_way_is_taken() {
+    for (text, reference) in [
+        ("id,credit,amount,reference\n@,34,25,\"50\"\n", "50"),
+        ("id,credit,amount,reference\n@,34,\"25\",50\n", "50"),
+        ("id;credit;amount;reference\n@;34;25;50\n", "50"),
+        ("id,amount,credit,reference\n@,25,34,INV 1\n", "INV 1"),
+        ("id,amount,credit,reference\n@,25,34,\n", ""),
+        ("reference,id,amount,credit\n7,@,25,34\n", "7"),
+        ("reference,id,credit,amount\n,@,34,\"25\"", ""),
+        ("reference,credit,amount,id\n,34,25,@", ""),
+        ("reference,id,credit,amount,name\n,@,34,25,Ann", ""),
+        ("\"Payroll\nJanuary\"\n\nreference,id,credit,amount\n\n,@,34,25\r,,,", ""),
+    ] {
+        assert_eq!(read(text), Ok(vec![(34, 25, reference.into())]), "{text}");
+    }
+}
+
+#[test]
+fn a_quoted_reference_is_kept_exactly() {
+    for (cell, reference) in [
+        (r#""""Alfa"" for ""Beta""""#, r#""Alfa" for "Beta""#),
+        (r#""Alfa" for "Beta""#, r#""Alfa" for "Beta""#),
+        (r#""""INV 7""""#, r#""INV 7""#),
+        (r#""  0042 ""#, "  0042 "),
+        (r#" "INV 8" "#, "INV 8"),
+        (" INV 8 ", "INV 8"),
+    ] {
+        let text = format!("id,credit,amount,reference\n@,\" 34\",25,{cell}\n");
+        assert_eq!(read(&text), Ok(vec![(34, 25, reference.into())]), "{cell}");
+    }
+}
