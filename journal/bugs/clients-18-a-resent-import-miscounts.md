@@ -15,7 +15,8 @@ A gateway's own resend had the same effect.
 A batch of openings has a random ID, which the Rust client keeps through its retries. The API gives one to a batch that has none, which covers the gateway's resends.
 Each partition remembers which rows its last 16,384 batches added, and answers `opened` for those again. The audit log still counts them once.
 
-The ID decides only between those two answers. A caller that repeats a request over HTTP, or over gRPC without an ID, makes a new batch and gets `already_open`. So does
+The ID decides only between those two answers. Over HTTP it is the optional field `id`, which `an_opening_may_quote_its_member_and_is_resent_under_its_id` tests.
+A caller that repeats a request without an ID makes a new batch and gets `already_open`. So does
 a second run of `meridian accounts import`, and an attempt that comes after 16,384 other batches, which are 160 million accounts in an import.
 
 ## Tests

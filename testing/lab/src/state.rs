@@ -111,8 +111,10 @@ impl State {
 
     pub fn load(directory: &Path) -> Result<Self> {
         let path = directory.join(FILE);
-        let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        serde_json::from_slice(&bytes).with_context(|| format!("{} is damaged", path.display()))
+        let text =
+            fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        serde_json::from_str(text.trim_start_matches('\u{feff}'))
+            .with_context(|| format!("{} is damaged", path.display()))
     }
 
     pub fn save(&self, directory: &Path) -> Result<()> {

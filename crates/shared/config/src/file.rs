@@ -73,8 +73,9 @@ pub struct Cluster {
 impl Cluster {
     pub fn load(file: &Path) -> Result<Self, Error> {
         const ACTION: &str = "read the cluster file";
-        let text = fs::read(file).of_file(ACTION, file)?;
-        let mut cluster: Self = serde_json::from_slice(&text).of_file(ACTION, file)?;
+        let text = fs::read_to_string(file).of_file(ACTION, file)?;
+        let text = text.trim_start_matches('\u{feff}');
+        let mut cluster: Self = serde_json::from_str(text).of_file(ACTION, file)?;
         check_layout(&cluster.nodes, cluster.partitions).of_file(ACTION, file)?;
         cluster.history.iter().try_for_each(History::check).of_file(ACTION, file)?;
         cluster.file = path::absolute(file).of_file(ACTION, file)?;

@@ -8,8 +8,8 @@ use crate::problem::Problem;
 
 pub fn machine_change(json: &[u8]) -> Result<Call, Problem> {
     let invalid = |why: String| Problem::invalid("invalid_machine", why);
-    let change: MachineChange =
-        serde_json::from_slice(json).map_err(|error| invalid(error.to_string()))?;
+    let change: MachineChange = serde_json::from_slice(crate::text::without_bom(json))
+        .map_err(|error| invalid(error.to_string()))?;
     if let MachineChange::Replace { name, api, peer, .. }
     | MachineChange::Add { name, api, peer, .. } = &change
     {

@@ -106,3 +106,8 @@ fn whole<T: TryFrom<u64, Error = Invalid>>(text: &str, otherwise: Invalid) -> Re
 pub fn number<T: std::str::FromStr>(text: &str) -> Option<T> {
     text.parse().ok().filter(|_| !text.starts_with('+'))
 }
+
+/// Leaves out the byte-order mark with which some editors begin a file.
+pub fn without_bom(text: &[u8]) -> &[u8] {
+    text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
+}

@@ -123,7 +123,7 @@ fn change(json: &[u8]) -> Result<(AdminOpId, Change), Problem> {
         mut quota,
     } = object(json)?;
     let mut the_account = || string("account", account.take(), text::account);
-    let mut the_member = || text::member(member.take().map_or("", |number| number.get()));
+    let mut the_member = || request::number("member", member.take(), text::member);
     let change = match string("action", action, |name| Ok(name.to_owned()))?.as_str() {
         "block" => Change::Block(the_account()?),
         "unblock" => Change::Unblock(the_account()?),

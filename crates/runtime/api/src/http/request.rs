@@ -6,7 +6,7 @@
 use axum::extract::Request;
 use axum::http::Uri;
 use axum::http::header::{CONTENT_TYPE, ORIGIN};
-use ledger::{AccountId, Leg, Opening, PaymentStep, Transfer};
+use ledger::{AccountId, Leg, Opening, PaymentStep, Transfer, TransferId};
 use schemars::JsonSchema;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -192,10 +192,19 @@ pub(super) struct OpeningsRequest<'a> {
     #[serde(borrow)]
     #[schemars(with = "Vec<OpeningFields>", length(max = service::OPENINGS_MAX))]
     accounts: Vec<&'a RawValue>,
+    /// A random ID for this list. If you send it again with the same one, the accounts that it has
+    /// opened get `opened` again, and not `already_open`.
+    #[schemars(with = "Option<Uuid>")]
+    id: Field<'a>,
 }
 
 pub(super) fn openings(json: &[u8]) -> Result<Call, Problem> {
-    wire::open_accounts(object::<OpeningsRequest>(json)?.accounts, opening)
+    let OpeningsRequest { accounts, id } = object(json)?;
+    let mut call = wire::open_accounts(accounts, opening)?;
+    if let Some(TransferId(id)) = optional("id", id, text::id)? {
+        call.identify_openings(|| (id >> 64) as u64 ^ id as u64);
+    }
+    Ok(call)
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -217,13 +226,14 @@ fn opening(json: &RawValue) -> Result<Opening, Problem> {
     let fields: OpeningFields = object(json.get().as_bytes())?;
     Ok(Opening::new(
         string("account", fields.account, text::account)?,
-        text::member(fields.member.get())?,
+        number("member", Some(fields.member), text::member)?,
         string("opening_balance", fields.opening_balance, text::balance)?,
         string("overdraft_limit", fields.overdraft_limit, text::limit)?,
     )?)
 }
 
 pub(super) fn object<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Problem> {
+    let json = text::without_bom(json);
     // Serde would also fill a struct from an array, by position.
     if !json.trim_ascii_start().starts_with(b"{") {
         return Err(Problem::invalid("malformed_json", "expected a JSON object"));
@@ -236,7 +246,7 @@ pub(super) fn object<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Proble
 
 /// Like [`object`], for a body that may be left out because all its fields may.
 pub(super) fn object_or_empty<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Problem> {
-    object(if json.trim_ascii().is_empty() { b"{}" } else { json })
+    object(if text::without_bom(json).trim_ascii().is_empty() { b"{}" } else { json })
 }
 
 /// Reads a small number. No digit of it can be lost, so it may be a JSON number or a string.

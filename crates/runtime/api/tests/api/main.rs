@@ -11,6 +11,7 @@ mod grpc;
 mod http;
 mod ledger_id;
 mod memory;
+mod ordinary_input;
 mod permissions;
 mod roles;
 
