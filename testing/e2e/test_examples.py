@@ -203,10 +203,18 @@ def test_a_malformed_file_pays_nothing(lab, start, tmp_path, capfd):
         payer = start(PAYER, "pay", write_csv(tmp_path / "bad.csv", lines[0], [[it] for it in lines[1:]]))
         assert (payer.stdout.read(), payer.wait()) == ("", 1), lines
         assert "id,debit,credit,amount" in capfd.readouterr().err
+    short_id = write_csv(tmp_path / "bad.csv", "id,debit,credit,amount", [[good], [other[1:]]])
+    assert start(PAYER, "pay", short_id).wait() == 1
+    cut_off = tmp_path / "cut.csv"
+    cut_off.write_text(f"id,debit,credit,amount\n{good[:-2]}")
+    assert start(PAYER, "pay", cut_off).wait() == 1
+    assert "cut off" in capfd.readouterr().err
     assert lab.ask("a", "GET", "/v1/accounts/1")["balance"] == str(FUNDS)
 
 
-def test_a_key_works_as_the_usual_tools_write_it_or_is_refused_with_the_reason(lab, start, tmp_path, capfd):
+def test_a_key_works_as_the_usual_tools_write_it_or_is_refused_with_the_reason(
+    lab, start, tmp_path, capfd, request
+):
     open_for_business(lab, tmp_path, 0)
     key = Path(lab.files(PAYER)[2])
 
@@ -232,6 +240,11 @@ def test_a_key_works_as_the_usual_tools_write_it_or_is_refused_with_the_reason(l
         assert "a certificate and its key, as PEM without a passphrase" in refusal()
     certify("genpkey -algorithm ed25519")
     assert "an EC or RSA key" in refusal()
+    certify("ecparam -genkey -name secp521r1")
+    if "python" in request.node.name:
+        assert "cannot use the P-521 key" in refusal()
+    else:
+        assert finish(start(PAYER, "statement", 1))[0] == f"balance {FUNDS}"
 
 
 CONFIRMED_PAYMENT = """\

@@ -122,7 +122,11 @@ public class Bank {
 
   /** Reads the whole file first, so that a malformed one pays nothing. */
   static List<Transfer> readTransfers(Path file) throws IOException {
-    var lines = Files.readAllLines(file).stream().filter(line -> !line.isEmpty()).toList();
+    String text = Files.readString(file);
+    if (!text.endsWith("\n")) {
+      throw new IllegalArgumentException(file + " has no last line end, so it may have been cut off");
+    }
+    var lines = text.lines().filter(line -> !line.isEmpty()).toList();
     if (lines.indexOf(HEADER) != 0) {
       throw new IllegalArgumentException(file + " must have the header " + HEADER);
     }
@@ -135,10 +139,19 @@ public class Bank {
       throw new IllegalArgumentException("a row must have the fields " + HEADER + ": " + line);
     }
     return new Transfer(
-        UUID.fromString(row[0]),
+        id(row[0]),
         Long.parseUnsignedLong(row[1]),
         Long.parseUnsignedLong(row[2]),
         Long.parseLong(row[3]));
+  }
+
+  /** {@code UUID.fromString} pads an ID that has lost a digit. Correcting it would pay twice. */
+  static UUID id(String text) {
+    UUID id = UUID.fromString(text);
+    if (!id.toString().equalsIgnoreCase(text)) {
+      throw new IllegalArgumentException("this is not a UUID: " + text);
+    }
+    return id;
   }
 
   static String describe(Outcome outcome) {
@@ -163,7 +176,7 @@ public class Bank {
     return switch (words.length == 0 ? "" : words[0] + "/" + (words.length - 1)) {
       case "join/0" -> join(client);
       case "pay/1" -> pay(client, Path.of(words[1]));
-      case "lookup/1" -> lookup(client, UUID.fromString(words[1]));
+      case "lookup/1" -> lookup(client, id(words[1]));
       case "statement/1" -> statement(client, Long.parseUnsignedLong(words[1]));
       case "reconcile/2" -> reconcile(client, Integer.parseInt(words[1]), Long.parseLong(words[2]));
       default -> {

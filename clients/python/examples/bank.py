@@ -52,8 +52,10 @@ def describe(outcome: PaymentOutcome) -> str:
 
 def read_transfers(path: str) -> list[Transfer]:
     """Reads the whole file first, so that a malformed one pays nothing."""
-    with open(path, newline="") as file:
-        rows = [row for row in csv.reader(file, strict=True) if row]
+    text = Path(path).read_text()
+    if not text.endswith("\n"):
+        sys.exit(f"{path} has no last line end, so it may have been cut off")
+    rows = [row for row in csv.reader(text.splitlines(keepends=True), strict=True) if row]
     if rows[:1] != [HEADER.split(",")] or any(len(row) != 4 for row in rows):
         sys.exit(f"{path} must have the header {HEADER}, and four fields in each row")
     return [

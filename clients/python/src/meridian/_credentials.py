@@ -1,6 +1,8 @@
 """Reads the member's three PEM files."""
 
+import re
 import ssl
+from base64 import b64decode
 from codecs import BOM_UTF8
 from dataclasses import dataclass
 from os import PathLike
@@ -9,7 +11,8 @@ from pathlib import Path
 import grpc
 
 File = str | PathLike[str]
-ED25519_IN_PEM = b"BQYDK2Vw"  # The identifier of the algorithm, near the start of a PKCS #8 key.
+# The object identifiers of the kinds of key that a node accepts, and gRPC cannot sign with.
+UNUSABLE_KEYS = {"Ed25519": bytes.fromhex("300506032b6570"), "P-521": bytes.fromhex("06052b81040023")}
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,10 +32,6 @@ class Credentials:
     def check(self) -> None:
         """Raises `OSError` if the files cannot be used. gRPC would only report nodes that it cannot reach."""
         self.load()
-        if ED25519_IN_PEM in Path(self.key).read_bytes():
-            raise OSError(
-                f"gRPC cannot use the Ed25519 key in {self.key}; get a certificate for an EC or RSA key"
-            )
         try:
             ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_cert_chain(self.cert, self.key, password="")
         except ssl.SSLError as error:
@@ -40,3 +39,12 @@ class Credentials:
                 f"{self.cert} and {self.key} must be a certificate and its key, "
                 f"as PEM without a passphrase: {error}"
             ) from error
+        der = b"".join(
+            map(b64decode, re.findall(rb"KEY-----(.*?)-----END", Path(self.key).read_bytes(), re.S))
+        )
+        for kind, identifier in UNUSABLE_KEYS.items():
+            if identifier in der:
+                raise OSError(
+                    f"gRPC cannot use the {kind} key in {self.key}; get a certificate for an EC or RSA key, "
+                    "with the curve P-256 or P-384"
+                )

@@ -53,6 +53,13 @@ final class Link {
   private static final int SILENT_TICKS = 5;
   private static final int DISCONNECT_TICKS = 200;
   private static final long RECONNECT_MILLIS = 200;
+
+  /**
+   * A link that runs confirms more often than this that its node is down. One that has not was not
+   * running, and knows nothing of the node.
+   */
+  private static final long CONFIRMED_WITHIN_MILLIS = 450;
+
   static final int BATCH_MAX = 1_000;
   private static final int UNANSWERED_MAX = 16_384;
 
@@ -68,6 +75,7 @@ final class Link {
   private long lastTag;
   private int quietTicks;
   private boolean down;
+  private long downAt;
   private Stream stream;
   private RetryCause broken;
   private CompletableFuture<Void> probe = CompletableFuture.completedFuture(null);
@@ -84,7 +92,13 @@ final class Link {
     return down;
   }
 
-  void send(Attempt attempt) {
+  boolean isConfirmedDown() {
+    return down && System.nanoTime() - downAt < MILLISECONDS.toNanos(CONFIRMED_WITHIN_MILLIS);
+  }
+
+  /** Returns the tag with which to {@link #forget} the attempt. */
+  long send(Attempt attempt) {
+    long tag = ++lastTag;
     if (stream == null && broken == null) {
       connect();
     }
@@ -95,33 +109,33 @@ final class Link {
       attempt
           .cause()
           .complete(broken != null ? broken : RetryCause.of("too many calls are waiting for it"));
-      return;
+      return tag;
     }
-    long tag = ++lastTag;
     if (unsent.isEmpty()) {
       loop.execute(this::write);
     }
     attempt.ledger().doubts.open(attempt.call());
     unanswered.put(tag, attempt);
     unsent.put(tag, attempt);
-    attempt.answer().whenComplete((reply, error) -> forget(tag));
+    return tag;
   }
 
   /**
    * Connects or pings, to learn whether the node serves a newer ledger. The result is complete once
    * the node has answered or a new stream has failed. It is complete at once for a node that is
-   * down, because the link keeps trying to reach that anyway.
+   * confirmed to be down, because the link keeps trying to reach that anyway.
    */
   CompletableFuture<Void> probe() {
-    if (down) {
+    if (isConfirmedDown()) {
       return CompletableFuture.completedFuture(null);
     }
     if (probe.isDone()) {
       probe = new CompletableFuture<>();
     }
-    if (stream == null) {
+    // After a break, a new connection is already scheduled.
+    if (stream == null && broken == null) {
       connect();
-    } else if (stream.isLedgerConfirmed) {
+    } else if (stream != null && stream.isLedgerConfirmed) {
       stream.calls.sendMessage(Wire.Calls.getDefaultInstance());
     }
     return probe;
@@ -155,7 +169,11 @@ final class Link {
     unsent.clear();
   }
 
-  private void forget(long tag) {
+  boolean awaits(long tag) {
+    return unanswered.containsKey(tag);
+  }
+
+  void forget(long tag) {
     unanswered.remove(tag);
     unsent.remove(tag);
   }
@@ -225,6 +243,7 @@ final class Link {
 
   private void markDown(RetryCause why) {
     down = true;
+    downAt = System.nanoTime();
     List.copyOf(unanswered.values()).forEach(attempt -> attempt.cause().complete(why));
   }
 

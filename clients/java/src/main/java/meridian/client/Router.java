@@ -194,7 +194,7 @@ final class Router {
     if (paymentHold.isDone() && System.nanoTime() - noPaymentHoldUntil >= 0) {
       int site = choose(null).site;
       for (Route route : routes) {
-        if (route.site != site && !route.link.isDown()) {
+        if (route.site != site && !route.link.isConfirmedDown()) {
           var answered = paymentHold = route.link.probe().copy();
           Runnable giveUp =
               () -> {
@@ -264,12 +264,15 @@ final class Router {
     }
   }
 
+  private record Sent(Link link, long tag) {}
+
   /** One call, from its first attempt to its answer or its deadline. */
   private final class PendingCall {
     final CompletableFuture<Wire.Reply> answer = new CompletableFuture<>();
     private final Wire.Call call;
     private final Duration timeout;
     private final Ledger ledger;
+    private final List<Sent> unanswered = new ArrayList<>();
     private int attempts;
     private long firstSentAt;
     private long sentAt;
@@ -304,6 +307,7 @@ final class Router {
       answer.whenComplete(
           (reply, error) -> {
             deadline.cancel(false);
+            unanswered.forEach(it -> it.link().forget(it.tag()));
             if (error == null && isBulky() && firstSentAt - lastBulkyCallEndedAt >= 0) {
               lastBulkyCallEndedAt = System.nanoTime();
               long took = lastBulkyCallEndedAt - firstSentAt;
@@ -348,7 +352,9 @@ final class Router {
       nextStep =
           loop.schedule(() -> cause.complete(RetryCause.SILENCE), ATTEMPT_TIMEOUT.toNanos(), NANOSECONDS);
       cause.thenAccept(why -> retry(route, why));
-      route.link.send(new Link.Attempt(call, ledger, answer, cause));
+      unanswered.removeIf(it -> !it.link().awaits(it.tag()));
+      var attempt = new Link.Attempt(call, ledger, answer, cause);
+      unanswered.add(new Sent(route.link, route.link.send(attempt)));
     }
 
     private void retry(Route route, RetryCause cause) {

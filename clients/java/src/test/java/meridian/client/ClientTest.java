@@ -166,6 +166,28 @@ class ClientTest {
     }
   }
 
+  @Test
+  void aWaitingCallKeepsNothingOfTheAttemptsThatWereRefused() throws Exception {
+    var loop = Executors.newSingleThreadScheduledExecutor();
+    var ledger = new Ledger(OLD);
+    Link.Dial dial = name -> InProcessChannelBuilder.forName(name).directExecutor().build();
+    var link = new Link("home", dial, () -> ledger, loop);
+    var call = Codec.alone(Codec.encode(Payment.of(PAYMENT))).build();
+    var answer = new CompletableFuture<Wire.Reply>();
+    home.script = any -> reply("retry {reason: REASON_NO_QUORUM}");
+    try {
+      for (int number = 0; number < 10; number++) {
+        var attempt = new Link.Attempt(call, ledger, answer, new CompletableFuture<>());
+        loop.submit(() -> link.send(attempt)).get();
+        attempt.cause().join();
+      }
+      assertEquals(0, answer.getNumberOfDependents());
+    } finally {
+      loop.submit(() -> link.disconnect(RetryCause.CLOSED)).get();
+      loop.shutdownNow();
+    }
+  }
+
   /** It uses a socket, because a channel within the process has no limit. */
   @Test
   void aMessageOfRepliesMayExceedThe4MibThatGrpcAcceptsByDefault() throws IOException {
@@ -669,6 +691,34 @@ class ClientTest {
     other.ledger = NEW;
     assertInstanceOf(LedgerChanged.class, failureOf(client.transfer(PAYMENT)));
     assertEquals(List.of(2, 0), callCounts());
+  }
+
+  @Test
+  void afterAPauseAProbeWaitsForANodeThatWasDown() throws Exception {
+    var loop = Executors.newSingleThreadScheduledExecutor();
+    var ledger = new Ledger(OLD);
+    var dials = new AtomicInteger();
+    Link.Dial dial =
+        name -> {
+          if (dials.getAndIncrement() == 0) {
+            throw new IOException("it is not running");
+          }
+          return InProcessChannelBuilder.forName(name).directExecutor().build();
+        };
+    var link = new Link("other", dial, () -> ledger, loop);
+    other.ledger = NEW;
+    Callable<CompletableFuture<Boolean>> probeAfterAPause =
+        () -> {
+          link.probe();
+          Thread.sleep(500);
+          return link.probe().thenApply(done -> ledger.change().isPresent());
+        };
+    try {
+      assertTrue(loop.submit(probeAfterAPause).get().join());
+    } finally {
+      loop.submit(() -> link.disconnect(RetryCause.CLOSED)).get();
+      loop.shutdownNow();
+    }
   }
 
   /** Payments would otherwise wait for each of its nodes in turn. */
