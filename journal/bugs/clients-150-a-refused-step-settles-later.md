@@ -12,7 +12,7 @@ and the money went back twice. `meridian transfer` likewise said "nothing was do
 Each client had its own list of the refusals that can stop being true. Posts, voids and returns bypassed it, and Rust's lacked `not_enabled` and `approval_required`.
 
 ## Fix
-One rule says which replies are final ([decision 350](../decisions/350-one-rule-says-which-replies-are-final.md)). All three clients count the unanswered attempts of every step, and the Rust client those of an admin operation too.
+One rule says which replies are final ([decision 350](../decisions/350-one-rule-says-which-replies-are-final.md)). All three clients count the unanswered attempts of every step, and the Rust client those of admin operations and openings too.
 
 ## Tests
 `finality.rs` among the Rust client's tests, and `a_refused_step_is_unknown_if_the_refusal_may_change_and_an_attempt_is_unanswered` in Python and Java. Each goes through `proto/finality.txt`.

@@ -5,10 +5,11 @@
 //! that had been told "not paid" would pay twice. [`Reply::finality`] says which refusals those are.
 
 use std::collections::HashMap;
+use std::num::NonZeroU64;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use ledger::{AccountId, AdminOpId, FollowUp, PaymentStep, TransferId};
-use service::{Call, Finality, PaymentCall, Reply};
+use service::{Call, Finality, MemberCall, PaymentCall, Reply};
 
 use crate::{BalanceAnswer, CallError, Client, NoAnswer};
 
@@ -27,6 +28,8 @@ enum Key {
     Ending(TransferId),
     Return(TransferId, [u8; 16]),
     AdminOp(AdminOpId),
+    Openings(NonZeroU64),
+    OwnOpening(AccountId),
 }
 
 /// As much of a request as can make it hopeless.
@@ -34,7 +37,7 @@ enum Key {
 enum Content {
     Debit(AccountId),
     FollowUp(FollowUp),
-    AdminOp,
+    Other,
 }
 
 impl Intent {
@@ -47,7 +50,13 @@ impl Intent {
                 };
                 vec![Self { key, content: Content::FollowUp(step) }]
             }
-            Call::AdminOp(op) => vec![Self { key: Key::AdminOp(op.id), content: Content::AdminOp }],
+            Call::AdminOp(op) => vec![Self { key: Key::AdminOp(op.id), content: Content::Other }],
+            Call::OpenAccounts(_, batch) if let Some(id) = batch.id => {
+                vec![Self { key: Key::Openings(id), content: Content::Other }]
+            }
+            Call::Member(_, call) if let MemberCall::Open(account) = **call => {
+                vec![Self { key: Key::OwnOpening(account), content: Content::Other }]
+            }
             call => {
                 let plain = call.transfers().iter().map(|&it| Self::of_first(it));
                 plain.chain(call.first_steps().iter().map(|&it| Self::of_first(it))).collect()
@@ -118,7 +127,7 @@ impl Client {
     pub(crate) async fn confirm(&self, intent: Intent, reply: &Reply) -> Result<(), CallError> {
         match (reply.finality(), intent.content) {
             (Finality::Stored, _) => _ = self.doubts.keys().remove(&intent.key),
-            (Finality::NeverValid, Content::FollowUp(_) | Content::AdminOp) => {
+            (Finality::NeverValid, Content::FollowUp(_) | Content::Other) => {
                 self.doubts.close_up_to(u64::MAX, &[intent]);
             }
             // A node of an earlier release does not tell another member's account from one that is not open.

@@ -6,15 +6,14 @@
 //! late reply is still used if the node was alive after all.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use service::{Call, Reply};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedSender};
 use tokio::sync::oneshot;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use uuid::Uuid;
 
 use crate::attempt_error::silent;
@@ -31,6 +30,9 @@ const DISCONNECT_TICKS: u32 = 200;
 const DISCONNECT_TICKS_FOR_OPENINGS: u32 =
     (OPENINGS_PATIENCE.as_millis() / TICK.as_millis()) as u32;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(200);
+/// A link that runs confirms more often than this that its node is down. One that has not was not running,
+/// and knows nothing of the node.
+const CONFIRMED_WITHIN: Duration = Duration::from_millis(450);
 const QUEUE_MAX: usize = 65_536;
 
 /// An attempt's number and its result. An error may still be followed by a reply to the same
@@ -58,9 +60,23 @@ enum Job {
     Probe(oneshot::Sender<()>),
 }
 
+/// If the node is down, when that was last confirmed.
+#[derive(Default)]
+struct Down(Mutex<Option<Instant>>);
+
+impl Down {
+    fn at(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn is_confirmed(&self) -> bool {
+        self.at().is_some_and(|at| at.elapsed() < CONFIRMED_WITHIN)
+    }
+}
+
 pub(crate) struct Link {
     pub endpoint: Endpoint,
-    down: Arc<AtomicBool>,
+    down: Arc<Down>,
     /// The queue to the task that owns the stream. The task starts with the first job, and ends
     /// when the link or its runtime is dropped.
     queue: Mutex<Option<Sender<Job>>>,
@@ -74,7 +90,7 @@ impl Link {
     /// Returns true if the stream has broken or gone silent, and nothing has been received from the
     /// node since.
     pub fn is_down(&self) -> bool {
-        self.down.load(Ordering::Relaxed)
+        self.down.at().is_some()
     }
 
     pub fn send(&self, call: Call, waiter: Waiter) {
@@ -82,11 +98,11 @@ impl Link {
     }
 
     /// Pings the node, to learn whether it serves a newer ledger. The result ends once the node has
-    /// answered or a new stream has failed. There is none for a node that is down, because the link
-    /// keeps trying to reach that anyway.
+    /// answered or a new stream has failed. There is none for a node that is confirmed to be down,
+    /// because the link keeps trying to reach that anyway.
     pub fn probe(&self) -> Option<oneshot::Receiver<()>> {
         let (sender, end) = oneshot::channel();
-        (!self.is_down() && self.enqueue(Job::Probe(sender))).then_some(end)
+        (!self.down.is_confirmed() && self.enqueue(Job::Probe(sender))).then_some(end)
     }
 
     fn enqueue(&self, job: Job) -> bool {
@@ -114,7 +130,7 @@ impl Job {
 
 struct LinkTask {
     endpoint: Endpoint,
-    down: Arc<AtomicBool>,
+    down: Arc<Down>,
     queue: Receiver<Job>,
     probes: Vec<oneshot::Sender<()>>,
     /// Whether the node has answered on the current stream.
@@ -124,25 +140,34 @@ struct LinkTask {
 impl Drop for LinkTask {
     /// A link that is down gets no probe, and so would never get a new task.
     fn drop(&mut self) {
-        self.down.store(false, Ordering::Relaxed);
+        *self.down.at() = None;
     }
 }
 
 impl LinkTask {
     async fn run(mut self) {
         let mut waiting = BTreeMap::new();
-        while let Err(broken) = self.run_stream(&mut waiting).await {
-            self.mark_down(&waiting, &broken);
+        while let (began, Err(broken)) = (Instant::now(), self.run_stream(&mut waiting).await) {
+            // A connection may have been refused long before this task ran again.
+            self.mark_down(
+                &waiting,
+                &broken,
+                if self.has_answered { Instant::now() } else { began },
+            );
             waiting.clear();
             // A recovery restarts the node, and the old stream may show that only when it is used.
             // Only a new stream can then answer the probe.
-            if std::mem::take(&mut self.has_answered) && !self.probes.is_empty() {
+            let has_answered = std::mem::take(&mut self.has_answered);
+            if has_answered && !self.probes.is_empty() || !self.down.is_confirmed() {
                 continue;
             }
             self.probes.clear();
             let refuse = async {
                 while let Some(job) = self.queue.recv().await {
-                    job.fail(broken.clone());
+                    match job {
+                        Job::Probe(probe) if !self.down.is_confirmed() => self.probes.push(probe),
+                        job => job.fail(broken.clone()),
+                    }
                 }
             };
             if timeout(RECONNECT_PAUSE, refuse).await.is_ok() {
@@ -195,18 +220,20 @@ impl LinkTask {
                     quiet_ticks = 0;
                     self.has_answered = true;
                     self.probes.clear();
-                    self.down.store(false, Ordering::Relaxed);
+                    *self.down.at() = None;
                     for (tag, reply) in received {
                         waiting.remove(&tag).inspect(|waiter| waiter.notify(reply));
                     }
                 }
                 _ = ticks.tick(), if !waiting.is_empty() || !self.probes.is_empty()
-                    || self.down.load(Ordering::Relaxed) => {
+                    || self.down.at().is_some() => {
                     quiet_ticks += 1;
                     match quiet_ticks {
                         PING_TICKS => calls.ping(),
                         _ if quiet_ticks >= disconnect_ticks => return Err(silent()),
-                        _ if quiet_ticks % SILENT_TICKS == 0 => self.mark_down(waiting, &silent()),
+                        _ if quiet_ticks % SILENT_TICKS == 0 => {
+                            self.mark_down(waiting, &silent(), Instant::now());
+                        }
                         _ => {}
                     }
                 }
@@ -214,8 +241,9 @@ impl LinkTask {
         }
     }
 
-    fn mark_down(&self, waiting: &BTreeMap<u64, Waiter>, why: &AttemptError) {
-        self.down.store(true, Ordering::Relaxed);
+    fn mark_down(&self, waiting: &BTreeMap<u64, Waiter>, why: &AttemptError, at: Instant) {
+        let latest = Some(at).max(*self.down.at());
+        *self.down.at() = latest;
         waiting.values().for_each(|waiter| waiter.notify(Err(why.clone())));
     }
 }

@@ -3,7 +3,7 @@
 //! Each step is idempotent. Store it before sending it, and after an error send the same step again.
 
 use ledger::{BadStep, FollowUp, PaymentStep, TransferId};
-use service::{Batch, Call, PaymentCall, PaymentReply, Reply, StepResult};
+use service::{Batch, Call, PaymentCall, PaymentHistory, PaymentReply, Reply, StepResult};
 
 use crate::{CallError, Client, LedgerChanged, NoAnswer};
 
@@ -100,6 +100,26 @@ impl Client {
             None => Call::PaymentBatch(batch),
         };
         self.send_batch(batch, call_of, PaymentAnswer::of_first).await
+    }
+
+    /// Returns the answer that the step would get because its ID is used, and does not send it.
+    pub async fn stored_answer(
+        &self,
+        step: PaymentStep,
+    ) -> Result<Option<PaymentAnswer>, CallError> {
+        let accept = |reply| {
+            let history = match reply {
+                Reply::Decision(plain) => PaymentHistory::from(*plain),
+                Reply::Payment(ref reply) if let PaymentReply::History(it) = &**reply => it.clone(),
+                Reply::UnknownTransfer => return Some(None),
+                // A lookup is forbidden only if the ID holds a transfer between other members.
+                Reply::Forbidden | Reply::FundingId => return Some(Some(PaymentAnswer::Conflict)),
+                _ => return None,
+            };
+            let replay = PaymentAnswer::Decided { result: history.steps[0].1, replayed: true };
+            Some(Some(if history.terms == step { replay } else { PaymentAnswer::Conflict }))
+        };
+        self.retry_until_final(Call::Lookup(step.payment.id), accept).await
     }
 
     /// As the payee of the payment with this ID, posts or voids its hold, or returns what it settled.

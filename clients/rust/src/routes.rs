@@ -86,14 +86,15 @@ impl Routes {
     }
 
     fn follow(&self, ledger: Uuid, status: &Status) -> Result<(), config::Error> {
-        let mut cluster = self.cluster.lock().unwrap_or_else(PoisonError::into_inner);
-        let before = cluster.nodes.clone();
+        // The change is kept only once its routes exist, so that the next refresh repeats one that failed.
+        let mut known = self.cluster.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut cluster = known.clone();
         if ledger > cluster.id {
             let change = LedgerChanged::between(cluster.id, ledger, None);
             cluster.adopt(change, status)?;
         }
         cluster.follow(status)?;
-        if cluster.nodes != before {
+        if cluster.nodes != known.nodes {
             let list = arrange(
                 Endpoint::all_with_ledger(&cluster, self.caller, &self.ledger)?,
                 self.site,
@@ -101,6 +102,7 @@ impl Routes {
             );
             *self.list.write().unwrap_or_else(PoisonError::into_inner) = list;
         }
+        *known = cluster;
         Ok(())
     }
 }

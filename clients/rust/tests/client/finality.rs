@@ -3,11 +3,11 @@
 use futures_util::FutureExt;
 use ledger::{AdminAction, AdminOp, BadStep, Change, FollowUp, ReturnId, TransferId};
 use meridian_client::{CallError, Terms};
-use service::{Call, Caller, Finality, PaymentCall, PaymentReply, Reply};
+use service::{Call, Caller, Finality, MemberCall, PaymentCall, PaymentReply, Reply};
 use wire::proto::{self, reply::Kind};
 
 use crate::failover::sent;
-use crate::fake::{Behaviour, World, account, member, transfer};
+use crate::fake::{Behaviour, World, account, member, opening, transfer};
 use crate::{client, stop_the_clock};
 
 /// The table's rows, but for malformed requests, which this client cannot make.
@@ -75,15 +75,17 @@ async fn a_refused_return_is_unknown_if_the_refusal_may_change_and_an_attempt_is
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_payment_or_a_funding_that_is_not_yet_allowed_is_unknown_while_an_attempt_is_unanswered()
-{
+async fn a_call_that_is_not_yet_allowed_is_unknown_while_an_attempt_is_unanswered() {
     let _clock = stop_the_clock();
     let world = World::start();
     let terms = Terms { reference: wire::text::reference("INV 7").unwrap(), ..Terms::default() };
     let payment = PaymentCall::Begin(terms.first_step(transfer(1, 1, 2, 5)).unwrap()).into();
     let fund = Change::Fund(account(1), 5.try_into().unwrap());
     let funding = Call::AdminOp(AdminOp::new(TransferId(2), AdminAction::Change(fund)).into());
-    for call in [payment, funding] {
+    let mut openings = Call::open_accounts(vec![opening(50, 7, 5)]);
+    openings.identify_openings(|| 1);
+    let own = Call::Member(7.try_into().unwrap(), MemberCall::Open(account(50)).into());
+    for call in [payment, funding, openings, own] {
         for refusal in [Reply::NotEnabled, Reply::NeedsApproval("act".into())] {
             world.book.lock().unwrap().scripted = Some(refusal.clone());
             let operator = client(&world, Caller::Operator);

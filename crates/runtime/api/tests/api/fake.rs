@@ -376,8 +376,9 @@ pub struct Book {
     pub accounts: BTreeMap<AccountId, Account>,
     opened_by: BTreeMap<AccountId, Option<NonZeroU64>>,
     decisions: BTreeMap<TransferId, Decision>,
-    /// The reply to every step of a payment, and to every admin operation.
+    /// The reply to every step of a payment, admin operation and opening.
     pub scripted: Option<Reply>,
+    pub refuses_reads: bool,
 }
 
 impl Book {
@@ -387,6 +388,7 @@ impl Book {
             Call::Chain(chain) => Reply::Batch(
                 chain.transfers().iter().map(|&it| self.transfer(caller, it)).collect(),
             ),
+            Call::Balance(_) if self.refuses_reads => Reply::Retry(RetryReason::Overloaded),
             Call::Balance(id) => match self.accounts.get(&id) {
                 Some(account) if caller.acts_for(account.member) => {
                     Reply::Account((*account).into())
@@ -398,6 +400,11 @@ impl Book {
                 .decisions
                 .get(&id)
                 .map_or(Reply::UnknownTransfer, |&it| Reply::Decision(it.into())),
+            Call::Payment(_) | Call::AdminOp(_) | Call::OpenAccounts(..) | Call::Member(..)
+                if let Some(reply) = &self.scripted =>
+            {
+                reply.clone()
+            }
             Call::OpenAccounts(openings, batch) => {
                 let mut resent = self.opened_by.clone();
                 resent.retain(|_, id| *id == batch.id);
@@ -412,9 +419,6 @@ impl Book {
                     result => result,
                 };
                 Reply::Opened(openings.into_iter().map(open).collect())
-            }
-            Call::Payment(_) | Call::AdminOp(_) if let Some(reply) = &self.scripted => {
-                reply.clone()
             }
             other => unreachable!("{other:?} is not about the book"),
         }
