@@ -12,7 +12,8 @@ A member exists from its first account, and nothing asked.
 
 ## Fix
 The command refuses an owner that has neither a certificate in the cluster file nor a position in the latest cut-off, unless it is given `--new-member`.
-An import and the API, by which members are first loaded, still take any owner.
+An import does the same once a cut-off has shown any member. Before that it takes any owner, because that is how the first members are loaded.
+The API still takes any owner: it has no other way to add a member, so a refusal would break every program that does.
 
 ## Tests
-`a_member_needs_only_its_three_files_and_a_mistyped_owner_opens_nothing`.
+`a_member_needs_only_its_three_files_and_a_mistyped_owner_opens_nothing`, and `after_the_first_cutoff_an_import_with_a_mistyped_member_opens_nothing`.

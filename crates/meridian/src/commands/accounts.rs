@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use anyhow::{anyhow, ensure};
+use anyhow::{anyhow, bail, ensure};
 use client::{AccountsFile, AdminError, CallError, Client, ImportError, ImportSummary};
 use ledger::{AccountId, Amount, Balance, Change, MemberId, Opening, OverdraftLimit};
 use serde_json::json;
@@ -44,6 +44,10 @@ enum Action {
         /// A CSV file with the header account,member,opening_balance,overdraft_limit
         #[arg(value_name = "FILE.csv")]
         file: PathBuf,
+        /// Accept members that have no certificate in the cluster file, and no position in the
+        /// latest cut-off. Until the first cut-off, any member is accepted
+        #[arg(long)]
+        new_member: bool,
         #[command(flatten)]
         client: ClientArgs,
         #[command(flatten)]
@@ -116,10 +120,10 @@ enum Action {
     ///
     /// With --member, it is that member's own block. That and an operator's are independent.
     #[command(after_help = example("block 12"))]
-    Block(Target),
+    Block(BlockArgs),
     /// Let money move in and out of a blocked account again
     #[command(after_help = example("unblock 12"))]
-    Unblock(Target),
+    Unblock(BlockArgs),
     /// Permanently close an account whose balance is zero
     #[command(after_help = example("close 12"))]
     Close(Target),
@@ -138,17 +142,35 @@ impl Target {
     fn submit_change(self, change: impl FnOnce(AccountId) -> Change) -> anyhow::Result<Report> {
         self.operation.submit_change(change(self.account))
     }
+}
 
+#[derive(clap::Args)]
+struct BlockArgs {
+    /// With --member, the account's block_revision that you last saw. It takes the place of --id: a
+    /// repeat of the command then cannot undo a newer block or unblock [default: the current one]
+    #[arg(long, value_name = "N", requires = "member")]
+    revision: Option<u32>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl BlockArgs {
     /// A member makes its own change, and an operator the ledger's.
-    fn submit_either(
+    fn submit(
         self,
-        own: OwnAction,
+        own: fn(Option<u32>) -> OwnAction,
         change: fn(AccountId) -> Change,
     ) -> anyhow::Result<Report> {
-        match self.operation.client.member() {
-            Some(member) => change_own(&self.operation.client, member, self.account, own),
-            None => self.submit_change(change),
-        }
+        let Target { account, operation } = &self.target;
+        let Some(member) = operation.client.member() else {
+            return self.target.submit_change(change);
+        };
+        ensure!(
+            operation.id.is_none(),
+            "nothing was sent, because a member's own block has no ID, so --id would not keep it from \
+             taking effect twice. Give --revision with the account's block_revision instead"
+        );
+        change_own(&operation.client, member, *account, own(self.revision))
     }
 }
 
@@ -158,7 +180,9 @@ fn example(words: &str) -> String {
 
 pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
     match action {
-        Action::Import { file, client, proposing } => import(&file, &client, proposing),
+        Action::Import { file, new_member, client, proposing } => {
+            import(&file, new_member, &client, proposing)
+        }
         Action::List(listing) => member_day::accounts(listing),
         Action::Open { account, owner: None, balance, limit, client, .. } => {
             ensure!(
@@ -178,7 +202,7 @@ pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
         } => {
             let opening = Opening::new(account, owner, balance, limit)?;
             ensure!(
-                new_member || is_known(owner, &client)?,
+                new_member || strangers([owner].into_iter(), &client)?.members.is_empty(),
                 "unknown member {owner}: it has no certificate in the cluster file, and no position \
                  in the latest cut-off. An owner can never be changed, so nothing was opened. If \
                  the number is right, add --new-member"
@@ -198,18 +222,32 @@ pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
         Action::SetLimit { limit, target, propose } => {
             target.operation.submit_or_propose(Change::SetLimit(target.account, limit), propose)
         }
-        Action::Block(target) => target.submit_either(OwnAction::Block, Change::Block),
-        Action::Unblock(target) => target.submit_either(OwnAction::Unblock, Change::Unblock),
+        Action::Block(args) => args.submit(OwnAction::Block, Change::Block),
+        Action::Unblock(args) => args.submit(OwnAction::Unblock, Change::Unblock),
         Action::Close(target) => target.submit_change(Change::Close),
     }
 }
 
-fn is_known(member: MemberId, args: &ClientArgs) -> anyhow::Result<bool> {
-    if args.cluster()?.members.contains_key(&member) {
-        return Ok(true);
+/// Members that have no certificate in the cluster file, and no position in the latest cut-off.
+struct Strangers {
+    members: Vec<MemberId>,
+    /// Whether no cut-off has shown any member yet, as when the first members are loaded.
+    is_first_day: bool,
+}
+
+fn strangers(
+    members: impl Iterator<Item = MemberId>,
+    args: &ClientArgs,
+) -> anyhow::Result<Strangers> {
+    let certified = args.cluster()?.members;
+    let mut members = Vec::from_iter(members.filter(|it| !certified.contains_key(it)));
+    if members.is_empty() {
+        return Ok(Strangers { members, is_first_day: false });
     }
     let latest = block_on(args.client()?.cutoff(None))?.map_err(unreachable)?;
-    Ok(latest.is_some_and(|cutoff| cutoff.positions.contains_key(&member)))
+    let positions = latest.map(|cutoff| cutoff.positions.clone()).unwrap_or_default();
+    members.retain(|it| !positions.contains_key(it));
+    Ok(Strangers { members, is_first_day: positions.is_empty() })
 }
 
 fn unreachable(error: CallError) -> anyhow::Error {
@@ -219,10 +257,27 @@ fn unreachable(error: CallError) -> anyhow::Error {
     }
 }
 
-fn import(file: &Path, args: &ClientArgs, proposing: ProposeArgs) -> anyhow::Result<Report> {
+fn import(
+    file: &Path,
+    new_member: bool,
+    args: &ClientArgs,
+    proposing: ProposeArgs,
+) -> anyhow::Result<Report> {
     let (client, progress) = (&args.treasury_client()?, Progress::start());
     let file = AccountsFile::check(file, |rows| progress.show(&format!("checked {rows} rows")))?;
     remark_on_ignored_columns(file.ignored_columns());
+    if !new_member
+        && let Strangers { members, is_first_day: false } = strangers(file.members(), args)?
+        && let [first, others @ ..] = &members[..]
+    {
+        let more =
+            if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+        bail!(
+            "unknown member {first}{more}: no certificate in the cluster file, and no position in the \
+             latest cut-off. An owner can never be changed, so nothing was opened. If the numbers \
+             are right, add --new-member"
+        );
+    }
     if proposing.propose {
         return propose(args, file.calls()?.map(|call| Ok(call?)));
     }

@@ -154,11 +154,12 @@ fn continuation(next: Option<&Cursor>) -> String {
 #[derive(Clone, Copy)]
 pub enum OwnAction {
     Open,
-    Block,
-    Unblock,
+    /// With the revision that the user has named, if any.
+    Block(Option<u32>),
+    Unblock(Option<u32>),
 }
 
-/// A block or an unblock names the revision that it has just read, so no late copy can undo a newer one.
+/// A block or an unblock always names a revision, so no late copy can undo a newer one.
 pub fn change_own(
     args: &ClientArgs,
     member: MemberId,
@@ -166,22 +167,25 @@ pub fn change_own(
     action: OwnAction,
 ) -> anyhow::Result<Report> {
     report(args, member, async |client, member| {
-        let revision = async || match client.balance(account).await? {
-            BalanceAnswer::Account(account) => Ok::<_, ReadError>(account.block_revision),
-            _ => Err(Problem::forbidden().into()),
+        let revision = async |named: Option<u32>| match named {
+            Some(named) => Ok::<_, ReadError>(named),
+            None => match client.balance(account).await? {
+                BalanceAnswer::Account(account) => Ok(account.block_revision),
+                _ => Err(Problem::forbidden().into()),
+            },
         };
         let (verb, answer) = match action {
             OwnAction::Open => ("open", client.open_own(member, account).await),
-            OwnAction::Block => {
-                ("block", client.block_own(member, account, Some(revision().await?)).await)
+            OwnAction::Block(named) => {
+                ("block", client.block_own(member, account, Some(revision(named).await?)).await)
             }
-            OwnAction::Unblock => {
-                ("unblock", client.unblock_own(member, account, revision().await?).await)
+            OwnAction::Unblock(named) => {
+                ("unblock", client.unblock_own(member, account, revision(named).await?).await)
             }
         };
         let OwnChangeAnswer { replayed, block_revision } = answer?;
         let earlier = if replayed { " (it was so already)" } else { "" };
-        let note = if matches!(action, OwnAction::Unblock) {
+        let note = if matches!(action, OwnAction::Unblock(_)) {
             "\nAn operator's block, if any, stays"
         } else {
             ""

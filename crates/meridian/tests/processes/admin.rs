@@ -33,6 +33,35 @@ fn a_fundings_id_is_not_taken_for_unused() {
 }
 
 #[test]
+fn a_members_repeated_unblock_does_not_lift_a_newer_block() {
+    let dir = two_banks();
+    let run = |words: &str| {
+        dir.spawn(&format!("{words} --member 7 --cluster lab.json --timeout 60")).finish()
+    };
+    let (block, unblock) = ("accounts block 1", "accounts unblock 1 --revision 1");
+    assert_eq!([block, unblock, block].map(|it| run(it).0), [Some(0); 3]);
+    assert_eq!(run(unblock).1["reason"], "stale_revision");
+    assert_eq!(run(&BLOCK.replace("block", "unblock")).0, Some(2));
+    assert_eq!(run("balance 1").1["block_revision"], 3);
+}
+
+#[test]
+fn after_the_first_cutoff_an_import_with_a_mistyped_member_opens_nothing() {
+    let dir = two_banks();
+    let import = |rows: &str, option: &str| {
+        let header = "account,member,opening_balance,overdraft_limit\n";
+        std::fs::write(dir.path().join("more.csv"), format!("{header}{rows}")).unwrap();
+        dir.spawn(&format!("accounts import more.csv {option} --cluster lab.json --timeout 60"))
+            .finish()
+    };
+    assert_eq!(import("3,900,0,0\n", "").1["opened"], 1);
+    dir.succeed(&format!("{CUTOFF} --cluster lab.json --timeout 60"));
+    let (status, report) = import("4,900,0,0\n5,888,0,0\n", "");
+    assert!(status == Some(2) && report.to_string().contains("unknown member 888:"), "{report}");
+    assert_eq!(import("4,900,0,0\n5,888,0,0\n", "--new-member").1["opened"], 2);
+}
+
+#[test]
 fn changes_and_cutoffs_take_effect_once_and_are_remembered_after_a_power_cut() {
     let dir = two_banks();
     let run = |words: &str| dir.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish();
