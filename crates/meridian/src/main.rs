@@ -20,6 +20,7 @@ mod proposing;
 mod report;
 mod revocation;
 mod runtime;
+mod unpaid;
 mod version;
 
 use std::io::{self, IsTerminal};

@@ -41,6 +41,7 @@ mod scale;
 mod sentinel;
 mod successors;
 mod supersession;
+mod unpaid;
 mod upgrade;
 mod verify;
 mod workloads;

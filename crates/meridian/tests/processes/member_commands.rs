@@ -186,6 +186,22 @@ fn an_unopened_debit_account_stops_the_later_parts_of_an_ordered_file() {
     assert_eq!(report["results"][1_000]["outcome"], "forbidden");
 }
 
+#[test]
+fn an_ordered_file_that_a_timed_out_read_leaves_unfinished_must_be_run_again() {
+    let world = World::start();
+    world.book.lock().unwrap().refuses_reads = true;
+    let rows: String = (0..999).map(|number| row(number, 1)).collect();
+    write_payments(&world, &format!("{rows}{ID},2,1,1\n{}", row(999, 1)));
+    world.cluster.save().unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_meridian"))
+        .args("batch payments.csv --ordered --member 7 --timeout 3 --cluster c.json".split(' '))
+        .current_dir(world.cluster.directory())
+        .output()
+        .unwrap();
+    let advice = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(2) && advice.contains("Run the same command"), "{advice}");
+}
+
 /// Whoever is told that a paid row was not started may give it a new ID, and pay it twice.
 #[test]
 fn a_paid_row_in_a_later_part_of_a_stopped_file_is_said_to_be_paid() {

@@ -7,20 +7,21 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use client::{Batch, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer};
+use client::{Batch, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer, ReadError};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{CutoffNumber, Outcome, PaymentStep, StepOutcome};
-use service::{Call, PaymentCall, PaymentHistory, PaymentReply, Reply, RetryReason};
+use service::{Call, PaymentCall, Reply, RetryReason};
 use tempfile::SpooledTempFile;
 use wire::{BATCH_MAX, Problem};
 
-use self::file::CheckedFile;
+use self::file::{CheckedFile, Row};
 use self::tally::Tally;
 use crate::arguments::ClientArgs;
 use crate::progress::Progress;
 use crate::proposing::{ProposeArgs, propose};
 use crate::report::Report;
 use crate::runtime::block_on;
+use crate::unpaid::Unpaid;
 
 const NOT_STARTED: Reply = Reply::Retry(RetryReason::NotStarted);
 /// More would time out under a low rate limit, so they are made only after a part that was quick. A node
@@ -104,6 +105,12 @@ async fn run_parts(args: &Args, mut file: CheckedFile, progress: &Progress) -> R
         let probe = Call::Cutoffs { after: CutoffNumber(u64::MAX), limit: 1 };
         ensure!(!matches!(client.call(probe).await, Ok(Reply::NotEnabled)), Problem::not_enabled());
     }
+    let mut unpaid = Unpaid::load(&args.client.cluster()?)?;
+    let mut suspects = Vec::new();
+    for row in file.rows()? {
+        suspects.extend(Some(row?.1).filter(|it| unpaid.is_from_earlier_ledger(it)));
+    }
+    unpaid.check(&client, suspects).await?;
     let (len, mut done, mut is_stopped) = (file.len, 0, false);
     let (mut rows, mut was_quick) = (file.rows()?, false);
     while done < len {
@@ -117,29 +124,58 @@ async fn run_parts(args: &Args, mut file: CheckedFile, progress: &Progress) -> R
             false => send(&client, Batch { transfers, ordered: args.ordered }).await?,
         };
         let was_resent = client.lost_answers() > lost_before;
-        for (row, answer) in part.into_iter().zip(answers) {
-            tally.count(row, answer, was_resent)?;
+        let is_twin = async |((_, step), answer): (&Row, &Result<Reply, NoAnswer>)| {
+            Ok(matches!(answer, Ok(Reply::Conflict)) && has_twin(&client, step).await?)
+        };
+        let twins =
+            stream::iter(part.iter().zip(&answers)).map(is_twin).buffered(LOOKUPS_IN_FLIGHT);
+        let twins: Result<Vec<_>, CallError> = twins.try_collect().await;
+        for (at, (row, answer)) in part.into_iter().zip(answers).enumerate() {
+            match (&twins, answer) {
+                (Ok(twins), _) if twins[at] => tally.count_twin(row)?,
+                (Err(CallError::LedgerChanged(change)), _) => return Err((*change).into()),
+                (Err(CallError::NoAnswer(error)), Ok(Reply::Conflict)) => {
+                    tally.count(row, Err(error.clone()), false)?
+                }
+                (_, answer) => {
+                    answer.iter().for_each(|reply| unpaid.note(&row.1, reply));
+                    tally.count(row, answer, was_resent)?;
+                }
+            }
         }
-        is_stopped |= stop == Some(Reply::BatchStopped);
-        if stop == Some(NOT_STARTED) {
+        is_stopped |= matches!(stop, Some(Stop::AtRefusal));
+        if let Some(Stop::Unanswered(why)) = stop
+            && done < len
+        {
+            tally.note_unanswered(why);
             rows.try_for_each(|row| tally.count(row?, Ok(NOT_STARTED), false))?;
             break;
         }
         progress.show(&format!("{done} of {len} rows"));
     }
+    unpaid.save();
     tally.report()
 }
 
-/// An answer for each row of a part, and one for all later rows if those must be left alone.
-type Answers = (Vec<Result<Reply, NoAnswer>>, Option<Reply>);
+/// An answer for each row of a part, and why the later rows must be left alone, if they must.
+type Answers = (Vec<Result<Reply, NoAnswer>>, Option<Stop>);
+
+enum Stop {
+    AtRefusal,
+    Unanswered(NoAnswer),
+}
+
+fn first_unanswered<T>(answers: &[Result<T, NoAnswer>]) -> Option<Stop> {
+    answers.iter().find_map(|it| it.as_ref().err().cloned()).map(Stop::Unanswered)
+}
 
 async fn send(client: &Client, part: Batch<PaymentStep>) -> Result<Answers, LedgerChanged> {
     let answers = client.pay_batch(&part).await?;
     let stop = if part.ordered {
         let obstacle = client.obstacle(part.transfers.iter().zip(&answers)).await?;
-        obstacle.map(|answer| answer.map_or(NOT_STARTED, Reply::from))
+        obstacle.map(|answer| answer.map_or_else(Stop::Unanswered, |_| Stop::AtRefusal))
     } else {
-        answers.iter().all(Result::is_err).then_some(NOT_STARTED)
+        first_unanswered(&answers).filter(|_| answers.iter().all(Result::is_err))
     };
     Ok((answers.into_iter().map(|answer| answer.map(as_plain)).collect(), stop))
 }
@@ -147,7 +183,7 @@ async fn send(client: &Client, part: Batch<PaymentStep>) -> Result<Answers, Ledg
 /// Answers a part that follows the row at which an ordered batch has stopped.
 async fn send_none(client: &Client, part: Vec<PaymentStep>) -> Result<Answers, LedgerChanged> {
     let answers = client.stopped(part).await?;
-    let stop = answers.iter().any(Result::is_err).then_some(NOT_STARTED);
+    let stop = first_unanswered(&answers);
     Ok((answers.into_iter().map(|answer| answer.map(as_plain)).collect(), stop))
 }
 
@@ -159,16 +195,7 @@ async fn look_up(
     was_quick: &mut bool,
 ) -> Result<Answers, LedgerChanged> {
     let look_up = async |&step: &PaymentStep| {
-        let history = match client.call(Call::Lookup(step.payment.id)).await? {
-            Reply::Decision(plain) => PaymentHistory::from(*plain),
-            Reply::Payment(ref reply) if let PaymentReply::History(it) = &**reply => it.clone(),
-            Reply::UnknownTransfer => return Ok(Reply::UnknownTransfer),
-            // A lookup is forbidden only if the ID holds a transfer between other members.
-            Reply::Forbidden | Reply::FundingId => return Ok(Reply::Conflict),
-            _ => return Ok(Reply::Retry(RetryReason::OutcomeUnknown)),
-        };
-        let replay = PaymentAnswer::Decided { result: history.steps[0].1, replayed: true };
-        Ok(if history.terms == step { as_plain(replay) } else { Reply::Conflict })
+        Ok(client.stored_answer(step).await?.map_or(Reply::UnknownTransfer, as_plain))
     };
     let (began, in_flight) =
         (Instant::now(), if *was_quick { QUICK_LOOKUPS_IN_FLIGHT } else { LOOKUPS_IN_FLIGHT });
@@ -177,8 +204,24 @@ async fn look_up(
     *was_quick = began.elapsed() < QUICK_PART;
     match replies {
         Ok(replies) => Ok((replies, None)),
-        Err(CallError::NoAnswer(error)) => Ok((vec![Err(error); part.len()], Some(NOT_STARTED))),
+        Err(CallError::NoAnswer(error)) => {
+            Ok((vec![Err(error.clone()); part.len()], Some(Stop::Unanswered(error))))
+        }
         Err(CallError::LedgerChanged(change)) => Err(change),
+    }
+}
+
+/// Whether the row's ID has moved or held the same money under other terms, as when the file was sent
+/// before with another choice of `--references`. Whoever is told that it is not paid may pay it twice.
+async fn has_twin(client: &Client, row: &PaymentStep) -> Result<bool, CallError> {
+    match client.look_up_payment(row.payment.id).await {
+        Ok(found) => Ok(found.is_some_and(|it| {
+            it.terms.payment.first_leg() == row.payment.first_leg()
+                && matches!(it.state().outcome, StepOutcome::Settled | StepOutcome::Held)
+        })),
+        Err(ReadError::Refused(_)) => Ok(false),
+        Err(ReadError::NoAnswer(error)) => Err(error.into()),
+        Err(ReadError::LedgerChanged(change)) => Err(change.into()),
     }
 }
 

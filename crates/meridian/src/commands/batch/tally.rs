@@ -23,6 +23,9 @@ use crate::report::Report;
 const EARLIER_RUN: &str = "If an earlier run with this ID had no final answer, it can still settle \
     once the debit account is opened. Keep the ID when you correct the transfer.";
 
+const TWIN: &str =
+    "already paid or held, with another reference or other terms; do not pay it under a new ID";
+
 /// What became of a row.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 enum Fate {
@@ -30,6 +33,7 @@ enum Fate {
     Replayed,
     Resent,
     Declined,
+    OtherTerms,
     Conflict,
     Forbidden,
     Unapproved,
@@ -38,11 +42,12 @@ enum Fate {
 }
 
 impl Fate {
-    const ALL: [(Self, &str, &str); 9] = [
+    const ALL: [(Self, &str, &str); 10] = [
         (Self::New, "new", "paid by this run"),
         (Self::Replayed, "replayed", "already paid before this run"),
         (Self::Resent, "resent", "paid once, by this run or an earlier one (an answer was lost)"),
         (Self::Declined, "declined", "not paid, and never will be under these IDs"),
+        (Self::OtherTerms, "other_terms", TWIN),
         (Self::Conflict, "conflict", "not paid: other transfers have these IDs"),
         (Self::Forbidden, "forbidden", "not paid: the debit account is not yours, or is not open"),
         (Self::Unapproved, "unapproved", "not paid: a second operator must approve; see --propose"),
@@ -96,16 +101,24 @@ impl Tally {
     /// replay does not prove an earlier run. A dry run has `UnknownTransfer` for a new row.
     pub fn count(
         &mut self,
-        (line, step): Row,
+        row: Row,
         answer: Result<Reply, NoAnswer>,
         was_resent: bool,
     ) -> Result<()> {
-        let transfer = step.payment.first_leg();
         let reply = answer.unwrap_or_else(|error| {
             self.no_answer.get_or_insert(error);
             Reply::Retry(RetryReason::OutcomeUnknown)
         });
-        let (fate, is_first) = (Fate::of(&reply, was_resent), self.totals.is_empty());
+        self.count_as(Fate::of(&reply, was_resent), row, reply)
+    }
+
+    /// Counts a row that got `conflict`, although its ID has the same accounts and amount.
+    pub fn count_twin(&mut self, row: Row) -> Result<()> {
+        self.count_as(Fate::OtherTerms, row, Reply::Conflict)
+    }
+
+    fn count_as(&mut self, fate: Fate, (line, step): Row, reply: Reply) -> Result<()> {
+        let (transfer, is_first) = (step.payment.first_leg(), self.totals.is_empty());
         let total = self.totals.entry(fate).or_default();
         total.rows += 1;
         total.sum += u128::from(transfer.amount.get());
@@ -114,7 +127,10 @@ impl Tally {
         }
 
         let id = text::of_id(transfer.id);
-        let result = TransferResult::new(Some(id.clone()), reply);
+        let mut result = TransferResult::new(Some(id.clone()), reply);
+        if fate == Fate::OtherTerms {
+            result.message = Some(TWIN.into());
+        }
         if self.is_json && !self.is_dry_run {
             let comma = if is_first { "" } else { "," };
             write!(self.details, "{comma}{}", serde_json::to_string(&result)?)
@@ -125,6 +141,11 @@ impl Tally {
             Ok(())
         }
         .context(SPOOL_FAILED)
+    }
+
+    /// Notes why rows were left out, so that the report says to run the command again.
+    pub fn note_unanswered(&mut self, why: NoAnswer) {
+        self.no_answer.get_or_insert(why);
     }
 
     pub fn report(self) -> Result<Report> {

@@ -1,0 +1,143 @@
+//! Remembers which transfers the commands have reported as never to be paid, so that a change of ledger
+//! cannot make them pay one.
+//!
+//! A bank pays a declined invoice under a new ID. A recovery or a restore can lose the decline, and the same
+//! file or script would then pay under both IDs. Only the bank's side can still know of the decline, so it is
+//! kept next to the cluster file, as a line with the ledger ID, the transfer ID and the encoded transfer.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, ErrorKind, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use client::{CallError, Client, PaymentAnswer};
+use config::Cluster;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use ledger::{Outcome, PaymentStep, StepOutcome};
+use service::{PaymentReply, Reply};
+use uuid::Uuid;
+use wire::text;
+
+use crate::report::remark;
+
+const FILE: &str = "unpaid-transfers.txt";
+const LOOKUPS_IN_FLIGHT: usize = 100;
+const NAMED_MAX: usize = 10;
+
+pub struct Unpaid {
+    path: PathBuf,
+    ledger: Uuid,
+    /// What earlier ledgers have refused for good.
+    earlier: BTreeSet<String>,
+    /// The file once something has been noted, or why that has failed.
+    notes: Option<io::Result<File>>,
+}
+
+impl Unpaid {
+    pub fn load(cluster: &Cluster) -> Result<Self> {
+        let (path, mut earlier) = (cluster.directory().join(FILE), BTreeSet::new());
+        let unreadable = || format!("nothing was sent, because {} cannot be read", path.display());
+        match File::open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            file => {
+                for line in BufReader::new(file.with_context(unreadable)?).split(b'\n') {
+                    // A line that a crash has torn was never reported.
+                    let line = line.with_context(unreadable)?;
+                    if let Some((ledger, transfer)) = String::from_utf8_lossy(&line).split_once(' ')
+                        && ledger.parse().is_ok_and(|ledger: Uuid| ledger < cluster.id)
+                    {
+                        earlier.insert(transfer.trim().into());
+                    }
+                }
+            }
+        }
+        Ok(Self { path, ledger: cluster.id, earlier, notes: None })
+    }
+
+    pub fn is_from_earlier_ledger(&self, step: &PaymentStep) -> bool {
+        !self.earlier.is_empty() && self.earlier.contains(&describe(step))
+    }
+
+    /// Fails unless this ledger has refused each of these transfers for good too.
+    pub async fn check(&self, client: &Client, steps: Vec<PaymentStep>) -> Result<()> {
+        let danger = async |step: PaymentStep| {
+            let danger = match client.stored_answer(step).await? {
+                None => Some("would be paid now"),
+                Some(PaymentAnswer::Decided { result, .. })
+                    if !matches!(result.outcome, StepOutcome::Declined(_)) =>
+                {
+                    Some("has been paid in this ledger, so its replacement must not be")
+                }
+                Some(_) => None,
+            };
+            Ok::<_, CallError>(danger.map(|it| format!("{} {it}", text::of_id(step.payment.id))))
+        };
+        let dangers = stream::iter(steps).map(danger).buffered(LOOKUPS_IN_FLIGHT);
+        let mut dangers: Vec<_> = match dangers.try_collect::<Vec<_>>().await {
+            Ok(dangers) => dangers.into_iter().flatten().collect(),
+            Err(CallError::LedgerChanged(change)) => return Err(change.into()),
+            Err(CallError::NoAnswer(error)) => bail!("nothing was sent: {}", error.last),
+        };
+        if let more @ 1.. = dangers.len().saturating_sub(NAMED_MAX) {
+            dangers.splice(NAMED_MAX.., [format!("and {more} more")]);
+        }
+        if !dangers.is_empty() {
+            bail!(
+                "nothing was sent, because it could pay twice. These transfers were reported as not \
+                 paid, and a recovery or a restore has lost that answer:\n{}\nTake step 3 of \
+                 docs/ledger-change.md for each, and then leave it out. If you have not replaced one \
+                 and want it paid, delete its lines from {}",
+                dangers.join("\n"),
+                self.path.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Notes the transfer if the reply says that it will never be paid under its ID.
+    pub fn note(&mut self, step: &PaymentStep, reply: &Reply) {
+        let is_unpaid = match reply {
+            Reply::Payment(reply) if let PaymentReply::Decided { result, .. } = **reply => {
+                matches!(result.outcome, StepOutcome::Declined(_))
+            }
+            _ => matches!(
+                reply,
+                Reply::Conflict | Reply::Decided { outcome: Outcome::Declined(_), .. }
+            ),
+        };
+        // A transfer of 1 is how an ID is used up, which must be repeated after the next change.
+        if !is_unpaid || step.payment.first_leg().amount.get() == 1 {
+            return;
+        }
+        let open = || {
+            let mut file = File::options().create(true).append(true).open(&self.path)?;
+            file.write_all(b"\n").map(|()| file)
+        };
+        let line = format!("{} {}\n", self.ledger, describe(step));
+        if let Ok(file) = self.notes.get_or_insert_with(open)
+            && let Err(error) = file.write_all(line.as_bytes())
+        {
+            self.notes = Some(Err(error));
+        }
+    }
+
+    /// Makes the notes durable. A failure must not keep the outcomes from the user.
+    pub fn save(self) {
+        let directory = self.path.parent().expect("the file is in a directory");
+        let sync = |file: File| file.sync_all().and_then(|()| File::open(directory)?.sync_all());
+        if let Some(Err(error)) = self.notes.map(|file| file.and_then(sync)) {
+            remark(format!(
+                "Cannot note the unpaid transfers in {}: {error}. After a change of ledger, nothing \
+                 will keep this command from paying them.",
+                self.path.display()
+            ));
+        }
+    }
+}
+
+fn describe(step: &PaymentStep) -> String {
+    let bytes = postcard::to_stdvec(step).expect("a step is plain data");
+    let hex = String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+    format!("{} {hex}", text::of_id(step.payment.id))
+}

@@ -1,0 +1,21 @@
+# clients-156: After a restore, `meridian batch` paid a row that it had reported as never to be paid
+
+**Status:** Fixed for the declines that these commands have reported with the same directory.
+
+**Found by:** A model that tested `45a28ac3` from outside.
+
+## How it showed
+A row was declined, and the bank added it again under a new ID. A restore lost both answers. The command said to repeat it with the new cluster file, and then paid both rows, with exit status 0.
+
+## Cause
+The advice left out step 3 of the manual, and nothing but the bank's memory knew of the decline.
+
+## Fix
+`batch` and `transfer` note declines and conflicts next to the cluster file, and send nothing while the ledger has lost one of those that they are given
+([decision 352](../decisions/352-the-commands-remember-what-they-called-unpaid.md)). The advice names the steps.
+
+## Tests
+`a_decline_that_a_restore_has_lost_is_not_paid_by_the_same_file_or_command`.
+
+## Cost
+About 100 bytes for each unpaid row in each run, and two fsyncs in a run that has one. Both commands read that file whole.
