@@ -284,3 +284,22 @@ async fn a_stopped_batch_gets_its_answers_under_a_limit_on_reads_and_is_charged_
     tokio::time::sleep(std::time::Duration::from_millis(1_100)).await;
     assert_eq!((read().await, world.balance(2)), (429, 0));
 }
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "the replays used up the limit")]
+    async fn a_batch_that_is_resent_whole_ends_under_a_rate_limit() {
+        let world = World::start();
+        let bank = Connection::open(&world, member(7)).await;
+        let transfers = Vec::from_iter((1..=1_000).map(|id| order(id, 1, 2, 1)));
+        bank.post("/v1/transfers/batch", json!({ "transfers": transfers[..900] })).await;
+        let limit = json!({ "limits": { "7": { "transfers_per_s": 1 } } });
+        Connection::open(&world, Caller::Operator).await.post("/v1/policy", &limit).await;
+        until(async || bank.post("/v1/transfers", &transfers[0]).await.0 == 429).await;
+        let whole = json!({ "transfers": transfers });
+        until(async || bank.post("/v1/transfers/batch", &whole).await.0 == 200).await;
+        assert_eq!(world.balance(2), 1_000, "the replays used up the limit");
+    }
+}
