@@ -1,7 +1,13 @@
-//! Why a store cannot open or cannot continue, and how corruption is told from a failing disk.
+//! Why a store cannot open or cannot continue, and what each error of the disk means.
 //!
-//! *Damage* means that bytes are corrupt or missing, which a peer's copy can put right. Any other
-//! error stops the node: either this disk cannot be relied on, or another release wrote the bytes.
+//! | Kind | Is | A start | A running node |
+//! |---|---|---|---|
+//! | [Damage](is_damage) | Bytes that are corrupt or missing | Sets them aside, or rebuilds them | Has them repaired, or does without |
+//! | A [failed read](failed_read) | Bytes that the disk will not give | Stops before it would discard them, since the error may pass | The same as for damage |
+//! | An [unknown format](unknown_format) | Intact bytes of another release | Stops | Stops |
+//! | Any other error | A change to the disk that has failed | Stops | Stops |
+//!
+//! The kind is decided where the file is read. The ID index is only a cache, so there a failed read is damage.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -113,6 +119,20 @@ pub(crate) fn damage(what: impl ToString) -> io::Error {
 
 pub(crate) fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound)
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+struct FailedRead(io::Error);
+
+/// Marks the error of a read, so that it cannot pass for that of a write.
+pub(crate) fn failed_read(cause: io::Error) -> io::Error {
+    io::Error::new(cause.kind(), FailedRead(cause))
+}
+
+/// Whether this disk's copy of some bytes is of no use, because it is damaged or cannot be read.
+pub(crate) fn is_bad_copy(error: &io::Error) -> bool {
+    is_damage(error) || error.get_ref().is_some_and(|it| it.is::<FailedRead>())
 }
 
 pub(crate) fn unknown_format(error: &io::Error) -> Option<&UnknownFormat> {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use fs_err::File;
 use ledger::{ArchiveOffset, PartitionId};
 
-use crate::archive::Archive;
+use crate::archive::RecordStart;
 use crate::checkpoint::{CheckpointFile, Stack};
 use crate::files::STEP_LEN;
 use crate::frame::{read_value, write_value};
@@ -64,17 +64,21 @@ pub fn scrub_and_repair(storage: &Storage) -> io::Result<()> {
         // A partition that has left and come back has its records where they were.
         if let Some(files) = turn.checked_rem(held.len()).map(|place| &held[place]) {
             let (archive, partition) = (&files.archive, files.archive.partition);
-            archive.take_inventory(inventories.entry(partition).or_default());
+            archive.take_inventory(inventories.entry(partition).or_default(), &storage.control);
             // A pass ends where the archive ended when it began. It would never catch up with a busy one.
             let (end, bookmark) = (archive.confirmed(), bookmarks.get(&partition).copied());
-            let pass = passes.entry(partition).or_insert_with(|| resume(archive, bookmark)..end);
-            let from = pass.start.max(archive.watermark().offset());
-            if from >= pass.end.min(end) {
-                (*pass, checkpoint) = (ArchiveOffset(0)..end, files.checkpoints.newest());
+            // The archive may have been replaced since the bookmark was made, so no record need begin there.
+            let resume = || (archive.start_before(bookmark.unwrap_or_default()), end);
+            let (next, pass_end) = passes.entry(partition).or_insert_with(resume);
+            let from = archive.on_this_disk(*next);
+            if from.offset() >= end.min(*pass_end) {
+                (*next, *pass_end, checkpoint) =
+                    (RecordStart::default(), end, files.checkpoints.newest());
             } else {
-                pass.start = archive.scrub(from);
+                *next = archive.scrub(from);
             }
-            if pass.start > from && bookmarks.insert(partition, from).unwrap_or_default() != from {
+            let at = from.offset();
+            if *next > from && bookmarks.insert(partition, at).unwrap_or_default() != at {
                 write_bookmarks(storage, &bookmarks);
             }
         }
@@ -88,7 +92,6 @@ pub fn scrub_and_repair(storage: &Storage) -> io::Result<()> {
     Ok(())
 }
 
-/// A damaged file needs no peer. The state is in memory, and the next checkpoint will be a full one.
 fn scrub_checkpoint_file(storage: &Storage, file: &CheckpointFile) -> io::Result<()> {
     if file.is_damaged.load(Relaxed) {
         return Ok(());
@@ -105,9 +108,7 @@ fn scrub_checkpoint_file(storage: &Storage, file: &CheckpointFile) -> io::Result
             Err(error) => break error.to_string(),
         }
     };
-    let index = file.header.applied.index;
-    tracing::warn!(index, error, "a checkpoint is damaged; the next one will replace all of it");
-    file.is_damaged.store(true, Relaxed);
+    file.note_damage(&error);
     Ok(())
 }
 
@@ -137,15 +138,6 @@ fn scrub_gap(lens: &[u64]) -> Duration {
 
 /// For each archive, where the last step began that found an intact record.
 type Bookmarks = BTreeMap<PartitionId, ArchiveOffset>;
-
-/// The archive may have been replaced since the bookmark was made. A place within a record would look
-/// like damage that no peer can repair.
-fn resume(archive: &Archive, bookmark: Option<ArchiveOffset>) -> ArchiveOffset {
-    let begins_a_record = |&at: &ArchiveOffset| {
-        archive.read_valid(at, archive.confirmed()).is_ok_and(|batch| !batch.bytes.is_empty())
-    };
-    bookmark.filter(begins_a_record).unwrap_or_default()
-}
 
 fn read_bookmarks(storage: &Storage) -> Bookmarks {
     let read = File::open(storage.data_dir.scrub()).and_then(|mut file| read_value(&mut file));

@@ -14,10 +14,10 @@ use service::{Damage, ReplicaCheck, StoredPart};
 
 use crate::Error;
 use crate::archive::{Access, Archive, Remote, Segments};
-use crate::checkpoint::{self, Header};
+use crate::checkpoint::{self, Header, Stack};
 use crate::control::{Control, Pacer};
 use crate::data_dir::DataDir;
-use crate::error::is_damage;
+use crate::error::{failed_read, is_bad_copy};
 use crate::frame::{self, FrameReader};
 use crate::partitions::Storage;
 
@@ -41,15 +41,23 @@ pub fn running(
     Reader::new(&storage.data_dir, partition, on_step).check(|reader| {
         let partition_files =
             storage.get(partition).ok_or_else(|| io::Error::other("it is no longer here"))?;
-        let (_held, files) = partition_files.checkpoints.open_afresh();
-        for (place, file) in files.into_iter().enumerate() {
+        let (held, files) = partition_files.checkpoints.open_afresh();
+        for (place, (file, held)) in
+            files.into_iter().zip(held.iter().flat_map(Stack::files)).enumerate()
+        {
+            let known = reader.check.damage.len();
             reader.read_checkpoint_file(place, file, |_, images| {
                 io::copy(images, &mut io::sink()).map(drop)
             })?;
+            if reader.check.damage.len() > known {
+                held.note_damage(&"a verification cannot read it");
+            }
         }
         wait_for_appends(&storage.control, &partition_files.archive, proof.archive_end())?;
         let damaged = reader.read_archive(proof, &storage.remote)?;
-        damaged.into_iter().for_each(|at| partition_files.archive.note_damage(at));
+        if let Some(at) = damaged {
+            partition_files.archive.check(at..ArchiveOffset(at.0 + 1), &storage.control);
+        }
         Ok(())
     })
 }
@@ -133,7 +141,11 @@ impl<'a, 'b> Reader<'a, 'b> {
             if segments.is_remote(range.start) {
                 bytes = remote.read(partition, &segments, range.clone(), Access::InOrder);
             }
-            if let Err(DamagedRecord(at)) = proof.read(&bytes?) {
+            let bytes = match bytes {
+                Err(error) if is_bad_copy(&error) => Vec::new(),
+                bytes => bytes?,
+            };
+            if let Err(DamagedRecord(at)) = proof.read(&bytes) {
                 let (file, offset) = place_in_archive(partition, at);
                 self.check.damage.push(Damage { part: StoredPart::Archive, file, offset });
                 return Ok(Some(at));
@@ -179,7 +191,7 @@ impl<'a, 'b> Reader<'a, 'b> {
             read(header, &mut images).inspect_err(|_| offset += images.checked_len())
         });
         match read {
-            Err(error) if is_damage(&error) => {
+            Err(error) if is_bad_copy(&error) => {
                 let path = self.checkpoint_path(place);
                 let file =
                     path.strip_prefix(&self.data_dir.dir).unwrap_or(&path).display().to_string();
@@ -202,7 +214,7 @@ struct Metered<'a, 'b> {
 
 impl Read for Metered<'_, '_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let len = self.file.read(buffer)?;
+        let len = self.file.read(buffer).map_err(failed_read)?;
         (self.on_step)(StoredPart::Checkpoint, len).map(|()| len)
     }
 }

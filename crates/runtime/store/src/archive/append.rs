@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering;
 
 use ledger::{ArchiveBatch, ArchiveOffset, Record};
 
-use super::{Archive, Remote, Syncing, sound_records};
+use super::{Archive, RecordStart, Remote, Syncing, sound_records};
 
 /// Counts how often an archive has been truncated. Within one generation the archive only grows, so
 /// a comparison made in that generation still holds.
@@ -110,7 +110,7 @@ impl Archive {
         self.index.truncate(to)?;
         self.end.store(to.0, Ordering::SeqCst);
         self.synced.fetch_min(to.0, Ordering::SeqCst);
-        self.damage.lock().retain(|&at| at < to);
+        self.damage.lock().retain(|at| at.offset() < to);
         self.segments.truncate(to.0)
     }
 
@@ -127,27 +127,9 @@ impl Archive {
         let sound = sound_records(batch.start, held.unwrap_or_default());
         let agrees = sound.bytes.starts_with(&batch.bytes) || batch.bytes.starts_with(&sound.bytes);
         if agrees && sound.end() < end {
-            self.note_damage(sound.end());
+            self.note_damage(RecordStart::known(sound.end()));
         }
         !agrees
-    }
-
-    /// Whether the batch would change a valid, confirmed record, even one that follows some
-    /// corruption.
-    pub fn changes_a_valid_record(&self, batch: &ArchiveBatch) -> bool {
-        let end = self.confirmed().0.min(batch.end().0 + Record::LEN_MAX as u64);
-        let held = self.segments.read_what_exists(batch.start.0..end).unwrap_or_default();
-        let mut offset = 0;
-        while offset < held.len().min(batch.bytes.len()) {
-            match Record::decode(&held[offset..], ArchiveOffset(batch.start.0 + offset as u64)) {
-                Ok((_, len)) if batch.bytes[offset..].starts_with(&held[offset..offset + len]) => {
-                    offset += len
-                }
-                Ok(_) => return true,
-                Err(_) => offset += 1,
-            }
-        }
-        false
     }
 
     /// A hash of some bytes, by which two archives are compared without copying them.

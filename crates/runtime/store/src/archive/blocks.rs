@@ -4,7 +4,7 @@ use foldhash::HashMap;
 use ledger::{ArchiveOffset, PartitionId, Record};
 
 use super::segments::LastRead;
-use super::{Archive, Remote};
+use super::{Archive, RecordStart, Remote};
 
 const BLOCK_LEN: u64 = 8 << 10;
 const HELD_BYTES_MAX: u64 = 4 << 20;
@@ -58,7 +58,8 @@ impl Blocks {
             *block = local.or_else(|_| archive.read_bytes(range, remote)).unwrap_or_default();
         }
         let decoded = Record::decode(block.get((at.0 - start) as usize..).unwrap_or_default(), at);
-        decoded.inspect_err(|_| archive.note_damage(at)).ok().map(|(record, _)| record)
+        let note_damage = |_: &_| archive.note_damage(RecordStart::known(at));
+        decoded.inspect_err(note_damage).ok().map(|(record, _)| record)
     }
 }
 

@@ -8,7 +8,8 @@ use std::io;
 use ledger::ArchiveOffset;
 use objects::SEGMENT_LEN;
 
-use super::Archive;
+use super::{Archive, RecordStart};
+use crate::control::Control;
 
 /// At the scrub's slowest pace, a month of full load takes three minutes.
 const STEP_SEGMENTS: u64 = 256;
@@ -21,7 +22,7 @@ impl Archive {
     }
 
     /// Looks at some segments from this one on, and moves it past them.
-    pub fn take_inventory(&self, next: &mut u64) {
+    pub fn take_inventory(&self, next: &mut u64, control: &Control) {
         let local = self.watermark().offset();
         let first = (*next).max(local.0 / SEGMENT_LEN);
         *next = (first + STEP_SEGMENTS).min(self.confirmed().0 / SEGMENT_LEN);
@@ -30,10 +31,10 @@ impl Archive {
         for segment in (first..*next).filter(|&it| len_of(it) < SEGMENT_LEN) {
             let hole = ArchiveOffset(segment * SEGMENT_LEN + len_of(segment));
             if hole <= local {
-                self.note_damage(local);
+                self.note_damage(RecordStart::known(local));
             } else if segment == local.0 / SEGMENT_LEN || len_of(segment - 1) == SEGMENT_LEN {
                 // A repair goes on through any that are missing after this one.
-                self.scrub_around(hole..ArchiveOffset(hole.0 + 1));
+                self.check(hole..ArchiveOffset(hole.0 + 1), control);
             }
         }
     }
@@ -67,7 +68,9 @@ mod tests {
         assert!(Archive::verify_len(&data_dir, partition, end).is_err());
         let archive = Archive::open(&data_dir, partition, end, runs).unwrap();
         assert!(archive.end() == end && !archive.has_noted_damage());
-        archive.take_inventory(&mut 0);
-        assert!(matches!(archive.damage_to_repair()[..], [at] if starts.contains(&at)));
+        archive.take_inventory(&mut 0, &Control::new(dir.path().into(), drop, drop));
+        assert!(
+            matches!(archive.damage_to_repair()[..], [at] if starts.contains(&at.offset()) || at.offset() == batch.end())
+        );
     }
 }

@@ -10,7 +10,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use ledger::{ArchiveBatch, ArchiveOffset, PartitionId, Record, Watermark};
+use ledger::{ArchiveBatch, ArchiveOffset, PartitionId, Watermark};
 use objects::{Name, Stores};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -149,7 +149,6 @@ impl Archive {
         }
         let end = end.min(self.watermark().offset()).0.clamp(from.0, from.0 + STEP_LEN as u64);
         let bytes = remote.read(self.partition, &self.segments, from.0..end, Access::InOrder)?;
-        Record::check_format(&bytes, from)?;
         Ok(sound_records(from, bytes))
     }
 
@@ -159,15 +158,21 @@ impl Archive {
         if !self.is_remote(from) || self.index.is_flush_due() {
             return Ok(false);
         }
-        self.index.add(&self.read_anywhere(from, self.confirmed(), remote)?);
+        let batch = self.read_anywhere(from, self.confirmed(), remote)?;
+        if batch.bytes.is_empty() {
+            let what = format!("this release cannot read the old record at byte {}", from.0);
+            return Err(io::Error::other(what));
+        }
+        self.index.add(&batch);
         Ok(self.index.through() > from)
     }
 
     /// Makes the stored index reach this offset if it can, and returns whether it does.
     pub fn store_index_through(&self, offset: ArchiveOffset) -> io::Result<bool> {
         let _maintenance = self.index_maintenance.lock();
+        self.index.drop_damaged_runs()?;
         if self.index.stored_through() < offset && offset <= self.index.through() {
-            self.index.flush(|through| self.sync(through))?;
+            self.index.unless_damaged(self.index.flush(|through| self.sync(through)))?;
         }
         Ok(offset <= self.index.stored_through())
     }
@@ -177,7 +182,7 @@ impl Archive {
         assert!(watermark.offset() <= self.confirmed(), "unconfirmed records may yet be replaced");
         let _deleting = self.old_segments.lock();
         self.segments.raise_watermark(watermark)?;
-        self.damage.lock().retain(|&at| at >= watermark.offset());
+        self.damage.lock().retain(|at| at.offset() >= watermark.offset());
         self.segments.remove_remote(|file| reaper.close(file))
     }
 }

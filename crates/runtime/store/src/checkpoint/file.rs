@@ -1,19 +1,19 @@
 //! One file of a checkpoint: a header, and then one or more images, each as changes to the one
 //! before.
 
+use std::fmt::Display;
 use std::io::{self, Read};
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fs_err::File;
-use fs_err::os::unix::fs::FileExt;
 use ledger::{ArchiveOffset, CheckpointImage, Epoch, UnknownFormat};
 use replication::Applied;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Pacer;
-use crate::error::unknown_format;
-use crate::files::{Reaper, ThrottledWriter};
+use crate::error::{failed_read, is_bad_copy, unknown_format};
+use crate::files::{Reaper, ThrottledWriter, read_some};
 use crate::frame::{self, FrameReader, FrameWriter};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -62,7 +62,7 @@ impl<'a> Draft<'a> {
 
 pub struct CheckpointFile {
     pub header: Header,
-    /// Whether the scrub has failed to read it. No changes are then stored on top of it.
+    /// Whether a reader has failed to read it. No changes are then stored on top of it.
     pub is_damaged: AtomicBool,
     /// Taken only on drop.
     file: Option<File>,
@@ -78,6 +78,14 @@ impl CheckpointFile {
         let mut file = File::options().read(true).write(reaper.is_some()).open(path)?;
         let header = frame::read_value(&mut file).map_err(|error| in_file(&file, error))?;
         Ok(Self { header, is_damaged: false.into(), file: Some(file), reaper })
+    }
+
+    /// It needs no peer. The state is in memory, and the next checkpoint will be a full one.
+    pub fn note_damage(&self, error: &dyn Display) {
+        if !self.is_damaged.swap(true, Relaxed) {
+            let index = self.header.applied.index;
+            tracing::warn!(index, %error, "a checkpoint is damaged; the next one will replace all of it");
+        }
     }
 
     pub fn len(&self) -> io::Result<u64> {
@@ -125,9 +133,11 @@ impl Drop for CheckpointFile {
 
 fn in_file(file: &File, error: io::Error) -> io::Error {
     let path = file.path().display();
+    let named = io::Error::new(error.kind(), format!("{path}: {error}"));
     match unknown_format(&error) {
         Some(UnknownFormat(what)) => UnknownFormat(format!("{path}: {what}")).into(),
-        None => io::Error::new(error.kind(), format!("{path}: {error}")),
+        None if is_bad_copy(&error) => failed_read(named),
+        None => named,
     }
 }
 
@@ -139,6 +149,6 @@ struct ReadAt<'a> {
 
 impl Read for ReadAt<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.file.read_at(buffer, self.offset).inspect(|&len| self.offset += len as u64)
+        read_some(self.file, buffer, self.offset).inspect(|&len| self.offset += len as u64)
     }
 }

@@ -10,7 +10,6 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use fs_err::File;
-use fs_err::os::unix::fs::FileExt;
 use replication::disk::Entry;
 use replication::{GroupId, LogId};
 use serde::Deserialize;
@@ -20,6 +19,7 @@ use super::marks::Marks;
 use super::record::{self, Found, Label, Record};
 use super::{Salvage, segment};
 use crate::error::damage;
+use crate::files::read_at;
 
 #[derive(Deserialize)]
 struct EarlierManifest {
@@ -109,7 +109,7 @@ impl EarlierLog {
     /// An error here is no damage, which would cost the log: the record was intact a moment ago.
     fn record(&self, (file, place): &(usize, Range<usize>)) -> io::Result<Record> {
         let mut bytes = vec![0; place.len()];
-        self.files[*file].read_exact_at(&mut bytes, place.start as u64)?;
+        read_at(&self.files[*file], &mut bytes, place.start as u64)?;
         Record::decode(&bytes)
             .ok_or_else(|| io::Error::other("the log has changed while it was read"))
     }

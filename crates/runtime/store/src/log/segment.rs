@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use fs_err::File;
-use fs_err::os::unix::fs::FileExt;
 use replication::disk::Entry;
 use replication::{GroupId, LogId};
 
@@ -17,6 +16,7 @@ use super::manifest::{Manifest, Origin};
 use super::record::Record;
 use super::sector::{self, BODY_LEN, PAGE_LEN, SECTOR_LEN};
 use crate::error::damage;
+use crate::files::read_at;
 
 pub const EXTENSION: &str = "wal";
 
@@ -172,7 +172,7 @@ impl Stretch {
         let stream = place.start as usize..place.end as usize;
         let sectors = sector::holding(&stream);
         let mut bytes = vec![0; sectors.len() * SECTOR_LEN];
-        self.file.read_exact_at(&mut bytes, (sectors.start * SECTOR_LEN) as u64)?;
+        read_at(&self.file, &mut bytes, (sectors.start * SECTOR_LEN) as u64)?;
         sector::keep_bodies(&mut bytes);
         bytes.drain(..stream.start % BODY_LEN);
         bytes.truncate(stream.len());

@@ -20,7 +20,7 @@ use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::sector::{self, PAGE_LEN, SECTOR_LEN, Sector};
 use super::segment::{self, Segment};
-use crate::files::{Reaper, STEP_LEN, existing, sync_dir};
+use crate::files::{Reaper, STEP_LEN, existing, read_at, sync_dir};
 
 const SPARE: &str = "spare";
 const SPARES_MAX: usize = 12;
@@ -147,7 +147,7 @@ fn write_blank(path: &Path, len: u64, step_len: usize, on_step: OnStep) -> io::R
     Ok(())
 }
 
-/// A damaged sector could later pass for a damaged last write.
+/// A damaged sector could later pass for a damaged last write, and one that cannot be read would stop a start.
 fn is_reusable(spare: &Path, len_min: u64, on_step: OnStep) -> io::Result<bool> {
     let file = File::open(spare)?;
     let (len, mut step) = (file.metadata()?.len() as usize, vec![0; STEP_LEN]);
@@ -156,7 +156,9 @@ fn is_reusable(spare: &Path, len_min: u64, on_step: OnStep) -> io::Result<bool> 
     }
     for start in (0..len).step_by(STEP_LEN) {
         let step = &mut step[..STEP_LEN.min(len - start)];
-        file.read_exact_at(step, start as u64)?;
+        if read_at(&file, step, start as u64).is_err() {
+            return Ok(false);
+        }
         let mut sectors = step.chunks(SECTOR_LEN).zip(start / SECTOR_LEN..);
         if sectors.any(|(bytes, place)| Sector::of(bytes, 0, place) == Sector::Damaged) {
             return Ok(false);

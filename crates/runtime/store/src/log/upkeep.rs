@@ -14,6 +14,7 @@ use super::segment::Segment;
 use super::supply::OnStep;
 use super::{Log, ignore_damage};
 use crate::control::{Control, Pacer};
+use crate::error::{is_bad_copy, is_damage};
 use crate::files::{Reaper, STEP_LEN};
 
 /// Segments grow with the log from this length, so that a small log stays small.
@@ -41,7 +42,11 @@ impl Log {
             } else if !self.supply.is_full() {
                 self.supply.prepare(len, reaper, on_step)?;
             } else if let Some(number) = self.sparse_segment(kept_from) {
-                self.copy_forward(number, on_step)?;
+                match self.copy_forward(number, on_step) {
+                    // The error may pass, so the entry stays where it is. A later call tries again.
+                    Err(error) if is_bad_copy(&error) => return ignore_damage(Err(error)),
+                    copied => copied?,
+                }
             } else {
                 return Ok(());
             }
@@ -89,11 +94,14 @@ impl Log {
             let mut batch = Batch::default();
             while let Some((stretch, index)) = entries.next_if(|_| batch.stream.len() < STEP_LEN) {
                 let start = batch.stream.len();
-                ignore_damage(stretch.record(index).map(|record| {
-                    batch.stream.extend(record);
-                    let place = start..batch.stream.len();
-                    batch.entries.push((stretch.group, stretch.origin, index, place));
-                }))?;
+                match stretch.record(index) {
+                    Err(error) if is_damage(&error) => ignore_damage(Err(error))?,
+                    record => {
+                        batch.stream.extend(record?);
+                        let place = start..batch.stream.len();
+                        batch.entries.push((stretch.group, stretch.origin, index, place));
+                    }
+                }
             }
             let written = self.appender.lock().append(self, LogWrite::default(), Some(batch))?;
             on_step(written.len)?;

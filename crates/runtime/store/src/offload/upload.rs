@@ -8,7 +8,7 @@ use objects::{CONTENT_LEN, SEGMENT_LEN};
 use replication::NodeId;
 
 use super::Deferred;
-use crate::archive::{Archive, Remote, id_table, series, sound_records};
+use crate::archive::{Archive, id_table, series, sound_records};
 use crate::control::Pacer;
 use crate::partitions::{PartitionFiles, Storage};
 use crate::state_transfer;
@@ -70,10 +70,12 @@ fn content(
     let mut pacer = Pacer::new(&storage.control, READ_BYTES_PER_SECOND);
     let mut bytes = Vec::with_capacity(CONTENT_LEN as usize);
     for at in (segment * SEGMENT_LEN..(segment + 1) * SEGMENT_LEN).step_by(READ_STEP_LEN as usize) {
-        bytes.extend(files.archive.read_bytes(at..at + READ_STEP_LEN, Some(&storage.remote))?);
+        let read = files.archive.read_bytes(at..at + READ_STEP_LEN, Some(&storage.remote));
+        let step = ArchiveOffset(at)..ArchiveOffset(at + READ_STEP_LEN);
+        bytes.extend(read.inspect_err(|_| _ = files.archive.check(step, &storage.control))?);
         pacer.spend(READ_STEP_LEN as usize)?;
     }
-    let records = records_ending_in(&files.archive, &storage.remote, after, &bytes)?;
+    let records = records_ending_in(storage, &files.archive, after, &bytes)?;
     bytes.extend(id_table::build(key, segment, &records.decisions));
     Ok((bytes, records.end()))
 }
@@ -81,8 +83,8 @@ fn content(
 /// Checks every record that has a byte in the segment after the watermark, and returns those that do not
 /// run on into the next.
 fn records_ending_in(
+    storage: &Storage,
     archive: &Archive,
-    remote: &Remote,
     after: &Watermark,
     segment: &[u8],
 ) -> Result<ArchiveBatch, Deferred> {
@@ -90,13 +92,14 @@ fn records_ending_in(
     if start.checked_sub(from.0).is_none_or(|before| before > Record::LEN_MAX as u64) {
         return Err(Deferred::Damaged);
     }
-    let (end, read) = (start + SEGMENT_LEN, |range| archive.read_bytes(range, Some(remote)));
+    let (end, read) =
+        (start + SEGMENT_LEN, |range| archive.read_bytes(range, Some(&storage.remote)));
     let whole = sound_records(from, [&read(from.0..start)?, segment].concat());
     let last = whole.end();
     let straddling = read(last.0..archive.confirmed().0.min(last.0 + Record::LEN_MAX as u64))?;
     if last.0 < end && !Record::decode(&straddling, last).is_ok_and(|it| last.0 + it.1 as u64 > end)
     {
-        archive.note_damage(last);
+        archive.check(last..ArchiveOffset(last.0 + 1), &storage.control);
         return Err(Deferred::Damaged);
     }
     Ok(whole)

@@ -10,7 +10,7 @@ use ledger::ArchiveOffset;
 use node::disk::Done;
 
 use super::Failure::{self, Disk, Peer};
-use super::{Holdings, Request, ask, receive_records};
+use super::{Comparison, Holdings, Request, ask, compare, receive_records};
 use crate::archive::{Archive, RunOffer};
 use crate::files::STEP_LEN;
 use crate::offload::delete::{delete, leave_gap_to_stores};
@@ -106,15 +106,10 @@ impl Turn<'_> {
 
     /// Compares the last records that both have. A peer of another history has valid records too.
     fn has_our_history(&mut self, theirs: &Holdings) -> io::Result<bool> {
-        let Archive { partition, .. } = *self.archive;
-        let to = self.archive.confirmed().min(theirs.confirmed);
-        let from = self.archive.last_bytes_before(to).start;
-        if from >= to {
-            return Ok(false);
-        }
-        let theirs: Option<u128> =
-            ask(&mut self.stream, &Request::Fingerprint { partition, from, to })?;
-        Ok(theirs.is_some() && theirs == self.archive.fingerprint(from..to, &self.storage.remote))
+        let archive = self.archive;
+        let last = archive.last_bytes_before(archive.confirmed().min(theirs.confirmed));
+        Ok(!last.is_empty()
+            && compare(self.storage, archive, &mut self.stream, last)? == Comparison::Same)
     }
 
     fn copy_run(&mut self, offer: &RunOffer) -> Result<(), Failure> {
@@ -134,7 +129,11 @@ impl Turn<'_> {
             }
             copy.push(&step).map_err(Disk)?;
         }
-        self.archive.finish_run_copy(copy).map_err(Disk)
+        if self.archive.finish_run_copy(copy).map_err(Disk)? {
+            return Ok(());
+        }
+        tracing::warn!(partition = partition.0, "a copy of a peer's ID index could not be used");
+        Err(Peer(io::Error::other("the peer's run is damaged, or no longer fits")))
     }
 
     fn copy_records(

@@ -15,11 +15,13 @@ use node::disk::{Checkpoint, Done};
 use replication::NodeId;
 
 use super::Failure::{self, Disk, Peer};
-use super::{Holdings, Offer, Request, ask, receive_records, report_gaps};
+use super::{
+    Comparison, Holdings, Offer, Request, ask, compare, is_same, receive_records, report_gaps,
+};
 use crate::archive::{Gap, Generation, Remote};
 use crate::checkpoint::{Author, Header, Stack};
 use crate::control::{Control, Pacer};
-use crate::error::{is_damage, unknown_format};
+use crate::error::{is_bad_copy, unknown_format};
 use crate::files::STEP_LEN;
 use crate::frame::{self, FrameReader};
 use crate::partitions::{PartitionFiles, Storage};
@@ -93,7 +95,7 @@ impl Fetch<'_> {
         }
         for round in 0..ROUNDS_MAX {
             let offer = self.ask(Request::Offer(archive.partition)).map_err(Peer)?;
-            self.check_history(&theirs, offer.header.archive_end).map_err(Peer)?;
+            self.check_history(storage, &theirs, offer.header.archive_end).map_err(Peer)?;
             if offer.header.archive_end <= self.agreed {
                 break;
             }
@@ -107,7 +109,7 @@ impl Fetch<'_> {
         self.copy_archive(draft.header().archive_end)?;
         // The source only logs a connection that ends without this.
         drop(frame::write_value(&mut self.stream, &Request::Close));
-        let is_the_peers = |error: &_| is_damage(error) || unknown_format(error).is_some();
+        let is_the_peers = |error: &_| is_bad_copy(error) || unknown_format(error).is_some();
         let blame = |error| if is_the_peers(&error) { Peer(error) } else { Disk(error) };
         let checkpoint = draft.load(archive.partition).map_err(blame)?;
         if !archive.confirm_copy(draft.header().archive_end, self.generation) {
@@ -182,9 +184,11 @@ impl Fetch<'_> {
     /// Every step is compared, since two histories may differ in the middle and end alike.
     fn skip_matching_prefix(&mut self, to: ArchiveOffset) -> Result<(), Failure> {
         let archive = &self.partition_files.archive;
-        while let end = archive.read_valid(self.agreed, archive.end().min(to)).map_err(Disk)?.end()
+        // What cannot be read is copied again.
+        while let Ok(held) = archive.read_valid(self.agreed, archive.end().min(to))
+            && let end = held.end()
             && end > self.agreed
-            && self.is_same(self.agreed, end).map_err(Peer)?
+            && is_same(archive, self.remote, &mut self.stream, self.agreed..end).map_err(Peer)?
         {
             self.agreed = end;
             self.progress.advance(0);
@@ -193,36 +197,25 @@ impl Fetch<'_> {
         Ok(())
     }
 
-    /// Fails if the source disagrees with the end of our confirmed records, which must never be
-    /// replaced. A corrupt record on either side has the same effect, so each side looks for one, and
-    /// has it repaired for a later fetch.
-    fn check_history(&mut self, theirs: &Holdings, offered: ArchiveOffset) -> io::Result<()> {
-        let to = self.agreed.min(offered);
+    /// Fails if the source disagrees with the end of our confirmed records, which must never be replaced.
+    fn check_history(
+        &mut self,
+        storage: &Storage,
+        theirs: &Holdings,
+        offered: ArchiveOffset,
+    ) -> io::Result<()> {
         let archive = &self.partition_files.archive;
-        let from = archive.last_bytes_before(to).start;
-        if self.is_same(from, to)? {
-            return Ok(());
-        }
-        if archive.is_remote(from) || from < theirs.watermark.offset() {
-            return Err(io::Error::other(
-                "an object store cannot be read, or the histories differ",
-            ));
-        }
-        archive.scrub_around(from..to);
-        if archive.has_noted_damage() {
-            return Err(io::Error::other("the archive here must be repaired first"));
-        }
-        Err(archive.other_history())
-    }
-
-    fn is_same(&mut self, from: ArchiveOffset, to: ArchiveOffset) -> io::Result<bool> {
-        let archive = &self.partition_files.archive;
-        frame::write_value(
-            &mut self.stream,
-            &Request::Fingerprint { partition: archive.partition, from, to },
-        )?;
-        let theirs: Option<u128> = frame::read_value(&mut self.stream)?;
-        Ok(theirs.is_some() && theirs == archive.fingerprint(from..to, self.remote))
+        let last = archive.last_bytes_before(self.agreed.min(offered));
+        let is_remote = archive.is_remote(last.start) || last.start < theirs.watermark.offset();
+        Err(io::Error::other(match compare(storage, archive, &mut self.stream, last)? {
+            Comparison::Same => return Ok(()),
+            Comparison::DamagedHere => "the archive here must be repaired first",
+            Comparison::DamagedThere => "the peer's archive must be repaired first",
+            Comparison::Different if is_remote => {
+                "an object store cannot be read, or the histories differ"
+            }
+            Comparison::Different => return Err(archive.other_history()),
+        }))
     }
 
     /// Keeps the copy from outrunning the index, unless that is itself waiting for a peer.

@@ -17,8 +17,9 @@ use replication::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::archive::{RunOffer, sound_records};
+use crate::archive::{Archive, Remote, RunOffer, sound_records};
 use crate::checkpoint::Header;
+use crate::partitions::Storage;
 use crate::{Peers, frame};
 pub use backfill::{backfill, report_gaps};
 pub use fetch::fetch;
@@ -47,6 +48,8 @@ enum Request {
     Holdings(PartitionId),
     /// Answered with `Archive::read_run`.
     Run { partition: PartitionId, salt: u64, from: u64 },
+    /// Answered with `Archive::check` of up to a step of bytes, whose fingerprints have differed.
+    Check { partition: PartitionId, from: ArchiveOffset, to: ArchiveOffset },
 }
 
 /// Describes the source's archive and its index.
@@ -66,6 +69,48 @@ enum Failure {
 fn ask<T: DeserializeOwned>(stream: &mut (impl Read + Write), request: &Request) -> io::Result<T> {
     frame::write_value(stream, request)?;
     frame::read_value(stream)
+}
+
+/// How the last bytes of two archives compare.
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum Comparison {
+    Same,
+    /// Both are intact as far as they are on the disks.
+    Different,
+    /// One side has found damage, or cannot tell. Once that has been repaired, they may be the same.
+    DamagedHere,
+    DamagedThere,
+}
+
+/// Compares a few confirmed bytes. A corrupt record would make them differ until the scrub came by, so each side
+/// then looks for one.
+fn compare(
+    storage: &Storage,
+    archive: &Archive,
+    stream: &mut (impl Read + Write),
+    Range { start: from, end: to }: Range<ArchiveOffset>,
+) -> io::Result<Comparison> {
+    let partition = archive.partition;
+    Ok(if is_same(archive, &storage.remote, stream, from..to)? {
+        Comparison::Same
+    } else if !archive.check(from..to, &storage.control) {
+        Comparison::DamagedHere
+    } else if !ask::<bool>(stream, &Request::Check { partition, from, to })? {
+        Comparison::DamagedThere
+    } else {
+        Comparison::Different
+    })
+}
+
+fn is_same(
+    archive: &Archive,
+    remote: &Remote,
+    stream: &mut (impl Read + Write),
+    Range { start: from, end: to }: Range<ArchiveOffset>,
+) -> io::Result<bool> {
+    let theirs: Option<u128> =
+        ask(stream, &Request::Fingerprint { partition: archive.partition, from, to })?;
+    Ok(theirs.is_some() && theirs == archive.fingerprint(from..to, remote))
 }
 
 /// Describes the source's newest checkpoint.

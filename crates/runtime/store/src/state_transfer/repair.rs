@@ -18,13 +18,13 @@ pub fn repair(archive: &Archive, peers: &dyn Peers) -> io::Result<bool> {
     let partition = archive.partition;
     for at in archive.damage_to_repair() {
         for source in peers.sources(partition) {
-            if let Ok(batch) = ask(peers, source, partition, at)
+            if let Ok(batch) = ask(peers, source, partition, at.offset())
                 && !archive.changes_a_valid_record(&batch)
             {
-                archive.repair(&batch)?;
+                archive.repair(at, &batch)?;
                 tracing::info!(
                     partition = partition.0,
-                    byte = at.0,
+                    byte = at.offset().0,
                     from = source.0,
                     "repaired the archive"
                 );

@@ -1,11 +1,12 @@
 //! Answers a peer that is fetching or repairing.
 
 use std::io::{self, Read, Write};
+use std::ops::Range;
 
-use ledger::{ArchiveOffset, Record};
+use ledger::ArchiveOffset;
 
 use super::{BYTES_PER_SECOND, Holdings, Offer, Request};
-use crate::archive::{Archive, Remote};
+use crate::archive::Archive;
 use crate::checkpoint::{Header, Stack};
 use crate::control::Pacer;
 use crate::files::STEP_LEN;
@@ -31,26 +32,20 @@ pub fn serve(storage: &Storage, mut stream: impl Read + Write) -> io::Result<()>
                 }
             }
             Request::Archive { partition, from, to } => {
-                send_records(
-                    &mut stream,
-                    &partition_files(partition)?.archive,
-                    &storage.remote,
-                    from..to,
-                    &mut pacer,
-                )?;
+                let archive = &partition_files(partition)?.archive;
+                send_records(&mut stream, storage, archive, from..to, &mut pacer)?;
             }
             Request::Fingerprint { partition, from, to } => {
                 let archive = &partition_files(partition)?.archive;
-                let is_proper =
-                    from <= to && to <= archive.confirmed() && to.0 - from.0 <= STEP_LEN as u64;
-                // Nothing else would read these records, and the peer can only see that they differ.
-                if is_proper && to.0 - from.0 <= Record::LEN_MAX as u64 {
-                    archive.scrub_around(from..to);
-                }
-                frame::write_value(
-                    &mut stream,
-                    &is_proper.then(|| archive.fingerprint(from..to, &storage.remote)).flatten(),
-                )?;
+                let fingerprint = is_proper(archive, from..to)
+                    .then(|| archive.fingerprint(from..to, &storage.remote));
+                frame::write_value(&mut stream, &fingerprint.flatten())?;
+            }
+            Request::Check { partition, from, to } => {
+                let archive = &partition_files(partition)?.archive;
+                let is_intact =
+                    is_proper(archive, from..to) && archive.check(from..to, &storage.control);
+                frame::write_value(&mut stream, &is_intact)?;
             }
             Request::Digest { partition, after } => {
                 let digest = digest(storage, &*partition_files(partition)?, &after);
@@ -73,6 +68,10 @@ pub fn serve(storage: &Storage, mut stream: impl Read + Write) -> io::Result<()>
     }
 }
 
+fn is_proper(archive: &Archive, Range { start, end }: Range<ArchiveOffset>) -> bool {
+    start <= end && end <= archive.confirmed() && end.0 - start.0 <= STEP_LEN as u64
+}
+
 /// The files' images are sent one after another, and make one file at the other end.
 fn send_offer(stream: &mut impl Write, newest: Option<&Stack>) -> io::Result<()> {
     let offer = |stack: &Stack| {
@@ -85,8 +84,9 @@ fn send_offer(stream: &mut impl Write, newest: Option<&Stack>) -> io::Result<()>
 fn send_images(stream: &mut impl Write, checkpoint: &Stack, pacer: &mut Pacer) -> io::Result<()> {
     let (mut sent, mut step) = (FrameWriter::new(stream)?, vec![0; STEP_LEN]);
     for file in checkpoint.files() {
-        let mut images = file.images()?;
-        while let len @ 1.. = images.read(&mut step)? {
+        let note_damage = |error: &io::Error| file.note_damage(error);
+        let mut images = file.images().inspect_err(note_damage)?;
+        while let len @ 1.. = images.read(&mut step).inspect_err(note_damage)? {
             sent.write_all(&step[..len])?;
             pacer.spend(len)?;
         }
@@ -96,18 +96,21 @@ fn send_images(stream: &mut impl Write, checkpoint: &Stack, pacer: &mut Pacer) -
 
 fn send_records(
     stream: &mut impl Write,
+    storage: &Storage,
     archive: &Archive,
-    remote: &Remote,
-    mut wanted: std::ops::Range<ArchiveOffset>,
+    mut wanted: Range<ArchiveOffset>,
     pacer: &mut Pacer,
 ) -> io::Result<()> {
     while !wanted.is_empty() {
-        let mut batch = archive.read_confirmed(wanted.start)?;
-        if archive.is_remote(wanted.start) {
-            batch = archive.read_anywhere(wanted.start, archive.confirmed(), remote)?;
+        let from = wanted.start;
+        let read = archive.read_anywhere(from, archive.confirmed(), &storage.remote);
+        let is_stuck = !read.as_ref().is_ok_and(|batch| batch.end() > from);
+        if is_stuck && from < archive.confirmed() && !archive.is_remote(from) {
+            archive.check(from..ArchiveOffset(from.0 + 1), &storage.control);
         }
+        let batch = read?;
         frame::write_bytes(stream, &batch.bytes)?;
-        if batch.bytes.is_empty() {
+        if is_stuck {
             break;
         }
         pacer.spend(batch.bytes.len())?;

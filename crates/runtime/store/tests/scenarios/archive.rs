@@ -18,18 +18,18 @@ use crate::machine::{Machine, PARTITION, cut, files_in, flip, len_of, open_books
 
 const FIRST_SEGMENT: &str = "archive/0/000000000000.segment";
 /// Enough that some of the index is on disk.
-const MANY: usize = 100_000;
+pub const MANY: usize = 100_000;
 
-fn sample(decisions: &[Settled], gap: usize) -> Vec<Settled> {
+pub fn sample(decisions: &[Settled], gap: usize) -> Vec<Settled> {
     decisions.iter().step_by(gap).copied().collect()
 }
 
-fn runs(machine: &Machine) -> Vec<PathBuf> {
+pub fn runs(machine: &Machine) -> Vec<PathBuf> {
     let files = fs::read_dir(machine.path("index/0")).unwrap().map(|entry| entry.unwrap().path());
     files.filter(|path| path.extension().is_some_and(|it| it == "run")).collect()
 }
 
-fn wait_for_a_run(machine: &Machine) -> PathBuf {
+pub fn wait_for_a_run(machine: &Machine) -> PathBuf {
     wait_until("the index has a run", || !runs(machine).is_empty());
     runs(machine).into_iter().min().unwrap()
 }

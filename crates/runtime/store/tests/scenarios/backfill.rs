@@ -166,3 +166,17 @@ fn a_gap_that_a_failed_fetch_has_left_gives_way_to_the_nodes_own_records() {
     assert!(machine.archive_bytes() == source.archive_bytes());
     machine.expect_to_recall(&decisions);
 }
+
+/// The source has read that page at its start, and no lookup or merge reads it again.
+#[test]
+fn a_source_rebuilds_a_run_whose_header_is_damaged_and_does_not_send_it_for_ever() {
+    let (source, _, decisions) = source();
+    let (machine, _) = newcomer_with_a_gap(&source);
+    let run = crate::archive::wait_for_a_run(&source);
+    flip(&run, 1_000);
+    machine.wire.hide_sources(false);
+    wait_until("the gap is closed", || !machine.path(GAP).exists());
+    let_it_backfill(&machine);
+    machine.expect_to_recall(&decisions);
+    wait_until("the source drops the run", || !fs::read(&run).is_ok_and(|it| it[1_000] != 0));
+}

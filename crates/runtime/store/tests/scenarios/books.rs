@@ -68,7 +68,11 @@ impl Books {
     }
 
     pub fn settle(&mut self, count: usize) -> (ArchiveBatch, Vec<Settled>) {
-        let transfers: Vec<_> = (0..count).map(|_| self.fresh_transfer()).collect();
+        let transfers = (0..count).map(|_| self.fresh_transfer()).collect();
+        self.settle_these(transfers)
+    }
+
+    pub fn settle_these(&mut self, transfers: Vec<Transfer>) -> (ArchiveBatch, Vec<Settled>) {
         let (origin, absent_below) = (CallRef(0), self.ledger.archive_end());
         let command = |&transfer| Command::Transfer(Request { transfer, origin, absent_below });
         self.execute(transfers.iter().map(command).collect());
@@ -82,7 +86,7 @@ impl Books {
         (batch, settled)
     }
 
-    fn fresh_transfer(&mut self) -> Transfer {
+    pub fn fresh_transfer(&mut self) -> Transfer {
         let id = self.fresh_id();
         let first = (self.ids_tried * 7_919) as usize;
         let [debit, credit] =

@@ -8,7 +8,7 @@ use std::time::Duration;
 use node::disk::{Done, Job};
 use replication::NodeId;
 
-use crate::machine::{Machine, PARTITION, cut, flip, len_of, open_books, wait_until};
+use crate::machine::{Machine, PARTITION, cut, flip, len_of, open_books, overwrite, wait_until};
 
 const FIRST_SEGMENT: &str = "archive/0/000000000000.segment";
 /// The most that is in flight when a fetch is cut off, with room for the protocol's own bytes.
@@ -175,4 +175,30 @@ fn a_node_that_lost_a_segment_keeps_those_before_it_and_fetches_the_rest() {
     assert!(machine.wire.take_count() < lacking + checkpoint_len(&source) + STEP_LEN);
     assert!(machine.archive_bytes() == source.archive_bytes());
     machine.expect_to_recall(&decisions);
+}
+
+#[test]
+fn long_damage_at_the_end_of_an_archive_does_not_hold_a_fetch_up_until_the_scrub_comes() {
+    let [(machine, ..), (source, mut books, _)] = [(); 2].map(|()| Machine::with_history(10_000));
+    let end = books.ledger.archive_end().0;
+    source.settle(&mut books, 10);
+    source.checkpoint(&books, 20);
+    [&machine, &source].into_iter().for_each(|it| flip(&it.path(FIRST_SEGMENT), 100));
+    machine.connect_to(&source);
+    wait_until("the scrub has met the earlier damage", || machine.wire.connections() > 0);
+
+    overwrite(&machine.path(FIRST_SEGMENT), end - 400_000, &[0; 400_000]);
+    wait_until("the fetch succeeds", || machine.fetch().is_some());
+}
+
+#[test]
+fn no_increment_is_stacked_on_a_checkpoint_that_a_fetch_has_found_damaged() {
+    // The scrub needs seconds to get through this archive, and only then reads the checkpoint.
+    let (source, mut books, _) = Machine::with_history(200_000);
+    let machine = newcomer_at(&source);
+    flip(&source.path("checkpoints/0"), 1_000);
+    assert!(machine.fetch().is_none());
+    source.settle(&mut books, 1);
+    source.checkpoint(&books, 20);
+    assert!(machine.fetch().is_some());
 }

@@ -40,7 +40,7 @@ fn length_at(bytes: &[u8], at: usize) -> usize {
     u32::from_le_bytes(*bytes[at..].first_chunk().unwrap()) as usize
 }
 
-fn archive_record(body: &[u8], at: usize) -> Vec<u8> {
+pub fn archive_record(body: &[u8], at: usize) -> Vec<u8> {
     let framed = [&[body.len() as u8], body].concat();
     [&framed[..], &(crc32fast::hash(&framed) ^ at as u32).to_le_bytes()].concat()
 }

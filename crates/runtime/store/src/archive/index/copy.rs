@@ -82,8 +82,9 @@ impl Archive {
         Ok(RunCopy { file, len: whole_steps * STEP_LEN as u64 })
     }
 
-    /// Makes a whole copy the last run of the index, unless it no longer joins that.
-    pub fn finish_run_copy(&self, copy: RunCopy) -> io::Result<()> {
+    /// Makes a whole copy the last run of the index. Returns false, and deletes the copy, if it is damaged or no
+    /// longer joins.
+    pub fn finish_run_copy(&self, copy: RunCopy) -> io::Result<bool> {
         let _maintenance = self.index_maintenance.lock();
         // The run may reach beyond the checkpoint, and a start trusts the segments under the whole index.
         self.sync(self.confirmed())?;
@@ -92,7 +93,7 @@ impl Archive {
         *self.index.memtable.lock() = Memtable::after(runs.through(), Memtable::room());
         match adopted {
             Err(error) if !is_damage(&error) => Err(error),
-            _ => remove(copy.file.path()),
+            adopted => remove(copy.file.path()).map(|()| matches!(adopted, Ok(true))),
         }
     }
 
@@ -128,7 +129,7 @@ mod tests {
         let offer = source.offer_runs().unwrap().remove(0);
         let mut copy = archive.begin_run_copy(&offer).unwrap();
         copy.push(&source.read_run(offer.salt, 0)).unwrap();
-        archive.finish_run_copy(copy).unwrap();
+        assert!(archive.finish_run_copy(copy).unwrap());
         assert_eq!(archive.index.stored_through(), batch.end());
         assert_eq!(archive.synced.load(Ordering::SeqCst), batch.end().0);
     }

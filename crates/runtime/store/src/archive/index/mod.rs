@@ -28,14 +28,15 @@ use std::io;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use foldhash::{HashMap, HashMapExt};
 use ledger::{ArchiveBatch, ArchiveOffset, Record, StepKey, Timestamp};
 use parking_lot::{Mutex, RwLock};
 
+use crate::error::is_damage;
 pub use copy::RunOffer;
+use pages::DamagedRun;
 pub use runs::{Runs, keyed_hash};
 pub use stamps::of as stamp_of;
 
@@ -93,7 +94,8 @@ pub struct Index {
     runs: RwLock<Runs>,
     /// Never held across I/O.
     memtable: Mutex<Memtable>,
-    damaged: AtomicBool,
+    /// Where the first run begins that must be made again.
+    damaged_from: Mutex<Option<ArchiveOffset>>,
 }
 
 impl Index {
@@ -101,7 +103,7 @@ impl Index {
         Self {
             memtable: Memtable::after(runs.through(), Memtable::room()).into(),
             runs: runs.into(),
-            damaged: false.into(),
+            damaged_from: Mutex::default(),
         }
     }
 
@@ -181,28 +183,44 @@ impl Index {
     }
 
     /// Flushes the memtable to a new run, after `sync` has made the archive durable as far as the
-    /// memtable reaches.
+    /// memtable reaches. If it fails, the IDs go back, or the next run would cover them and not list them.
     pub fn flush(&self, sync: impl FnOnce(ArchiveOffset) -> io::Result<()>) -> io::Result<()> {
         let filling = Memtable::room();
-        let (flushing, through, time) = {
+        let (flushing, Range { start, end: through }, time) = {
             let mut memtable = self.memtable.lock();
-            let Memtable { unmerged, time, .. } = *memtable;
+            let Memtable { unmerged, time, flushed_through, .. } = *memtable;
             let flushing = Arc::new(mem::take(&mut memtable.filling));
             *memtable = Memtable {
                 flushing: flushing.clone(),
                 unmerged,
                 ..Memtable::after(memtable.through, filling)
             };
-            (flushing, memtable.through, time)
+            (flushing, flushed_through..memtable.through, time)
         };
-        sync(through)?;
-        self.runs.read().add(
-            flushing.iter().map(|(&id, &position)| (id, position)),
-            through,
-            time,
-        )?;
-        self.memtable.lock().flushing = Arc::default();
-        Ok(())
+        let decisions = flushing.iter().map(|(&id, &position)| (id, position));
+        let add = |()| self.runs.read().add(decisions.clone(), through, time);
+        let flushed = sync(through).and_then(add);
+        let mut memtable = self.memtable.lock();
+        if flushed.is_err() {
+            memtable.filling.extend(decisions);
+            memtable.flushed_through = start;
+        }
+        memtable.flushing = Arc::default();
+        flushed
+    }
+
+    /// An offset at or before this one at which the index knows that a record begins.
+    pub fn start_before(&self, at: ArchiveOffset) -> ArchiveOffset {
+        let runs = self.runs.read();
+        let memtable = self.memtable.lock();
+        if memtable.through <= at {
+            return memtable.through;
+        }
+        let positions = memtable.filling.values().chain(memtable.flushing.values());
+        let in_memory = positions.copied().filter(|&it| it <= at).max();
+        drop(memtable);
+        let stored = || runs.start_before(at).inspect_err(|error| self.mark_corrupt(error)).ok();
+        in_memory.or_else(stored).unwrap_or_default()
     }
 
     /// Does the merging for up to `ids_max` new IDs, and returns whether more are waiting for theirs.
@@ -219,16 +237,33 @@ impl Index {
         self.runs.read().merge(new_ids, watermark, filter_bytes_max).map(|()| new_ids == ids_max)
     }
 
-    /// Asks the maintenance thread to discard the index and rebuild it. An error that is not
-    /// corruption will recur there, and stop the node.
+    /// Asks the maintenance thread to rebuild the index: from the damaged run on, or else all of it.
     pub fn mark_corrupt(&self, error: &io::Error) {
-        if !self.damaged.swap(true, Ordering::SeqCst) {
-            tracing::warn!(%error, "the ID index is damaged; rebuilding it from the archive");
+        let run = error.get_ref().and_then(|it| it.downcast_ref::<DamagedRun>());
+        let from = run.map(|it| it.covers_from).unwrap_or_default();
+        let mut damaged_from = self.damaged_from.lock();
+        if damaged_from.is_none_or(|marked| from < marked) {
+            *damaged_from = Some(from);
+            tracing::warn!(%error, byte = from.0, "the ID index is damaged; rebuilding it from the archive");
         }
     }
 
-    pub fn take_corrupt_mark(&self) -> bool {
-        self.damaged.swap(false, Ordering::SeqCst)
+    /// The result of a flush or a merge, or `None` if that has met damage, which is then marked. What is left
+    /// as an error is a failed write.
+    pub fn unless_damaged<T>(&self, result: io::Result<T>) -> io::Result<Option<T>> {
+        match result {
+            Err(error) if is_damage(&error) => {
+                self.mark_corrupt(&error);
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    /// Cuts off what has been marked as corrupt.
+    pub fn drop_damaged_runs(&self) -> io::Result<()> {
+        let from = self.damaged_from.lock().take();
+        from.map_or(Ok(()), |from| self.truncate(from))
     }
 
     /// Forgets every decision from this offset onwards, and perhaps earlier ones too.

@@ -5,17 +5,19 @@
 //! the wrong place or the wrong file is detected too.
 //!
 //! Invariant: no byte is returned unchecked. A flipped bit could otherwise hide a used ID.
+//!
+//! Invariant: a read fails only with [`DamagedRun`]. The index is a cache, so no read of it may stop the node.
 
 use std::io;
 use std::os::fd::AsRawFd;
 
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
+use ledger::ArchiveOffset;
 use nix::fcntl::PosixFadviseAdvice::POSIX_FADV_RANDOM;
 use nix::fcntl::posix_fadvise;
 
-use crate::error::damage;
-use crate::files::{STEP_LEN, prefetch};
+use crate::files::{STEP_LEN, prefetch, read_at};
 
 const PAGE_LEN: usize = 4096;
 const WORD_LEN: usize = size_of::<u64>();
@@ -28,6 +30,16 @@ pub type Page = [u64; PAGE_WORDS];
 pub struct PageFile {
     pub file: File,
     pub salt: u64,
+    /// Where the part of the archive begins that its run covers.
+    pub covers_from: ArchiveOffset,
+}
+
+/// A page that is corrupt, missing or unreadable. The runs before its own are still of use.
+#[derive(Debug, thiserror::Error)]
+#[error("{what}")]
+pub struct DamagedRun {
+    pub covers_from: ArchiveOffset,
+    what: String,
 }
 
 impl PageFile {
@@ -43,26 +55,39 @@ impl PageFile {
 
     pub fn read(&self, number: u64) -> io::Result<Page> {
         let mut bytes = [0; PAGE_LEN];
-        self.file.read_exact_at(&mut bytes, number * PAGE_LEN as u64)?;
+        self.fill(&mut bytes, number)?;
         self.decode(&bytes, number)
     }
 
     /// Reads up to one step of these pages.
     pub fn read_step(&self, numbers: std::ops::Range<u64>) -> io::Result<Vec<Page>> {
         let mut pages = vec![[0; PAGE_LEN]; (numbers.end - numbers.start).min(STEP_PAGES) as usize];
-        self.file.read_exact_at(pages.as_flattened_mut(), numbers.start * PAGE_LEN as u64)?;
+        self.fill(pages.as_flattened_mut(), numbers.start)?;
         pages.iter().zip(numbers).map(|(bytes, number)| self.decode(bytes, number)).collect()
     }
 
-    /// One step of the file as it is stored, from the page with this byte on. A run's first page has no salt.
+    /// One step of the file as it is stored, from the page with this byte on.
     pub fn read_encoded(&self, from: u64) -> io::Result<Vec<u8>> {
         let first = from / PAGE_LEN as u64;
-        let left = (self.file.metadata()?.len() / PAGE_LEN as u64).saturating_sub(first);
+        let left = (self.len()? / PAGE_LEN as u64).saturating_sub(first);
         let mut pages = vec![[0; PAGE_LEN]; left.min(STEP_PAGES) as usize];
-        self.file.read_exact_at(pages.as_flattened_mut(), first * PAGE_LEN as u64)?;
-        let mut salted = pages.iter().zip(first..).filter(|&(_, number)| number > 0);
-        salted.try_for_each(|(bytes, number)| self.decode(bytes, number).map(drop))?;
+        self.fill(pages.as_flattened_mut(), first)?;
+        let mut numbered = pages.iter().zip(first..);
+        numbered.try_for_each(|(bytes, number)| self.decode(bytes, number).map(drop))?;
         Ok(pages.into_flattened())
+    }
+
+    pub fn len(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().map_err(|error| self.damage(error))?.len())
+    }
+
+    fn fill(&self, bytes: &mut [u8], first: u64) -> io::Result<()> {
+        read_at(&self.file, bytes, first * PAGE_LEN as u64).map_err(|error| self.damage(error))
+    }
+
+    fn damage(&self, what: impl ToString) -> io::Error {
+        let run = DamagedRun { covers_from: self.covers_from, what: what.to_string() };
+        io::Error::new(io::ErrorKind::InvalidData, run)
     }
 
     pub fn write(&self, first: u64, pages: &[Page]) -> io::Result<()> {
@@ -86,17 +111,18 @@ impl PageFile {
     fn decode(&self, bytes: &[u8; PAGE_LEN], number: u64) -> io::Result<Page> {
         let (body, checksum) = bytes.split_at(PAGE_LEN - WORD_LEN);
         if checksum != self.checksum(body, number) {
-            return Err(damage(format!(
-                "page {number} of {} is damaged",
-                self.file.path().display()
-            )));
+            return Err(
+                self.damage(format!("page {number} of {} is damaged", self.file.path().display()))
+            );
         }
         let words = body.as_chunks().0;
         Ok(std::array::from_fn(|place| u64::from_le_bytes(words[place])))
     }
 
+    /// The first page has no salt, because it holds the salt.
     fn checksum(&self, body: &[u8], number: u64) -> [u8; WORD_LEN] {
-        (u64::from(crc32fast::hash(body)) ^ self.salt.wrapping_add(number)).to_le_bytes()
+        let salt = if number == 0 { 0 } else { self.salt };
+        (u64::from(crc32fast::hash(body)) ^ salt.wrapping_add(number)).to_le_bytes()
     }
 }
 

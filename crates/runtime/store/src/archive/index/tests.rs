@@ -309,3 +309,33 @@ fn a_run_that_is_rewritten_alone_is_there_after_a_start() {
 fn key(id: u128) -> StepKey {
     StepKey::first(TransferId(id))
 }
+
+/// A flush reads the marks of the runs before it, and a deletion asks for a flush.
+#[test]
+fn a_flush_that_meets_a_damaged_run_stops_nothing_and_loses_no_id() {
+    let (dir, data_dir) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let data_dir = DataDir::unlocked(data_dir.path());
+    let archive = Archive::open(&data_dir, PartitionId(0), ALL_LOCAL, open(&dir)).unwrap();
+    let decide = |stamp: u128| {
+        let (id, mut batch) = (TransferId(stamp << 80 | 7 << 76), ArchiveBatch::at(archive.end()));
+        let [debit, credit] = [1, 2].map(|it: u64| it.try_into().unwrap());
+        let transfer = ledger::Transfer::new(id, debit, credit, 1.try_into().unwrap()).unwrap();
+        let (outcome, time) = (ledger::Outcome::Settled, Timestamp(stamp as u64));
+        let at = batch.push(&ledger::Record::Decided(ledger::Decision { transfer, outcome, time }));
+        archive.append(&batch).map(|()| (StepKey::first(id), at)).unwrap()
+    };
+    let first = decide(1_000);
+    assert!(archive.store_index_through(archive.end()).unwrap());
+    let file = std::fs::File::options().write(true).open(&files(&dir)[0]).unwrap();
+    file.write_all_at(&[1], file.metadata().unwrap().len() - 100).unwrap();
+
+    let second = decide(2_000);
+    assert!(!archive.store_index_through(archive.end()).unwrap());
+    assert_eq!(archive.index.stored_through(), second.1);
+    assert_eq!(archive.index.find(second.0).unwrap().positions, [second.1]);
+    archive.maintain_index(u64::MAX).unwrap();
+    assert!(archive.store_index_through(archive.end()).unwrap());
+    for (id, at) in [first, second] {
+        assert_eq!(archive.index.find(id).unwrap().positions, [at]);
+    }
+}

@@ -1,0 +1,179 @@
+//! Finds an archive's corrupt records, and overwrites them with a peer's.
+//!
+//! Members choose 16 bytes of each record, and a record's checksum has no secret. So a transfer ID can hold what
+//! looks like a whole record, and then like damage or like another release's record.
+//!
+//! Invariant: damage is noted, and a format is judged, only at a [`RecordStart`]. A forged record could
+//! otherwise stop every replica, or have them ask each other for a repair for ever.
+
+use std::io;
+use std::ops::Range;
+
+use ledger::{ArchiveBatch, ArchiveOffset, Record};
+
+use super::{Archive, Syncing};
+use crate::control::{Control, Pacer};
+use crate::error::is_bad_copy;
+
+/// The most corrupt places that are remembered. Others are found again once some have been repaired.
+const NOTED_MAX: usize = 64;
+/// A length, the longest body that it can name, and a checksum. Another release may write such a record.
+const FRAME_LEN_MAX: u64 = 1 + u8::MAX as u64 + 4;
+/// A check that would have to walk further than this is left to the scrub.
+const WALK_LEN_MAX: u64 = 1 << 30;
+const WALK_BYTES_PER_SECOND: u64 = 64_000_000;
+
+/// An offset at which a record is known to begin, or the archive to end. That bytes decode at an offset does
+/// not make it one, and neither does a peer's or a caller's word.
+#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
+pub struct RecordStart(ArchiveOffset);
+
+impl RecordStart {
+    /// For an offset that the ledger itself has written down: in a batch, a checkpoint, a watermark, the ID
+    /// index or a record's link. Code outside the archive has only [`Archive::start_before`].
+    pub(super) fn known(at: ArchiveOffset) -> Self {
+        Self(at)
+    }
+
+    pub fn offset(self) -> ArchiveOffset {
+        self.0
+    }
+}
+
+impl Archive {
+    /// A known start at or before this offset, or the watermark if that is later. It may read the index.
+    pub fn start_before(&self, at: ArchiveOffset) -> RecordStart {
+        let at = at.min(self.confirmed());
+        let after_gap = self.gap().map(|gap| gap.end).filter(|&end| end <= at).unwrap_or_default();
+        self.on_this_disk(RecordStart(self.index.start_before(at).max(after_gap)))
+    }
+
+    /// That start, or the watermark if it is later.
+    pub fn on_this_disk(&self, start: RecordStart) -> RecordStart {
+        start.max(RecordStart(self.watermark().offset()))
+    }
+
+    /// Walks through the confirmed records that hold these bytes, and returns whether those on this disk are
+    /// intact. The first damage on the way is noted for repair. Anybody may have chosen the range.
+    pub fn check(&self, bytes: Range<ArchiveOffset>, control: &Control) -> bool {
+        let (mut at, end) = (self.start_before(bytes.start), bytes.end.min(self.confirmed()));
+        let mut pacer = Pacer::new(control, WALK_BYTES_PER_SECOND);
+        while at.0 < end {
+            let next = self.scrub(at);
+            let len = if self.is_in_gap(at.0) { 0 } else { next.0.0 - at.0.0 };
+            if next == at || end.0 - at.0.0 > WALK_LEN_MAX || pacer.spend(len as usize).is_err() {
+                return false;
+            }
+            at = next;
+        }
+        true
+    }
+
+    /// Checks one step of the confirmed records, and returns where the next begins.
+    pub fn scrub(&self, from: RecordStart) -> RecordStart {
+        match self.gap().filter(|gap| gap.contains(&from.0)) {
+            Some(gap) => RecordStart(gap.end),
+            None => RecordStart(self.read(from, self.confirmed()).end()),
+        }
+    }
+
+    /// Reads up to one step of whole, valid records. The batch is empty at `end`, below the watermark, in the
+    /// gap, and at a record that is corrupt or unreadable, which is noted for repair. No error stops the node.
+    pub(super) fn read(&self, from: RecordStart, end: ArchiveOffset) -> ArchiveBatch {
+        let none = ArchiveBatch::at(from.0);
+        // This comes first, because the gap may close during the read.
+        if self.is_in_gap(from.0) {
+            return none;
+        }
+        let batch = match self.read_valid(from.0, end) {
+            Ok(batch) => batch,
+            Err(error) if is_bad_copy(&error) => none,
+            // A file that cannot be opened could not be repaired either, so it is only tried again.
+            Err(error) => {
+                tracing::warn!(partition = self.partition.0, %error, "cannot open the archive");
+                return none;
+            }
+        };
+        if batch.bytes.is_empty() && from.0 < end {
+            self.note_damage(from);
+        }
+        self.damage.lock().retain(|at| !(from.0..batch.end()).contains(&at.0));
+        batch
+    }
+
+    /// A record below the watermark or in the gap is not on this disk, so it needs no repair here.
+    pub(super) fn note_damage(&self, start @ RecordStart(at): RecordStart) {
+        let mut damage = self.damage.lock();
+        let is_local = !self.is_remote(at) && !self.is_in_gap(at);
+        if is_local && damage.len() < NOTED_MAX && damage.insert(start) {
+            tracing::warn!(
+                partition = self.partition.0,
+                byte = at.0,
+                "the archive is damaged; it will be repaired from a peer"
+            );
+        }
+    }
+
+    pub fn has_noted_damage(&self) -> bool {
+        !self.damage.lock().is_empty()
+    }
+
+    /// Damage that is not confirmed needs no repair: the next comparison cuts it off.
+    pub fn damage_to_repair(&self) -> Vec<RecordStart> {
+        self.damage.lock().range(..RecordStart(self.confirmed())).copied().collect()
+    }
+
+    /// Fails if what a reader has taken for damage is an intact record in an unknown format.
+    pub fn check_noted_damage(&self) -> io::Result<()> {
+        self.damage_to_repair().into_iter().try_for_each(|at| self.check_format(at))
+    }
+
+    pub(super) fn check_format(&self, RecordStart(at): RecordStart) -> io::Result<()> {
+        let end = self.end().0.clamp(at.0, at.0 + FRAME_LEN_MAX);
+        Ok(Record::check_format(&self.segments.read_what_it_can(at.0..end), at)?)
+    }
+
+    /// Whether a peer's batch would change a valid, confirmed record, even one that follows some corruption.
+    ///
+    /// This has to search for records, so it believes none of them: all that it can do is refuse a repair. An ID
+    /// that is cut off by a lost sector can look like a record, so one counts only if another follows it.
+    pub fn changes_a_valid_record(&self, batch: &ArchiveBatch) -> bool {
+        let end = self.confirmed().0.min(batch.end().0 + 2 * Record::LEN_MAX as u64);
+        let held = self.segments.read_what_it_can(batch.start.0..end.max(batch.start.0));
+        let end_of_record = |offset: usize| {
+            let at = ArchiveOffset(batch.start.0 + offset as u64);
+            Record::decode(&held[offset..], at).ok().map(|(_, len)| offset + len)
+        };
+        let mut offset = 0;
+        while offset < held.len().min(batch.bytes.len()) {
+            let Some(end) = end_of_record(offset) else {
+                offset += 1;
+                continue;
+            };
+            let differs = held[offset..end].iter().zip(&batch.bytes[offset..]).any(|(a, b)| a != b);
+            if differs && (end == held.len() || end_of_record(end).is_some()) {
+                return true;
+            }
+            offset = end;
+        }
+        false
+    }
+
+    /// Overwrites the records from this start on with a peer's. Those that were valid get the same bytes again,
+    /// so concurrent readers are not affected.
+    pub fn repair(&self, start: RecordStart, batch: &ArchiveBatch) -> io::Result<()> {
+        assert_eq!(start.0, batch.start, "the batch was asked for from that start");
+        let _repairing = self.old_segments.lock();
+        if self.is_remote(batch.start) {
+            return Ok(());
+        }
+        let range = batch.start..batch.end().min(self.confirmed());
+        let bytes = &batch.bytes[..(range.end.0 - range.start.0) as usize];
+        self.segments.write(range.start.0, bytes, Syncing::Often)?;
+        self.segments.sync(range.start.0..range.end.0)?;
+        self.damage.lock().retain(|at| !range.contains(&at.0));
+        // The damage may go on.
+        self.scrub(RecordStart(range.end));
+        Ok(())
+    }
+}
