@@ -47,7 +47,8 @@ pub use status::{
     Status,
 };
 pub use verification::{
-    Damage, ReplicaCheck, StoredPart, Verification, VerifyRefusal, VerifyRequest,
+    BadObject, Damage, ObjectsCheck, ReplicaCheck, StoredPart, Verification, VerifyRefusal,
+    VerifyRequest,
 };
 pub use versions::{RELEASE, Versions};
 

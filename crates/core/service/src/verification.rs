@@ -3,6 +3,7 @@
 //! A verification can take hours, so the command polls by repeating the same request. Each request
 //! returns the progress so far, and tells the node that the result is still wanted.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 
 use ledger::{Evidence, PartitionId, VerifyId};
@@ -56,10 +57,35 @@ pub struct Verification {
 pub struct ReplicaCheck {
     pub partition: PartitionId,
     pub damage: Vec<Damage>,
+    /// `None` if the partition has no objects, or this replica was not to read them.
+    pub objects: Option<ObjectsCheck>,
     /// This is `None` if corruption or an error kept the archive from being read to its end.
     pub evidence: Option<Evidence>,
     /// Why the check could not be finished.
     pub error: Option<String>,
+}
+
+/// What one replica has found in the object stores, each of which has its name here.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct ObjectsCheck {
+    /// The stores that it was to read, and those that it has left to the other site.
+    pub read: Vec<String>,
+    pub left: Vec<String>,
+    /// The stores that it has had to stop reading, and why.
+    pub unreachable: Vec<(String, String)>,
+    /// How many objects each store lacked, and has been given.
+    pub filled: BTreeMap<String, u64>,
+    pub bad: Vec<BadObject>,
+    /// How many more there are than it lists.
+    pub more_bad: u64,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct BadObject {
+    pub object: String,
+    /// The store whose copy is bad, or `None` if the object was wrong when it was made.
+    pub store: Option<String>,
+    pub fault: String,
 }
 
 /// The first place in a checkpoint file or an archive that cannot be read back as it was written.

@@ -4,6 +4,7 @@
 //! `REQUESTS_MAX` threads or connections, so it cannot starve the others.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::sync::Semaphore;
 
 use crate::{Error, Fault, GROUP_LEN, Location, Name, OBJECT_LEN, folder};
@@ -23,9 +24,12 @@ const LABEL: &str = "label";
 const LABEL_LEN_MAX: u64 = 1024;
 /// A directory has one group, and perhaps some strays. A faulty server's listing may never end.
 const LISTED_MAX: usize = 10 * GROUP_LEN as usize;
+const NAME_LEN_MAX: usize = 32;
 
 pub struct Backend {
     pub(crate) name: String,
+    /// Whether it is in the other site, whose machines inspect it.
+    pub(crate) is_far: bool,
     store: Arc<dyn ObjectStore>,
     folder: Option<PathBuf>,
     requests: Arc<Semaphore>,
@@ -40,7 +44,12 @@ impl Backend {
 
     pub fn new(name: &str, store: Arc<dyn ObjectStore>) -> Self {
         let requests = Semaphore::new(REQUESTS_MAX).into();
-        Self { name: name.into(), store, folder: None, requests }
+        Self { name: name.into(), is_far: false, store, folder: None, requests }
+    }
+
+    /// Says whether the store is in the other site.
+    pub fn far(self, is_far: bool) -> Self {
+        Self { is_far, ..self }
     }
 
     /// Reads part of an object. One of the wrong length counts as damaged, even if that part is intact.
@@ -120,13 +129,16 @@ impl Backend {
     ) -> Result<BTreeSet<Path>, Fault> {
         let store = self.store.clone();
         self.request(deadline, async move {
-            let listed: Vec<_> =
-                store.list(Some(&directory)).take(LISTED_MAX).try_collect().await?;
+            // A faulty server may send names of any length.
+            let len_max = directory.as_ref().len() + NAME_LEN_MAX;
+            let fits =
+                |it: &ObjectMeta| it.size == OBJECT_LEN && it.location.as_ref().len() <= len_max;
+            let listed = store.list(Some(&directory)).take(LISTED_MAX);
             Ok(listed
-                .into_iter()
-                .filter(|it| it.size == OBJECT_LEN)
-                .map(|it| it.location)
-                .collect())
+                .try_filter(|it| ready(fits(it)))
+                .map_ok(|it| it.location)
+                .try_collect()
+                .await?)
         })
         .await
     }
@@ -163,6 +175,18 @@ impl Backend {
         };
         let expected = self.label(fingerprint);
         if found == expected { Ok(()) } else { Err(Fault::Mislabelled { found, expected }) }
+    }
+
+    /// An empty store has none.
+    pub(crate) async fn check_label_if_any(
+        &self,
+        fingerprint: &str,
+        deadline: Duration,
+    ) -> Result<(), Fault> {
+        match self.check_label(fingerprint, deadline).await {
+            Err(Fault::Missing) => Ok(()),
+            checked => checked,
+        }
     }
 
     fn label(&self, fingerprint: &str) -> String {

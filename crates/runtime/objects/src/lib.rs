@@ -8,14 +8,14 @@
 //! Invariant: a store is believed about nothing. A read returns bytes that were sealed under this key,
 //! for this name and this offset, or it fails.
 //!
-//! Invariant: no object is deleted, and one is replaced only if it fails authentication.
+//! Invariant: no object is deleted, and one is replaced only if it fails authentication or cannot be read.
 //!
 //! | Module | Subject |
 //! |---|---|
 //! | `name`, `seal` | What an object is called, and its encrypted format |
 //! | `location`, `folder`, `http` | Where a store is, and how it is reached |
 //! | `backend` | One store: its requests, their deadlines, and its label |
-//! | `stores` | All of them together: reads, uploads and repairs |
+//! | `stores` | All of them together: reads, uploads, inspections and repairs |
 
 mod backend;
 mod error;
@@ -31,4 +31,4 @@ pub use error::{Error, Fault};
 pub use location::{Location, S3};
 pub use name::{GROUP_LEN, Name, Series};
 pub use seal::{CONTENT_LEN, Key, OBJECT_LEN, SEGMENT_LEN, TABLE_LEN, digest};
-pub use stores::{Deadlines, Stores};
+pub use stores::{Deadlines, Inspection, Stores};

@@ -45,12 +45,20 @@ impl Location {
                 Err(format!("the folder {} needs an absolute path", folder.display()).into())
             }
             Self::Folder(folder) => {
-                let prefix = Path::from_absolute_path(folder)?;
+                let prefix = Path::from_absolute_path(without_parents(folder)?)?;
                 Ok(Arc::new(PrefixStore::new(LocalFileSystem::new(), prefix)))
             }
             Self::S3(s3) => s3.open(),
         }
     }
+}
+
+/// The library refuses a `..`. Only the path up to the last one is resolved, since the folder may not be mounted.
+fn without_parents(folder: &std::path::Path) -> Result<PathBuf, Box<dyn StdError>> {
+    Ok(match folder.ancestors().find(|it| it.ends_with("..")) {
+        Some(above) => fs_err::canonicalize(above)?.join(folder.strip_prefix(above)?),
+        None => folder.to_owned(),
+    })
 }
 
 impl S3 {

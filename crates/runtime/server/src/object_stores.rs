@@ -15,7 +15,11 @@ pub fn open_stores(cluster: &Cluster, site: Option<Site>) -> Result<Option<Arc<S
     };
     let mut stores: Vec<_> = history.stores.iter().collect();
     stores.sort_by_key(|store| store.site != site);
-    let backends = stores.into_iter().map(backend).collect::<Result<_>>()?;
+    let is_far = |it: &ObjectStore| {
+        matches!((site, it.site), (Some(Site::A), Some(Site::B)) | (Some(Site::B), Some(Site::A)))
+    };
+    let backends =
+        stores.into_iter().map(|it| Ok(backend(it)?.far(is_far(it)))).collect::<Result<_>>()?;
     let key = Key::derive(&cluster.placement()?.key);
     Ok(Some(Stores::new(backends, key, Deadlines::default())?.into()))
 }

@@ -120,7 +120,7 @@ fn repair_and_pause(storage: &Storage, step_began: Instant) -> io::Result<()> {
     for partition_files in storage.all() {
         let archive = &partition_files.archive;
         archive.check_noted_damage()?;
-        while state_transfer::repair(archive, &*storage.peers)? {
+        while state_transfer::repair(storage, archive)? {
             storage.control.check()?;
         }
         if !archive.damage_to_repair().is_empty() {

@@ -151,6 +151,12 @@ impl<T> ReadQueue<T> {
         wanted.into_iter().map(|(_, read)| read).collect()
     }
 
+    /// Takes every read that waits.
+    pub fn take_all(&self) -> Vec<T> {
+        let waiting = std::mem::take(&mut self.state.lock().waiting);
+        waiting.into_values().flatten().map(|(_, read)| read).collect()
+    }
+
     pub fn close(&self) {
         self.state.lock().is_closed = true;
         self.has_work.notify_all();

@@ -38,6 +38,8 @@ pub struct Evidence {
     pub recent: ArchiveDigest,
     /// Whether the records below the watermark were left out.
     pub is_partial: bool,
+    /// Of how many IDs one was sought among all the other decisions. It is 1 unless they outgrew the memory.
+    pub ids_per_sample: u64,
 }
 
 impl Evidence {
@@ -52,6 +54,7 @@ impl Evidence {
             archive: if self.recent == whole.recent { archive } else { self.archive },
             legs: Legs { net: self.legs.net, ..legs },
             is_partial: false,
+            ids_per_sample: whole.ids_per_sample,
             ..self
         }
     }
@@ -78,6 +81,7 @@ impl Evidence {
             legs,
             recent,
             is_partial: false,
+            ids_per_sample: 1,
         }
     }
 }
@@ -125,6 +129,14 @@ pub enum Discrepancy {
     /// The first such account.
     #[error("a return from account {0} does not follow from the steps before it")]
     Return(AccountId),
+    /// One such ID.
+    #[error("transfer {}, or a step of it, has been decided twice", as_uuid(*.0))]
+    DecidedTwice(u128),
+}
+
+fn as_uuid(id: u128) -> String {
+    let digits = format!("{id:032x}");
+    [0..8, 8..12, 12..16, 16..20, 20..32].map(|group| &digits[group]).join("-")
 }
 
 /// One partition's share of the transfers up to the end of some epoch. Double-entry

@@ -8,6 +8,7 @@
 pub(crate) mod evidence;
 mod payments;
 pub(crate) mod proof;
+mod repeats;
 pub(crate) mod sketch;
 pub(crate) mod totals;
 

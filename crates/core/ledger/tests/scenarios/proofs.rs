@@ -160,3 +160,19 @@ fn every_flipped_byte_and_every_cut_of_an_archive_is_found_at_its_record() {
         }
     }
 }
+
+/// Both decisions have their own postings, so every balance and every sum is in order.
+#[test]
+fn p2_an_id_that_was_decided_twice_is_named() {
+    let mut bank = Bank::with(&[(100, 0), (0, 0)]);
+    (1..=5).for_each(|id| _ = bank.submit(transfer(id, 1, 2, 3)));
+    bank.send_verify(1);
+    bank.run_epoch();
+    let (discrepancies, legs) = judge(&mut bank, |record| match record {
+        Record::Posted(posting) => posting.transfer.0 = 7,
+        Record::Decided(decision) => decision.transfer.id.0 = 7,
+        _ => {}
+    });
+    assert!(legs.add_up() && discrepancies.iter().all(|it| *it == Discrepancy::DecidedTwice(7)));
+    assert!(discrepancies[0].to_string().contains("00000000-0000-0000-0000-000000000007"));
+}

@@ -2,7 +2,7 @@
 
 use ledger::{ArchiveOffset, Discrepancy, Evidence, Legs, PartitionId, Suspects};
 use serde::Serialize;
-use service::{Damage, StoredPart};
+use service::{BadObject, Damage, ObjectsCheck, StoredPart};
 
 #[derive(Debug, Serialize)]
 pub struct Finding {
@@ -23,6 +23,11 @@ pub struct Finding {
 pub enum Kind {
     DamagedArchive,
     DamagedCheckpoint,
+    /// One store's copy of an object is missing, damaged or another history's.
+    DamagedObject,
+    /// An object's table of IDs does not fit its records, in every store.
+    WrongObject,
+    DecidedTwice,
     /// One replica's balances do not follow from its own archive.
     Unproved,
     AccountsDiffer,
@@ -33,6 +38,8 @@ pub enum Kind {
 
 const AWAIT_REPAIR: &str = "A running node copies damaged records from a peer automatically. Check its disk, and verify \
     again. If every replica has the same damage, follow \"When verify finds something\" in the runbook.";
+const AWAIT_MENDING: &str = "A running node replaces a missing or damaged copy with another store's. Check the store, \
+    and verify again. If `meridian status` says that no store has a copy, follow \"When verify finds something\" in the runbook.";
 const RESTART: &str = "Check the node's disk. While the mode is `normal`, restart the node: it sets the damaged \
     files aside and catches up from its peers. Do one node at a time, and verify again.";
 pub const REBUILD: &str = "Most replicas agree and are sound, so this one is wrong. Stop its node now, since it may \
@@ -68,6 +75,20 @@ impl Finding {
         Self { file: Some(file), offset: Some(offset), ..Self::new(kind, message, advice) }
     }
 
+    pub fn of_objects(check: &ObjectsCheck) -> impl Iterator<Item = Self> {
+        let named = check.bad.iter().map(|BadObject { object, store, fault }| match store {
+            Some(store) => {
+                let message = format!("object {object}: store {store} {fault}");
+                Self::new(Kind::DamagedObject, message, AWAIT_MENDING)
+            }
+            None => Self::new(Kind::WrongObject, format!("object {object} {fault}"), ESCALATE),
+        });
+        let more = format!("{} more copies of objects are bad", check.more_bad);
+        named.chain(
+            (check.more_bad > 0).then(|| Self::new(Kind::DamagedObject, more, AWAIT_MENDING)),
+        )
+    }
+
     pub fn of_discrepancy(discrepancy: &Discrepancy, advice: &'static str) -> Self {
         let finding = Self::new(Kind::Unproved, discrepancy.to_string(), advice);
         match discrepancy {
@@ -78,6 +99,7 @@ impl Finding {
                 Self { accounts: vec![account.to_string()], ..finding }
             }
             Discrepancy::Position(_) | Discrepancy::Issuer => finding,
+            Discrepancy::DecidedTwice(_) => Self { kind: Kind::DecidedTwice, ..finding },
         }
     }
 

@@ -28,7 +28,7 @@ const MB: u64 = 1_000_000;
 ///
 /// All replicas of a partition are checked at the same log index, while transfers continue. Each
 /// node reads its checkpoints and its whole archive, and checks that every balance follows from its
-/// postings. The command then compares the replicas, matches every credit with its debit and its
+/// postings, and that no ID was decided twice. Every object is read whole from every store. The command then compares the replicas, matches every credit with its debit and its
 /// decision, and adds up all balances. It changes nothing that a member can see. If you interrupt
 /// it, the nodes stop their work within a minute.
 ///

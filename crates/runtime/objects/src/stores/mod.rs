@@ -1,18 +1,22 @@
 //! All the stores together. Each is meant to hold every object.
 
+mod inspect;
 mod read;
 mod survey;
 mod upload;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::backend::REQUESTS_MAX;
 use crate::{Backend, Error, Fault, Key, Name};
+pub use inspect::Inspection;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Deadlines {
@@ -40,6 +44,8 @@ pub struct Stores {
     /// For each store, until when reads ask it last.
     demoted_until: Mutex<Vec<Instant>>,
     suspects: Mutex<BTreeSet<Name>>,
+    /// The reads that a store has failed or left unanswered, by the store's place.
+    doubts: Mutex<BTreeMap<(usize, Name), Range<u64>>>,
     /// Taken only on drop.
     runtime: Option<Runtime>,
 }
@@ -64,6 +70,7 @@ impl Stores {
             key,
             deadlines,
             suspects: Mutex::default(),
+            doubts: Mutex::default(),
             runtime: Some(runtime),
         })
     }
@@ -71,6 +78,27 @@ impl Stores {
     /// The key of the hash in the objects' tables. Members choose their IDs, and must not know it.
     pub fn table_key(&self) -> [u64; 2] {
         self.key.of_tables()
+    }
+
+    /// Fails unless the store answers now, as this cluster's or as an empty one.
+    async fn reach(&self, backend: &Backend) -> Result<(), Fault> {
+        backend.check_label_if_any(&self.key.fingerprint(), self.deadlines.read).await
+    }
+
+    /// Gives long work up early if it takes its time, and the store does not answer a short request either.
+    async fn unless_dead<T>(
+        &self,
+        backend: &Backend,
+        work: impl Future<Output = Result<T, Fault>>,
+    ) -> Result<T, Fault> {
+        let mut work = std::pin::pin!(work);
+        match tokio::time::timeout(self.deadlines.read, &mut work).await {
+            Ok(done) => done,
+            Err(_still_waiting) => match self.reach(backend).await {
+                Ok(()) => work.await,
+                Err(fault) => work.now_or_never().unwrap_or(Err(fault)),
+            },
+        }
     }
 
     fn wait_for<T>(&self, work: impl Future<Output = T>) -> T {

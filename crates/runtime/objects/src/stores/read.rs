@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::timeout;
 
@@ -13,9 +14,11 @@ use crate::{Backend, CONTENT_LEN, Deadlines, Error, Fault, Name, Stores};
 /// A store that another has had to answer for is asked last for this long.
 const DEMOTION: Duration = Duration::from_secs(30);
 /// The most bad objects that are remembered. Others are found again once these have been mended.
-const SUSPECTS_MAX: usize = 64;
+const SUSPECTS_MAX: usize = 10_000;
+/// The most failed reads that are tried again at a time.
+const DOUBTS_MAX: usize = 16;
 /// No client waits for a longer read.
-const SHORT_READ_LEN_MAX: u64 = 1 << 20;
+pub(super) const SHORT_READ_LEN_MAX: u64 = 1 << 20;
 
 impl Stores {
     /// Reads part of a segment. If a store fails or is slow, the next is asked too.
@@ -35,8 +38,34 @@ impl Stores {
     }
 
     /// Takes the objects of which a read has found a copy missing or damaged, for [`Self::mend`].
+    ///
+    /// A store with checksums of its own answers for a rotten copy with an error. So each read that has failed is
+    /// made again here, and counts if it fails although the store answers.
     pub fn take_suspects(&self) -> Vec<Name> {
+        let doubts = std::mem::take(&mut *self.doubts.lock());
+        self.wait_for(join_all(doubts.into_iter().map(async |((store, name), range)| {
+            let backend = &self.backends[store];
+            if self.reach(backend).await.is_ok()
+                && let Err(Fault::Failed(_)) = self.read_from(backend, name, &range).await
+            {
+                self.suspect(name);
+            }
+        })));
         std::mem::take(&mut *self.suspects.lock()).into_iter().collect()
+    }
+
+    pub(super) fn suspect(&self, name: Name) {
+        let mut suspects = self.suspects.lock();
+        if suspects.len() < SUSPECTS_MAX {
+            suspects.insert(name);
+        }
+    }
+
+    fn doubt(&self, store: usize, name: Name, range: &Range<u64>) {
+        let mut doubts = self.doubts.lock();
+        if doubts.len() < DOUBTS_MAX {
+            doubts.insert((store, name), range.clone());
+        }
     }
 
     async fn hedge(&self, name: Name, range: &Range<u64>) -> Result<Vec<u8>, Error> {
@@ -53,10 +82,18 @@ impl Stores {
                 Ok(Some((store, Ok(bytes)))) => {
                     for &earlier in order.iter().take_while(|&&it| it != store) {
                         self.demoted_until.lock()[earlier] = Instant::now() + DEMOTION;
+                        if answers[earlier].is_ok() {
+                            self.doubt(earlier, name, range);
+                        }
                     }
                     return Ok(bytes);
                 }
-                Ok(Some((store, Err(fault)))) => answers[store] = Err(fault),
+                Ok(Some((store, Err(fault)))) => {
+                    if let Fault::Failed(_) = fault {
+                        self.doubt(store, name, range);
+                    }
+                    answers[store] = Err(fault);
+                }
                 Ok(None) => return Err(self.error(name, answers)),
                 Err(_still_waiting) => {}
             }
@@ -79,11 +116,8 @@ impl Stores {
         let deadline = if is_short(range) { self.deadlines.read } else { self.deadlines.bulk };
         let sealed = backend.get_part(name, sealed_range(range), deadline).await;
         let opened = sealed.and_then(|sealed| self.key.cipher(name).open(range, &sealed));
-        if let Err(Fault::Missing | Fault::Damaged) = opened
-            && let mut suspects = self.suspects.lock()
-            && suspects.len() < SUSPECTS_MAX
-        {
-            suspects.insert(name);
+        if let Err(Fault::Missing | Fault::Damaged) = opened {
+            self.suspect(name);
         }
         opened
     }

@@ -7,10 +7,7 @@ use crate::{Fault, GROUP_LEN, Name, Series, Stores};
 impl Stores {
     /// Each store's name, and why this machine cannot use it, if it cannot. An empty store is usable.
     pub fn faults(&self) -> Vec<(String, Option<Fault>)> {
-        self.ask_all(async |backend| {
-            let label = backend.check_label(&self.key.fingerprint(), self.deadlines.read).await;
-            (backend.name.clone(), label.err().filter(|fault| *fault != Fault::Missing))
-        })
+        self.ask_all(async |backend| (backend.name.clone(), self.reach(backend).await.err()))
     }
 
     /// Those of these segments that a store lacks, or has with the wrong length. A store that cannot be
@@ -18,8 +15,9 @@ impl Stores {
     pub fn lacking(&self, series: Series, segments: Range<u64>) -> Vec<Name> {
         let group = segments.start / GROUP_LEN;
         assert!(segments.end <= (group + 1) * GROUP_LEN, "a listing covers one group");
-        let lists =
-            self.ask_all(async |it| it.list(series.directory(group), self.deadlines.bulk).await);
+        let lists = self.ask_all(async |it| {
+            self.unless_dead(it, it.list(series.directory(group), self.deadlines.bulk)).await
+        });
         let is_lacking = |name: &Name| lists.iter().flatten().any(|it| !it.contains(&name.path()));
         segments.map(|segment| series.name(segment)).filter(is_lacking).collect()
     }

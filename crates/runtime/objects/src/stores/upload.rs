@@ -19,7 +19,10 @@ impl Stores {
     /// No object is written unless every store answers. One that is silent may hold other bytes under
     /// this name, and a read would then depend on which store it asked.
     pub fn upload(&self, name: Name, segment: &[u8]) -> Result<(), Error> {
-        let copies = self.copies(name);
+        let copies = self.ask_all(async |backend| {
+            backend.claim(&self.key.fingerprint(), self.deadlines.bulk).await?;
+            self.copy_in(backend, name).await
+        });
         let answered = copies.iter().map(|copy| match copy {
             Ok(_) | Err(Fault::Missing | Fault::Damaged) => Ok(()),
             Err(fault) => Err(fault.clone()),
@@ -31,7 +34,16 @@ impl Stores {
     /// Reads every store's copy whole, and replaces those that are missing or damaged with an intact
     /// one. Returns how many it replaced.
     pub fn mend(&self, name: Name) -> Result<usize, Error> {
-        let (copies, cipher) = (self.copies(name), self.key.cipher(name));
+        let cipher = self.key.cipher(name);
+        // A store that is full or read-only must still do as a source, so only an unlabelled one is claimed here.
+        let copies = self.ask_all(async |backend| {
+            let (fingerprint, deadline) = (self.key.fingerprint(), self.deadlines.bulk);
+            match self.unless_dead(backend, backend.check_label(&fingerprint, deadline)).await {
+                Err(Fault::Missing) => backend.claim(&fingerprint, deadline).await?,
+                checked => checked?,
+            }
+            self.copy_in(backend, name).await
+        });
         let is_intact = |copy: &&Bytes| cipher.open(&(0..CONTENT_LEN), copy).is_ok();
         match copies.iter().flatten().find(is_intact).cloned() {
             Some(object) => self.spread(name, &object, copies),
@@ -40,13 +52,6 @@ impl Stores {
                 Err(self.error(name, faults.collect()))
             }
         }
-    }
-
-    fn copies(&self, name: Name) -> Copies {
-        self.ask_all(async |backend| {
-            backend.claim(&self.key.fingerprint(), self.deadlines.bulk).await?;
-            backend.get(name.path(), OBJECT_LEN, self.deadlines.bulk).await
-        })
     }
 
     fn spread(&self, name: Name, object: &Bytes, copies: Copies) -> Result<usize, Error> {
@@ -72,6 +77,7 @@ impl Stores {
         object: &Bytes,
         mode: PutMode,
     ) -> Result<(), Fault> {
+        backend.claim(&self.key.fingerprint(), self.deadlines.bulk).await?;
         backend.put(name.path(), object.clone(), mode, self.deadlines.bulk).await?;
         let found = backend.get(name.path(), OBJECT_LEN, self.deadlines.bulk).await?;
         self.key.cipher(name).compare(&found, object)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meridian_objects::Fault::{Damaged, Missing, Overwrites, Slow};
+use meridian_objects::Fault::{Conflict, Damaged, Missing, Overwrites, Slow};
 use meridian_objects::{Backend, Deadlines, Name, Stores};
 
 use crate::faulty::{Faulty, Mode};
@@ -105,4 +105,55 @@ fn a_store_that_is_down_counts_neither_as_full_nor_as_wiped() {
     let stores = over(&a, &b, PATIENT);
     assert_eq!((stores.lacking(SERIES, 0..1), a.requests()), (Vec::new(), 1));
     assert!(matches!(stores.faults()[..], [(_, None), (_, Some(_))]));
+}
+
+/// A server with checksums of its own sends an error, and never the wrong bytes.
+#[test]
+fn a_copy_that_its_store_fails_to_give_counts_as_damaged_and_is_replaced() {
+    let (a, b, bytes) = filled();
+    let stores = over(&a, &b, PATIENT);
+    a.set(Mode::RottenAt(1_000));
+    assert_eq!(stores.read(NAME, 0..8).unwrap(), bytes[0..8]);
+    assert_eq!(stores.take_suspects(), [NAME]);
+    assert_eq!(stores.inspect(NAME, &["a".into()]).faults, [at("a", Damaged)]);
+    assert_eq!((stores.mend(NAME), stores.mend(NAME)), (Ok(1), Ok(0)));
+
+    [&a, &b].into_iter().for_each(|it| it.set(Mode::RottenAt(1_000)));
+    assert!(stores.mend(NAME).unwrap_err().is_loss_in(2));
+    assert_eq!(faults(stores.upload(NAME, &segment(1))), [at("a", Conflict), at("b", Conflict)]);
+    stores.upload(NAME, &bytes).unwrap();
+    assert_eq!(stores.read(NAME, 0..8).unwrap(), bytes[0..8]);
+}
+
+#[test]
+fn a_read_that_failed_while_its_store_was_down_makes_no_suspect() {
+    let (a, b, _) = filled();
+    let stores = over(&a, &b, PATIENT);
+    for is_back in [false, true] {
+        [&a, &b].into_iter().for_each(|it| it.set(Mode::DownFrom(0)));
+        assert!(stores.read(NAME, 0..8).is_err());
+        a.set(if is_back { Mode::Sound } else { Mode::DownFrom(0) });
+        assert_eq!(stores.take_suspects(), []);
+    }
+}
+
+#[test]
+fn an_empty_store_is_filled_from_one_that_is_full() {
+    let ((a, ..), empty) = (filled(), Arc::default());
+    a.set(Mode::Full);
+    let stores = over(&a, &empty, PATIENT);
+    assert_eq!(stores.mend(NAME), Ok(1));
+    stores.probe(NAME).unwrap();
+}
+
+/// A listing or a whole object would otherwise take until the long deadline, which here never comes.
+#[test]
+fn a_store_that_hangs_does_not_hold_up_the_filling_of_another() {
+    let ((a, dead, _), empty) = (filled(), Arc::<Faulty>::default());
+    dead.set(Mode::Hangs);
+    let backends = [("a", a), ("b", dead), ("c", empty)].map(|(name, it)| Backend::new(name, it));
+    let stores = stores(backends, Deadlines { read: BRIEF, bulk: 1_000 * PATIENT.bulk, ..PATIENT });
+    assert_eq!(stores.lacking(SERIES, 0..1), [NAME]);
+    assert_eq!(faults(stores.mend(NAME)), [at("b", Slow)]);
+    assert_eq!(stores.lacking(SERIES, 0..1), []);
 }

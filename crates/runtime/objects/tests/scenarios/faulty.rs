@@ -30,6 +30,10 @@ pub enum Mode {
     IgnoresCreateOnly,
     DropsObjects,
     CorruptsObjects,
+    /// Fails each read that has an object's byte at this offset, until an object is written.
+    RottenAt(u64),
+    /// Fails every write.
+    Full,
 }
 
 #[derive(Debug, Default)]
@@ -56,7 +60,7 @@ impl Faulty {
 
     async fn serve<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let number = self.requests.fetch_add(1, SeqCst);
-        let down = object_store::Error::Generic { store: "test", source: "it is down".into() };
+        let down = failure("it is down");
         match self.mode() {
             Mode::DownFrom(first) if number >= first => Err(down),
             Mode::LosesRepliesFrom(first) if number >= first => {
@@ -67,6 +71,10 @@ impl Faulty {
             _ => work.await,
         }
     }
+}
+
+fn failure(why: &str) -> object_store::Error {
+    object_store::Error::Generic { store: "test", source: why.into() }
 }
 
 impl fmt::Display for Faulty {
@@ -80,6 +88,11 @@ impl ObjectStore for Faulty {
     async fn put_opts(&self, path: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
         let is_object = path.as_ref() != "label";
         let (path, body, how) = match self.mode() {
+            Mode::Full => return Err(failure("it is over its quota")),
+            Mode::RottenAt(_) if is_object => {
+                *self.mode.lock() = Mode::Sound;
+                (path.clone(), body, how)
+            }
             Mode::IgnoresCreateOnly => (path.clone(), body, PutOptions::default()),
             Mode::DropsObjects if is_object => ("nowhere".into(), body, PutOptions::default()),
             Mode::CorruptsObjects if is_object => {
@@ -98,6 +111,9 @@ impl ObjectStore for Faulty {
         }
         let mut found = self.serve(self.objects.get_opts(path, options)).await?;
         found.payload = match self.mode() {
+            Mode::RottenAt(at) if found.range.contains(&at) => {
+                GetResultPayload::Stream(stream::iter([Err(failure("bit rot"))]).boxed())
+            }
             Mode::HangsInTheBody => GetResultPayload::Stream(stream::pending().boxed()),
             Mode::EndsTheBodyEarly => GetResultPayload::Stream(stream::empty().boxed()),
             _ => found.payload,

@@ -106,3 +106,13 @@ fn a_list_of_stores_that_cannot_work_is_refused() {
     assert_says(open(vec![folder("a", &a), folder("a", &b)]), "a different name");
     assert_says(Backend::open("a", Location::Folder("old".into())), "an absolute path");
 }
+
+#[test]
+fn a_folder_may_be_named_through_a_parent() {
+    let dir = tempfile::tempdir().unwrap();
+    ["data", "store"].into_iter().for_each(|it| fs::create_dir(dir.path().join(it)).unwrap());
+    let location = meridian_objects::Location::Folder(dir.path().join("data/../store"));
+    let backend = meridian_objects::Backend::open("a", location).unwrap();
+    crate::stores([backend], crate::PATIENT).upload(SERIES.name(0), &segment(0)).unwrap();
+    assert!(dir.path().join("store/label").exists());
+}

@@ -66,10 +66,15 @@ impl Archive {
         self.segments.gap().map(|gap| gap.bytes).filter(|gap| gap.end <= self.confirmed())
     }
 
-    /// A watermark that would take the whole gap away, if the source had one.
+    /// The watermark on which the gap's source had acted.
+    pub fn watermark_of_gap(&self) -> Option<Watermark> {
+        self.segments.gap().map(|gap| gap.watermark)
+    }
+
+    /// That watermark, if it would take the whole gap away.
     pub fn watermark_above_gap(&self) -> Option<Watermark> {
         let end = self.gap()?.end;
-        Some(self.segments.gap()?.watermark).filter(|it| end <= it.offset())
+        self.watermark_of_gap().filter(|it| end <= it.offset())
     }
 
     pub fn missing_len(&self) -> u64 {

@@ -56,6 +56,11 @@ impl Remote {
         Self { stores, pieces, chunks: Cache::new(CHUNKS_CACHED_MAX) }
     }
 
+    /// The same stores, with nothing that has been read from them so far.
+    pub fn without_cache(&self) -> Self {
+        Self::new(self.stores.clone())
+    }
+
     pub fn stores(&self) -> io::Result<&Stores> {
         self.stores.as_deref().ok_or_else(|| {
             io::Error::other(

@@ -1,13 +1,13 @@
 //! Finds the objects that a store has lost or damaged, and copies them from another.
 //!
 //! A node lists the objects of the partitions that it leads, one group after another, round and round. It
-//! also reads a sample of them whole, and mends whatever its own reads have found bad. It keeps nothing on
+//! also reads each of them whole once a month, and mends whatever its own reads have found bad. It keeps nothing on
 //! the disk, and several nodes may mend one object at once.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use ledger::{PartitionId, Watermark};
 use objects::{GROUP_LEN, Name, OBJECT_LEN, Series, Stores};
@@ -20,8 +20,12 @@ use crate::partitions::Storage;
 
 /// A round over ten years of full load takes 17 hours.
 const LIST_GAP: Duration = Duration::from_secs(1);
-/// A sample finds a store that rots. To read every object of ten years once a month would take 800 MB/s.
-const SAMPLE_GAP: Duration = Duration::from_secs(600);
+/// The calendar is cut into slots, and an object is read in those whose number is its segment's, modulo `SLOTS`. So
+/// each is read every 30 days, and neither a restart nor a new leader needs a bookmark.
+const SLOT: Duration = Duration::from_secs(600);
+const SLOTS: u64 = 30 * 24 * 6;
+/// With the pause between two listings, this is about 40 MB/s from each store. If more is due, a round takes longer.
+const READS_PER_TURN: usize = 2;
 const MEND_BYTES_PER_SECOND: u64 = 64_000_000;
 const MEND_RETRY_GAP: Duration = Duration::from_secs(10);
 /// The most bad objects that are remembered. Others are found again once these have been mended.
@@ -67,6 +71,24 @@ impl Upkeep {
         turn.checked_rem(groups.len()).map(|place| groups.swap_remove(place))
     }
 
+    /// The objects to read in this slot. If there is none, any one will do, so that a short history is read often.
+    fn due_in(&self, slot: u64) -> Vec<Name> {
+        let (led, mut all) = (self.led.lock(), Vec::new());
+        for (partition, watermark) in led.iter() {
+            all.extend(watermark.series().map(|(ledger, it)| (series(ledger, *partition), it)));
+        }
+        let of_slot = |(series, segments): &(Series, Range<u64>)| {
+            let first = segments.start + (slot + SLOTS - segments.start % SLOTS) % SLOTS;
+            Vec::from_iter((first..segments.end).step_by(SLOTS as usize).map(|it| series.name(it)))
+        };
+        let due: Vec<_> = all.iter().flat_map(of_slot).collect();
+        if !due.is_empty() || all.is_empty() {
+            return due;
+        }
+        let (series, segments) = all.swap_remove(rand::random_range(0..all.len()));
+        vec![series.name(rand::random_range(segments))]
+    }
+
     fn note(&self, names: Vec<Name>) {
         let mut short = self.short.lock();
         for name in names {
@@ -100,19 +122,25 @@ impl Upkeep {
 
 pub fn keep_objects_up(storage: &Storage) -> io::Result<()> {
     let (upkeep, stores) = (&storage.upkeep, storage.remote.stores()?);
-    let (mut pacer, mut sampled) =
-        (Pacer::new(&storage.control, MEND_BYTES_PER_SECOND), Instant::now());
+    let mut pacer = Pacer::new(&storage.control, MEND_BYTES_PER_SECOND);
+    let (mut slot, mut due) = (present_slot(), Vec::new());
     // A node that restarts more often than a round takes would otherwise never reach the last groups.
     for turn in rand::random::<u32>() as usize.. {
         storage.control.pause(LIST_GAP)?;
         upkeep.note(stores.take_suspects());
         if let Some((series, segments)) = upkeep.group(turn) {
-            upkeep.note(stores.lacking(series, segments.clone()));
-            if sampled.elapsed() > SAMPLE_GAP && stores.faults().iter().all(|(_, it)| it.is_none())
-            {
-                sampled = Instant::now();
-                upkeep.mend(stores, series.name(rand::random_range(segments)));
-            }
+            upkeep.note(stores.lacking(series, segments));
+        }
+        if due.is_empty() && slot != present_slot() {
+            // Slots that have passed meanwhile are made up for, unless the clock has jumped.
+            let is_behind = (slot..slot + SLOTS).contains(&present_slot());
+            slot = if is_behind { slot + 1 } else { present_slot() };
+            due = upkeep.due_in(slot);
+        }
+        // A store that is down would make every object count as short.
+        if !due.is_empty() && stores.faults().iter().all(|(_, it)| it.is_none()) {
+            let turn = due.drain(due.len().saturating_sub(READS_PER_TURN)..);
+            turn.for_each(|name| upkeep.mend(stores, name));
         }
         for name in upkeep.to_mend() {
             upkeep.mend(stores, name);
@@ -120,4 +148,30 @@ pub fn keep_objects_up(storage: &Storage) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+fn present_slot() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / SLOT.as_secs()
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{ArchiveOffset, Uploaded};
+
+    use super::*;
+
+    #[test]
+    fn every_object_is_read_once_in_any_thirty_days() {
+        let (upkeep, mut watermark) = (Upkeep::default(), Watermark::default());
+        for segment in 0..20_000 {
+            let (from, to) = (ArchiveOffset(segment), ArchiveOffset(segment + 1));
+            watermark.raise(Uploaded::new(if segment < 777 { 1 } else { 2 }, from, to));
+        }
+        *upkeep.led.lock() = vec![(PartitionId(3), watermark.clone())];
+        let slots = Duration::from_hours(30 * 24).as_secs() / SLOT.as_secs();
+        let mut read: Vec<_> = (0..slots).flat_map(|it| upkeep.due_in(3_000_001 + it)).collect();
+        read.sort();
+        let name = |it| crate::archive::object_name(&watermark, PartitionId(3), it).unwrap();
+        assert!(read.into_iter().eq((0..20_000).map(name)));
+    }
 }

@@ -6,13 +6,14 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use ledger::ArchiveOffset;
+use ledger::{ArchiveOffset, Watermark};
 use node::disk::Done;
 
 use super::Failure::{self, Disk, Peer};
 use super::{Comparison, Holdings, Request, ask, compare, receive_records};
 use crate::archive::{Archive, RunOffer};
 use crate::files::STEP_LEN;
+use crate::offload::Deferred;
 use crate::offload::delete::{delete, leave_gap_to_stores};
 use crate::partitions::Storage;
 use crate::{Stream, frame};
@@ -20,6 +21,8 @@ use crate::{Stream, frame};
 const TURN: Duration = Duration::from_millis(500);
 /// How much of the gap one request asks for.
 const REQUEST_LEN: u64 = 4 * STEP_LEN as u64;
+/// While a store is down, so much of what the stores have may be copied all the same.
+const DETOUR_LEN_MAX: u64 = 1 << 30;
 
 /// Takes one turn, and returns whether it copied anything. An `Err` means that this node's own disk failed.
 pub fn backfill(storage: &Storage) -> io::Result<bool> {
@@ -30,7 +33,8 @@ pub fn backfill(storage: &Storage) -> io::Result<bool> {
     wanting.sort_by_key(|it| !it.archive.needs_peers_runs());
     for archive in wanting.iter().map(|it| &it.archive) {
         let partition = archive.partition;
-        for source in storage.peers.sources(partition) {
+        for source in storage.sources.in_order(storage.peers.sources(partition)) {
+            let asked_at = Instant::now();
             let turn = storage.peers.connect(source).map_err(Peer).and_then(|stream| {
                 Turn { storage, archive, stream, ends: Instant::now() + TURN }.run()
             });
@@ -39,6 +43,7 @@ pub fn backfill(storage: &Storage) -> io::Result<bool> {
                 Ok(false) => {}
                 Err(Disk(error)) => return Err(error),
                 Err(Peer(error)) => {
+                    storage.sources.note_failure(source, asked_at);
                     tracing::debug!(partition = partition.0, from = source.0, %error, "could not copy old history")
                 }
             }
@@ -91,10 +96,18 @@ impl Turn<'_> {
             return self.copy_run(&run).map(|()| true);
         }
         let Some(gap) = archive.gap() else { return Ok(false) };
-        // What the object stores have need not be copied, and might not fit on this disk.
-        if gap.start < theirs.watermark.offset() {
-            let raised = delete(self.storage, archive.partition, &theirs.watermark);
-            return Ok(raised.map_err(Disk)?.is_ok());
+        // What the object stores have need not be copied, and might not fit on this disk. A peer that has just been
+        // refilled itself knows less of that than the source of the gap did.
+        let known = archive.watermark_of_gap().into_iter().chain([theirs.watermark.clone()]);
+        let uploaded = known.max_by_key(Watermark::offset).unwrap_or_default();
+        if gap.start < uploaded.offset() {
+            let is_short = uploaded.offset().min(gap.end).0 - gap.start.0 <= DETOUR_LEN_MAX;
+            match delete(self.storage, archive.partition, &uploaded).map_err(Disk)? {
+                // The records before the gap may go only if every store has them, and the peer needs just one.
+                Err(Deferred::Object(_))
+                    if is_short && archive.watermark().offset() < gap.start => {}
+                raised => return Ok(raised.is_ok()),
+            }
         }
         let mut copied = gap.start;
         let result = self.copy_records(&mut copied, gap.end);

@@ -5,20 +5,24 @@
 //! none of our valid ones.
 
 use std::io;
+use std::time::Instant;
 
 use ledger::{ArchiveBatch, ArchiveOffset, PartitionId};
 use replication::NodeId;
 
 use super::{Request, receive_records};
 use crate::archive::Archive;
+use crate::partitions::Storage;
 use crate::{Peers, frame};
 
 /// Repairs one place, and returns whether there was one that some peer could supply.
-pub fn repair(archive: &Archive, peers: &dyn Peers) -> io::Result<bool> {
-    let partition = archive.partition;
+pub fn repair(storage: &Storage, archive: &Archive) -> io::Result<bool> {
+    let (partition, peers) = (archive.partition, &*storage.peers);
     for at in archive.damage_to_repair() {
-        for source in peers.sources(partition) {
-            if let Ok(batch) = ask(peers, source, partition, at.offset())
+        for source in storage.sources.in_order(peers.sources(partition)) {
+            let (asked_at, answer) = (Instant::now(), ask(peers, source, partition, at.offset()));
+            if let Ok(batch) =
+                answer.inspect_err(|_| storage.sources.note_failure(source, asked_at))
                 && !archive.changes_a_valid_record(&batch)
             {
                 archive.repair(at, &batch)?;

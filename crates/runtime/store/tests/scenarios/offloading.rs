@@ -604,3 +604,93 @@ fn the_leader_refills_a_store_and_reports_an_object_that_none_has() {
     wait_until("the other is refilled", || inspect() == (0, 0));
     assert_eq!(sites.objects("a").len(), 2);
 }
+
+/// The peer has deleted nothing, and so knows of no watermark. That is how a neighbour looks that was just refilled.
+#[test]
+fn an_empty_disk_copies_no_uploaded_record_from_a_peer_that_knows_no_watermark() {
+    let (mut sites, mut newcomer) = (Sites::offloaded(), None);
+    fs::remove_dir_all(sites.folder("a")).unwrap();
+    // With a store in reach, it would leave the gap to the stores before it asked any peer.
+    sites.while_unmounted(|sites| {
+        let machine = newcomer.insert(newcomer_with_a_gap(sites));
+        machine.connect_to(&sites.peer);
+        machine.wire.hide_sources(false);
+        let asked = machine.wire.connections();
+        wait_until("it has taken some turns", || {
+            machine.wire.connections() > asked + 5 || segment(machine, 0).exists()
+        });
+        assert!(!segment(machine, 0).exists(), "it can now delete that only with every store up");
+    });
+    let newcomer = newcomer.unwrap();
+    let_it_backfill(&newcomer);
+    newcomer.expect_to_recall(&sites.decisions);
+}
+
+#[test]
+fn an_old_disk_becomes_whole_while_one_store_is_down() {
+    let (sites, (mut old, ..)) = (Sites::offloaded(), Machine::with_history(1_000));
+    fs::remove_dir_all(sites.folder("a")).unwrap();
+    share_stores(&sites.machine, &mut old);
+    old.connect_to(&sites.machine);
+    old.submit(Job::Fetch { partition: PARTITION, from: NodeId(2), may_defer_history: false });
+    let_it_backfill(&old);
+    old.expect_to_recall(&sites.decisions);
+}
+
+impl Sites {
+    /// Both segments are in the stores, and the ledger has logged that.
+    fn logged() -> Self {
+        let mut sites = Self::new();
+        let first = sites.upload(&Watermark::default(), LEDGER).unwrap();
+        let second = sites.upload(&first, LEDGER).unwrap();
+        sites.offload(&second).unwrap();
+        let upgrade = Upgrade::of_new_ledger(Rules::OBJECT_STORAGE);
+        sites.books.execute(vec![ledger::Command::Upgrade(upgrade.into())]);
+        for (from, to) in [(ArchiveOffset(0), first.offset()), (first.offset(), second.offset())] {
+            let uploaded = Uploaded::new(LEDGER, from, to);
+            sites.books.execute(vec![ledger::Command::Uploaded(uploaded.into())]);
+        }
+        sites.machine.settle(&mut sites.books, 1);
+        sites
+    }
+
+    /// The stores of the bad objects that a verification finds.
+    fn bad_objects(&self) -> Vec<Option<String>> {
+        let check = self.verify();
+        assert!(check.evidence.is_some(), "{:?}", check.error);
+        check.objects.unwrap().bad.into_iter().map(|it| it.store).collect()
+    }
+}
+
+#[test]
+fn verify_reads_every_object_in_every_store_and_has_the_bad_copies_mended() {
+    let sites = Sites::logged();
+    assert_eq!(sites.bad_objects(), []);
+    // A read would never come to store b, and no read of records comes to a table.
+    flip(&sites.objects("b")[0], 30_000_000);
+    flip(&sites.objects("b")[1], objects::OBJECT_LEN - 1);
+    assert_eq!(sites.bad_objects(), [Some("b".into()), Some("b".into())]);
+    let copies =
+        |store| Vec::from_iter(sites.objects(store).into_iter().map(|it| fs::read(it).ok()));
+    wait_until("they are mended", || copies("a") == copies("b"));
+
+    fs::remove_file(&sites.objects("a")[0]).unwrap();
+    let objects = sites.verify().objects.unwrap();
+    assert!(objects.bad.is_empty() && objects.filled == [("a".into(), 1)].into());
+
+    fs::remove_dir_all(sites.folder("b")).unwrap();
+    let unreachable = sites.verify().objects.unwrap().unreachable;
+    assert!(matches!(&unreachable[..], [(store, _)] if store == "b"));
+}
+
+#[test]
+fn verify_finds_an_authentic_object_whose_table_lacks_or_invents_an_id() {
+    let sites = Sites::logged();
+    let (stores, ledger) = (sites.machine.stores.clone().unwrap(), uuid::Uuid::from_u128(LEDGER));
+    let name = objects::Series { ledger, partition: PARTITION.0 }.name(1);
+    let mut content = stores.read_whole(name).unwrap();
+    content[SEGMENT_LEN as usize] ^= 1;
+    ["a", "b"].into_iter().for_each(|it| fs::remove_file(&sites.objects(it)[1]).unwrap());
+    stores.upload(name, &content).unwrap();
+    assert_eq!(sites.bad_objects(), [None]);
+}

@@ -2,12 +2,16 @@
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
+use std::time::Duration;
 
-use node::disk::{Done, Job};
+use ledger::StepKey;
+use node::disk::{Done, Job, Lookup, LookupResult};
 use replication::GroupId;
 use replication::disk::LogRead;
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{CWD, Mode, RenameFlags, mkfifoat, renameat_with};
+use service::Caller;
 
 use crate::archive::{MANY, runs, sample, wait_for_a_run};
 use crate::log_files::file_with_entries;
@@ -93,4 +97,28 @@ fn a_read_error_in_the_archive_does_not_stop_a_node_that_rebuilds_its_index() {
     });
     swap();
     machine.expect_to_recall(&sample(&decisions, 101));
+}
+
+/// Opening a pipe that has no writer blocks in the kernel, as a read of a hung disk does.
+#[test]
+fn lookups_expire_while_a_read_hangs_and_each_is_answered_once() {
+    let (machine, _, decisions) = Machine::with_history(500);
+    machine.expect_to_recall(&decisions);
+    let (segment, pipe) = (machine.path("archive/0/000000000000.segment"), machine.path("pipe"));
+    mkfifoat(CWD, &pipe, Mode::RUSR | Mode::WUSR).unwrap();
+    let swap = || renameat_with(CWD, &segment, CWD, &pipe, RenameFlags::EXCHANGE).unwrap();
+    swap();
+    let (key, caller) = (StepKey::first(decisions[0].0.transfer.id), Caller::Operator);
+    let expires = |token| {
+        let lookup = Lookup { partition: PARTITION, key, caller, token };
+        machine.store().submit_within(Job::LookUp(vec![lookup]), Duration::from_millis(250));
+        let done = catch_unwind(AssertUnwindSafe(|| machine.next()));
+        matches!(done, Ok(Ok(Done::LookedUp(it))) if it == [(lookup, LookupResult::Expired)])
+    };
+    let all_expire = (1_000..1_003).all(expires);
+    swap();
+    let _writer = File::options().read(true).write(true).open(&pipe).unwrap();
+    assert!(all_expire);
+    // A second answer would come before this one.
+    assert!(matches!(machine.look_up([key.id])[..], [LookupResult::Decided(..)]));
 }

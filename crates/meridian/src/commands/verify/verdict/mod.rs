@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use ledger::{Evidence, Legs, PartitionId};
 use serde::Serialize;
-use service::{PartitionStatus, ReplicaCheck, Verification};
+use service::{ObjectsCheck, PartitionStatus, ReplicaCheck, Verification};
 
 use super::finding::{DO_NOT_START, ESCALATE, Finding, REBUILD};
 
@@ -24,6 +24,11 @@ pub struct Verdict {
     pub total: Option<String>,
     /// Whether no replica of some partition has read its records in object storage.
     pub skipped_old_records: bool,
+    /// How many objects each store lacked, and has been given by this verification.
+    pub filled_stores: BTreeMap<String, u64>,
+    /// For each partition and store, whether some replica has set out to read the one's objects in the other.
+    #[serde(skip)]
+    stores: BTreeMap<(PartitionId, String), bool>,
     /// The verification round to which all evidence must belong. It is `None` when a single data
     /// directory is checked.
     #[serde(skip)]
@@ -53,6 +58,8 @@ pub struct PartitionSummary {
     pub accounts: u64,
     pub postings: u64,
     pub archive_bytes: u64,
+    /// Of how many IDs one was sought among all the partition's other decisions.
+    pub ids_per_sample: u64,
     /// The largest set of nodes whose replicas are identical. The figures above are theirs.
     pub agreeing: Vec<String>,
 }
@@ -154,10 +161,11 @@ impl Verdict {
     }
 
     fn take_check(&mut self, node: &str, check: ReplicaCheck, sets: &mut ReplicaSets) {
-        let (ReplicaCheck { partition, damage, evidence, error }, name) =
+        let (ReplicaCheck { partition, damage, objects, evidence, error }, name) =
             (check, [node.to_owned()]);
         self.findings
             .extend(damage.into_iter().map(|it| Finding::of_damage(it).at(&name, partition)));
+        objects.into_iter().for_each(|it| self.take_objects(&name, partition, it));
         let Some(evidence) = evidence else {
             let why = error.unwrap_or_else(|| "nothing beyond the damage was read".into());
             return self.gap(Some(node), Some(partition), why);
@@ -170,6 +178,20 @@ impl Verdict {
             );
         }
         AgreeingReplicas { evidence, nodes: name.into() }.join(sets.entry(partition).or_default());
+    }
+
+    fn take_objects(&mut self, node: &[String; 1], partition: PartitionId, check: ObjectsCheck) {
+        self.findings.extend(Finding::of_objects(&check).map(|it| it.at(node, partition)));
+        for (store, fault) in check.unreachable {
+            self.gap(Some(&node[0]), Some(partition), format!("the object store {store} {fault}"));
+        }
+        for (store, count) in check.filled {
+            *self.filled_stores.entry(store).or_default() += count;
+        }
+        for store in check.left {
+            self.stores.entry((partition, store)).or_default();
+        }
+        self.stores.extend(check.read.into_iter().map(|store| ((partition, store), true)));
     }
 
     /// Gives the replicas that have skipped the old records the result of those that have read them.
@@ -229,7 +251,7 @@ impl Verdict {
             self.findings.extend(findings.into_iter().map(|it| it.at(nodes, id)));
         }
         let AgreeingReplicas {
-            evidence: Evidence { accounts, postings, archive_end, legs, .. },
+            evidence: Evidence { accounts, postings, archive_end, legs, ids_per_sample, .. },
             nodes,
         } = sets.swap_remove(0);
         self.partitions.push(PartitionSummary {
@@ -237,6 +259,7 @@ impl Verdict {
             accounts,
             postings,
             archive_bytes: archive_end.0,
+            ids_per_sample,
             agreeing: nodes,
         });
         legs
@@ -246,7 +269,13 @@ impl Verdict {
         self.not_checked.push(Gap { node: node.map(Into::into), partition, why: why.into() });
     }
 
-    fn conclude(self) -> Self {
+    fn conclude(mut self) -> Self {
+        for ((partition, store), is_read) in std::mem::take(&mut self.stores) {
+            if !is_read {
+                let why = format!("no replica in its site has read the object store {store}");
+                self.gap(None, Some(partition), why);
+            }
+        }
         let verdict = match (&self.findings[..], &self.not_checked[..]) {
             ([], []) => Conclusion::Sound,
             ([], _) => Conclusion::Incomplete,

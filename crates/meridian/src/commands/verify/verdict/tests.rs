@@ -34,6 +34,7 @@ fn judge(partitions: u16, replicas: Vec<Evidence>) -> Verdict {
         let check = ReplicaCheck {
             partition: PartitionId(0),
             damage: vec![],
+            objects: None,
             evidence: Some(evidence),
             error: None,
         };
@@ -128,4 +129,21 @@ fn a_replica_that_skips_the_old_records_is_still_compared_and_breaks_no_tie() {
     }
     assert_eq!(advice(&judge(1, vec![replica(0), replica(9), partial(0)])), [ESCALATE]);
     assert!(judge(1, vec![partial(0), partial(0)]).to_string().contains("were not read"));
+}
+
+#[test]
+fn a_store_that_is_damaged_unreachable_or_unread_is_not_called_sound() {
+    let judge = |objects: ObjectsCheck| {
+        let (partition, objects, evidence) = (PartitionId(0), Some(objects), Some(replica(0)));
+        let check = ReplicaCheck { partition, damage: vec![], objects, evidence, error: None };
+        Verdict::of_directory("n1", vec![check]).verdict
+    };
+    let read = || ObjectsCheck { read: vec!["a".into()], ..ObjectsCheck::default() };
+    assert_eq!(judge(read()), Conclusion::Sound);
+    assert_eq!(judge(ObjectsCheck { left: vec!["b".into()], ..read() }), Conclusion::Incomplete);
+    let unreachable = vec![("a".into(), "did not answer in time".into())];
+    assert_eq!(judge(ObjectsCheck { unreachable, ..read() }), Conclusion::Incomplete);
+    let (object, store, fault) = ("v1/0".into(), Some("a".into()), "has a damaged copy".into());
+    let bad = vec![service::BadObject { object, store, fault }];
+    assert_eq!(judge(ObjectsCheck { bad, ..read() }), Conclusion::Unsound);
 }

@@ -3,6 +3,8 @@
 //!
 //! Files are opened again by name, read-only, so that the check sees what a restart would see.
 
+mod old_records;
+
 use std::io::{self, Read, Seek};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,6 +22,7 @@ use crate::data_dir::DataDir;
 use crate::error::{failed_read, is_bad_copy};
 use crate::frame::{self, FrameReader};
 use crate::partitions::Storage;
+use old_records::OldRecords;
 
 /// The image to verify may be a little ahead of the archive. If it stays ahead for all these steps,
 /// the disk is stuck.
@@ -54,7 +57,7 @@ pub fn running(
             }
         }
         wait_for_appends(&storage.control, &partition_files.archive, proof.archive_end())?;
-        let damaged = reader.read_archive(proof, &storage.remote)?;
+        let damaged = reader.read_archive(proof, &storage.remote, true)?;
         if let Some(at) = damaged {
             partition_files.archive.check(at..ArchiveOffset(at.0 + 1), &storage.control);
         }
@@ -87,7 +90,9 @@ pub fn check_folder(
         Reader::new(&data_dir, partition, on_step).check(|reader| {
             match reader.read_checkpoint()? {
                 _ if !reader.check.damage.is_empty() => Ok(()),
-                Some(image) => reader.read_archive(Proof::begin(image, || {}), &remote).map(drop),
+                Some(image) => {
+                    reader.read_archive(Proof::begin(image, || {}), &remote, false).map(drop)
+                }
                 None => {
                     Err(io::Error::other("it has no checkpoint yet, and so no balances on disk"))
                 }
@@ -114,7 +119,13 @@ impl<'a, 'b> Reader<'a, 'b> {
         Self {
             data_dir,
             on_step,
-            check: ReplicaCheck { partition, damage: Vec::new(), evidence: None, error: None },
+            check: ReplicaCheck {
+                partition,
+                damage: Vec::new(),
+                objects: None,
+                evidence: None,
+                error: None,
+            },
         }
     }
 
@@ -126,8 +137,25 @@ impl<'a, 'b> Reader<'a, 'b> {
     /// Returns where the first damaged record is, if there is one.
     fn read_archive(
         &mut self,
+        proof: Proof,
+        remote: &Remote,
+        may_fill_stores: bool,
+    ) -> io::Result<Option<ArchiveOffset>> {
+        let mut old = None;
+        if let Some(watermark) = proof.objects_to_read().cloned() {
+            let partition = proof.partition();
+            old = Some(OldRecords::new(remote.stores()?, partition, watermark, may_fill_stores));
+        }
+        let damaged = self.prove(proof, &remote.without_cache(), old.as_mut());
+        self.check.objects = old.map(|it| it.check);
+        damaged
+    }
+
+    fn prove(
+        &mut self,
         mut proof: Proof,
         remote: &Remote,
+        mut old: Option<&mut OldRecords>,
     ) -> io::Result<Option<ArchiveOffset>> {
         let partition = self.check.partition;
         let dir = self.data_dir.archive(partition);
@@ -135,11 +163,13 @@ impl<'a, 'b> Reader<'a, 'b> {
             return Err(io::Error::other("it has yet to copy the old history"));
         }
         while let Some(range) = proof.wanted() {
+            let in_object = old.as_mut().map(|it| it.read(&range)).transpose()?.flatten();
             // The watermark is read after the segments, because it may rise meanwhile.
             let mut bytes = Segments::at(dir.clone()).read_what_exists(range.clone());
             let segments = Segments::open(dir.clone())?;
             if segments.is_remote(range.start) {
-                bytes = remote.read(partition, &segments, range.clone(), Access::InOrder);
+                let read = || remote.read(partition, &segments, range.clone(), Access::InOrder);
+                bytes = in_object.map_or_else(read, Ok);
             }
             let bytes = match bytes {
                 Err(error) if is_bad_copy(&error) => Vec::new(),

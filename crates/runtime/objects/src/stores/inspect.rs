@@ -1,0 +1,90 @@
+//! Reading a named store's copy of an object whole, and judging it.
+//!
+//! Invariant: a copy counts as intact only if all of it has been read from that store, and is authentic. It counts
+//! as damaged only if the store answers otherwise. Anything else says that the store cannot be reached.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::read::SHORT_READ_LEN_MAX;
+use crate::seal::sealed_range;
+use crate::{Backend, CONTENT_LEN, Fault, Name, OBJECT_LEN, Stores};
+
+/// What some of the stores have under one name.
+pub struct Inspection {
+    /// The segment and its table, if one of those stores has them intact.
+    pub content: Option<Vec<u8>>,
+    /// What is wrong with each of the others, by its name.
+    pub faults: Vec<(String, Fault)>,
+}
+
+impl Stores {
+    /// The names of the stores that [`Self::inspect`] reads, and of those that it leaves to the other site.
+    pub fn near_and_far(&self) -> (Vec<String>, Vec<String>) {
+        let names = |is_far| {
+            let backends = self.backends.iter().filter(|it| it.is_far == is_far);
+            backends.map(|it| it.name.clone()).collect()
+        };
+        (names(false), names(true))
+    }
+
+    /// Reads the copy in each of these stores, whatever earlier reads have made of it. A bad one is left
+    /// for [`Self::take_suspects`].
+    pub fn inspect(&self, name: Name, stores: &[String]) -> Inspection {
+        let (cipher, mut inspection) =
+            (self.key.cipher(name), Inspection { content: None, faults: Vec::new() });
+        for backend in self.backends.iter().filter(|it| stores.contains(&it.name)) {
+            let copy = self.wait_for(async {
+                backend.check_label_if_any(&self.key.fingerprint(), self.deadlines.bulk).await?;
+                self.copy_in(backend, name).await
+            });
+            let fault = match copy.and_then(|it| cipher.open(&(0..CONTENT_LEN), &it)) {
+                Ok(content) if inspection.content.as_ref().is_none_or(|it| *it == content) => {
+                    inspection.content = Some(content);
+                    continue;
+                }
+                Ok(_) => Fault::Conflict,
+                Err(fault) => fault,
+            };
+            if let Fault::Missing | Fault::Damaged = fault {
+                self.suspect(name);
+            }
+            inspection.faults.push((backend.name.clone(), fault));
+        }
+        inspection
+    }
+
+    /// Reads an object's content piece by piece, so that each may come from another store.
+    pub fn read_whole(&self, name: Name) -> Result<Vec<u8>, crate::Error> {
+        pieces()
+            .map(|piece| self.read(name, piece))
+            .collect::<Result<Vec<_>, _>>()
+            .map(|it| it.concat())
+    }
+
+    /// A store's copy, with zeros for each piece that it fails to give twice although it answers otherwise.
+    ///
+    /// That is how S3 servers and file systems with checksums of their own report rot. The other pieces are
+    /// still needed, because they may show that the copy is another history's, which must not be replaced.
+    pub(super) async fn copy_in(&self, backend: &Backend, name: Name) -> Result<Bytes, Fault> {
+        let deadline = self.deadlines.bulk;
+        let whole = backend.get(name.path(), OBJECT_LEN, deadline).await;
+        let Err(Fault::Failed(_)) = whole else { return whole };
+        let mut copy = Vec::with_capacity(OBJECT_LEN as usize);
+        for piece in pieces().map(|it| sealed_range(&it)) {
+            match backend.get_part(name, piece.clone(), deadline).await {
+                Ok(bytes) => copy.extend_from_slice(&bytes),
+                Err(Fault::Failed(_)) => self.reach(backend).await?,
+                Err(fault) => return Err(fault),
+            }
+            copy.resize(piece.end as usize, 0);
+        }
+        Ok(copy.into())
+    }
+}
+
+fn pieces() -> impl Iterator<Item = Range<u64>> {
+    let starts = (0..CONTENT_LEN).step_by(SHORT_READ_LEN_MAX as usize);
+    starts.map(|start| start..CONTENT_LEN.min(start + SHORT_READ_LEN_MAX))
+}
