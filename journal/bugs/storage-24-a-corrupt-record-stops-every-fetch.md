@@ -17,8 +17,7 @@ The source checks the records in those bytes, and so does the fetching node if t
 `a_corrupt_record_where_a_fetch_would_begin_is_repaired_on_either_side` failed with "gave up waiting until the fetch succeeds", in its first case, which is the fetching node's.
 
 ## Cost
-The source reads up to 256 KiB more for each round of a fetch; not measured. Damage that begins over 256 KiB before those bytes still waits for the scrub.
-If the damage is the source's, the fetching node still logs the wrong advice until the repair.
+The search that this added was itself a bug: see [storage-200](storage-200-a-transfer-id-passes-for-an-archive-record.md). Its fix also ends the wait for the scrub after longer damage, and the wrong advice.
 
 ## Review
 A second model read both sides of the fetch, and found nothing. The search is bounded, and it repairs only records that fail their own check.

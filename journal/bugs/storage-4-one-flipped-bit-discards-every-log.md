@@ -1,7 +1,6 @@
 # storage-4: One flipped bit in a checkpoint cost a node its intact log, for every partition
 
-**Status:** Partly fixed. No damage to a checkpoint, an archive, an entry, the log's framing or one of its files costs a node its whole log any more. But a damaged entry still makes
-its partition's earlier entries useless on that node, so the ledger waits if no replica has them in a whole log.
+**Status:** Fixed.
 
 **Found by:** The reviewing models of `eb8aab4`.
 
@@ -26,8 +25,8 @@ A flipped compression flag in a batch's header stopped every start, as an error 
 If no checkpoint fits, a stranded replica pulls the missing entries from a peer (`replication/src/replica/gap.rs`), and stores them in one write with its own. It does so only after
 four failure timeouts, and only if log matching or both commit indexes show that they are the entries that it had.
 
-**Still open:** the salvage keeps only the entries after the last damaged one, so two damaged logs cannot mend each other. That would take a log with holes in the manifest, the engine's
-chunks and the start, and was not tried. A damaged very last write is [storage-18](storage-18-a-damaged-last-write-passes-for-a-torn-one.md). The whole log is
+Damaged logs also mend each other. A start reads the entries before the last damaged one from the old log, and the replicas piece them together by their running hashes
+([361](../decisions/361-damaged-logs-are-pieced-together-by-hash.md)). A damaged very last write is [storage-18](storage-18-a-damaged-last-write-passes-for-a-torn-one.md). The whole log is
 still set aside if its last manifest is seen to be lost, or both copies of the grant are.
 
 ## Tests
@@ -38,7 +37,8 @@ still set aside if its last manifest is seen to be lost, or both copies of the g
   ignored: "a1 leads term 4 without the committed entry". Random runs damage checkpoints, entries and ends.
 - `last_copies_have_different_damaged_entries` was expected to fail, and now passes. `gap_is_closed_with_a_peers_checkpoint_and_then_its_entries` failed 6 of 6 runs without that first
   fetch, and `gap_is_not_closed_with_an_entry_that_was_never_committed` fails if the entries are taken unchecked. The marks alone also stop that case. No test in CI closes a gap with entries on real processes.
-- Expected to fail: `only_copy_of_an_entry_comes_before_a_damaged_one`.
+- `only_copy_of_an_entry_comes_before_a_damaged_one` was expected to fail, and passes unchanged. `last_copies_are_both_damaged_in_several_places` and
+  `damaged_logs_are_pieced_together_after_a_peers_checkpoint` go further, and `the_intact_entries_before_a_damaged_one_are_handed_over_at_every_start` covers the store.
 
 On real processes the reproduction ends in `normal`, with all 100 transfers. So it does with a batch's header damaged on both nodes, where the cluster used to wait. It now leaves
 the witness up until the power fails, because a site that serves alone no longer answers without it.

@@ -19,4 +19,4 @@ The gap stores its source's watermark. If no peer can help, the backfill raises 
 `a_replica_that_lacks_only_what_the_stores_have_becomes_whole_without_a_peer`.
 
 ## Cost
-A node whose peers are all briefly away begins to read the stores, until it can copy their index. `meridian status` shows no missing history for it meanwhile.
+A node whose peers are all briefly away begins to read the stores, until it can copy their index. `meridian status` says how much its index lacks, which `a_lost_index_calls_no_id_new_until_it_has_been_rebuilt_from_the_stores` checks.

@@ -45,4 +45,4 @@ from a damaged one. We rejected converting in place, since a second directory an
 
 ## Not done
 
-[storage-4](../bugs/storage-4-one-flipped-bit-discards-every-log.md) stays open. The index can now hold a log with holes, but replication cannot start on one or serve from one.
+[storage-4](../bugs/storage-4-one-flipped-bit-discards-every-log.md) stayed open until [361](361-damaged-logs-are-pieced-together-by-hash.md).

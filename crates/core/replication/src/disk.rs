@@ -80,7 +80,13 @@ pub struct StoredLog {
     /// Where a group's log ended before damage took its last entries. They may have been acknowledged,
     /// so this must outlive restarts, until the log reaches as far again. It may be [`UNKNOWN_END`].
     pub lost_ends: BTreeMap<GroupId, LogId>,
+    /// For a group whose entries begin beyond its checkpoint: whatever earlier ones the disk still has from damaged
+    /// logs. They may have holes, and need not be of this log at all.
+    pub remnants: BTreeMap<GroupId, Remnants>,
 }
+
+/// Entries by their indexes.
+pub type Remnants = BTreeMap<u64, Entry>;
 
 impl StoredLog {
     pub fn topology(&self) -> Option<Topology> {

@@ -108,6 +108,7 @@ impl Packet {
             | Message::Commit(_)
             | Message::WitnessAppend { .. }
             | Message::Pull { .. }
+            | Message::Remnants(_)
             | Message::Pulled { .. } => PacketKind::Append,
             Message::AppendAck { .. } | Message::AppendReject { .. } => PacketKind::Acknowledgement,
             Message::RequestVote { .. } => PacketKind::RequestVote,

@@ -26,6 +26,9 @@ pub struct ObjectsStatus {
     pub lost: u64,
     /// What is wrong with one of them, and with a lost one if there is any.
     pub example: Option<String>,
+    /// How much of the stores' records its ID indexes lack. Until that is 0, other replicas answer its lookups.
+    #[serde(default)]
+    pub unindexed_bytes: u64,
 }
 
 #[derive(Clone, Debug, Deserialize, Eq, JsonSchema, PartialEq, Serialize)]
@@ -46,7 +49,7 @@ impl HistoryStatus {
 
     /// Sentences for an operator about the node with this name.
     pub fn warnings(&self, node: &str) -> Vec<String> {
-        let ObjectsStatus { stores, short, lost, example } = &self.objects;
+        let ObjectsStatus { stores, short, lost, example, unindexed_bytes } = &self.objects;
         let faults = stores.iter().filter_map(|StoreStatus { name, fault }| {
             Some(format!("for {node}, the object store {name} {}", fault.as_ref()?))
         });
@@ -61,6 +64,10 @@ impl HistoryStatus {
                 self.local_bytes / 1_000_000_000
             )
         });
-        faults.chain(lacking).chain(behind).collect()
+        let unindexed = (*unindexed_bytes > 0).then(|| {
+            let megabytes = unindexed_bytes.div_ceil(1_000_000);
+            format!("{node} is rebuilding its ID index, which lacks {megabytes} MB of old history")
+        });
+        faults.chain(lacking).chain(unindexed).chain(behind).collect()
     }
 }

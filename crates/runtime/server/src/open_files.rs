@@ -5,8 +5,13 @@ use std::os::fd::RawFd;
 use anyhow::{Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-/// The API's 1,024 unfinished handshakes, as many sockets for peers, and as many files for the store.
-const RESERVE: u64 = 3_072;
+/// The API's 1,024 unfinished handshakes, and as many sockets for peers.
+const SOCKETS: u64 = 2_048;
+const STORE_FILES_MIN: u64 = 1_024;
+/// A checkpoint and three fallbacks of 25 files each, 32 segments of log for a peer that catches up, and the index.
+const FILES_PER_PARTITION: u64 = 160;
+/// Members get this many even if the store might then run short, which it does only with all of the above at once.
+const CONNECTIONS_MIN: u64 = 512;
 pub const OPEN_FILES_MIN: u64 = 4_096;
 /// Its socket, and the copy that is on its way to the sentinel.
 const FILES_PER_CONNECTION: u64 = 2;
@@ -14,7 +19,7 @@ const FILES_PER_CONNECTION: u64 = 2;
 const TABLE_LEN: u64 = 1 << 15;
 
 /// Raises the limit as far as the system allows, and returns how many connections fit in it.
-pub(crate) fn room_for_connections() -> Result<usize> {
+pub(crate) fn room_for_connections(partitions: u16) -> Result<usize> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
@@ -24,7 +29,12 @@ pub(crate) fn room_for_connections() -> Result<usize> {
          `ulimit -n`, or with LimitNOFILE in its systemd unit"
     );
     grow_table(limit.min(TABLE_LEN));
-    Ok(usize::try_from((limit - RESERVE) / FILES_PER_CONNECTION).unwrap_or(usize::MAX))
+    Ok(usize::try_from(connections_within(limit, partitions)).unwrap_or(usize::MAX))
+}
+
+fn connections_within(limit: u64, partitions: u16) -> u64 {
+    let store = STORE_FILES_MIN.max(FILES_PER_PARTITION * u64::from(partitions));
+    (limit.saturating_sub(SOCKETS + store) / FILES_PER_CONNECTION).max(CONNECTIONS_MIN)
 }
 
 /// Linux doubles a process's table of files when it is full, and meanwhile stops every thread that opens
@@ -38,8 +48,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn connections_leave_room_for_the_files_of_every_partition() {
+        let left = |limit, partitions| limit - 2 * connections_within(limit, partitions);
+        assert_eq!([left(4_096, 6), left(16_384, 6)], [3_072; 2]);
+        assert!(left(16_384, 48) >= SOCKETS + 48 * 4 * 25);
+        assert_eq!(connections_within(4_096, 256), CONNECTIONS_MIN);
+    }
+
+    #[test]
     fn the_table_of_files_has_room_before_any_connection_comes() {
-        room_for_connections().unwrap();
+        room_for_connections(6).unwrap();
         let status = std::fs::read_to_string("/proc/self/status").unwrap();
         let len = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap();
         assert!(len.trim().parse::<u64>().unwrap() >= OPEN_FILES_MIN);

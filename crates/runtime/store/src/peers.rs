@@ -51,7 +51,7 @@ mod tests {
 
     #[test]
     fn a_peer_that_has_let_a_request_time_out_is_asked_last() {
-        let (sources, nodes) = (Sources::default(), |it: [u8; 3]| it.map(|it| NodeId(it.into())));
+        let (sources, nodes) = (Sources::default(), |it: [u8; 3]| it.map(NodeId));
         sources.note_failure(NodeId(1), Instant::now() - SLOW_FAILURE);
         assert_eq!(sources.in_order(nodes([1, 3, 2]).into()), nodes([3, 2, 1]));
     }

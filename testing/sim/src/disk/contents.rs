@@ -9,7 +9,7 @@ use ledger::{ArchiveOffset, CheckpointImage, Epoch, Partition, PartitionId, Wate
 use node::disk::{Checkpoint, Stored};
 use node::fallbacks::{FallbackId, Retention};
 use replication::disk::{
-    Entry, GroupWrite, LogRead, LogWrite, StoredGroup, StoredLog, UNKNOWN_END,
+    Entry, GroupWrite, LogRead, LogWrite, Remnants, StoredGroup, StoredLog, UNKNOWN_END,
 };
 use replication::offline::clearing;
 use replication::simulation::{Grant, stored_grant};
@@ -27,6 +27,8 @@ pub struct Contents {
     pub node_state: Option<Vec<u8>>,
     pub logs: BTreeMap<GroupId, Log>,
     pub lost_ends: BTreeMap<GroupId, LogId>,
+    /// What is intact in the logs that have been set aside, before their last damage. Nobody deletes it.
+    pub remnants: BTreeMap<GroupId, Remnants>,
     pub partitions: BTreeMap<PartitionId, PartitionFiles>,
     pub last_write: Rc<LastWrite>,
 }
@@ -86,6 +88,7 @@ impl Contents {
                 node_state: self.node_state.clone(),
                 groups: self.logs.keys().map(|&group| self.load_group(group)).collect(),
                 lost_ends: self.lost_ends.clone(),
+                remnants: self.remnants.clone(),
             },
             checkpoints: self
                 .partitions
@@ -188,6 +191,9 @@ impl Contents {
     pub fn after_damage_at(&self, group: GroupId, damaged: u64) -> Self {
         let mut contents = Self { last_write: Rc::default(), ..self.clone() };
         let log = contents.logs.get_mut(&group).expect("the entry is in a log");
+        let before = log.entries.iter().filter(|entry| entry.index < damaged);
+        let remnants = contents.remnants.entry(group).or_default();
+        remnants.extend(before.map(|entry| (entry.index, entry.clone())));
         log.entries.retain(|entry| entry.index > damaged);
         (contents.bootstrap, contents.metadata.up_to_date) = (false, None);
         contents

@@ -38,6 +38,9 @@ scripts![
     ledger_is_recovered_after_two_voters_have_given_up_their_logs,
     replicas_move_after_two_voters_have_given_up_their_logs,
     last_copies_have_different_damaged_entries,
+    only_copy_of_an_entry_comes_before_a_damaged_one,
+    last_copies_are_both_damaged_in_several_places,
+    damaged_logs_are_pieced_together_after_a_peers_checkpoint,
     gap_is_closed_with_a_peers_checkpoint_and_then_its_entries,
     gap_is_not_closed_with_an_entry_that_was_never_committed,
     gap_is_closed_although_the_first_source_had_a_replaced_entry,
@@ -243,6 +246,33 @@ fn last_copies_have_different_damaged_entries(world: &mut World) {
     let shared = settle_without_a3_or_a_checkpoint(world);
     damage_entries(world, [(A1, shared - 1), (A2, shared - 2)]);
     world.start(ALL);
+    world.expect_service();
+}
+
+/// a1 and a2 have every entry between them, but each log begins after its damaged one.
+fn only_copy_of_an_entry_comes_before_a_damaged_one(world: &mut World) {
+    let shared = settle_without_a3_or_a_checkpoint(world);
+    damage_entries(world, [(A1, shared + 2), (A2, shared + 1)]);
+    world.start(ALL);
+    world.expect_service();
+}
+
+/// The holes take turns, so neither has all that comes before the other's last one.
+fn last_copies_are_both_damaged_in_several_places(world: &mut World) {
+    let shared = settle_without_a3_or_a_checkpoint(world);
+    damage_entries(world, [(A1, shared - 1), (A2, shared)]);
+    damage_entries(world, [(A1, shared + 1), (A2, shared + 2)]);
+    world.swap_disk(A3.id(), DamagedEntryAt(P0, shared - 2));
+    world.start(ALL);
+    world.expect_service();
+}
+
+fn damaged_logs_are_pieced_together_after_a_peers_checkpoint(world: &mut World) {
+    reach_compacted_logs(world);
+    let shared = settle_without_a3_or_a_checkpoint(world);
+    damage_checkpoints(world, A1 | A2);
+    damage_entries(world, [(A1, shared + 2), (A2, shared + 1)]);
+    start_after_news_of_site_b(world, A | W);
     world.expect_service();
 }
 

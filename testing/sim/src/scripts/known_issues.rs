@@ -42,7 +42,6 @@ macro_rules! known_issues {
 }
 
 known_issues![
-    only_copy_of_an_entry_comes_before_a_damaged_one => "partitions settle transfers",
     node_that_has_posted_a_corrupt_amount_does_not_report_the_balance => "b3 has reported a wrong balance",
     corrupt_machine_halts_no_healthy_one => "b3 halts, because",
     corrupt_machine_gets_no_wrong_receipt_logged: RotatingRoles => "in the reference, this replica's result",
@@ -133,14 +132,6 @@ fn send_wrong_verdicts(world: &mut World, sender: Nodes, receivers: Nodes) {
     (0..3).for_each(|_| pay(world));
     world.corrupt_sent_verdicts(sender.id());
     (0..5).for_each(|_| pay(world));
-}
-
-/// a1 and a2 have every entry between them, but each store drops those before its damaged one.
-fn only_copy_of_an_entry_comes_before_a_damaged_one(world: &mut World) {
-    let shared = super::damage::settle_without_a3_or_a_checkpoint(world);
-    super::damage::damage_entries(world, [(A1, shared + 2), (A2, shared + 1)]);
-    world.start(ALL);
-    world.expect_service();
 }
 
 /// a1 and b1 reach the others, but freeze a few milliseconds after the snapshot.

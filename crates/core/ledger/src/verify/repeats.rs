@@ -76,4 +76,21 @@ mod tests {
             assert!((0..64).any(|round| judge(round, repeated).0.is_some()));
         }
     }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "a repeat went unnoticed")]
+        fn one_reading_finds_any_repeat_among_more_keys_than_fit() {
+            let key = Placement { key: [7; 16], partitions: 1.try_into().unwrap() };
+            for repeated in 0..300 {
+                let mut repeats = Repeats { room: 100, ..Repeats::new(key, 1) };
+                (0..300)
+                    .chain([repeated])
+                    .for_each(|it| repeats.take(StepKey::first(TransferId(it))));
+                assert!(repeats.finish().0.is_some(), "a repeat went unnoticed");
+            }
+        }
+    }
 }

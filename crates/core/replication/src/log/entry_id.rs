@@ -1,7 +1,7 @@
 //! The running hash that each entry carries, and that tells it from another with the same term and index.
 //!
 //! The leader computes it once, from the entry and the hash of the entry before. It is then stored and
-//! sent with the entry, and never computed again, so a payload in which a bit has flipped still has the
+//! sent with the entry, and is not replaced, so a payload in which a bit has flipped still has the
 //! hash that its other copies have. `replica::log_identity` says what it is for.
 //!
 //! Invariant: logs that have the same hash at an index have the same entries up to it.
@@ -28,6 +28,14 @@ impl EntryId {
         Self { position: LogId::of(entry), hash: hash.unwrap_or_default() }
     }
 
+    /// Whether that entry was made to follow this one.
+    pub(crate) fn precedes(self, next: &Entry) -> bool {
+        let (own, EntryId { position, hash }) = (self.position, Self::of(next));
+        own.index + 1 == position.index
+            && own.term <= position.term
+            && hash == hash_of(next, self.hash)
+    }
+
     /// Whether the two are different entries, which Raft would take for the same.
     pub(crate) fn contradicts(self, other: Self) -> bool {
         self.position == other.position && self.hash != other.hash
@@ -45,9 +53,13 @@ pub fn control_of(entry: &Entry) -> &[u8] {
 
 /// Gives a new entry its hash, and returns it. `previous` is that of the entry before.
 pub fn stamp(entry: &mut Entry, previous: Fingerprint) -> Fingerprint {
-    let hash = previous.mix_payload(&entry.data).mix_bytes(control_of(entry));
+    let hash = hash_of(entry, previous);
     set_hash(entry, hash);
     hash
+}
+
+fn hash_of(entry: &Entry, previous: Fingerprint) -> Fingerprint {
+    previous.mix_payload(&entry.data).mix_bytes(control_of(entry))
 }
 
 pub fn set_hash(entry: &mut Entry, hash: Fingerprint) {

@@ -114,6 +114,12 @@ impl Replica {
         }
     }
 
+    /// For entries that have been pieced together otherwise. They must reach from the checkpoint to the stranded ones.
+    pub(super) fn fill_gap_with(&mut self, cluster: &ClusterView, entries: Vec<Entry>) {
+        self.storage.stranded.as_mut().expect("its log is stranded").gap.pulled = entries;
+        self.fill_gap(cluster);
+    }
+
     /// Accepts the pulled entries if a start would find a whole log of one history.
     fn fill_gap(&mut self, cluster: &ClusterView) {
         let (whole, recovered_in) = (self.whole_log(), cluster.topology().recovered_in());
@@ -158,6 +164,6 @@ impl Replica {
     }
 }
 
-fn deadline(cluster: &ClusterView) -> Time {
+pub(super) fn deadline(cluster: &ClusterView) -> Time {
     cluster.now() + PATIENCE * cluster.tuning().failure_timeout
 }

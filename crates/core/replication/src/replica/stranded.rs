@@ -12,7 +12,7 @@
 //!
 //! If no peer has such a checkpoint, the replica needs a leader to fill the gap. It then rejoins as
 //! one with an old disk does, and gives the entries up, but remembers where they ended. If no leader can
-//! be elected without them, it pulls the missing entries instead: see `gap`.
+//! be elected without them, it pulls the missing entries instead: see `gap` and `remnants`.
 //!
 //! The entries may be of another history than the peers': see `log_identity`. A stranded log has no
 //! fingerprints to show that, so every write stores two, as `Marks`. The peers compare
@@ -24,9 +24,10 @@
 
 use super::Replica;
 use super::gap::Gap;
+use super::remnants::Piecing;
 use crate::cluster_view::ClusterView;
 use crate::codec::encode;
-use crate::disk::{Entry, StoredGroup, UNKNOWN_END};
+use crate::disk::{Entry, Remnants, StoredGroup, UNKNOWN_END};
 use crate::log::config::Applied;
 use crate::log_id::LogId;
 use crate::replica_status::ReplicaStatus;
@@ -38,6 +39,9 @@ pub struct Stranded {
     /// The commit index that is stored with them.
     pub committed: u64,
     pub gap: Gap,
+    /// See `StoredLog::remnants`.
+    pub remnants: Remnants,
+    pub piecing: Piecing,
 }
 
 impl Stranded {
@@ -106,17 +110,26 @@ impl Replica {
         }
     }
 
+    /// They are of use only while the log is stranded.
+    pub fn keep_remnants(&mut self, remnants: Remnants) {
+        if let Some(stranded) = &mut self.storage.stranded {
+            stranded.remnants = remnants;
+        }
+    }
+
     /// Starts again from a fetched checkpoint and the stranded entries. The replica has not rejoined,
     /// so it has promised nothing since it started.
     pub(super) fn start_again(&mut self, cluster: &mut ClusterView, checkpoint: Applied) {
         let (group, state) = (self.group, encode(&self.group_state()));
-        let mut entries = self.storage.stranded.take().expect("its log is stranded").entries;
+        let Stranded { mut entries, remnants, .. } =
+            self.storage.stranded.take().expect("its log is stranded");
         entries.retain(|entry| entry.index >= checkpoint.index);
         let stored = StoredGroup { group, state, entries };
         let again = Self::start(cluster, group, false, Some(stored), Some(checkpoint));
         let before = std::mem::replace(self, again);
         self.fencing.keep_newcomers_of(before.fencing);
         self.lost_end = before.lost_end;
+        self.keep_remnants(remnants);
         self.storage.commit_matters |= before.storage.commit_matters;
         self.has_news = true;
     }

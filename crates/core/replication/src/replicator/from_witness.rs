@@ -104,6 +104,7 @@ impl Replicator {
                         | Message::RequestVote { .. }
                         | Message::Pull { .. }
                         | Message::Pulled { .. }
+                        | Message::Remnants(_)
                         | Message::TimeoutNow => return false,
                     }
                     self.replicas.get(*group).is_some() && is_plausible(*group, *term)

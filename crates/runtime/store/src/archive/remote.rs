@@ -172,6 +172,11 @@ impl Archive {
         Ok(self.index.through() > from)
     }
 
+    /// How much of the old records the index has yet to be given.
+    pub fn unindexed_old_len(&self) -> u64 {
+        self.watermark().offset().0.saturating_sub(self.index.through().0)
+    }
+
     /// Makes the stored index reach this offset if it can, and returns whether it does.
     pub fn store_index_through(&self, offset: ArchiveOffset) -> io::Result<bool> {
         let _maintenance = self.index_maintenance.lock();

@@ -82,7 +82,8 @@ impl Contents {
             checkpoints.get(group).is_some_and(|&it| listed.indexes.start > index_after(it))
         });
         let (bootstrap, node_state) = (self.manifest.bootstrap, self.node_state.clone());
-        let stored = StoredLog { bootstrap, node_state, groups, lost_ends: lost_ends.collect() };
+        let (lost_ends, remnants) = (lost_ends.collect(), BTreeMap::new());
+        let stored = StoredLog { bootstrap, node_state, groups, lost_ends, remnants };
         Ok((stored, gaps.map(|(group, _)| **group).collect()))
     }
 }

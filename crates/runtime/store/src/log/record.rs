@@ -106,6 +106,29 @@ pub fn search(bytes: &[u8]) -> Result<Vec<Found>, UnknownFormat> {
     Ok(found)
 }
 
+/// Whether these bytes could be the beginning of a write: intact records, and then perhaps part of one more.
+///
+/// A bit that flips in memory, after a record got its checksum and before its sector did, leaves valid sectors.
+/// If it is in the manifest, only this tells the complete write from a torn one.
+pub fn could_be_torn(mut bytes: &[u8]) -> bool {
+    while let Some((_, masked)) = intact(bytes) {
+        bytes = &bytes[HEADER_LEN + MASK_LEN + masked.len()..];
+    }
+    let Some((header, body)) = bytes.split_first_chunk::<HEADER_LEN>() else {
+        return MAGIC.starts_with(&bytes[..bytes.len().min(MAGIC.len())]);
+    };
+    let [len, checksum] = [2, 3].map(|field| u32::from_le_bytes(header.as_chunks().0[field]));
+    // If the length is what has flipped, the record is intact under a shorter one, and ends in the last sector.
+    let (start, last) = body.split_at(body.len().saturating_sub(super::sector::BODY_LEN));
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(start);
+    let mut ends_with = |byte: &u8| {
+        hasher.update(&[*byte]);
+        hasher.clone().finalize() == checksum
+    };
+    header.starts_with(&MAGIC) && len as usize > body.len() && !last.iter().any(&mut ends_with)
+}
+
 impl Record {
     /// The record that these bytes begin with, if it is intact.
     pub fn decode(bytes: &[u8]) -> Option<Self> {

@@ -2,14 +2,17 @@
 //!
 //! A group's entries must be consecutive, so the new log has the last unbroken run of them. If that
 //! begins after the checkpoint, replication closes the gap. If the very last entries are gone, the new
-//! log says where it once ended, so that restart recovery knows of the loss.
+//! log says where it once ended, so that restart recovery knows of the loss. The old log is kept, and a start
+//! hands over what is intact in it as [remnants](super::Reader::add_remnants), for as long as the gap is open.
 //!
 //! Invariant: the new log has the terms, votes, grant and topology of the old one's manifest.
 
+use std::collections::btree_map::Entry::Vacant;
 use std::io;
+use std::ops::Range;
 
 use replication::GroupId;
-use replication::disk::{Entry, GroupWrite, LogWrite, UNKNOWN_END};
+use replication::disk::{Entry, GroupWrite, LogWrite, Remnants, UNKNOWN_END};
 
 use super::Log;
 use super::manifest::{GroupManifest, Manifest};
@@ -79,6 +82,20 @@ pub trait Salvage {
             }
         }
         log.write(LogWrite { node_state: self.node_state(), groups: Vec::new() }).map(|_| is_whole)
+    }
+}
+
+impl super::Reader {
+    /// Adds each of the wanted entries that can be read. One that is there already stays.
+    pub fn add_remnants(&self, group: GroupId, wanted: Range<u64>, remnants: &mut Remnants) {
+        let Some(listed) = self.contents.manifest.groups.get(&group) else { return };
+        for index in wanted.start.max(listed.indexes.start)..wanted.end.min(listed.indexes.end) {
+            if let Vacant(place) = remnants.entry(index)
+                && let Ok(Some(entry)) = self.entry(group, index)
+            {
+                place.insert(entry);
+            }
+        }
     }
 }
 

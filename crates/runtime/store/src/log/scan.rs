@@ -167,8 +167,10 @@ impl Searched {
             found.iter().rfind(|it| it.label == Label::NodeState && it.serial <= serial);
 
         // A complete write has no old sector. So one that reaches an old sector without damage is torn.
-        let stop = sectors[end..].iter().find(|it| !matches!(it, Sector::Written(_)));
-        let has_damaged_end = stop != Some(&Sector::Old);
+        let stop =
+            end + sectors[end..].iter().take_while(|it| matches!(it, Sector::Written(_))).count();
+        let has_damaged_end = sectors.get(stop) != Some(&Sector::Old)
+            || !record::could_be_torn(&bytes[end * BODY_LEN..stop * BODY_LEN]);
         Ok(Self {
             is_unused: segment.used == 0 && !has_damaged_end,
             node_state: node_state.and_then(decode),

@@ -61,7 +61,8 @@ pub fn take(storage: &Storage, step: Step) -> io::Result<()> {
             Outcome::Deleted(partition, local_from.unwrap_or_default(), deleted.map_err(text))
         }
         Step::Inspect(led) => {
-            Outcome::Inspected(storage.upkeep.inspect(storage.remote.stores()?, led))
+            let unindexed = storage.all().iter().map(|it| it.archive.unindexed_old_len()).sum();
+            Outcome::Inspected(storage.upkeep.inspect(storage.remote.stores()?, led, unindexed))
         }
     };
     storage.control.done(Done::Offloaded(outcome));

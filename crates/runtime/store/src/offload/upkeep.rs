@@ -43,6 +43,7 @@ impl Upkeep {
         &self,
         stores: &Stores,
         led: Vec<(PartitionId, Watermark)>,
+        unindexed_bytes: u64,
     ) -> ObjectsStatus {
         *self.led.lock() = led;
         let status = |(name, fault): (_, Option<objects::Fault>)| StoreStatus {
@@ -54,7 +55,13 @@ impl Upkeep {
         let errors = || short.values().flatten().map(|(_, error)| error);
         let losses = || errors().filter(|it| it.is_loss_in(stores.len()));
         let example = losses().chain(errors()).next().map(ToString::to_string);
-        ObjectsStatus { short: short.len() as u64, lost: losses().count() as u64, example, stores }
+        ObjectsStatus {
+            short: short.len() as u64,
+            lost: losses().count() as u64,
+            example,
+            stores,
+            unindexed_bytes,
+        }
     }
 
     /// The group with this number, counting round and round.

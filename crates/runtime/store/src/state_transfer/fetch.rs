@@ -10,7 +10,7 @@
 use std::io::{self, Read, Write};
 use std::time::{Duration, Instant};
 
-use ledger::{ArchiveOffset, PartitionId, Record};
+use ledger::{ArchiveOffset, PartitionId};
 use node::disk::{Checkpoint, Done};
 use replication::NodeId;
 
@@ -89,8 +89,7 @@ impl Fetch<'_> {
         let PartitionFiles { archive, checkpoints, .. } = self.partition_files;
         let theirs: Holdings =
             ask(&mut self.stream, &Request::Holdings(archive.partition)).map_err(Peer)?;
-        if theirs.gap.as_ref().is_some_and(|gap| self.agreed.0 < gap.end.0 + Record::LEN_MAX as u64)
-        {
+        if theirs.gap.as_ref().is_some_and(|gap| self.agreed < gap.end) {
             return Err(Peer(io::Error::other("the peer has yet to copy those records itself")));
         }
         for round in 0..ROUNDS_MAX {
@@ -205,7 +204,11 @@ impl Fetch<'_> {
         offered: ArchiveOffset,
     ) -> io::Result<()> {
         let archive = &self.partition_files.archive;
-        let last = archive.last_bytes_before(self.agreed.min(offered));
+        let mut last = archive.last_bytes_before(self.agreed.min(offered));
+        // If ours end just where the peer's gap does, no bytes can be compared, and the peer cannot fill its gap
+        // from here either. Replication has chosen the peer, so at least the logs are of one history.
+        last.start =
+            theirs.gap.as_ref().map_or(last.start, |gap| gap.end.clamp(last.start, last.end));
         let is_remote = archive.is_remote(last.start) || last.start < theirs.watermark.offset();
         Err(io::Error::other(match compare(storage, archive, &mut self.stream, last)? {
             Comparison::Same => return Ok(()),

@@ -74,19 +74,29 @@ impl<'a> OldRecords<'a> {
         for (store, fault) in faults {
             match fault {
                 // A store that has just been added lacks objects for a while, and nothing is wrong with it.
-                Fault::Missing if self.may_fill && self.stores.mend(name).is_ok() => {
-                    *self.check.filled.entry(store).or_default() += 1
-                }
+                Fault::Missing if self.may_fill => self.fill(name, store),
                 Fault::Missing | Fault::Damaged | Fault::Conflict => {
                     self.note(name, Some(store), fault.to_string())
                 }
-                _ => {
-                    self.answering.retain(|it| *it != store);
-                    self.check.unreachable.push((store, fault.to_string()));
-                }
+                _ => self.give_up(store, fault.to_string()),
             }
         }
         content.map_or_else(|| self.stores.read_whole(name).map_err(io::Error::other), Ok)
+    }
+
+    fn fill(&mut self, name: Name, store: String) {
+        match self.stores.mend(name) {
+            Ok(_) => *self.check.filled.entry(store).or_default() += 1,
+            Err(error) if error.is_loss_in(self.check.read.len() + self.check.left.len()) => {
+                self.note(name, Some(store), Fault::Missing.to_string())
+            }
+            Err(error) => self.give_up(store, format!("has yet to be filled ({error})")),
+        }
+    }
+
+    fn give_up(&mut self, store: String, why: String) {
+        self.answering.retain(|it| *it != store);
+        self.check.unreachable.push((store, why));
     }
 
     /// Compares the table with the one that follows from the records. The proof finds a damaged record.

@@ -180,3 +180,36 @@ fn a_source_rebuilds_a_run_whose_header_is_damaged_and_does_not_send_it_for_ever
     machine.expect_to_recall(&decisions);
     wait_until("the source drops the run", || !fs::read(&run).is_ok_and(|it| it[1_000] != 0));
 }
+
+#[test]
+fn the_only_whole_copy_ends_just_where_a_peers_gap_does_and_each_gets_the_rest_from_the_other() {
+    let (source, mut books, decisions) = Machine::with_history(TRANSFERS);
+    let end = books.ledger.archive_end();
+    let is_indexed_beyond = |run: &std::path::PathBuf| {
+        let through = run.file_stem().unwrap().to_str().unwrap().split('-').nth(1);
+        run.extension().unwrap() == "run" && through.unwrap().parse::<u64>().unwrap() > end.0
+    };
+    source.settle(&mut books, TRANSFERS / 2);
+    wait_until("a run reaches beyond the checkpoint", || {
+        source.settle(&mut books, 10);
+        files_in(&source.path("index/0")).iter().any(is_indexed_beyond)
+    });
+    // The run joins the index just after it has got its name.
+    source.settle(&mut books, 1_000);
+    let mut partial = None;
+    wait_until("the gap ends with the checkpoint", || {
+        let (machine, missing) = newcomer_with_a_gap(&source);
+        partial = Some(machine);
+        missing == end.0
+    });
+    let (partial, (whole, mut books, _)) = (partial.unwrap(), Machine::with_history(TRANSFERS));
+    partial.settle(&mut books, 100);
+    partial.checkpoint(&books, 11);
+
+    whole.connect_to(&partial);
+    assert!(whole.fetch().is_some());
+    partial.connect_to(&whole);
+    let_it_backfill(&partial);
+    assert!(partial.archive_bytes() == whole.archive_bytes());
+    partial.expect_to_recall(&decisions[..100]);
+}

@@ -51,7 +51,7 @@ fn damage_the_last_entry(machine: &Machine) {
 fn migrated(machine: &Machine) -> (u64, u8, Option<u64>, bool) {
     assert_eq!(migrate(&machine.path(""), &identity("ours", "a1")).unwrap(), Some(17));
     fs::remove_dir_all(machine.path("checkpoints")).unwrap();
-    let StoredLog { bootstrap, node_state, groups, lost_ends } =
+    let StoredLog { bootstrap, node_state, groups, lost_ends, .. } =
         meridian_store::offline::read(&machine.path("")).unwrap().log;
     assert_eq!(node_state.as_deref(), Some(&b"grant"[..]));
     assert_eq!(machine.path("up-to-date").exists(), bootstrap);

@@ -358,6 +358,8 @@ fn a_lost_index_calls_no_id_new_until_it_has_been_rebuilt_from_the_stores() {
     sites.while_unmounted(|sites| {
         assert!(sites.start());
         assert_eq!(sites.look_up_oldest(), LookupResult::Unreadable);
+        let inspected = sites.take(Step::Inspect(Vec::new()));
+        assert!(matches!(inspected, Outcome::Inspected(it) if it.unindexed_bytes > SEGMENT_LEN));
     });
     sites.machine.expect_to_recall(&sites.decisions);
     sites.machine.expect_archive_end(sites.books.ledger.archive_end());

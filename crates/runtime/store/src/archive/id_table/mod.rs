@@ -8,8 +8,9 @@
 //! It follows from the archive and the stores' key, so every replica makes the same one. The stores
 //! authenticate it with the rest of the object.
 //!
-//! Invariant: a bucket lists its IDs in the order of the archive, and lacks some only if it is full. A
-//! search then reads the records after the last that it lists.
+//! Invariant: a bucket lists its IDs in the order of the archive, and lacks some only if it is full. The
+//! index keeps those. One of an earlier release may have dropped them, and a search then reads the records after
+//! the last that the bucket lists.
 
 use std::io;
 use std::ops::Range;
@@ -27,6 +28,9 @@ const COUNT_LEN: usize = size_of::<u16>();
 const ENTRY_LEN: usize = 6;
 /// The contract workload fills three fifths of a bucket.
 const ENTRIES_MAX: usize = (BUCKET_LEN - COUNT_LEN) / ENTRY_LEN;
+/// A table lists at least this many of its segment's first IDs. They would have to exceed a bucket's mean by over
+/// nine standard deviations, and no member knows the hash.
+pub const LISTED_MIN: u64 = 270_000;
 /// A place counts back from the segment's end, because a record may begin in the segment before.
 const PLACE_BITS: u32 = SEGMENT_LEN.ilog2() + 1;
 const FINGERPRINT_BITS: u32 = ENTRY_LEN as u32 * 8 - PLACE_BITS;
@@ -49,11 +53,13 @@ pub fn build(key: [u64; 2], segment: u64, decisions: &[(StepKey, ArchiveOffset)]
 }
 
 impl Archive {
-    /// Where a time-ordered ID's decision is, if its record ends in this segment.
+    /// Where a time-ordered ID's decision is, if its record ends in this segment. Only with
+    /// `may_be_unlisted` does it look beyond the table, which can take the rest of the segment.
     pub(super) fn search_table(
         &self,
         id: StepKey,
         segment: u64,
+        may_be_unlisted: bool,
         remote: &Remote,
     ) -> io::Result<Option<ArchiveOffset>> {
         // An index that was copied from a peer can be ahead of the watermark here.
@@ -65,7 +71,8 @@ impl Archive {
         let position = |entry: u64| ArchiveOffset(end_of(segment) - entry % (1 << PLACE_BITS));
         let matching = entries(&bucket).filter(|entry| entry >> PLACE_BITS == fingerprint);
         let one_record = |at: ArchiveOffset| (at, at.0 + Record::LEN_MAX as u64);
-        let unlisted = entries(&bucket).nth(ENTRIES_MAX - 1).map(|last| (position(last), u64::MAX));
+        let last_of_full = entries(&bucket).nth(ENTRIES_MAX - 1).filter(|_| may_be_unlisted);
+        let unlisted = last_of_full.map(|last| (position(last), u64::MAX));
         for (from, to) in matching.map(position).map(one_record).chain(unlisted) {
             let to = to.min(end_of(segment));
             let read = sound_records(from, self.read_bytes(from.0..to, Some(remote))?);

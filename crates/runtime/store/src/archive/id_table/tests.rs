@@ -74,6 +74,7 @@ fn p2_an_id_that_has_left_the_index_is_found_and_never_looks_new() {
     }
 
     let [up, down] = [Some(stores.into()), None].map(Remote::new);
+    let uncached = up.without_cache();
     let look_up = |id, remote| match archive.find(StepKey::first(id)) {
         IndexResult::At(it) => archive.read_decision(StepKey::first(id), it, Some(remote)),
         IndexResult::NotBelow(offset) => LookupResult::AbsentBelow(offset),
@@ -90,7 +91,7 @@ fn p2_an_id_that_has_left_the_index_is_found_and_never_looks_new() {
         assert_eq!(look_up(unused, &up), absent);
         if archive.is_remote(at) {
             assert_eq!(look_up(used, &down), LookupResult::Unreachable);
-            let listed = |it| archive.search_table(StepKey::first(used), it, &up).unwrap();
+            let listed = |it| archive.search_table(StepKey::first(used), it, true, &up).unwrap();
             assert_eq!(Vec::from_iter((0..2).filter_map(listed)), [at]);
         }
         in_tables += usize::from(look_up(unused, &down) == LookupResult::Unreachable);
@@ -99,6 +100,17 @@ fn p2_an_id_that_has_left_the_index_is_found_and_never_looks_new() {
     let dense = positions.iter().filter(|at| at.0 / SEGMENT_LEN == 1).count();
     assert!(dense > BUCKETS as usize * ENTRIES_MAX, "no bucket is full");
     assert_eq!(look_up(id(positions.len() as u64, 1), &down), absent);
+
+    // No lookup reads the records that the full table leaves out, unless it has been led to one.
+    let object = folder.path().join(series(1, PARTITION).name(1).to_string());
+    let object = std::fs::File::options().write(true).open(object).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&object, &[0; 100], SEGMENT_LEN * 7 / 8).unwrap();
+    for (number, &at) in (0..).zip(&positions).step_by(9_999) {
+        if !(SEGMENT_LEN * 29 / 16..SEGMENT_LEN * 31 / 16).contains(&at.0) {
+            let found = look_up(id(number, 0), &uncached);
+            assert!(matches!(found, LookupResult::Decided(_, it) if it == at), "{found:?}");
+        }
+    }
 }
 
 /// Objects are never rewritten. With another table, the IDs in them would seem unused.

@@ -3,7 +3,7 @@
 //! The archive is in the order of time, so a stamp nearly says where its ID was decided. Each flush
 //! leaves a *mark*: a stamp, and how far the archive had come by then. A stamp's *home* is the segment of
 //! the last mark that is not later. An ID is *timely* if its record ends within `REACH` segments of its
-//! home. Only those IDs are dropped, and a lookup finds them in those segments' [tables](crate::archive::id_table).
+//! home, and its segment's table is sure to list it. Only those IDs are dropped, and a lookup finds them in those segments' [tables](crate::archive::id_table).
 //!
 //! Invariant: marks rise, and a timely ID's stamp is below the latest mark, so no later mark changes its
 //! home. That holds whatever the stamps are. Clocks choose them, and so decide only how many IDs are timely.

@@ -45,6 +45,8 @@ impl Merge {
             ),
             dropped_below: all.iter().map(|it| it.dropped_below).fold(drops_below, Ord::max),
             lineage: [all[0].lineage[0], all[all.len() - 1].lineage[1]],
+            table_room: all[all.len() - 1].table_room,
+            unlisted_below: all.iter().map(|it| it.unlisted_below).fold(ArchiveOffset(0), Ord::max),
         };
         let cursors = |pages: fn(&Run) -> Range<u64>| {
             let cursor = |run: &&Run| Cursor { unread_pages: pages(run), read: Default::default() };

@@ -54,6 +54,8 @@ const MEMTABLE_WAIT_MAX: Duration = Duration::from_micros(20);
 pub struct Candidates {
     pub positions: Vec<ArchiveOffset>,
     pub tables: Range<u64>,
+    /// Below this offset, it may also be among the records that a full table leaves out.
+    pub unlisted_below: ArchiveOffset,
     pub through: ArchiveOffset,
 }
 
@@ -132,7 +134,9 @@ impl Index {
         drop(memtable);
         let found = position.map_or_else(|| runs.search(id), |it| Ok((vec![it], 0..0)));
         let (positions, tables) = found.inspect_err(|error| self.mark_corrupt(error)).ok()?;
-        Some(Candidates { positions, tables, through })
+        let unlisted_below =
+            if tables.is_empty() { ArchiveOffset(0) } else { runs.unlisted_below() };
+        Some(Candidates { positions, tables, unlisted_below, through })
     }
 
     /// Whether two IDs have the same hash, so that a search for one rightly leads to the other.
