@@ -225,6 +225,10 @@ impl World<'_> {
         let mut zombie =
             self.zombie.take().expect("the zombie is not removed during its own iteration");
         let node = zombie.machine.id;
+        // Either machine's clock may have been this node's word on the time.
+        let lead_max_ms = &mut self.machine_mut(node).wall_clock.lead_max_ms;
+        *lead_max_ms = zombie.machine.wall_clock.lead_max_ms.max(*lead_max_ms);
+        zombie.machine.wall_clock.lead_max_ms = *lead_max_ms;
         mem::swap(&mut zombie.machine, self.machine_mut(node));
         mem::swap(&mut zombie.view, self.view_mut(node));
         zombie.is_swapped_in = !zombie.is_swapped_in;

@@ -16,7 +16,7 @@ use crate::log_id::LogId;
 pub use crate::packet::{Body, GroupMessage, Message};
 use crate::packet::{Hop, Packet};
 use crate::replica::GroupState;
-use crate::replica_status::Backlog;
+use crate::replica_status::{Backlog, ReplicaStatus};
 use crate::replicator::Replicator;
 pub use crate::rules::Rule;
 use crate::topology::voters::NodeSet;
@@ -150,6 +150,10 @@ impl Packet {
         [self.from_incarnation, self.to_incarnation]
     }
 
+    pub fn claims_learnt(&self) -> u64 {
+        self.claims_learnt
+    }
+
     /// Whether this is a heartbeat in which some replica reports a full backlog.
     pub fn reports_full_backlog(&self) -> bool {
         let Body::Heartbeat(heartbeat) = &self.body else { return false };
@@ -158,9 +162,17 @@ impl Packet {
 
     /// The groups in which this heartbeat's sender has finished restart recovery.
     pub fn rejoined_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.statuses().filter(|(_, it)| it.rejoined).map(|(group, _)| group)
+    }
+
+    /// How far this heartbeat's sender has fsynced each group's log, which is what a poll goes by.
+    pub fn durable_ends(&self) -> impl Iterator<Item = (GroupId, LogId)> {
+        self.statuses().map(|(group, it)| (group, it.durable))
+    }
+
+    fn statuses(&self) -> impl Iterator<Item = (GroupId, &ReplicaStatus)> {
         let statuses = if let Body::Heartbeat(it) = &self.body { &it.statuses[..] } else { &[] };
-        let groups = (0..).map(GroupId).zip(statuses);
-        groups.filter(|(_, it)| it.as_ref().is_some_and(|it| it.rejoined)).map(|(group, _)| group)
+        (0..).map(GroupId).zip(statuses).filter_map(|(group, it)| Some((group, it.as_deref()?)))
     }
 
     pub fn since(&self) -> u64 {

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use ledger::PartitionId;
 use replication::simulation::{Assertion, ReplicaProbe};
-use replication::{NodeId, Packet};
+use replication::{LogId, NodeId, Packet};
 
 use super::logs::voters;
 use crate::nodes::{Nodes, W};
@@ -22,9 +22,8 @@ pub struct Quorums {
     /// The incarnations of each machine, oldest first. A machine is identified by its node ID and
     /// the version of the topology that added it.
     incarnations: BTreeMap<(NodeId, u64), Vec<u64>>,
-    /// For a pair of incarnations, the value of `sent` when the first one first addressed a packet
-    /// to the second.
-    met_at: BTreeMap<(u64, u64), u64>,
+    /// For a pair of incarnations, the first packet that the first one addressed to the second.
+    meetings: BTreeMap<(u64, u64), Meeting>,
     /// For each incarnation, the value of `sent` at its last packet.
     last_sent_at: BTreeMap<u64, u64>,
     /// The value of `sent` when an incarnation first reported the end of its restart recovery in a
@@ -34,13 +33,21 @@ pub struct Quorums {
     acknowledgements: BTreeMap<(PartitionId, u64), Vec<Acknowledgement>>,
 }
 
+struct Meeting {
+    sent_at: u64,
+    claims_learnt: u64,
+    /// How far the packet says that each of its sender's logs is fsynced.
+    durable: BTreeMap<PartitionId, LogId>,
+}
+
 #[derive(Clone, Copy)]
 struct Acknowledgement {
     machine: (NodeId, u64),
     incarnation: u64,
     partition: PartitionId,
-    index: u64,
+    entry: LogId,
     sent_at: u64,
+    claims_learnt: u64,
 }
 
 impl Quorums {
@@ -51,16 +58,20 @@ impl Quorums {
         let incarnations = self.incarnations.entry(machine).or_default();
         incarnations.extend((!incarnations.contains(&incarnation)).then_some(incarnation));
         self.last_sent_at.insert(incarnation, self.sent);
-        self.met_at.entry((incarnation, to_incarnation)).or_insert(self.sent);
+        let (sent_at, claims_learnt) = (self.sent, packet.claims_learnt());
+        self.meetings.entry((incarnation, to_incarnation)).or_insert_with(|| {
+            let ends = packet.durable_ends().map(|(group, end)| (PartitionId(group.0), end));
+            Meeting { sent_at, claims_learnt, durable: ends.collect() }
+        });
         for group in packet.rejoined_groups() {
             self.rejoined_at.entry((incarnation, PartitionId(group.0))).or_insert(self.sent);
         }
         if let (Some(group), Some((term, Assertion::Acknowledgement(index)))) =
             (packet.group(), packet.assertion())
         {
-            let partition = PartitionId(group.0);
+            let (partition, entry) = (PartitionId(group.0), LogId { term, index });
             let acknowledgement =
-                Acknowledgement { machine, incarnation, partition, index, sent_at: self.sent };
+                Acknowledgement { machine, incarnation, partition, entry, sent_at, claims_learnt };
             self.acknowledgements.entry((partition, term)).or_default().push(acknowledgement);
         }
     }
@@ -75,7 +86,7 @@ impl Quorums {
     ) -> bool {
         let index = leader.known_committed;
         let all = self.acknowledgements.entry((partition, leader.term)).or_default();
-        all.retain(|acknowledgement| acknowledgement.index >= index);
+        all.retain(|acknowledgement| acknowledgement.entry.index >= index);
         self.supports(index, node, partition, leader)
     }
 
@@ -92,9 +103,9 @@ impl Quorums {
         let all = self.acknowledgements.get(&(partition, replica.term)).into_iter().flatten();
         // Keep only each incarnation's first acknowledgement, which has the fewest conflicts.
         let mut firsts: Vec<Acknowledgement> = Vec::new();
-        for &next in
-            all.filter(|it| it.index >= index && it.machine.0 != node && voters.has(it.machine.0))
-        {
+        for &next in all.filter(|it| {
+            it.entry.index >= index && it.machine.0 != node && voters.has(it.machine.0)
+        }) {
             firsts.extend(
                 firsts.iter().all(|first| first.incarnation != next.incarnation).then_some(next),
             );
@@ -118,12 +129,7 @@ impl Quorums {
             || self.has_consistent(rest, wanted)
     }
 
-    /// Whether `one` was sent after its sender had met a later incarnation of the sender of
-    /// `other`.
-    ///
-    /// One meeting is no conflict: that of the witness with a clone which has never taken part. The
-    /// original has then run on and lost nothing, and the clone has no vote to misuse. The data nodes
-    /// cannot tell this from a witness that has made the clone up, so they must go on counting the original.
+    /// Whether `one` was made after its sender had met a later incarnation of the sender of `other`.
     ///
     /// Of two copies of a machine, the one that started first can be the last to take part. A process
     /// that fell silent before the sender of `other` had rejoined is therefore not a later one.
@@ -134,15 +140,98 @@ impl Quorums {
             .rev()
             .take_while(|&&incarnation| incarnation != other.incarnation)
             .filter(|&later| rejoined_at.is_none_or(|&at| self.last_sent_at[later] > at));
-        let is_idle_clone = |later, met_at| {
-            W.has(one.machine.0)
-                && self.last_sent_at[&other.incarnation] > met_at
-                && !self.rejoined_at.contains_key(&(later, other.partition))
-        };
         later_incarnations.any(|&later| {
-            self.met_at
-                .get(&(one.incarnation, later))
-                .is_some_and(|&at| at < one.sent_at && !is_idle_clone(later, at))
+            self.meetings.get(&(one.incarnation, later)).is_some_and(|meeting| {
+                meeting.precedes(one) && !self.is_idle_clone(later, meeting, [one, other])
+            })
         })
+    }
+
+    /// Whether `later` is a clone that has never taken part, and that the sender of `one` need not heed.
+    /// The original has then run on and lost nothing, and the clone has no vote to misuse.
+    ///
+    /// The data nodes cannot tell a witness's meeting with such a clone from a witness that has made it up,
+    /// so they must go on counting the original. And a data node that meets the original only after the
+    /// clone has learnt that the original's claim is the greater.
+    fn is_idle_clone(
+        &self,
+        later: u64,
+        meeting: &Meeting,
+        [one, other]: [&Acknowledgement; 2],
+    ) -> bool {
+        let with_original = self.meetings.get(&(one.incarnation, other.incarnation));
+        let has_moved_on =
+            with_original.is_some_and(|it| (meeting.sent_at..one.sent_at).contains(&it.sent_at));
+        (W.has(one.machine.0) || has_moved_on)
+            && self.last_sent_at[&other.incarnation] > meeting.sent_at
+            && !self.rejoined_at.contains_key(&(later, other.partition))
+    }
+}
+
+impl Meeting {
+    /// A heartbeat with the news of a claim leaves ahead of the packets that were made before it. Such an
+    /// acknowledgement has the older header, and the heartbeat has told the new incarnation of its entry,
+    /// so the vote floor covers that entry.
+    fn precedes(&self, acknowledgement: &Acknowledgement) -> bool {
+        let has_overtaken = acknowledgement.claims_learnt < self.claims_learnt
+            && self.durable.get(&acknowledgement.partition) >= Some(&acknowledgement.entry);
+        self.sent_at < acknowledgement.sent_at && !has_overtaken
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const P: PartitionId = PartitionId(0);
+    const ENTRY: LogId = LogId { term: 3, index: 53 };
+    /// The incarnations: Y's only one, X's that acknowledged the entry, and X's other.
+    const Y: u64 = 1;
+    const X: u64 = 2;
+    const X_LATER: u64 = 3;
+
+    fn acknowledgement(incarnation: u64, sent_at: u64, claims_learnt: u64) -> Acknowledgement {
+        let machine = (NodeId(incarnation as u8), 0);
+        Acknowledgement { machine, incarnation, partition: P, entry: ENTRY, sent_at, claims_learnt }
+    }
+
+    fn meeting(sent_at: u64, index: u64) -> Meeting {
+        Meeting { sent_at, claims_learnt: 11, durable: [(P, LogId { index, ..ENTRY })].into() }
+    }
+
+    /// X has acknowledged the entry at 10, and Y has met its other incarnation at 20.
+    fn after_a_restart(told: u64) -> Quorums {
+        Quorums {
+            incarnations: [((NodeId(X as u8), 0), vec![X, X_LATER])].into(),
+            last_sent_at: [(X, 10), (X_LATER, 15)].into(),
+            meetings: [((Y, X), meeting(5, 0)), ((Y, X_LATER), meeting(20, told))].into(),
+            ..Quorums::default()
+        }
+    }
+
+    #[test]
+    fn an_overtaken_acknowledgement_is_no_conflict_only_if_the_heartbeat_told_of_its_entry() {
+        let outdates = |told, claims_learnt| {
+            let ours = acknowledgement(Y, 30, claims_learnt);
+            after_a_restart(told).outdates(&ours, &acknowledgement(X, 10, 0))
+        };
+        assert!(!outdates(53, 10));
+        assert!(outdates(52, 10), "an old header alone excuses nothing");
+        assert!(outdates(53, 11), "nor does a report alone");
+    }
+
+    #[test]
+    fn a_data_node_may_pass_over_a_clone_only_if_it_is_idle_and_was_met_before_the_original() {
+        let outdates = |change: fn(&mut Quorums)| {
+            let mut quorums = after_a_restart(0);
+            quorums.meetings.insert((Y, X), meeting(25, 0));
+            quorums.last_sent_at.insert(X, 40);
+            change(&mut quorums);
+            quorums.outdates(&acknowledgement(Y, 30, 11), &acknowledgement(X, 10, 0))
+        };
+        assert!(!outdates(|_| {}));
+        assert!(outdates(|it| _ = it.rejoined_at.insert((X_LATER, P), 22)), "it has taken part");
+        assert!(outdates(|it| _ = it.last_sent_at.insert(X, 10)), "the original has ended");
+        assert!(outdates(|it| _ = it.meetings.insert((Y, X), meeting(5, 0))), "it was met last");
     }
 }
