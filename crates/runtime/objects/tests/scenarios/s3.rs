@@ -1,13 +1,15 @@
 //! Two real S3 servers on loopback, `a` with TLS and `b` without. `VERSITYGW` names the program.
 
+use std::collections::HashSet;
 use std::fs;
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::Instant;
 
 use meridian_objects::{Backend, Deadlines, Location, S3};
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 
 use crate::contract::Pair;
 use crate::{BRIEF, PATIENCE, PATIENT, SERIES, assert_says, segment, stores};
@@ -15,6 +17,8 @@ use crate::{BRIEF, PATIENCE, PATIENT, SERIES, assert_says, segment, stores};
 struct Server {
     process: Option<Child>,
     address: SocketAddr,
+    /// Bound, and never listening. It keeps the port from other tests' servers while this one is down.
+    _reservation: TcpSocket,
     certificate: Option<String>,
     dir: TempDir,
 }
@@ -31,8 +35,12 @@ impl Server {
         fs::create_dir_all(dir.path().join("data/bucket")).unwrap();
         fs::write(dir.path().join("cert"), &certificate).unwrap();
         fs::write(dir.path().join("key"), key).unwrap();
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-        Self { process: None, address, certificate: has_tls.then_some(certificate), dir }
+        let reservation = TcpSocket::new_v4().unwrap();
+        reservation.bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+        reservation.set_reuseaddr(true).unwrap();
+        let (address, certificate) =
+            (reservation.local_addr().unwrap(), has_tls.then_some(certificate));
+        Self { process: None, address, _reservation: reservation, certificate, dir }
     }
 
     fn start(&mut self) {
@@ -139,6 +147,13 @@ fn a_wrong_secret_bucket_or_authority_is_named_as_the_cause() {
         let stores = stores([Backend::open("a", Location::S3(settings)).unwrap()], PATIENT);
         assert_says(stores.upload(SERIES.name(0), &bytes), cause);
     }
+}
+
+#[test]
+fn no_two_servers_get_the_same_port_although_none_listens_yet() {
+    let servers: Vec<_> = (0..500).map(|_| Server::stopped(false)).collect();
+    let addresses: HashSet<_> = servers.iter().map(|it| it.address).collect();
+    assert_eq!(addresses.len(), servers.len());
 }
 
 #[test]
