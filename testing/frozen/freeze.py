@@ -8,6 +8,7 @@ README.md says what the archives hold.
 
 import argparse
 import contextlib
+import hashlib
 import http.client
 import itertools
 import json
@@ -19,7 +20,7 @@ import tempfile
 import threading
 import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -101,13 +102,13 @@ class Lab:
         self.changes.append({"id": self.new_id(), "action": action, **fields})
         self.post("/v1/changes", self.changes[-1])
 
-    def create(self) -> None:
+    def create(self, *options: object) -> None:
         rows = [f"{number},{MEMBERS[number % 4]},{1000 * number},500" for number in ACCOUNTS]
         rows += [f"{EMPTY},1,0,0", f"{FULL},2,{2**63 - 50},0"]
         rows += [f"{number},5,1000,0" for number in HOLDING]
         accounts = self.dir.with_name("accounts.csv")
         accounts.write_text("\n".join(["account,member,opening_balance,overdraft_limit", *rows]))
-        self.run("lab", "up", "--accounts", accounts, "--partitions", 3)
+        self.run("lab", "up", "--accounts", accounts, *options)
         self.prolong("--operator=operator", *(f"--member={member}" for member in MEMBERS))
         self.prolong_nodes()
         self.change("close", account=str(EMPTY))
@@ -186,17 +187,57 @@ class Lab:
         self.run("lab", "wipe", "b3")
         self.run("lab", "up")
 
+    def pad_the_log(self) -> None:
+        """One opening, repeated, changes nothing and compresses well."""
+        terms = {"member": 2, "opening_balance": str(2**63 - 50), "overdraft_limit": "0"}
+        self.post("/v1/accounts", {"accounts": [{"account": str(FULL), **terms}] * 5000})
+
+    def move_history_to_the_stores(self) -> None:
+        """Fills the first segment with bulky payments, and waits until every node reads it from the stores.
+
+        Their IDs are ordered by time, so that only the object's table has them afterwards.
+        """
+        there, back = (
+            {"debit": str(a), "credit": str(b), "amount": "1"} for a, b in (HOLDING, HOLDING[::-1])
+        )
+
+        def pay() -> bool:
+            first = time.time_ns() // 10**6 << 80 | 7 << 76 | 2 << 62
+            terms = {**there, "linked": [there] * 3, "reference": "R" * 35}
+            undoing = {**back, "linked": [back] * 3, "reference": "R" * 35}
+            batch = [{"id": str(uuid.UUID(int=first + it)), **[terms, undoing][it % 2]} for it in range(200)]
+            self.post("/v1/transfers/batch", {"transfers": batch})
+            self.transfers.append(batch[0])
+            return any(self.dir.glob("nodes/a1/data/archive/0/*1.segment"))
+
+        def pad() -> bool:
+            self.pad_the_log()
+            return len(list(self.dir.glob("nodes/*/data/archive/0/watermark"))) == 6
+
+        wait_for("a full segment", pay)
+        # A tenth of a segment more, which is more than stays on the disks.
+        for _ in range(20):
+            pay()
+        wait_for("every node's watermark", pad)
+
+    def note_the_objects(self) -> None:
+        """An object cannot be compressed, and follows from the backup. So only its digest is kept."""
+        store = self.dir / "object-stores/a.objects"
+        digests = {
+            str(it.relative_to(store)): hashlib.sha256(it.read_bytes()).hexdigest()
+            for it in store.glob("v1/*/*/*/*")
+        }
+        (self.dir / "objects.json").write_text(json.dumps(digests, indent=1))
+
     def make_fallbacks(self) -> None:
         """Site A takes the grant, and site B keeps a fallback when it writes its next checkpoint.
 
-        That takes 40 MB of log. One opening, repeated, changes nothing and compresses well.
+        That takes 40 MB of log.
         """
         self.run("evict", "b")
-        terms = {"member": 2, "opening_balance": str(2**63 - 50), "overdraft_limit": "0"}
-        padding = {"accounts": [{"account": str(FULL), **terms}] * 5000}
 
         def pad() -> bool:
-            self.post("/v1/accounts", padding)
+            self.pad_the_log()
             fallbacks = list(self.dir.glob("nodes/b?/data/fallback/*/*/log"))
             return len(fallbacks) == 3 and len(list(self.dir.glob("nodes/*/data/checkpoints/*.1"))) == 6
 
@@ -237,20 +278,40 @@ class Lab:
         ask("/v1/policy")
         return answers
 
-    def freeze(self, archives: dict[Path, str]) -> None:
-        """Packs one folder into each archive, with the cluster's files and the answers.
+    def pack(self, archive: Path, names: list[str]) -> None:
+        """Leaves the objects out. The replicas' copies of a file go side by side, where xz sees them."""
+        found = (it for name in names for it in [self.dir / name, *(self.dir / name).rglob("*")])
+        paths = [it.relative_to(self.dir) for it in sorted(found, key=lambda it: (it.is_file(), it.name, it))]
+        tar = ["tar", "--no-recursion", "--owner=0", "--group=0", "--numeric-owner", f"-C{self.dir}"]
+        subprocess.run([*tar, "-rf", archive, *(it for it in paths if "v1" not in it.parts)], check=True)
+
+    def freeze(self, archives: dict[Path, list[str]]) -> None:
+        """Packs some folders into each archive, with the cluster's files and the answers.
 
         The nodes are killed first, so the logs are as a crash leaves them, and lack the questions.
         """
         self.run("lab", "down")
-        tar = ["tar", "--sort=name", "--owner=0", "--group=0", "--numeric-owner", f"-C{self.dir}", "-rf"]
-        for archive, folder in archives.items():
-            subprocess.run([*tar, archive, *CLUSTER_FILES, folder], check=True)
+        for archive, folders in archives.items():
+            self.pack(archive, [*CLUSTER_FILES, *folders])
         self.run("lab", "start", "all")
         (self.dir / "answers.json").write_text(json.dumps(self.answers(), indent=1))
         for archive in archives:
-            subprocess.run([*tar, archive, "answers.json"], check=True)
+            self.pack(archive, ["answers.json"])
             subprocess.run(["xz", "-9", "-T1", archive], check=True)
+
+
+@contextlib.contextmanager
+def new_lab(program: Path, *options: object) -> Iterator[Lab]:
+    lab = Lab(program, Path(tempfile.mkdtemp()) / "lab")
+    try:
+        lab.create(*options)
+        for _ in range(2):
+            lab.do_business()
+            lab.run("backup", "take", "--to", lab.dir / "backups")
+        yield lab
+    finally:
+        lab.run("lab", "down")
+        shutil.rmtree(lab.dir.parent)
 
 
 def main() -> None:
@@ -259,18 +320,13 @@ def main() -> None:
     parser.add_argument("out", type=Path)
     parser.add_argument("--only-backups", action="store_true", help="its data need not open")
     args = parser.parse_args()
-    out = args.out.resolve()
+    program, out = args.program.resolve(), args.out.resolve()
     out.mkdir()
-    lab = Lab(args.program.resolve(), Path(tempfile.mkdtemp()) / "lab")
-    try:
-        lab.create()
-        for _ in range(2):
-            lab.do_business()
-            lab.run("backup", "take", "--to", lab.dir / "backups")
+    with new_lab(program, "--partitions", 3) as lab:
         if args.only_backups:
-            lab.freeze({out / "backups.tar": "backups"})
+            lab.freeze({out / "backups.tar": ["backups"]})
             return
-        lab.freeze({out / "backups.tar": "backups", out / "young.tar": "nodes"})
+        lab.freeze({out / "backups.tar": ["backups"], out / "young.tar": ["nodes"]})
 
         lab.run("lab", "restore", "--from", lab.dir / "backups")
         lab.prolong_nodes()
@@ -278,10 +334,14 @@ def main() -> None:
             lab.do_business()
             step()
         lab.do_business()
-        lab.freeze({out / "seasoned.tar": "nodes"})
-    finally:
-        lab.run("lab", "down")
-        shutil.rmtree(lab.dir.parent)
+        lab.freeze({out / "seasoned.tar": ["nodes"]})
+
+    with new_lab(program, "--partitions", 1, "--keep-local", "1MB") as lab:
+        lab.move_history_to_the_stores()
+        lab.do_business()
+        lab.run("backup", "take", "--to", lab.dir / "backups")
+        lab.note_the_objects()
+        lab.freeze({out / "offloaded.tar": ["nodes", "backups", "object-stores", "objects.json"]})
 
 
 if __name__ == "__main__":

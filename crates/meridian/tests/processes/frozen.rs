@@ -1,10 +1,12 @@
 //! The data and the backups of earlier releases open whole. testing/frozen/README.md describes them.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use config::Cluster;
 use serde_json::{Value, json};
 use service::Caller;
@@ -86,6 +88,19 @@ fn leave_out_the_tests_own_acts(now: &mut Value, then: &Value, own_acts: &[&str]
         assert_eq!(now["next"], last["number"]);
         now["next"] = then["next"].clone();
     }
+}
+
+/// A backup cannot have the note of its own end, and has that of its beginning only by chance.
+fn leave_out_the_notes_of_the_last_backup(dir: &TestDir) {
+    let file = dir.path().join("answers.json");
+    let mut answers: Vec<Value> = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    let audit = &mut answers.iter_mut().find(|it| it["path"] == "/v1/audit").unwrap()["answer"];
+    let entries = audit["entries"].as_array_mut().unwrap();
+    for action in ["finish_backup", "backup"] {
+        entries.pop_if(|last| last["action"] == action);
+    }
+    audit["next"] = entries.last().unwrap()["number"].clone();
+    fs::write(file, json!(answers).to_string()).unwrap();
 }
 
 fn feed_of(frozen: &Value) -> Option<&str> {
@@ -189,11 +204,34 @@ fn a_backup_is_restored_whole_and_its_directory_takes_the_next() {
             assert!(status == Some(1) && report["defect"].to_string().contains("--any-signer"));
             dir.succeed(&format!("{restore} --any-signer"));
         }
-        expect_the_frozen_answers(&dir, "a1", &["restore", "revoke"]);
+        leave_out_the_notes_of_the_last_backup(&dir);
+        expect_the_frozen_answers(&dir, "a1", &["backup", "restore", "revoke"]);
         expect_a_new_transfer_to_settle(&dir, "a1");
         let taken = dir.succeed("backup take --to backups --cluster lab.json");
         assert_eq!(taken["builds_on"], if is_signed { json!([1, 2]) } else { json!([]) });
         dir.succeed("backup check backups --cluster lab.json");
+    }
+}
+
+/// The archive has only each object's digest. The same digest shows that the objects which the test
+/// makes from the backup are the very ones that the earlier release uploaded.
+#[test]
+fn history_that_has_left_the_disks_is_read_from_the_earlier_releases_objects() {
+    for dir in every("offloaded") {
+        let digests = fs::read(dir.path().join("objects.json")).unwrap();
+        let digests: BTreeMap<String, String> = serde_json::from_slice(&digests).unwrap();
+        assert!(!digests.is_empty());
+        for (name, frozen) in digests {
+            dir.succeed(&format!("backup upload backups --object {name} --cluster lab.json"));
+            let object = fs::read(dir.path().join("object-stores/a.objects").join(name)).unwrap();
+            let digest = digest(&SHA256, &object);
+            let hex: String = digest.as_ref().iter().map(|byte| format!("{byte:02x}")).collect();
+            assert_eq!(hex, frozen);
+        }
+        assert!(dir.path().join("nodes/b1/data/archive/0/watermark").exists());
+        dir.succeed("lab up --dir .");
+        expect_the_frozen_answers(&dir, "b1", &[]);
+        expect_a_new_transfer_to_settle(&dir, "b1");
     }
 }
 
