@@ -46,20 +46,19 @@ impl Permission {
     }
 }
 
-/// A set of roles. The default has them all, as a certificate that names none does.
+/// A set of roles. It has no default, so that no missing record can pass for every role.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 #[serde(from = "Vec<Role>", into = "Vec<Role>")]
 pub struct Roles(u8);
 
-impl Default for Roles {
-    fn default() -> Self {
+impl Roles {
+    /// Every role, which is what a certificate that names none has.
+    pub fn all() -> Self {
         Role::ALL.into_iter().collect()
     }
-}
 
-impl Roles {
     pub fn are_all(&self) -> bool {
-        *self == Self::default()
+        *self == Self::all()
     }
 
     pub fn include(self, role: Role) -> bool {

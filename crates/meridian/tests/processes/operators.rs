@@ -1,9 +1,18 @@
 //! Tests that operators are held to account: the audit log, roles, and the two-person rule.
 
 use std::fs;
+use std::time::Duration;
 
+use config::Certificate;
+use http_body_util::Empty;
+use hyper::client::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde_json::{Value, json};
 use service::Caller;
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
 
 use crate::harness::{TestDir, https, https_once, until};
 
@@ -210,6 +219,72 @@ fn each_role_is_enough_for_its_commands_and_outlasts_a_rotation() {
         "certs issue --operator viewer --role backup --cluster lab.json",
         "has other roles",
     );
+}
+
+#[test]
+fn a_rotation_gives_a_viewer_no_more_roles_although_the_hosts_records_are_damaged_or_gone() {
+    let dir = TestDir::with_lab();
+    let (issued, rotate) =
+        (dir.cluster().issued_dir(), "certs rotate --operator auditor --cluster lab.json");
+    let unrelated = dir.cluster().issued().unwrap()[0].serial;
+    dir.succeed("certs issue --operator auditor --role viewer --cluster lab.json");
+    fs::write(dir.cluster().issued_file(unrelated), "-----BEGIN").unwrap();
+    dir.refuse(rotate, &unrelated.to_string());
+    fs::remove_dir_all(issued).unwrap();
+    assert_eq!(dir.succeed(rotate)["operators"]["auditor"]["roles"], json!(["viewer"]));
+    dir.refuse(
+        "accounts fund 1 --amount 1 --as auditor --cluster lab.json",
+        "needs the role treasury",
+    );
+}
+
+/// The proposal makes the snapshot so long that its encoding waits for the caller.
+#[test]
+fn a_backup_key_that_reads_none_of_its_snapshots_can_be_revoked() {
+    let house = House::start();
+    house.yes("certs issue --operator nightly --role backup");
+    let rows =
+        (0..10_000).map(|it| format!("{},1,2,1,Salary of January for number {it}\n", id(it)));
+    let rows = format!("id,debit,credit,amount,reference\n{}", String::from_iter(rows));
+    fs::write(house.0.path().join("rows.csv"), rows).unwrap();
+    house.yes("batch rows.csv --references --propose");
+    house.yes("backup take --to vault --as nightly");
+
+    let cluster = house.0.cluster().acting_as("nightly".parse().unwrap());
+    let (node, runtime) = (cluster.node("a1").unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let _unread = runtime.block_on(async {
+        let tls = TlsConnector::from(cluster.api_client_tls(Caller::Operator).unwrap());
+        let socket = TcpStream::connect(&node.api).await.unwrap();
+        let stream = TokioIo::new(tls.connect(node.server_name(), socket).await.unwrap());
+        let mut builder = http2::Builder::new(TokioExecutor::new());
+        let (requests, connection) =
+            builder.initial_stream_window_size(0).handshake(stream).await.unwrap();
+        tokio::spawn(connection);
+        let ask = || {
+            let snapshot = hyper::Request::get("https://a1/v1/backup/partitions/0/snapshot");
+            requests.clone().send_request(snapshot.body(Empty::<&[u8]>::new()).unwrap())
+        };
+        let first = ask().await.unwrap();
+        assert_eq!(first.status(), 200);
+        // A node that bounds its threads begins only a few of them.
+        let mut others = JoinSet::from_iter((0..520).map(|_| ask()));
+        let mut begun = vec![first];
+        while let Ok(Some(next)) = timeout(Duration::from_secs(3), others.join_next()).await {
+            begun.push(next.unwrap().unwrap());
+        }
+        (requests, begun, others)
+    });
+
+    let stolen = Certificate::load(&cluster.credentials(Caller::Operator).unwrap().cert).unwrap();
+    let revocation = json!({ "revoke": [stolen.serial] });
+    let answer = https_once(
+        &house.0.cluster(),
+        Caller::Operator,
+        "a1",
+        "POST /v1/policy",
+        &revocation.to_string(),
+    );
+    assert_eq!(answer.unwrap().0, 200);
 }
 
 #[test]

@@ -10,16 +10,31 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
 use config::{Certificate, PolicyFile, Serial, Sighting};
+use ledger::MemberId;
 use service::Caller;
 use tracing::info;
 use wire::{Class, Problem};
 
 use crate::admission::{Capacity, Share};
+use crate::lanes::Lanes;
 
 /// The most connections to one node. A caller may not hold more than are still free, so one caller
 /// cannot lock out a new one.
 const CONNECTIONS_MAX: usize = 16_384;
 const CALLER_CONNECTIONS_MAX: usize = 1_024;
+/// One in this many of the node's connections is for operators alone, so that members cannot lock
+/// them out together either.
+const OPERATORS_DIVISOR: usize = 64;
+
+/// Whom a connection's use of the node counts against.
+///
+/// Each operator's certificate counts by itself. A stolen one could otherwise use up the room of
+/// the one that is to revoke it, which may have the same name.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) enum Tenant {
+    Member(MemberId),
+    Operator(Serial),
+}
 
 pub(crate) struct Callers {
     pub policy: Arc<PolicyFile>,
@@ -28,11 +43,13 @@ pub(crate) struct Callers {
     connections_max: usize,
     /// Every caller that has ever connected. Entries are never removed, because a member could
     /// otherwise refill its token bucket by reconnecting.
-    known: Mutex<BTreeMap<Caller, CallerState>>,
+    known: Mutex<BTreeMap<Tenant, CallerState>>,
+    members_lanes: Arc<Lanes>,
 }
 
 struct CallerState {
     share: Arc<Share>,
+    lanes: Arc<Lanes>,
     connections: usize,
     /// Every certificate with which it has been admitted. Only the authority can add to their number.
     certificates: BTreeMap<Serial, Sighting>,
@@ -40,6 +57,8 @@ struct CallerState {
 
 pub(crate) struct ConnectionSlot {
     pub caller: Caller,
+    pub tenant: Tenant,
+    pub lanes: Arc<Lanes>,
     pub certificate: Certificate,
     pub share: Arc<Share>,
     pub callers: Arc<Callers>,
@@ -53,6 +72,7 @@ impl Callers {
             connections: 0.into(),
             connections_max: connections_max.min(CONNECTIONS_MAX),
             known: Mutex::default(),
+            members_lanes: Arc::default(),
         }
     }
 
@@ -67,8 +87,15 @@ impl Callers {
             return Err(revoked());
         }
         let mut known = self.known();
-        let own = self.state_of(caller, &mut known);
-        if own.connections >= CALLER_CONNECTIONS_MAX.min(self.spare_connections()) {
+        let (tenant, reserved) = match caller {
+            Caller::Member(member) => {
+                (Tenant::Member(member), self.connections_max / OPERATORS_DIVISOR)
+            }
+            Caller::Operator => (Tenant::Operator(certificate.serial), 0),
+        };
+        let own = self.state_of(tenant, &mut known);
+        let spare = self.spare_connections().saturating_sub(reserved);
+        if own.connections >= CALLER_CONNECTIONS_MAX.min(spare) {
             let message = format!(
                 "you already have {} connections to this node; reuse them, or close some",
                 own.connections
@@ -81,6 +108,8 @@ impl Callers {
         self.connections.fetch_add(1, Relaxed);
         Ok(ConnectionSlot {
             caller,
+            tenant,
+            lanes: own.lanes.clone(),
             certificate: certificate.clone(),
             share: own.share.clone(),
             callers: self.clone(),
@@ -89,18 +118,30 @@ impl Callers {
 
     fn state_of<'a>(
         &self,
-        caller: Caller,
-        known: &'a mut BTreeMap<Caller, CallerState>,
+        tenant: Tenant,
+        known: &'a mut BTreeMap<Tenant, CallerState>,
     ) -> &'a mut CallerState {
-        known.entry(caller).or_insert_with(|| {
-            let share = Arc::new(Share::new(self.capacity.clone()));
-            self.apply_limit(caller, &share);
-            CallerState { share, connections: 0, certificates: BTreeMap::new() }
+        known.entry(tenant).or_insert_with(|| {
+            let (share, lanes) = match tenant {
+                Tenant::Member(_) => {
+                    (Share::new(self.capacity.clone()).into(), self.members_lanes.clone())
+                }
+                Tenant::Operator(_) => (self.new_operators_share(), Arc::default()),
+            };
+            self.apply_limit(tenant, &share);
+            CallerState { share, lanes, connections: 0, certificates: BTreeMap::new() }
         })
     }
 
-    pub fn operators_share(&self) -> Arc<Share> {
-        self.state_of(Caller::Operator, &mut self.known()).share.clone()
+    pub fn new_operators_share(&self) -> Arc<Share> {
+        Share::of_operator(self.capacity.clone()).into()
+    }
+
+    /// Whether one of these numbers would revoke a certificate that this node has admitted.
+    pub fn would_shut_out_a_caller(&self, revoking: &[Serial]) -> bool {
+        let policy = self.policy.current();
+        let seen = self.sightings().into_iter().map(|it| it.certificate.serial);
+        seen.filter(|&it| !policy.is_revoked(it)).any(|it| revoking.iter().any(|by| by.covers(it)))
     }
 
     pub fn sightings(&self) -> Vec<Sighting> {
@@ -120,18 +161,18 @@ impl Callers {
     }
 
     pub fn apply_policy(&self) {
-        self.known().iter().for_each(|(&caller, known)| self.apply_limit(caller, &known.share));
+        self.known().iter().for_each(|(&tenant, known)| self.apply_limit(tenant, &known.share));
     }
 
     /// Applies a member's rate limit. Operators are never limited, so that they can always undo a
     /// mistaken limit.
-    fn apply_limit(&self, caller: Caller, share: &Share) {
-        if let Caller::Member(member) = caller {
+    fn apply_limit(&self, tenant: Tenant, share: &Share) {
+        if let Tenant::Member(member) = tenant {
             share.limit(self.policy.current().limit_of(member));
         }
     }
 
-    fn known(&self) -> MutexGuard<'_, BTreeMap<Caller, CallerState>> {
+    fn known(&self) -> MutexGuard<'_, BTreeMap<Tenant, CallerState>> {
         self.known.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -157,10 +198,31 @@ impl ConnectionSlot {
 
 impl Drop for ConnectionSlot {
     fn drop(&mut self) {
-        self.callers.known().entry(self.caller).and_modify(|own| {
+        self.callers.known().entry(self.tenant).and_modify(|own| {
             own.connections -= 1;
             own.certificates.entry(self.certificate.serial).and_modify(|it| it.connections -= 1);
         });
         self.callers.connections.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn members_cannot_take_the_last_connections_from_the_operators() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let policy = Arc::new(PolicyFile::open(directory.path()).unwrap());
+        let callers = Arc::new(Callers::new(policy, 16_384, 512));
+        let connect = |identity: &str| {
+            let serial = format!("{:032}", 1);
+            let json = serde_json::json!({ "identity": identity, "serial": serial, "expires": 0 });
+            callers.clone().admit(&serde_json::from_value(json).unwrap())
+        };
+        let held = (1..=600).filter_map(|member| connect(&format!("member {member}")).ok());
+        let held = Vec::from_iter(held);
+        assert_eq!(held.len(), 504);
+        assert!(connect("operator alice").is_ok());
     }
 }

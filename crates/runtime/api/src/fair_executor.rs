@@ -20,10 +20,11 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
-use service::Caller;
 use slab::Slab;
 use tokio::runtime::Handle;
 use tokio::task::{self, JoinSet};
+
+use crate::callers::Tenant;
 
 /// How long a caller runs before it yields to the others, and the task before it yields to the sockets.
 const TIME_SLICE: Duration = Duration::from_micros(200);
@@ -65,7 +66,7 @@ pub(crate) fn steps_aside() -> bool {
 pub(crate) struct FairExecutor {
     shared: Arc<Shared>,
     /// Each caller's place in `State::queues`.
-    places: BTreeMap<Caller, usize>,
+    places: BTreeMap<Tenant, usize>,
     helpers: Vec<JoinHandle<()>>,
     _task: JoinSet<()>,
 }
@@ -145,7 +146,7 @@ impl FairExecutor {
     }
 
     /// Nothing makes a job yield, so it must itself bound what it does in one poll.
-    pub fn execute(&mut self, caller: Caller, job: impl Future<Output = ()> + Send + 'static) {
+    pub fn execute(&mut self, caller: Tenant, job: impl Future<Output = ()> + Send + 'static) {
         let future = Box::pin(task::coop::unconstrained(job));
         let mut state = self.shared.lock();
         let queue = *self.places.entry(caller).or_insert_with(|| {
@@ -370,8 +371,8 @@ mod tests {
 
     use super::*;
 
-    fn member(number: u64) -> Caller {
-        Caller::Member(number.try_into().unwrap())
+    fn member(number: u64) -> Tenant {
+        Tenant::Member(number.try_into().unwrap())
     }
 
     fn compute_for(time: Duration) {

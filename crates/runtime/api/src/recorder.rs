@@ -10,12 +10,12 @@ use config::PolicyFile;
 use futures_util::future::join_all;
 use ledger::Note;
 use service::{Call, Reply};
-use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::Backend;
 use crate::backend::Session;
 use crate::callers::Callers;
+use crate::lanes::{Lane, Lanes};
 
 /// The file is written once for this many notes.
 const ROUND_LEN: usize = 1_024;
@@ -23,9 +23,10 @@ const IN_FLIGHT: usize = 32;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 pub(crate) async fn run(file: Arc<PolicyFile>, callers: Arc<Callers>, backend: Arc<dyn Backend>) {
+    let lane = Lanes::default().policy;
     loop {
         let notes = file.unrecorded(ROUND_LEN).await;
-        save(file.clone()).await;
+        save(file.clone(), &lane).await;
         let recorded = match backend.certificate() {
             _ if backend.is_witness() => notes.len(),
             // Only revoking the node itself stops these calls.
@@ -35,7 +36,7 @@ pub(crate) async fn run(file: Arc<PolicyFile>, callers: Arc<Callers>, backend: A
             None => 0,
         };
         file.forget_notes(recorded);
-        save(file.clone()).await;
+        save(file.clone(), &lane).await;
         if recorded < notes.len() {
             sleep(RETRY_AFTER).await;
         }
@@ -58,8 +59,8 @@ async fn record(session: &Session, notes: &[Note]) -> usize {
 }
 
 /// A full disk stops no backup. The note is in memory, and the audit log is about to get it.
-pub(crate) async fn save(file: Arc<PolicyFile>) {
-    if let Ok(Err(error)) = spawn_blocking(move || file.save()).await {
+pub(crate) async fn save(file: Arc<PolicyFile>, lane: &Lane) {
+    if let Err(error) = lane.run(move || file.save()).await {
         tracing::warn!("{error}");
     }
 }

@@ -55,10 +55,7 @@ impl Authority {
         let key = new_key()?;
         let issued = Issued { cert: params.self_signed(&key)?.pem(), key: key.serialize_pem() };
         let generations = Generations::new(cluster, []);
-        Ok((
-            Self { issuer: Issuer::new(params, key), generations, roles: Roles::default() },
-            issued,
-        ))
+        Ok((Self { issuer: Issuer::new(params, key), generations, roles: Roles::all() }, issued))
     }
 
     pub fn load(cluster @ Cluster { ca, ca_key, .. }: &Cluster) -> Result<Self, Error> {
@@ -69,7 +66,7 @@ impl Authority {
         Ok(Self {
             issuer: issuer.of_file(ACTION, ca)?,
             generations: cluster.generations([])?,
-            roles: Roles::default(),
+            roles: Roles::all(),
         })
     }
 

@@ -30,7 +30,7 @@ pub struct Certificate {
     #[schemars(with = "i64")]
     pub expires: OffsetDateTime,
     /// Only an operator's mean anything. They are the words of the subject's organisational unit.
-    #[serde(default, skip_serializing_if = "Roles::are_all")]
+    #[serde(default = "Roles::all", skip_serializing_if = "Roles::are_all")]
     #[schemars(with = "Vec<service::Role>")]
     pub roles: Roles,
 }
@@ -75,7 +75,7 @@ impl Certificate {
         let words = units.iter().flat_map(|unit| unit.as_str().unwrap_or_default().split(' '));
         Some(Self {
             roles: if units.is_empty() {
-                Roles::default()
+                Roles::all()
             } else {
                 words.filter_map(Role::named).collect()
             },
@@ -127,7 +127,7 @@ mod tests {
             identity,
             serial: Serial(1),
             expires: (start + hour).into(),
-            roles: Roles::default(),
+            roles: Roles::all(),
         };
         let clock = Cell::new(start);
         let mut expiry = Box::pin(certificate.expiry(|| clock.get()));

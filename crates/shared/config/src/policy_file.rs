@@ -18,8 +18,8 @@ use crate::error::OfFile;
 use crate::files::{PUBLIC, replace};
 use crate::{Error, Policy, Serial};
 
-/// While this many notes wait, a node takes no act but a revocation. It is twice as many as there can be
-/// of those.
+/// While this many notes wait, a node takes no act but a revocation. Those have a limit
+/// of their own.
 const UNRECORDED_MAX: usize = 100_000;
 
 #[derive(Clone, Default, PartialEq, Serialize)]

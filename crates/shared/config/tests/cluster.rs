@@ -256,7 +256,12 @@ fn openssl(cluster: &Cluster, words: &str) {
 fn sign_and_connect(cluster: &mut Cluster) -> Result<(), String> {
     let request = cluster.directory().join("7.csr");
     cluster
-        .sign_request(&Identity::Member(7.try_into().unwrap()), Default::default(), &request, None)
+        .sign_request(
+            &Identity::Member(7.try_into().unwrap()),
+            service::Roles::all(),
+            &request,
+            None,
+        )
         .map_err(|it| it.to_string())?;
     let (node, client) = (&cluster.nodes[0], cluster.api_client_tls(member()));
     let (client, server) = (client.map_err(|it| it.to_string())?, cluster.api_server_tls(node));

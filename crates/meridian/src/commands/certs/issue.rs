@@ -62,9 +62,12 @@ pub fn issue(
     cluster.record_ranges(survey.ranges())?;
     let without_certificate: BTreeSet<_> =
         holders.iter().filter(|holder| !cluster.has_issued_to(holder)).cloned().collect();
-    let earlier = Certificate::sorted(
-        cluster.issued().unwrap_or_default().into_iter().chain(survey.certificates()),
-    );
+    let mut earlier = Vec::from_iter(cluster.issued()?.into_iter().chain(survey.certificates()));
+    for holder in holders.difference(&without_certificate) {
+        if matches!(holder, Identity::Operator(_)) {
+            earlier.push(newest_of(&cluster, holder)?);
+        }
+    }
     let known: BTreeSet<_> = earlier.iter().map(|it| it.identity.clone()).collect();
     let asked = (!roles.is_empty()).then(|| Roles::from(roles));
     if let Some(holder) = without_certificate.difference(&known).next().filter(|_| is_rotation) {
@@ -110,6 +113,11 @@ pub fn issue(
         text += &format!("  {holder}: {}  {}\n", files.cert.display(), files.key.display());
         let (kind, name) = json_path(holder);
         json[kind][&name] = json!(files);
+        if matches!(holder, Identity::Operator(_)) {
+            let roles = newest_of(&cluster, holder)?.roles;
+            text += &format!("    with the roles: {roles}\n");
+            json[kind][&name]["roles"] = json!(roles);
+        }
         if is_rotation {
             json[kind][&name]["serial"] = json!(newest_of(&cluster, holder)?.serial);
         }
@@ -121,9 +129,10 @@ pub fn issue(
 }
 
 /// A rotation must not widen an operator's roles unasked, so it does not choose among several sets.
+/// Only a holder that has never had a certificate is missing from `earlier`.
 fn roles_for(holder: &Identity, asked: Option<Roles>, earlier: &[Certificate]) -> Result<Roles> {
     let mut held = earlier.iter().filter(|it| it.identity == *holder).map(|it| it.roles);
-    let first = held.next().unwrap_or_default();
+    let first = held.next().unwrap_or_else(Roles::all);
     ensure!(
         asked.is_some() || held.all(|roles| roles == first),
         "{holder} has had different roles; say which it shall have with --role"

@@ -180,7 +180,7 @@ fn reason_to_refuse(
 ) -> Result<Option<String>> {
     // If no data node can tell its policy, no certificate counts as revoked already.
     let policy = answers.merged(cluster).unwrap_or_default();
-    let issued = cluster.issued().unwrap_or_default();
+    let issued = cluster.issued()?;
     let is_hit = |serial| serials.iter().any(|it| it.covers(serial)) && !policy.is_revoked(serial);
     let is_shut_out = |name: &String| match answers.heard.iter().find(|(it, _)| it == name) {
         Some((_, answer)) => is_hit(answer.serial),

@@ -66,7 +66,7 @@ enum Request {
 struct Arriving {
     head: Fields,
     body: Vec<u8>,
-    /// A gRPC call has none, and is bounded only by its member's budget.
+    /// A gRPC call over HTTP/2 has none. Its member's budget bounds it, and its client must answer pings.
     deadline: Option<Instant>,
     charge: Charge,
 }
@@ -177,7 +177,7 @@ impl Requests {
         let fixed = if is_grpc { GRPC_REQUEST_BYTES } else { JSON_REQUEST_BYTES };
         let charge =
             self.memory.charge(fixed + head.allocated_bytes() + head.count() * HEADER_BYTES);
-        let deadline = (!is_grpc).then(|| now + BODY_TIMEOUT);
+        let deadline = (!is_grpc || !P::IS_MULTIPLEXED).then(|| now + BODY_TIMEOUT);
         let request = Arriving { head, body: Vec::new(), deadline, charge };
         if is_grpc
             && (Exchange::is_opened_by(&request.head)
@@ -270,6 +270,14 @@ impl Requests {
             let exchange = Exchange::open(session.clone(), address, charge, &self.ledger, protocol);
             self.open.insert(stream, Request::Exchange(exchange.into()));
         } else if is_grpc && P::IS_MULTIPLEXED && reflection::is_opened_by(&head) {
+            if let Err(reason) = session.count_local_read() {
+                return self.respond(
+                    stream,
+                    refusal(reason.into(), is_grpc),
+                    Some(&head),
+                    protocol,
+                );
+            }
             charge.add(reflection::STREAM_BYTES);
             let (input, body) = reflection::Input::new();
             let handler = routed::handler(session, router, &head, body, None);
@@ -361,6 +369,7 @@ fn refusal(problem: Problem, is_grpc: bool) -> Response {
     }
     let code = match problem.class {
         Class::RateLimited => tonic::Code::ResourceExhausted,
+        Class::Retry => tonic::Code::Unavailable,
         _ => tonic::Code::Unauthenticated,
     };
     tonic::Status::new(code, problem.message).into_http()

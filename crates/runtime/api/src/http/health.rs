@@ -11,7 +11,6 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use service::{Call, DrainState, Reply, RetryReason};
 use telemetry::Business;
-use tokio::task::spawn_blocking;
 use wire::{Class, Problem};
 
 use super::{Caller, ErrorResponse, Shared, status};
@@ -58,18 +57,21 @@ pub(super) async fn ready(session: Caller) -> Result<Json<Readiness>, ErrorRespo
 }
 
 /// Returns the Prometheus metrics. A node that is too busy to report its status still returns its
-/// counters, which are most useful at such a time.
+/// counters, which are most useful at such a time. A member that is over its own limit gets none.
 pub(super) async fn metrics(
     State(shared): State<Arc<Shared>>,
     session: Caller,
 ) -> Result<impl IntoResponse, ErrorResponse> {
-    let status = status(session.clone()).await.ok();
+    let status = match status(session.clone()).await {
+        Err(refusal) if refusal.class == Class::RateLimited => return Err(refusal.into()),
+        status => status.ok(),
+    };
     let business = session.operator().is_some_and(|it| it.may_watch()).then(|| Business {
         duties: shared.duties.latest(&session).into_iter().flat_map(Duties::times).collect(),
         expiries: shared.callers.expiries(),
     });
     // Writing thousands of series here would hold up the transfers that share this thread.
-    let text = spawn_blocking(move || telemetry::metrics(status.as_deref(), business.as_ref()));
-    let text = text.await.map_err(|_| RetryReason::Draining)?;
+    let write = move || telemetry::metrics(status.as_deref(), business.as_ref());
+    let text = session.lanes.metrics.run(write).await;
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
 }

@@ -49,6 +49,7 @@ pub(crate) use self::unparsed::{refuse_unreadable, tls_required};
 use crate::backend::Session;
 use crate::callers::Callers;
 use crate::duties::DutyReader;
+use crate::lanes::{Lane, Lanes};
 use crate::served_ledger::Mismatch;
 use crate::{batch, recorder};
 
@@ -75,6 +76,8 @@ struct Shared {
     next_backup_read: Arc<Mutex<Instant>>,
     /// The hour of the clock, and the IDs of the notes that have been made in it.
     noted: Mutex<(u64, BTreeSet<AdminOpId>)>,
+    /// Writes those notes.
+    notes: Lane,
 }
 
 impl Shared {
@@ -100,7 +103,7 @@ impl Shared {
             }
             noted.1.insert(note.id);
             self.policy.add_note(note);
-            recorder::save(self.policy.clone()).await;
+            recorder::save(self.policy.clone(), &self.notes).await;
         }
         Ok(())
     }
@@ -118,6 +121,7 @@ pub(crate) fn router(policy: Arc<PolicyFile>, callers: Arc<Callers>) -> Router {
         duties: DutyReader::new(),
         amendment_turn: Mutex::default(),
         noted: Mutex::default(),
+        notes: Lanes::default().policy,
         next_backup_read: Arc::new(Mutex::new(Instant::now())),
     };
     routes::guarded(&shared.policy)

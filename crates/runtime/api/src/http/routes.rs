@@ -184,6 +184,8 @@ async fn guard(
     }
     if let Some(operator) = session.operator() {
         request.extensions_mut().insert(operator);
+    } else {
+        session.count_local_read().map_err(Problem::from)?;
     }
     Ok(next.run(request).await)
 }

@@ -6,8 +6,8 @@
 //! a connection therefore has a [`Charge`].
 //!
 //! A member that is over its budget is told to retry. If it takes still more, or stays over it for a
-//! minute, its connections are closed, which to a client also means `retry`. Operators have no
-//! budget, because a backup's snapshot may have any size.
+//! minute, its connections are closed, which to a client also means `retry`. Each operator's
+//! certificate has a budget too, which no other caller can shrink.
 
 mod budget;
 

@@ -10,6 +10,7 @@ mod framing;
 mod grpc;
 mod http;
 mod ledger_id;
+mod lockouts;
 mod memory;
 mod ordinary_input;
 mod permissions;
