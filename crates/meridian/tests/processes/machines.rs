@@ -346,6 +346,28 @@ fn a_removal_keeps_what_was_written_to_the_cluster_file_while_it_waited() {
     assert_eq!(kept, (b3, true), "the file has gone back to the start of the removal");
 }
 
+/// A restore numbers the topologies from 0 again, so both replacements make the same version.
+#[test]
+fn a_replacement_after_a_restore_does_not_pass_for_the_earlier_ledgers() {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab replace b2 --dir .");
+    dir.succeed("lab up --dir .");
+    let record = dir.cluster().arrival_file("b2").unwrap();
+    let (since, text) = (dir.cluster().node("b2").unwrap().since, fs::read(&record).unwrap());
+    ask(&dir, "backup take --to backups");
+    dir.succeed("lab restore --from backups --dir .");
+    fs::write(record, text).unwrap();
+
+    let certificate = || Certificate::load(&dir.cluster().node("b2").unwrap().cert).unwrap().serial;
+    let old = certificate();
+    dir.succeed("lab replace b2 --dir .");
+    assert_eq!(dir.cluster().node("b2").unwrap().since, since);
+    assert_ne!(certificate(), old);
+    let answer = https(&dir.cluster(), Caller::Operator, "a1", "GET /v1/policy", &Value::Null);
+    let policy: config::Policy = serde_json::from_value(answer.unwrap().1).unwrap();
+    assert!(policy.is_revoked(old));
+}
+
 #[test]
 fn a_replacement_that_is_run_again_at_another_admin_host_leaves_the_new_certificate_alone() {
     let dir = TestDir::with_lab();
@@ -363,7 +385,7 @@ fn a_replacement_that_is_run_again_at_another_admin_host_leaves_the_new_certific
     old.nodes.iter_mut().for_each(|node| node.since = 0);
     old.save().unwrap();
     fs::remove_file(old.issued_file(installed)).unwrap();
-    fs::remove_file(dir.path().join(format!("issued/b2.since-{}.json", new.since))).unwrap();
+    fs::remove_file(dir.cluster().arrival_file("b2").unwrap()).unwrap();
     // Until the node that is asked has noticed that b2 is down, the command issues nothing.
     let replace = format!("machines replace b2 --at {}/{}", new.api, new.peer);
     until(|| {
@@ -447,7 +469,7 @@ fn replace_elsewhere_and_again_here(dir: &TestDir) {
     let mut old = Cluster { file, topology_version: 0, ..dir.cluster() };
     old.nodes.iter_mut().for_each(|node| node.since = 0);
     fs::remove_file(old.issued_file(installed)).unwrap();
-    fs::remove_file(dir.path().join(format!("issued/b2.since-{}.json", new.since))).unwrap();
+    fs::remove_file(dir.cluster().arrival_file("b2").unwrap()).unwrap();
     let replace = format!("machines replace b2 --at {}/{}", new.api, new.peer);
     until(|| {
         old.save().unwrap();
@@ -479,7 +501,7 @@ fn kill_the_machine_of_another_host(dir: &TestDir, name: &str) -> Serial {
     let is_down = |node: &Value| node["name"] == name && node["up"] == false;
     until(|| ask(dir, "status")["nodes"].as_array().unwrap().iter().any(is_down));
     fs::remove_file(dir.cluster().issued_file(installed)).unwrap();
-    fs::remove_file(dir.path().join(format!("issued/{name}.since-{}.json", new.since))).unwrap();
+    fs::remove_file(dir.cluster().arrival_file(name).unwrap()).unwrap();
     installed
 }
 
@@ -532,7 +554,7 @@ fn a_finished_replacement_that_is_run_again_is_not_misled_by_a_node_that_is_cut_
     let new = dir.cluster().node("b2").unwrap().clone();
     let installed = Certificate::load(&new.cert).unwrap().serial;
     fs::remove_file(old.issued_file(installed)).unwrap();
-    fs::remove_file(dir.path().join(format!("issued/b2.since-{}.json", new.since))).unwrap();
+    fs::remove_file(dir.cluster().arrival_file("b2").unwrap()).unwrap();
     until(|| {
         let view = https(&dir.cluster(), Caller::Operator, "a1", "GET /v1/status", &Value::Null);
         let is_new = |it: &Value| it["name"] == "b2" && it["since"] == new.since;
@@ -660,7 +682,7 @@ mod known_issues {
         let new = dir.cluster().node("b2").unwrap().clone();
         let installed = Certificate::load(&new.cert).unwrap().serial;
         fs::remove_file(old.issued_file(installed)).unwrap();
-        fs::remove_file(dir.path().join(format!("issued/b2.since-{}.json", new.since))).unwrap();
+        fs::remove_file(dir.cluster().arrival_file("b2").unwrap()).unwrap();
         until(|| all_see(&|b2| b2["since"] == new.since));
 
         fs::write(&next, &authority).and_then(|()| fs::rename(&next, &ca)).unwrap();

@@ -124,11 +124,14 @@ impl Cluster {
             let text = fs::read_to_string(&path).of_file("read", &path)?;
             serde_json::from_str(&text).of_file("read", &path)
         };
-        path.exists().then(read).transpose()
+        path.try_exists().of_file("read", &path)?.then(read).transpose()
     }
 
-    fn arrival_file(&self, name: &str) -> Result<PathBuf, Error> {
-        Ok(self.issued_dir().join(format!("{name}.since-{}.json", self.node(name)?.since)))
+    /// The record's name has the ledger's ID, because a restore numbers the topologies from 0 again. An
+    /// earlier ledger's record would make a new replacement pass for a finished one.
+    pub fn arrival_file(&self, name: &str) -> Result<PathBuf, Error> {
+        let (since, ledger) = (self.node(name)?.since, self.id);
+        Ok(self.issued_dir().join(format!("{name}.since-{since}.of-{ledger}.json")))
     }
 
     /// Gives the witness's name to a new machine in this file alone, issues its certificate, and

@@ -1,0 +1,15 @@
+# security-281: After a restore, `machines replace` revoked and issued nothing
+
+**Status:** Fixed.
+
+**Found by:** A model that tested `45a28ac3` from outside.
+
+**How it showed.** The command said that the old machine's certificate was revoked. It stayed valid, and the new machine had none.
+
+**Cause.** The record of a machine's arrival was named for the topology's version alone. A restore numbers those from 0 again, so the earlier ledger's record made the run pass for a repetition.
+
+**Fix.** The record's name has the ledger's ID.
+
+**Test.** `a_replacement_after_a_restore_does_not_pass_for_the_earlier_ledgers`.
+
+**Cost.** A `machines` command that is repeated across a recovery or this upgrade counts as a new one. It is refused if the machine runs, and otherwise issues a new certificate.
