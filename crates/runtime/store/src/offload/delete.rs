@@ -42,15 +42,30 @@ pub fn delete(
 
 /// Closes a gap that lies wholly in the stores, and returns whether it did. The index is then rebuilt from
 /// them, which is far slower than copying a peer's, so call it only if no peer can help.
+///
+/// A site that serves after a recovery keeps its fallbacks until the other has caught up, and none can
+/// catch up from a replica with a gap. So there the fallbacks give way, once nothing else is in the way.
 pub fn leave_gap_to_stores(storage: &Storage, files: &PartitionFiles) -> io::Result<bool> {
-    match files.archive.watermark_above_gap().filter(|it| check(storage, files, it).is_ok()) {
-        Some(watermark) => files.archive.offload(&watermark, &storage.reaper).map(|()| true),
-        None => Ok(false),
+    let Some(watermark) = files.archive.watermark_above_gap() else { return Ok(false) };
+    let mut checked = check(storage, files, &watermark);
+    // The outage is 0 until the node has said what it needs.
+    let wanted = storage.fallbacks.wanted.lock().fallbacks;
+    if matches!(checked, Err(Deferred::Fallback))
+        && wanted.outage > 0
+        && !wanted.are_needed
+        && check_stores(storage, files, &watermark).is_ok()
+    {
+        fallback::release(storage, files.archive.partition)?;
+        checked = check(storage, files, &watermark);
     }
+    if checked.is_err() {
+        return Ok(false);
+    }
+    files.archive.offload(&watermark, &storage.reaper).map(|()| true)
 }
 
 fn check(storage: &Storage, files: &PartitionFiles, logged: &Watermark) -> Result<(), Deferred> {
-    let (partition, stored) = (files.archive.partition, files.archive.watermark());
+    let partition = files.archive.partition;
     let stack = files.checkpoints.newest();
     let checkpointed = stack.as_ref().map(|it| it.header().archive_end);
     if checkpointed < Some(logged.offset()) {
@@ -64,6 +79,15 @@ fn check(storage: &Storage, files: &PartitionFiles, logged: &Watermark) -> Resul
     if !fallback::list(&storage.data_dir, partition)?.is_empty() {
         return Err(Deferred::Fallback);
     }
+    check_stores(storage, files, logged)
+}
+
+fn check_stores(
+    storage: &Storage,
+    files: &PartitionFiles,
+    logged: &Watermark,
+) -> Result<(), Deferred> {
+    let (partition, stored) = (files.archive.partition, files.archive.watermark());
     // The uploader's word is not enough. A store may have been wiped since, or may be a folder that
     // only the uploader sees. If a recovery has cut uploads off the log, older segments have new names too.
     let is_new = |&segment: &u64| {

@@ -556,6 +556,49 @@ fn newcomer_with_a_gap(sites: &Sites) -> Machine {
     newcomer
 }
 
+/// A recovery takes it for a whole copy, and leaves it its fallbacks until the other site has caught up.
+#[test]
+fn a_fallback_keeps_a_gap_open_only_while_its_site_may_lack_commits() {
+    let (sites, mut survivor) = (Sites::offloaded(), Machine::blank());
+    survivor.stores = sites.machine.stores.clone();
+    survivor.start();
+    survivor.connect_to(&sites.machine);
+    survivor.wire.hide_sources(true);
+    let keep = |are_needed| Job::KeepFallbacks(Fallbacks { outage: 5, are_needed }.into());
+    let fallbacks = || offline::read_fallbacks(&survivor.path("")).unwrap().len();
+    survivor.log([entries(0, 2..30, 1)]);
+    survivor.submit(keep(true));
+    let fetch = Job::Fetch { partition: PARTITION, from: NodeId(2), may_defer_history: false };
+    assert!(matches!(survivor.run(fetch), Done::MissingHistory(_, 1..)));
+    assert!(matches!(survivor.next(), Ok(Done::Fetched(_))));
+    assert_eq!(fallbacks(), 1);
+
+    survivor.submit(keep(false));
+    assert!(matches!(survivor.next(), Ok(Done::MissingHistory(_, 0))), "the gap stays open");
+    assert_eq!(fallbacks(), 0);
+    survivor.expect_to_recall(&sites.decisions);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the fallback has gone with the checkpoint")]
+    fn a_fallback_outlasts_damage_to_the_checkpoint_that_replaced_it() {
+        let mut sites = Sites::offloaded();
+        let fallbacks = |it: &Sites| offline::read_fallbacks(&it.machine.path("")).unwrap().len();
+        sites.machine.log([entries(0, 2..30, 1)]);
+        sites.machine.submit(Job::KeepFallbacks(Fallbacks { outage: 5, are_needed: true }.into()));
+        sites.peer.checkpoint(&sites.books, 5_000);
+        assert!(sites.machine.fetch().is_some());
+        sites.machine.crash();
+        flip(&sites.machine.path("checkpoints/0"), 200);
+        assert_eq!(fallbacks(&sites), 1);
+        sites.start();
+        assert_eq!(fallbacks(&sites), 1, "the fallback has gone with the checkpoint");
+    }
+}
+
 #[test]
 fn an_empty_disk_becomes_whole_while_one_store_is_down() {
     let sites = Sites::offloaded();
