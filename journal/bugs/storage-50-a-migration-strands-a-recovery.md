@@ -13,6 +13,7 @@ The old `recover` then refused the migrated directories, and the new one refused
 
 ## Fix
 `migrate` converts a sealed directory too, and keeps its seal, its ledger ID and its plan. This release's `recover` then finishes the work.
+On installed clusters, the `recover` of `d1827beb` and of `45a28ac3` was cut off on one machine before each of its four changing steps. After a migration, this release finished all eight.
 
 ## Tests
 `a_recovery_can_be_finished_although_the_survivors_that_it_had_not_sealed_were_migrated` was expected to fail, and passes.

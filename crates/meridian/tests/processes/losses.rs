@@ -73,7 +73,7 @@ fn give_up(dir: &TestDir, nodes: &[&str]) {
     Cluster { file: dir.path().join("old.json"), ..dir.cluster() }.save().unwrap();
     on_each(dir, "wipe", nodes);
     let report =
-        dir.succeed("recover --announce-loss --yes --accept-loss --timeout 60 --cluster lab.json");
+        dir.succeed("recover --announce-loss --yes --accept-loss --keep-unanswered --timeout 60 --cluster lab.json");
     assert!(report["verdict"].as_str().unwrap().contains("of any age may be LOST"), "{report}");
 
     let id = wire::text::of_id(TransferId(INVOICE));

@@ -17,7 +17,8 @@ use crate::recovery::contents;
 const SITE_A: [&str; 3] = ["a1", "a2", "a3"];
 const SITE_B: [&str; 3] = ["b1", "b2", "b3"];
 const SURVIVORS: [&str; 4] = ["b1", "b2", "b3", "witness"];
-const RECOVER: &str = "recover --lost a --yes --accept-loss --timeout 60 --shell=./{name}/ssh";
+const RECOVER: &str =
+    "recover --lost a --yes --accept-loss --keep-unanswered --timeout 60 --shell=./{name}/ssh";
 
 /// A fake `systemctl`, which runs in the machine's root directory. The node's parent process holds
 /// the lock on the file `running` until the node has exited.
@@ -539,25 +540,24 @@ fn a_lost_machine_that_the_shell_reaches_and_cannot_read_is_not_taken_for_a_dead
     machines.succeed(&format!("{RECOVER} --stopped a2"));
 }
 
-/// Only the survivors reach the site that has returned.
+/// A first run has sealed b3 alone. At the second, only the survivors reach site A.
 #[test]
 fn one_sealed_survivor_does_not_let_a_recovery_give_up_a_site_that_the_others_hear() {
     let machines = Installation::serving();
-    machines.systemctl("stop", &[SITE_A, SITE_B].concat());
-    for name in ["b1", "b2", "witness"] {
+    for name in SITE_A.into_iter().chain(["b1", "b2", "witness"]) {
         fs::write(machines.path(name, "fail-before-Seal"), "").unwrap();
     }
+    let first = "recover --announce-loss --yes --accept-loss --shell=./{name}/ssh";
+    assert_eq!(machines.run(first).0, Some(2));
+    assert!(!machines.is_running("b3"));
     SITE_A.iter().for_each(|it| fs::write(machines.path(it, "unreachable"), "").unwrap());
-    assert_eq!(machines.run(RECOVER).0, Some(2));
-    machines.systemctl("start", &["a1", "a2", "a3", "b1", "b2"]);
-    until(|| machines.run("status").1["mode"] == "normal");
 
     let mut file = machines.operators_file();
     let site_a = file.nodes.iter_mut().filter(|it| it.site == config::Site::A);
     site_a.for_each(|it| it.api = it.api.replace(":7400", ":7409"));
     file.save().unwrap();
     let (status, report) = machines.run(RECOVER);
-    assert!(status == Some(1) && report.to_string().contains("still answers b"), "{report}");
+    assert!(status == Some(1) && report.to_string().contains("still answers "), "{report}");
     assert_eq!(machines.operators_file().id, file.id);
 }
 

@@ -170,7 +170,7 @@ fn through_shell(shell: &str, cluster: &Cluster, node: &Node, step: &Step) -> Re
     let host = node.api.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
     let line = shell.replace("{name}", &node.name).replace("{host}", host)
         + " meridian recover-step --json";
-    let (name, release) = (node.name.clone(), service::RELEASE.to_owned());
+    let (name, release) = (node.name.clone(), release());
     let (since, authority) = (node.since, authority(cluster)?);
     let request = Request { release, name, since, authority, step: step.clone() };
     let mut command = Command::new("sh");
@@ -183,18 +183,22 @@ fn through_shell(shell: &str, cluster: &Cluster, node: &Node, step: &Step) -> Re
     // A login script may print lines of its own first.
     let answer =
         output.stdout.trim_ascii_end().rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
+    // Every release answers in JSON, also if it fails, and a shell does not.
+    let failure = |message| {
+        if answer.starts_with(b"{") { FailedThere(message).into() } else { anyhow!(message) }
+    };
     if !output.status.success() {
         let message = String::from_utf8_lossy(&output.stderr);
         let message = format!("`{line}` failed: {}", message.trim().trim_start_matches("error: "));
-        // Every release reports its failures as JSON, and a shell does not.
-        return Err(if answer.starts_with(b"{") {
-            FailedThere(message).into()
-        } else {
-            anyhow!(message)
-        });
+        return Err(failure(message));
     }
     serde_json::from_slice(answer)
-        .with_context(|| format!("`{line}` did not describe a data directory"))
+        .map_err(|error| failure(format!("`{line}` did not describe a data directory: {error}")))
+}
+
+/// Two programs with one version number may still read a data directory differently.
+fn release() -> String {
+    format!("{} for data format {}", service::RELEASE, store::FORMAT)
 }
 
 pub fn authority(cluster: &Cluster) -> Result<String> {
@@ -225,9 +229,9 @@ pub fn run_step(args: StepArgs) -> Result<Report> {
     )?;
     let (cluster, name) = (&Cluster::load(&args.cluster)?, &request.name);
     ensure!(
-        request.release == service::RELEASE,
+        request.release == release(),
         "this machine has release {}, and the command has {}",
-        service::RELEASE,
+        release(),
         request.release
     );
     ensure!(authority(cluster)? == request.authority, "this machine belongs to another cluster");
