@@ -15,7 +15,7 @@ The advice left out step 3 of the manual, and nothing but the bank's memory knew
 ([decision 352](../decisions/352-the-commands-remember-what-they-called-unpaid.md)). The advice names the steps.
 
 ## Tests
-`a_decline_that_a_restore_has_lost_is_not_paid_by_the_same_file_or_command`.
+`a_decline_that_a_restore_has_lost_is_not_paid_by_the_same_file_or_command`. `a_lost_decline_that_was_reported_elsewhere_is_not_paid` shows what remains, and is expected to fail.
 
 ## Cost
 About 100 bytes for each unpaid row in each run, and two fsyncs in a run that has one. Both commands read that file whole.

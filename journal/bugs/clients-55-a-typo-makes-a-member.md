@@ -14,6 +14,7 @@ A member exists from its first account, and nothing asked.
 The command refuses an owner that has neither a certificate in the cluster file nor a position in the latest cut-off, unless it is given `--new-member`.
 An import does the same once a cut-off has shown any member. Before that it takes any owner, because that is how the first members are loaded.
 The API still takes any owner: it has no other way to add a member, so a refusal would break every program that does.
+`an_opening_over_http_for_a_member_that_nobody_knows_is_refused` is expected to fail.
 
 ## Tests
 `a_member_needs_only_its_three_files_and_a_mistyped_owner_opens_nothing`, and `after_the_first_cutoff_an_import_with_a_mistyped_member_opens_nothing`.
