@@ -8,7 +8,7 @@
 
 **Cause.** The gateway guessed a revision, and raised it whenever the ledger called it stale. It could not tell its own lifted block from an older one.
 
-**Fix.** It first logs revision 0, which changes nothing and shows the present one. It then names the next revision, and never another.
+**Fix.** It first logs revision 0, which changes nothing and shows the present one. It then names the next revision, and another only if that cannot have been made. If it may have been, the answer is `outcome_unknown`.
 
 **Test.** `a_block_whose_answer_is_lost_does_not_block_again_after_an_unblock`.
 

@@ -1,6 +1,6 @@
 # ledger-20: A machine with corrupt memory halts a healthy one
 
-**Status:** Open.
+**Status:** Partly fixed. A message that flips after it was made halts only its sender. One that is computed wrongly still halts its receiver.
 
 **Found by:** A model, in the work that followed the review of `eb8aab4`. Its role was not recorded.
 
@@ -13,7 +13,10 @@ A replica takes each message from one replica of the sending partition, and exec
 Halting is then the safe thing to do. Until it halts, the node can give wrong answers, as in [ledger-7](ledger-7-flipped-bit-is-answered.md).
 
 ## Fix
-None was built. We considered two.
+A message gets its checksum when it is made. Its sender compares that before it leaves the node, and the receiver drops a delivery that does not fit.
+The tests are `a_message_that_has_changed_since_it_was_sent_does_not_leave_the_node` and the script `verdict_that_flips_after_it_is_made_misleads_no_other_node`. The script below now reverses its verdict before the checksum is made.
+
+For that case none was built. We considered two.
 
 - A replica could wait for the same message from two machines. Every pass that crosses machines would then wait for the slower of two, and a partition with one working replica nearby would depend on the other site.
 - A halted node could start again by itself. But it cannot tell whether its own memory was at fault, so a faulty machine would return, and give wrong answers again.

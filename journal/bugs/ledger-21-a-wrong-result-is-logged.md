@@ -17,7 +17,7 @@ so the epoch never becomes stable, and reaches no archive or checkpoint. Only a 
 ## Fix
 The runbook's row now covers nodes that wait for the halted ones, and its row for that wait leads there. The status names the halted nodes, and their logs say why they stopped. `meridian recover` drops the receipts, and has the last epochs executed again.
 
-We did not stop the receipt from being logged. More confirmations would narrow the gap and not close it, since one sender can mislead any number of replicas. The leaders would have to add up an epoch's checksums
+A message that flips after it was made [no longer reaches a receiver](ledger-20-a-corrupt-machine-halts-a-healthy-one.md). For one that is computed wrongly, we did not stop the receipt from being logged. More confirmations would narrow the gap and not close it, since one sender can mislead any number of replicas. The leaders would have to add up an epoch's checksums
 among themselves before any of them logs a receipt, which is a new exchange on the path to stability.
 
 ## Tests

@@ -28,7 +28,8 @@ A testing model who did not write the first fix ran it on real processes. Jumps 
 - A fault in a machine's counter moves both of its clocks, and that was taken for a pause. With both stepped by 600 ms, times were 525 to 577 ms ahead in 4 of 4 jumps. They are now at most 193 ms ahead, also with steps of 190 and 800 ms.
 - A leader without a time went on starting empty epochs for the commands that it could not log, about 2,000 a second. A random run of the simulator showed that, once pauses counted as jumps.
 
-By reading, several jumps of under 200 ms each can still add up, if they all come between two reports of the peers.
+Several jumps of under 200 ms each could still add up between two reports of the peers. A time is now at most 200 ms after the latest that a peer has reported, and a leader that has heard no report for 200 ms has none.
+The test is `small_jumps_of_the_leaders_monotonic_clock_do_not_add_up`.
 
 Another testing model checked that the present fix does not starve a leader that stalls often. The leader, a site that served alone, or every node was frozen for 250 ms again and again, with 40 to 600 ms in between.
 Transfers settled in all eight runs of 6 s, and their number was 86% to 107% of that with the first fix. Steps of 250 ms in the leader's monotonic clock, up to ten a second, delayed no call by over 50 ms.

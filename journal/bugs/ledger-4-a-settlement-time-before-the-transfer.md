@@ -16,7 +16,8 @@ the median of those old readings.
 A reading echoes the receiver's monotonic clock, and counts only if that shows a round trip of at most 200 ms. The event loop reads both clocks after its inputs.
 A node answers a peer's first report at the next tick, or a restarted leader could log nothing for 100 ms. The exception is gone from the promises.
 
-A machine whose monotonic clock stands still during a pause, while its wall clock goes on, still looks like one with a wrong clock. We did not test that.
+A machine's monotonic clock may stand still during a pause, while its wall clock goes on. A node whose wall clock leaps ahead therefore drops its readings, and refuses the reports that have waited.
+The test is `a_pause_in_which_the_monotonic_clock_stands_still_gives_no_early_time`. No real machine was suspended.
 
 ## Tests
 - The script `frozen_leader_gives_no_early_time`. With every reading accepted it failed 4 of 4, with times about 2.7 s early.

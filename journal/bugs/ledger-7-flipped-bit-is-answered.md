@@ -24,7 +24,10 @@ before it answers. A flipped control byte in the hash index made an account seem
 A transfer gets a check value as the API submits it, which the leader compares with the bytes of the encoded entry. On a mismatch the leader drops the entry's commands, and the gateways resend them.
 It does not halt, because the corrupt machine may be the gateway. Keeping the value in `Transfer`'s padding would start it a little earlier, but every decoding would pay for it.
 
-**What is left.** Messages between partitions and replies have no check values while they are in memory, and the comparison with a limit is made once. More checks would narrow that, and we did not add them. None can close it.
+A committed entry, and each message between partitions, gets a checksum when it is made. A pass compares them again before it sends or answers anything, so an amount that flips there is never shown.
+The tests are `an_amount_that_flips_in_a_committed_entry_stops_the_next_pass` and `a_bit_that_flips_in_a_message_stops_the_pass_that_uses_it`. A message is hashed two or three times instead of once, and an entry five times.
+
+**What is left.** Replies, ID lookups and admin operations on their way into the log have no check values while they are in memory, and the comparison with a limit is made once. More checks would narrow that, and we did not add them. None can close it.
 A member that sends the amount 3, and one that sends 1 whose bit flips before the first check, leave every node in the same state. Likewise a reply can be corrupted after its last check.
 Only a client that signed its requests and asked two nodes could tell.
 

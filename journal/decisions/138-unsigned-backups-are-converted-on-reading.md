@@ -16,7 +16,7 @@ A forger could write format 1 to avoid the signature, so it is read only with `-
 
 ## What such a backup cannot give
 - It has no addresses, and only a checksum of the authority's certificate. `restore` checks that the old nodes have stopped only with `--succeeds`, and otherwise warns.
-- It does not say in which cut-off an account was opened. The neighbouring postings give only a lower bound, so we did not guess. Statements about earlier cut-offs answer as `eb8aab4` did.
+- It does not say in which cut-off an account was opened. The neighbouring postings give only a lower bound, so we did not guess. We had overlooked the audit log, which [does say](../bugs/ledger-195-a-restored-statement-shows-money-before-the-opening.md).
 
 `testing/frozen/eb8aab4` holds a full and an incremental backup that a build of that commit took, and the test compares every answer after the restore.
 We had not expected the feed cursors to differ too. That test showed it, and the gateway accepts the older kind, so that no member must read its whole feed again.

@@ -27,6 +27,8 @@ pub enum Memory {
     Corrupt,
     /// The memory is corrupt, and the next verdict that the node sends to each peer will be reversed.
     SendsWrongVerdicts,
+    /// Likewise for every verdict, but after it has got its checksum.
+    FlipsSentVerdicts,
     /// The memory is sound, so the node must not halt. But it has been sent a reversed verdict.
     Misled,
 }
@@ -120,8 +122,17 @@ impl World<'_> {
         process.memory = Memory::SendsWrongVerdicts;
     }
 
+    pub fn flip_sent_verdicts(&mut self, node: NodeId) {
+        say!(self, Events, "CORRUPT the verdicts that {} has sealed", name(node));
+        let process = self.machine_mut(node).process.as_mut().expect("it is running");
+        process.memory = Memory::FlipsSentVerdicts;
+    }
+
     pub fn is_corrupt(&self, node: NodeId) -> bool {
-        matches!(self.memory(node), Some(Memory::Corrupt | Memory::SendsWrongVerdicts))
+        matches!(
+            self.memory(node),
+            Some(Memory::Corrupt | Memory::SendsWrongVerdicts | Memory::FlipsSentVerdicts)
+        )
     }
 
     pub fn is_misled(&self, node: NodeId) -> bool {
@@ -147,12 +158,19 @@ impl World<'_> {
         let afterwards = match (self.memory(envelope.from), self.memory(node)) {
             (_, Some(Memory::AwaitsVerdict)) => Memory::Corrupt,
             (Some(Memory::SendsWrongVerdicts), Some(Memory::Sound)) => Memory::Misled,
+            (Some(Memory::FlipsSentVerdicts), Some(Memory::Sound)) => Memory::Sound,
             _ => return,
         };
-        let corrupt = |Delivery { stream, first, messages }: &mut Delivery| {
+        let corrupt = |delivery: &mut Delivery| {
+            let Delivery { stream, first, messages, .. } = delivery;
             let awaited = self.executor(node, stream.to).and_then(|it| it.awaited(stream.from));
             let taken = awaited.and_then(|it| it.0.checked_sub(first.0)).unwrap_or(u64::MAX);
-            messages.iter_mut().skip(taken as usize).any(|it| it.corrupt_verdict())
+            let has_one = messages.iter_mut().skip(taken as usize).any(|it| it.corrupt_verdict());
+            // The other faults make a verdict wrong where no checksum covers it.
+            if afterwards != Memory::Sound {
+                *delivery = Delivery::new(*stream, *first, std::mem::take(messages));
+            }
+            has_one
         };
         if let Message::Deliveries(deliveries) = &mut envelope.message
             && deliveries.iter_mut().any(corrupt)

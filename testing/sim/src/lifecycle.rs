@@ -52,6 +52,7 @@ impl World<'_> {
         self.await_that("the cluster is back to normal", Self::is_normal);
         self.await_that("the usual leaders lead", Self::has_the_usual_leaders);
         self.upgrade();
+        self.settle_doubts_about_the_time();
         self.stop_load();
         // Wait before anything is sent again, because a transfer must finish even if its client has
         // given up.

@@ -145,6 +145,8 @@ pub enum Command {
     BeginWithTwoPerson,
     /// A [`Self::Proposal`] as it is logged from rules 5.
     KeyedProposal(CallRef, Box<KeyedStep>),
+    /// From rules 5, a member asks for what it saw was so already. That raises the revision by two.
+    RenewOwn(CallRef, OwnBlock),
 }
 
 /// The two encodings of a request to move or hold money.

@@ -11,6 +11,7 @@ use ledger::{CallRef, Command, Epoch, PartitionId, Scan, Timestamp};
 use replication::{NodeId, Route};
 
 use crate::barriers::Barriers;
+use crate::clocks::Doubt;
 use crate::disk::{ArchiveRead, Job, Lookup};
 use crate::message::{Message, Query, QueryMessage, Request, Response, first_origin, gateway_of};
 use crate::{CheckValue, Effect, Time};
@@ -62,6 +63,8 @@ pub(crate) struct Outbox {
     pub is_apart: bool,
     /// Whether the gateway must log nothing that would be kept for ever: see `reserve`.
     pub is_out_of_space: bool,
+    /// While there is one, the gateway must log no step that it concerns.
+    pub doubt: Option<Doubt>,
     /// The messages that this node has sent to itself.
     pub local: VecDeque<Message>,
     /// For each peer, the requests and responses that go to it as one message in this poll.
@@ -89,6 +92,7 @@ impl Outbox {
             further: vec![Vec::new(); partitions],
             is_apart: false,
             is_out_of_space: false,
+            doubt: None,
             local: VecDeque::new(),
             queries: Vec::new(),
             batches: vec![Default::default(); partitions],

@@ -8,7 +8,7 @@ use ledger::PartitionId;
 use replication::{Location, Machine, NodeId, Overview, Topology};
 use service::{CatchUp, DrainState, MachineStatus, Mode, NodeStatus, PartitionStatus, Status};
 
-use crate::clocks::{Clocks, ROUND_TRIP_MAX};
+use crate::clocks::{Clocks, Doubt, ROUND_TRIP_MAX};
 use crate::outbox::Outbox;
 use crate::{Message, Time};
 
@@ -145,7 +145,7 @@ pub(crate) fn status(
     let timeless: BTreeSet<_> = leaders.filter(|&it| clocks.lacks_time(it, me, now)).collect();
     let awaited_clocks = timeless.iter().map(|&leader| {
         let (leader, limit) = (name(leader), ROUND_TRIP_MAX.as_millis());
-        format!("{leader} to hear another data node's clock within a round trip of {limit} ms")
+        format!("{leader} to hear another data node's clock within a round trip of {limit} ms, and one in each site that serves")
     });
     Status {
         seen_by: name(me),
@@ -168,7 +168,10 @@ pub(crate) fn status(
         rules: None,
         nodes: nodes.collect(),
         partitions: partitions.collect(),
-        waiting_for: awaited_clocks.chain(overview.waiting_for).collect(),
+        waiting_for: awaited_clocks
+            .chain(overview.waiting_for)
+            .chain(clocks.doubt(now).map(Doubt::awaited))
+            .collect(),
     }
 }
 

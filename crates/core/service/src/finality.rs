@@ -124,6 +124,7 @@ fn of_retry(reason: RetryReason) -> Finality {
         | RetryReason::RateLimited
         | RetryReason::Draining
         | RetryReason::NotStarted
+        | RetryReason::ClocksInDoubt
         | RetryReason::DiskFull => Finality::NotTaken,
     }
 }

@@ -344,6 +344,8 @@ pub enum RetryReason {
     NotStarted,
     /// Disks are down to their reserve, so nothing new is stored. The call was not started.
     DiskFull,
+    /// The step's outcome depends on the time, and the clocks disagree about that. It was not started.
+    ClocksInDoubt,
 }
 
 impl RetryReason {
@@ -368,6 +370,9 @@ impl RetryReason {
             }
             Self::NotStarted => {
                 "this transfer was not started, because an earlier one in the batch has no final answer or the batch ran out of time; resend those marked retry, in the same order"
+            }
+            Self::ClocksInDoubt => {
+                "the ledger's clocks disagree, and this step depends on the time; send the same request again later"
             }
             Self::DiskFull => {
                 "the ledger's disks are full, so it takes nothing new until its operator frees space; send the same request again later"

@@ -133,7 +133,7 @@ pub struct NodeStatus {
     pub round_trip_us: Option<u64>,
     /// How long the node's recent log syncs took, while it is up.
     pub disk_sync_us: Option<u64>,
-    /// How far the node's wall clock is ahead of the median of the data nodes' clocks, while the
+    /// How far the node's wall clock is ahead of the time that the ledger goes by, while the
     /// reporting node hears it. The witness neither has such a figure nor reports any.
     pub clock_offset_ms: Option<i64>,
     /// While the reporting node hears it. The witness neither has such a figure nor reports any.
@@ -181,7 +181,7 @@ impl NodeStatus {
         Some(format!("at its recent growth, the disk of {name} is full within {time}; enlarge it"))
     }
 
-    /// A clock that is this far from the median is reported to the operator.
+    /// A clock that is this far from that time is reported to the operator.
     pub const CLOCK_OFFSET_MAX_MS: u64 = 1_000;
 
     /// A sentence for an operator, if the node's clock is far from the others.
@@ -190,7 +190,7 @@ impl NodeStatus {
         let (seconds, side) =
             (offset.unsigned_abs() as f64 / 1e3, if offset > 0 { "ahead of" } else { "behind" });
         (offset.unsigned_abs() >= Self::CLOCK_OFFSET_MAX_MS).then(|| {
-            format!("the clock of {} is {seconds:.1} s {side} the median of the nodes' clocks; check their time synchronization", self.name)
+            format!("the clock of {} is {seconds:.1} s {side} the ledger's time; check the nodes' time synchronization", self.name)
         })
     }
 }

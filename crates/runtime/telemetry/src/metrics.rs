@@ -167,7 +167,7 @@ impl Gauges {
         );
         each(
             "peer_clock_offset_seconds",
-            "How far the peer's wall clock is ahead of the median of the data nodes' clocks.",
+            "How far the peer's wall clock is ahead of the time that the ledger goes by.",
             |node| Some(node.clock_offset_ms? as f64 / 1e3),
         );
     }

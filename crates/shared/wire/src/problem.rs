@@ -252,6 +252,7 @@ impl From<RetryReason> for Problem {
             RetryReason::RateLimited => "rate_limited",
             RetryReason::NotStarted => "not_started",
             RetryReason::DiskFull => "disk_full",
+            RetryReason::ClocksInDoubt => "clocks_in_doubt",
         };
         let class =
             if retry == RetryReason::RateLimited { Class::RateLimited } else { Class::Retry };

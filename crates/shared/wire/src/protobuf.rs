@@ -398,4 +398,4 @@ numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict, MemberSu
 numbered!(OwnAct, audit_entry::changed_own::Act: Open, Block, Unblock);
 numbered!(PaymentKind, audit_entry::paid::Kind: Pay, Hold, Post, Void, Return);
 numbered!(Refusal, changed::Refusal: UnknownAccount, AccountBlocked, AccountClosed, NotEmpty, LimitInUse, Overflow, FundsHeld, InsufficientFunds, NotEnabled);
-numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, RateLimited, Draining, NotStarted, DiskFull);
+numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, RateLimited, Draining, NotStarted, DiskFull, ClocksInDoubt);

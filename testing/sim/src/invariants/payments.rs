@@ -302,6 +302,27 @@ impl World<'_> {
         );
     }
 
+    /// Healing leaves the wall clocks alone. While a status says that holds wait for them, an operator does
+    /// what it asks: sets them right, and if that is not enough, restarts the nodes.
+    pub fn settle_doubts_about_the_time(&mut self) {
+        let is_asked = |world: &mut Self| {
+            world.run(crate::clock::ms(300));
+            let nodes = world.machines.iter().filter_map(|it| it.node());
+            nodes
+                .flat_map(|it| it.status().waiting_for)
+                .any(|it| it.contains("so holds, and steps"))
+        };
+        let has_wrong_clocks =
+            self.machines.iter().filter(|it| it.has_had_a_wrong_clock).count() > 1;
+        if self.clients.payments.is_some() && has_wrong_clocks && is_asked(self) {
+            self.setup.nodes.iter().for_each(|node| self.set_wall_clock(node, 0, 100));
+            if is_asked(self) {
+                self.restart(self.running() & DATA);
+                self.await_that("the cluster is back to normal", Self::is_normal);
+            }
+        }
+    }
+
     /// Nobody calls any more, so the leaders must end the holds by themselves.
     ///
     /// Healing leaves the wall clocks alone. If half of them are behind, the ledger's time may stand still for

@@ -550,7 +550,14 @@ fn epochs_of_a_node_that_nobody_has_compared_are_not_believed(world: &mut World)
     let mut progress = Progress::default();
     (progress.goals.committed, progress.goals.logged) = (far, far);
     let (wall_clock, sent_at) = (Timestamp::default(), ms(0));
-    let clock = ClockReport { wall_clock, sent_at, incarnation: 0, echo: None, lacks_time: false };
+    let clock = ClockReport {
+        wall_clock,
+        steady_clock: wall_clock,
+        sent_at,
+        incarnation: 0,
+        echo: None,
+        lacks_time: false,
+    };
     let progress = Message::Progress(Box::new(progress), clock);
     for message in [progress, Message::EpochStarted(far)] {
         world.give(A1.id(), Input::Message(A3.id(), message));

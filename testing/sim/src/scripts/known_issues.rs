@@ -105,19 +105,24 @@ fn node_that_has_posted_a_corrupt_amount_does_not_report_the_balance(world: &mut
 
 /// b3 takes a message from one replica of another partition, and compares it with no other.
 fn corrupt_machine_halts_no_healthy_one(world: &mut World) {
-    send_wrong_verdicts(world, B2, B3);
+    send_wrong_verdicts(world, B2, B3, |world, node| world.corrupt_sent_verdicts(node));
     world.resume();
 }
 
 /// b1 confirms the result of the leader a1, because both have taken the same wrong verdict.
 fn corrupt_machine_gets_no_wrong_receipt_logged(world: &mut World) {
-    send_wrong_verdicts(world, A2, A1 | B1);
+    send_wrong_verdicts(world, A2, A1 | B1, |world, node| world.corrupt_sent_verdicts(node));
     world.resume();
 }
 
 /// The receivers' own replicas of partition 1 fall behind, and the only other one that they hear of is
 /// the sender's. Their replicas of partition 0 therefore take its verdicts, and miss a credit.
-fn send_wrong_verdicts(world: &mut World, sender: Nodes, receivers: Nodes) {
+pub(super) fn send_wrong_verdicts(
+    world: &mut World,
+    sender: Nodes,
+    receivers: Nodes,
+    corrupt: fn(&mut World, replication::NodeId),
+) {
     world.quiesce();
     world.hold(move |packet| {
         append(packet, ALL, receivers) && packet.partition() == Some(P1)
@@ -130,7 +135,7 @@ fn send_wrong_verdicts(world: &mut World, sender: Nodes, receivers: Nodes) {
         world.wait(60..=70);
     };
     (0..3).for_each(|_| pay(world));
-    world.corrupt_sent_verdicts(sender.id());
+    corrupt(world, sender.id());
     (0..5).for_each(|_| pay(world));
 }
 

@@ -35,6 +35,8 @@ scripts![
     posts_compete_for_the_room_in_an_account: FirstRules,
     hold_is_posted_or_voided_although_the_disks_are_full: FirstRules,
     many_holds_expire_at_once_in_an_idle_cluster: FirstRules,
+    one_sites_wrong_clocks_change_no_steps_outcome: FirstRules,
+    steps_that_depend_on_the_time_wait_while_every_clock_has_jumped: FirstRules,
     hold_outlasts_a_power_loss_and_a_site: FirstRules,
     old_transfer_is_returned_from_the_archive: FirstRules,
     plain_transfer_and_lookup_meet_the_id_of_a_hold: FirstRules,
@@ -253,6 +255,56 @@ fn hold_is_posted_or_voided_although_the_disks_are_full(world: &mut World) {
     let reply = world.clients.reply(call);
     check!(reply == Some(&Reply::Retry(service::RetryReason::DiskFull)), "a return gets {reply:?}");
     report_space(world, W);
+}
+
+const DAY_MS: i64 = 86_400_000;
+
+fn pay_within(world: &mut World, from_now_ms: i64) -> CallId {
+    let now = WallClock::synchronized(0).shows(world.now);
+    let deadline = Deadline::at(ledger::Timestamp(now.0.saturating_add_signed(from_now_ms)));
+    let step = first_step(world, 0, &[(1, 1)], deadline.expect("a valid deadline"), 0);
+    send(world, A1, PaymentCall::Begin(step))
+}
+
+/// With a3 down, they are most of the clocks.
+fn one_sites_wrong_clocks_change_no_steps_outcome(world: &mut World) {
+    switch_and_quiesce(world);
+    world.kill(A3);
+    for lead_ms in [DAY_MS, -DAY_MS] {
+        let id = begin(world, 0, &[(1, 10)], 60);
+        (B & world.setup.nodes).iter().for_each(|node| world.set_wall_clock(node, lead_ms, 100));
+        world.run(ms(2_500));
+        let late = Declined(ledger::DeclineReason::DeadlinePassed);
+        for (from_now_ms, outcome) in [(-500, late), (60_000, Settled)] {
+            let call = pay_within(world, from_now_ms);
+            expect_outcome(world, call, outcome);
+        }
+        let call = follow(world, B1, id, POST);
+        expect_outcome(world, call, Settled);
+    }
+    (B & world.setup.nodes).iter().for_each(|node| world.set_wall_clock(node, 0, 100));
+}
+
+fn steps_that_depend_on_the_time_wait_while_every_clock_has_jumped(world: &mut World) {
+    switch_and_quiesce(world);
+    let id = begin(world, 0, &[(1, 10)], 60);
+    let set_clocks = |world: &mut World, lead_ms| {
+        world.setup.nodes.iter().for_each(|node| world.set_wall_clock(node, lead_ms, 100));
+        world.run(ms(1_500));
+    };
+    set_clocks(world, DAY_MS);
+    let waits = Reply::Retry(service::RetryReason::ClocksInDoubt);
+    for call in [follow(world, B1, id, POST), pay_within(world, 60_000)] {
+        world.expect("the call is answered", |world| world.clients.reply(call).is_some());
+        let reply = world.clients.reply(call);
+        check!(reply == Some(&waits), "a step that depends on the time gets {reply:?}");
+    }
+    world.expect_reason(A1, "the clocks to be set right");
+    begin(world, 0, &[(1, 1)], 0);
+    set_clocks(world, 0);
+    for call in [follow(world, B1, id, POST), pay_within(world, 60_000)] {
+        expect_outcome(world, call, Settled);
+    }
 }
 
 fn many_holds_expire_at_once_in_an_idle_cluster(world: &mut World) {

@@ -180,6 +180,10 @@ impl Partition {
                 Command::Upgrade(upgrade) => upgrades.push(*upgrade),
                 Command::Uploaded(uploaded) => self.note_upload(*uploaded),
                 Command::BlockOwn(origin, request) => events.push(self.block_own(origin, request)),
+                Command::RenewOwn(origin, request) => {
+                    let change = self.renew_own_block(request);
+                    events.push(Event::ChangedOwn(origin, change, Some(request.revision)));
+                }
                 Command::Note(origin, note, absent_below) if oversees => {
                     events.push(self.write_note(origin, *note, absent_below));
                 }

@@ -1,8 +1,7 @@
 //! Reads the cuts in unsigned backups, whose state has version 13.
 //!
-//! Version 15 has two more lists, and may have both empty. Without `first_openings`, a statement that
-//! ends before an account was opened shows its opening balance, as it did in the release that took the
-//! backup. `recent_batches` matters only to an import that is under way.
+//! Version 15 has two more lists, and may have both empty. A `Rebuild` recomputes `first_openings`, and
+//! `recent_batches` matters only to an import that is under way.
 
 use std::collections::BTreeSet;
 

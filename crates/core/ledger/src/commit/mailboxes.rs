@@ -11,7 +11,7 @@ use crate::commit::consumed::Consumed;
 use crate::commit::epoch::{Phase, Step};
 use crate::commit::message::{Body, Requests, Times, Verdicts, Votes};
 use crate::commit::shared::SharedBody;
-use crate::{Epoch, PartitionId, PassMessage, Timestamp};
+use crate::{Divergence, Epoch, PartitionId, PassMessage, Timestamp};
 
 /// How many epochs' messages a replica accepts before it has executed them.
 const EPOCHS_AHEAD_MAX: u64 = 256;
@@ -62,7 +62,15 @@ impl Received {
         all.filter(move |&(sender, body)| sender != me && matches!(body, SharedBody::Full(_)))
     }
 
-    /// The sum of the checksums of those messages.
+    /// Fails if a message of this phase has changed since it was sent to partition `me`.
+    pub fn check(&self, me: PartitionId, epoch: Epoch, phase: Phase) -> Result<(), Divergence> {
+        let mut bodies = (0..).map(PartitionId).zip(self.in_phase(phase));
+        let are_intact =
+            bodies.all(|(sender, body)| body.is_intact(sender, me, Step::of(epoch, phase)));
+        are_intact.then_some(()).ok_or(Divergence::CheckValue)
+    }
+
+    /// The sum of the checksums of the foreign messages.
     pub fn checksum(&self, me: PartitionId, epoch: Epoch) -> u64 {
         self.foreign(me).fold(0, |sum, (sender, body)| {
             sum.wrapping_add(body.checksum(sender, me, Step::of(epoch, body.phase())))
@@ -191,5 +199,20 @@ impl Outbox {
         while self.first.epoch() <= epoch && self.steps.pop_front().is_some() {
             self.first = self.first.next();
         }
+    }
+}
+
+#[cfg(test)]
+impl Inbox {
+    /// The first epoch's message in a ledger of one partition.
+    pub fn own_body(&mut self, phase: Phase) -> &mut SharedBody {
+        &mut self.epochs[0].bodies[phase as usize]
+    }
+}
+
+#[cfg(test)]
+impl Outbox {
+    pub fn replace_last(&mut self, message: PassMessage) {
+        *self.steps.back_mut().expect("a message has been sent") = vec![message];
     }
 }

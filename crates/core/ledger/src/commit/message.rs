@@ -28,6 +28,13 @@ pub struct PassMessage {
     pub(crate) time: Timestamp,
 }
 
+impl PassMessage {
+    /// What it had when it was sent, or has now if it has been decoded since.
+    pub fn checksum(&self, from: PartitionId, to: PartitionId, step: Step) -> u64 {
+        Checksum(self.body.checksum(from, to, step)).with(self.time.0).0
+    }
+}
+
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub(crate) enum Body {
     Requests(Requests),

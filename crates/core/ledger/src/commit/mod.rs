@@ -22,6 +22,7 @@
 //! | `message` | What the partitions send each other |
 //! | `shared` | How replicas on one node share a message |
 //! | `executor` | Runs the passes as log entries and messages arrive |
+//! | `sealed_entry` | How it notices a bit that flips in an entry |
 //! | `mailboxes` | The messages that an executor has received, and those that it has sent |
 //! | `receipt` | How a replica replays its log alone, and how a wrong result is caught |
 //! | `consumed` | How a receipt packs its messages |
@@ -38,4 +39,5 @@ pub(crate) mod message;
 pub(crate) mod ordered;
 pub(crate) mod passes;
 pub(crate) mod receipt;
+mod sealed_entry;
 pub(crate) mod shared;

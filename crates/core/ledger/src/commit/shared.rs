@@ -1,8 +1,8 @@
-//! A message's body as replicas hold it. Replicas on one node share it, so passing it costs no copy and
-//! no second checksum, and an empty one costs nothing.
+//! A message's body as replicas hold it. Replicas on one node share it, so passing it costs no copy,
+//! and an empty one costs nothing.
 //!
-//! Invariant: a body's checksum is first computed when its sender or its receiver finishes the epoch.
-//! A bit that flips while the body waits or is used therefore changes their digests.
+//! Invariant: a body's checksum is computed as it is sent, and again after each pass that has used it and
+//! before it leaves the node. A bit that flips meanwhile therefore reaches no client and no other node.
 
 use std::fmt;
 use std::ops::Deref;
@@ -36,6 +36,24 @@ impl SharedBody {
             known.store(body.checksum(from, to, step), Ordering::Relaxed);
         }
         known.load(Ordering::Relaxed)
+    }
+
+    /// Whether the body still has that checksum. One that has had none gets it now.
+    pub fn is_intact(&self, from: PartitionId, to: PartitionId, step: Step) -> bool {
+        let Self::Full(shared) = self else { return true };
+        let (body, known) = &**shared;
+        let checksum = body.checksum(from, to, step);
+        let first = known.compare_exchange(0, checksum, Ordering::Relaxed, Ordering::Relaxed);
+        first.err().is_none_or(|known| known == checksum)
+    }
+
+    /// What a bit that flips in memory would leave: another body, with this one's checksum.
+    #[cfg(test)]
+    pub fn corrupted(&self, change: impl FnOnce(&mut Body)) -> Self {
+        let Self::Full(shared) = self else { panic!("an empty body has no bits") };
+        let mut body = shared.0.clone();
+        change(&mut body);
+        Self::Full(Arc::new((body, shared.1.load(Ordering::Relaxed).into())))
     }
 }
 

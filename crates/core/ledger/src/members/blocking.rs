@@ -4,6 +4,9 @@
 //! has blocked it. A request names the revision that it makes. A late copy of an old unblock can therefore
 //! not lift a newer block, and no ID has to be remembered.
 //!
+//! From rules 5, a block of a blocked account raises the revision by two, and so does an unblock of an open
+//! one. Otherwise an earlier unblock that was still on its way would fit, and would lift that block.
+//!
 //! Invariant: a member's block and an operator's are independent, and neither call lifts the other. The
 //! row is blocked while either holds, so a transfer tests nothing more.
 //!
@@ -15,7 +18,7 @@ use std::collections::BTreeMap;
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
-use crate::{Account, AccountId, AccountStatus, MemberId, OwnChange, Partition};
+use crate::{Account, AccountId, AccountStatus, MemberId, OwnChange, Partition, Rules};
 
 /// Blocks the account if `revision` is odd, and unblocks it otherwise.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -52,6 +55,19 @@ impl Blocks {
         Self { slots, ..Self::default() }
     }
 
+    /// Returns false if the account needs a slot, and its member may have no more.
+    fn set(&mut self, member: MemberId, account: AccountId, block: Block) -> bool {
+        if !self.accounts.contains_key(&account) {
+            let count = self.counts.entry(member).or_default();
+            if *count + self.accounts.size() >= self.slots {
+                return false;
+            }
+            *count += 1;
+        }
+        self.accounts.insert_mut(account, block);
+        true
+    }
+
     /// Notes that an operator blocks or unblocks the account, and returns the status that results.
     pub fn overlay(&mut self, account: AccountId, operators: AccountStatus) -> AccountStatus {
         let Some(block) = self.accounts.get_mut(&account).filter(|it| it.holds()) else {
@@ -79,6 +95,27 @@ impl Partition {
         Some(row.account(&self.state.suspended))
     }
 
+    /// Makes the revision if it is two after the present one. It changes no row, and writes no record.
+    pub(crate) fn renew_own_block(&mut self, request: OwnBlock) -> OwnChange {
+        let OwnBlock { member, account, revision } = request;
+        if self.rules() < Rules::V5 {
+            return OwnChange::NotEnabled;
+        } else if self.accounts.get(account).is_none_or(|row| row.member != member) {
+            return OwnChange::NotYours;
+        }
+        let blocks = &mut self.state.payments.blocks;
+        let last = blocks.accounts.get(&account).copied().unwrap_or_default();
+        if revision == last.revision {
+            OwnChange::AlreadyMade
+        } else if revision.checked_sub(2) != Some(last.revision) {
+            OwnChange::Stale(last.revision)
+        } else if blocks.set(member, account, Block { revision, ..last }) {
+            OwnChange::AlreadyMade
+        } else {
+            OwnChange::PartitionFull
+        }
+    }
+
     /// Like an operator's change, it must be made between two epochs.
     pub(crate) fn set_own_block(&mut self, request: OwnBlock) -> OwnChange {
         let OwnBlock { member, account, revision } = request;
@@ -88,8 +125,8 @@ impl Partition {
         let Some(&before) = self.accounts.get(account).filter(|row| row.member == member) else {
             return OwnChange::NotYours;
         };
-        let Blocks { accounts, counts, slots } = &mut self.state.payments.blocks;
-        let last = accounts.get(&account).copied().unwrap_or_default();
+        let blocks = &mut self.state.payments.blocks;
+        let last = blocks.accounts.get(&account).copied().unwrap_or_default();
         if revision == last.revision {
             return OwnChange::AlreadyMade;
         } else if revision.checked_sub(1) != Some(last.revision) {
@@ -97,20 +134,15 @@ impl Partition {
         } else if before.status == AccountStatus::Closed {
             return OwnChange::AccountClosed;
         }
-        if last.revision == 0 {
-            let count = counts.entry(member).or_default();
-            if *count + accounts.size() >= *slots {
-                return OwnChange::PartitionFull;
-            }
-            *count += 1;
-        }
         let is_operators_too = if last.holds() {
             last.is_operators_too
         } else {
             before.status == AccountStatus::Blocked
         };
         let block = Block { revision, is_operators_too };
-        accounts.insert_mut(account, block);
+        if !blocks.set(member, account, block) {
+            return OwnChange::PartitionFull;
+        }
         let is_blocked = block.holds() || is_operators_too;
         if let Some(mut row) = self.accounts.get_to_amend(account) {
             row.status = if is_blocked { AccountStatus::Blocked } else { AccountStatus::Open };

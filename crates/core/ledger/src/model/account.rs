@@ -81,7 +81,7 @@ pub struct AccountReport {
     pub account: Account,
     /// The sum of its open holds. That money is still part of the balance.
     pub held: u64,
-    /// How often its member has blocked or unblocked it. It is odd while that block holds.
+    /// It rises whenever its member blocks or unblocks it. It is odd while that block holds.
     pub block_revision: u32,
 }
 

@@ -125,6 +125,8 @@ impl Partition {
         verdicts: &mut [Verdicts],
     ) -> Result<Vec<Ballot<'a>>, Divergence> {
         let (mut ballots, mut counted) = (Vec::new(), Vec::new());
+        // If the ledger's time has got ahead of the clocks, a hold still lasts until they reach its end.
+        let due = if self.rules() >= Rules::V5 { entry.time.min(self.time()) } else { self.time() };
         for command in &entry.commands {
             if let Some(request) = command.step() {
                 counted.resize(votes.len(), (0, 0));
@@ -136,7 +138,7 @@ impl Partition {
             } else if let &Command::Expire(most) = command {
                 for _ in 0..most {
                     match self.state.payments.holds.earliest() {
-                        Some(key) if self.is_overdue(key) => self.expire(key, verdicts)?,
+                        Some(key) if key.0 <= due => self.expire(key, verdicts)?,
                         _ => break,
                     }
                 }

@@ -9,6 +9,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::query::feed::Index;
+use crate::query::old_records::LocalRecords;
 use crate::{
     AccountId, Amount, ArchiveOffset, DeclineReason, Leg, Map, MemberId, Partition, PartitionId,
     Payment, PaymentStep, Record, Reference, StepKey, TimeSpan, Timestamp,
@@ -74,6 +75,7 @@ pub struct DeclinesScanResult {
 pub struct DeclinesScan {
     pub(crate) request: DeclinesRequest,
     index: Index,
+    local: LocalRecords,
     page: DeclinesScanResult,
 }
 
@@ -90,7 +92,7 @@ impl Partition {
             read_at: self.time(),
         };
         let index = members.get(&request.member).cloned().unwrap_or_default();
-        DeclinesScan { request, index, page }
+        DeclinesScan { request, index, local: self.local_records(), page }
     }
 
     /// Lists a step that this partition has just declined.
@@ -111,12 +113,19 @@ impl DeclinesScan {
         record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
         is_late: &impl Fn() -> bool,
     ) -> Option<DeclinesScanResult> {
-        let Self { request: DeclinesRequest { member, span, from, limit }, index, mut page } = self;
+        let Self { request: DeclinesRequest { member, span, from, limit }, index, local, mut page } =
+            self;
+        let (mut first, mut end) = (from.unwrap_or(0), index.len());
+        if local.start > ArchiveOffset(0) {
+            let old = index.count_below(local.start, record_at)?;
+            if first < old && local.follow_only_those_before(span.from, record_at)? {
+                first = old;
+            }
+        }
         let mut read = |number| match index.item(number, record_at)? {
             Record::Declined(owner, decline) if owner == member => Some(decline),
             _ => None,
         };
-        let (mut first, mut end) = (from.unwrap_or(0), index.len());
         // Every page but the first begins within the span, and needs no search.
         if first < end && read(first)?.time >= span.from {
             end = first;

@@ -228,6 +228,26 @@ impl Index {
         Some(root)
     }
 
+    /// How many items lie below this offset. It reads no record there.
+    pub fn count_below(
+        &self,
+        offset: ArchiveOffset,
+        record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
+    ) -> Option<u64> {
+        let is_later = |tree: &Tree| tree.root >= offset;
+        let Some(mut tree) = self.trees().take_while(is_later).last() else {
+            return Some(self.count);
+        };
+        while tree.len > 1 {
+            let Record::Index(distances) = record_at(tree.root)? else { return None };
+            match tree.children(distances)?.into_iter().find(is_later) {
+                Some(child) => tree = child,
+                None => return Some(tree.first + tree.len),
+            }
+        }
+        Some(tree.first)
+    }
+
     /// Like [`Self::add`], but the index leads to an operator's item by way of a mark.
     #[inline]
     fn add_marked(
@@ -361,12 +381,14 @@ impl FeedScan {
         let Self { member, end, completed, mut trees, mut excerpt } = self;
         let after = excerpt.after;
         excerpt.items.reserve((end - after.count) as usize);
-        // The scan starts one posting before the cursor, to compare that posting's checksum with
-        // the cursor's.
+        // The cursor's checksum is compared by way of the posting after it. The one before may be in an
+        // object store that is down, so it serves only if there is no other.
+        let has_next = trees.first().is_some_and(|newest| newest.first + newest.len > after.count);
+        let compared = if has_next { after.count } else { after.count.saturating_sub(1) };
         while let Some(tree @ Tree { first, len, root }) =
-            trees.pop().filter(|tree| tree.first < end)
+            trees.pop().filter(|tree| tree.first < end.max(compared + 1))
         {
-            if first + len < after.count {
+            if first + len <= compared {
                 continue;
             }
             if !excerpt.items.is_empty() && is_late() {
@@ -382,15 +404,22 @@ impl FeedScan {
                         Record::ByOperator(at) => FeedItem::read(&record_at(at)?, member, true)?,
                         _ => FeedItem::read(&record, member, false)?,
                     };
-                    if first >= after.count {
+                    if first == compared {
+                        let mut expected = after;
+                        if has_next {
+                            expected.pass(&item);
+                        }
+                        if mark != expected.mark {
+                            return Some(ScanResult::CursorLost);
+                        }
+                    }
+                    if (after.count..end).contains(&first) {
                         // A recovery or a restore has lost that cut-off, and its number was reused.
                         // The reader would take the day for finished without this posting.
                         if cutoff <= completed {
                             return Some(ScanResult::CursorLost);
                         }
                         excerpt.items.push(item);
-                    } else if mark != after.mark {
-                        return Some(ScanResult::CursorLost);
                     }
                 }
                 _ => return None,

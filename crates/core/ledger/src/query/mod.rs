@@ -6,6 +6,7 @@
 pub(crate) mod audit;
 pub(crate) mod declines;
 pub(crate) mod feed;
+mod old_records;
 mod runs_by_account;
 pub(crate) mod scan;
 pub(crate) mod skip_links;

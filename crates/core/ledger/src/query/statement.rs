@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::model::account_table::Row;
+use crate::query::old_records::LocalRecords;
 use crate::{
     AccountId, ArchiveOffset, Balance, CutoffNumber, Line, MemberId, Partition, Record, TimeSpan,
 };
@@ -55,10 +56,14 @@ pub enum Rest<Place> {
 
 /// For each cut-off in whose period accounts were opened, where the first of those openings is in
 /// the archive. An opening's own record does not say which cut-off it belongs to.
-#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub(crate) struct FirstOpenings(Vec<(CutoffNumber, ArchiveOffset)>);
 
 impl FirstOpenings {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn note(&mut self, cutoff: CutoffNumber, at: ArchiveOffset) {
         if self.0.last().is_none_or(|&(last, _)| last < cutoff) {
             self.0.push((cutoff, at));
@@ -76,6 +81,9 @@ pub struct StatementScan {
     pub(crate) member: MemberId,
     request: StatementRequest,
     place: StatementCursor,
+    /// The balance after the record at that place, if it is known.
+    balance: Option<Balance>,
+    local: LocalRecords,
     /// The openings from here on came after the period.
     later_openings: Option<ArchiveOffset>,
     is_final: bool,
@@ -85,12 +93,21 @@ impl Partition {
     /// `None` unless the account is known and the period's cut-offs are complete here.
     pub fn plan_statement(&self, request: StatementRequest) -> Option<StatementScan> {
         let Period { after, through } = request.period;
-        let Row { member, last_record: at, .. } = *self.accounts.get(request.account)?;
+        let Row { member, last_record: at, balance, .. } = *self.accounts.get(request.account)?;
         let place = request.from.unwrap_or(StatementCursor(at));
         let is_complete = after.max(through.unwrap_or_default()) <= self.closed_cutoff();
         let later_openings = through.and_then(|through| self.state.first_openings.after(through));
         let is_final = through.is_some() || request.span.ends_by(self.time());
-        is_complete.then_some(StatementScan { member, request, place, later_openings, is_final })
+        let (balance, local) = (request.from.is_none().then_some(balance), self.local_records());
+        is_complete.then_some(StatementScan {
+            member,
+            request,
+            place,
+            balance,
+            local,
+            later_openings,
+            is_final,
+        })
     }
 }
 
@@ -104,10 +121,20 @@ impl StatementScan {
             request: StatementRequest { account, period, span, limit, .. }, is_final, ..
         } = self;
         let (StatementCursor(mut at), mut lines) = (self.place, Vec::new());
+        let mut balance_there = self.balance;
         let end = |lines, balance| {
             Some(StatementScanResult { lines, rest: Rest::OpeningBalance(balance), is_final })
         };
         for _ in (0..STEPS_MAX).take_while(|&step| step == 0 || !is_late()) {
+            if let Some(balance) = balance_there.take().filter(|_| at < self.local.start) {
+                if period.through.is_none()
+                    && self.local.follow_only_those_before(span.from, record_at)?
+                {
+                    return end(lines, balance);
+                } else if !lines.is_empty() && lines.len() == usize::from(limit) {
+                    break;
+                }
+            }
             let record = record_at(at)?;
             let line @ (posting, _) = match record {
                 Record::Opened(it) if it.account == account => {
@@ -128,6 +155,7 @@ impl StatementScan {
             } else if posting.cutoff <= period.after || posting.time < span.from {
                 return end(lines, posting.balance);
             } else if lines.len() < usize::from(limit) {
+                balance_there = posting.balance.0.checked_sub(posting.change).map(Balance);
                 lines.push(line.into());
                 at = posting.previous;
             } else {

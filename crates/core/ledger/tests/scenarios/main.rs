@@ -8,6 +8,7 @@ mod epochs;
 mod feeds;
 mod malformed;
 mod members;
+mod old_records;
 mod ordered;
 mod oversight;
 mod payments;

@@ -265,3 +265,43 @@ fn a_members_own_block_stops_no_funding_or_withdrawal_but_an_operators_does() {
     });
     assert_eq!(refusals, [[false], [true]]);
 }
+
+#[test]
+fn a_late_unblock_does_not_lift_a_block_that_was_asked_for_again() {
+    let outcomes = by_both(&[(10, 0), (0, 0)], |bank| {
+        bank.block_as(1, 1);
+        let (member, log) = (1.try_into().unwrap(), bank.partition_of(1));
+        let making = |revision| OwnBlock { member, account: account(1), revision };
+        bank.queue(log, Command::RenewOwn(CallRef(0), making(3)));
+        bank.queue(log, Command::BlockOwn(CallRef(0), making(2)));
+        bank.run_epoch();
+        bank.submit(transfer(1, 1, 2, 10))
+    });
+    assert_eq!(outcomes, [Outcome::Settled, Outcome::Declined(AccountBlocked)].map(Some));
+}
+
+#[test]
+fn a_late_repeat_of_a_block_does_not_undo_an_unblock() {
+    let mut bank = Bank::with(&[(10, 0), (0, 0)]);
+    bank.block_as(1, 1);
+    let (member, log) = (1.try_into().unwrap(), bank.partition_of(1));
+    let making = |revision| OwnBlock { member, account: account(1), revision };
+    bank.queue(log, Command::BlockOwn(CallRef(0), making(2)));
+    bank.queue(log, Command::RenewOwn(CallRef(0), making(3)));
+    bank.run_epoch();
+    assert_eq!(bank.replica(log).partition().block_revision(account(1)), 2);
+    assert_eq!(bank.submit(transfer(1, 1, 2, 10)), Some(Outcome::Settled));
+}
+
+#[test]
+fn a_hold_lasts_until_the_clocks_reach_its_end_although_the_ledgers_time_has() {
+    let held = by_both(&[(10, 0), (0, 0)], |bank| {
+        assert_eq!(bank.begin(hold(1, 1, &[(2, 7)])), Held);
+        [60_000, 999, 1_000].map(|time| {
+            bank.set_time(time);
+            bank.expire(1, u8::from(time < 60_000));
+            bank.funds(1).1
+        })
+    });
+    assert_eq!(held, [[7, 0, 0], [7, 7, 0]]);
+}

@@ -172,7 +172,15 @@ impl ExecutionStage {
                 }
             }
             Message::Deliveries(deliveries) => {
-                for Delivery { stream, first, messages } in deliveries {
+                for delivery in deliveries {
+                    if !delivery.is_intact() {
+                        tracing::warn!(
+                            peer = from.0,
+                            "dropped a corrupt message; check both machines' memory"
+                        );
+                        continue;
+                    }
+                    let Delivery { stream, first, messages, .. } = delivery;
                     let Some(replica) = replicas.get_mut(&stream.to) else { continue };
                     let steps = std::iter::successors(Some(first), |step| Some(Step::next(*step)));
                     for (step, message) in steps.zip(messages) {

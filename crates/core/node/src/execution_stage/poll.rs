@@ -59,7 +59,7 @@ impl ExecutionStage {
 
     fn iterate(&mut self, now: Time, wall_clock: Timestamp, scope: Scope) -> Result<(), Halt> {
         (self.outbox.now, self.outbox.wall_clock) = (now, wall_clock);
-        self.clocks.note_own(self.config.me, wall_clock, now);
+        self.read_clocks();
         match scope {
             Scope::Intake => self.check_memory()?,
             Scope::Full => {
@@ -94,6 +94,14 @@ impl ExecutionStage {
         self.epoch_due().into_iter().fold(self.next_tick, Time::min)
     }
 
+    fn read_clocks(&mut self) {
+        let (me, topology) = (self.config.me, self.replicator.topology());
+        let location = topology.location(me);
+        let serves_alone = self.replicator.grant_holder().map(Location::Site) == Some(location);
+        self.clocks.note_sites(topology.at(location), !serves_alone);
+        self.clocks.note_own(me, self.outbox.wall_clock, self.outbox.now);
+    }
+
     fn check_memory(&self) -> Result<(), Halt> {
         self.replicas.values().try_for_each(|it| it.check_memory().map_err(|why| (it.id, why)))
     }
@@ -112,7 +120,11 @@ impl ExecutionStage {
         let Self { config, exchange, replicator, .. } = self;
         let apart = self.outbox.is_apart;
         let due = |it: &Replica| it.epoch_due(exchange.goals, apart, &config.tuning, replicator);
-        self.replicas.values().filter_map(due).min().filter(|_| self.clocks.give_a_time())
+        self.replicas
+            .values()
+            .filter_map(due)
+            .min()
+            .filter(|_| self.clocks.give_a_time(self.outbox.now))
     }
 
     /// Has the leaders on this node log the latest epoch, or start the next one if that is due.
@@ -134,7 +146,7 @@ impl ExecutionStage {
     fn propose_latest_epoch(&mut self) -> Result<bool, Halt> {
         let (epoch, mut has_proposed) = (self.exchange.goals.logged, false);
         let now = self.outbox.now;
-        let time = || self.clocks.entry_time(self.config.me, now);
+        let time = || self.clocks.entry_time(now);
         for replica in self.replicas.values_mut() {
             let proposed =
                 replica.propose(epoch, time, &self.config, &mut self.replicator, &mut self.outbox);
@@ -166,6 +178,9 @@ impl ExecutionStage {
         self.refuse_overdue_deferred_calls();
         self.next_tick = self.outbox.now + self.config.tuning.tick;
         self.clocks.expire(self.outbox.now);
+        let times = self.replicas.values().map(|replica| replica.ledger().time());
+        self.clocks.note_ledger_time(times.max().unwrap_or_default());
+        self.outbox.doubt = self.clocks.doubt(self.outbox.now);
         let leads = self.replicas.values().any(|replica| replica.last_proposed().is_some());
         self.clocks.note_role(leads, self.outbox.now);
         self.clocks.warn_of_skew(self.config.me, self.outbox.now);

@@ -4,13 +4,13 @@
 //! account's number, and a block by the revision that it makes.
 //!
 //! A block that names no revision first logs revision 0, which changes nothing and shows the present one. It
-//! then names the next, and never another. Otherwise it could block again after a lost answer and an unblock.
+//! then names another only if the last cannot have been made. Otherwise it could block again after a lost answer and an unblock.
 
 use ledger::{
     AccountId, AuditLog, CallRef, Command, MemberId, OwnBlock, OwnChange, OwnOpening, PartitionId,
     Placement,
 };
-use service::{MemberReply, OwnRefusal, Reply};
+use service::{MemberReply, OwnRefusal, Reply, RetryReason};
 
 use crate::outbox::Outbox;
 
@@ -22,29 +22,34 @@ pub(super) struct OwnAccountTask {
     revision: Option<u32>,
     /// Whether the account is to be blocked whatever its revision.
     blocks_anyway: bool,
+    /// Whether the account was seen as it is wanted, so that only its revision rises.
+    renews: bool,
 }
 
 impl OwnAccountTask {
     pub fn open(member: MemberId, account: AccountId) -> Self {
         let partition = AuditLog::ADMIN_PARTITION;
-        Self { partition, member, account, revision: None, blocks_anyway: false }
+        Self { partition, member, account, revision: None, blocks_anyway: false, renews: false }
     }
 
-    /// An odd revision is a block, so an account that was seen blocked keeps its revision.
     pub fn block(member: MemberId, account: AccountId, seen: Option<u32>, at: &Placement) -> Self {
-        let (partition, revision) = (at.of_account(account), Some(seen.map_or(0, |it| it | 1)));
-        Self { partition, member, account, revision, blocks_anyway: seen.is_none() }
+        let (partition, blocks_anyway) = (at.of_account(account), seen.is_none());
+        let (revision, renews) = seen.map_or((0, false), |seen| next_revision(seen, true));
+        Self { partition, member, account, revision: Some(revision), blocks_anyway, renews }
     }
 
     pub fn unblock(member: MemberId, account: AccountId, seen: u32, at: &Placement) -> Self {
-        let (partition, revision) = (at.of_account(account), Some(seen.saturating_add(1) & !1));
-        Self { partition, member, account, revision, blocks_anyway: false }
+        let (partition, (revision, renews)) = (at.of_account(account), next_revision(seen, false));
+        Self { partition, member, account, revision: Some(revision), blocks_anyway: false, renews }
     }
 
     pub fn start(&self, origin: CallRef, outbox: &mut Outbox) {
         let Self { partition, member, account, .. } = *self;
         let command = match self.revision {
             None => Command::OpenOwn(origin, OwnOpening { member, account }),
+            Some(revision) if self.renews => {
+                Command::RenewOwn(origin, OwnBlock { member, account, revision })
+            }
             Some(revision) => Command::BlockOwn(origin, OwnBlock { member, account, revision }),
         };
         outbox.log(partition, command);
@@ -65,18 +70,22 @@ impl OwnAccountTask {
         let done = |replayed, block_revision| MemberReply::Changed { replayed, block_revision };
         let is_probe = self.blocks_anyway && tried == Some(0);
         let refusal = match change {
-            OwnChange::AlreadyMade if is_probe => return self.aim_at(1, origin, outbox),
+            OwnChange::AlreadyMade if is_probe => return self.aim_at((1, false), origin, outbox),
             OwnChange::Made => return Some(done(false, self.revision).into()),
             OwnChange::AlreadyMade => return Some(done(true, self.revision).into()),
-            OwnChange::Stale(revision) if self.blocks_anyway && revision % 2 == 1 => {
-                return Some(done(true, Some(revision)).into());
+            OwnChange::Stale(present) if self.blocks_anyway => {
+                return if is_probe || Some(present) < tried {
+                    self.aim_at(next_revision(present, true), origin, outbox)
+                } else if present % 2 == 1 {
+                    Some(done(true, Some(present)).into())
+                } else {
+                    // It may have been made, and lifted since.
+                    Some(Reply::Retry(RetryReason::OutcomeUnknown))
+                };
             }
-            OwnChange::Stale(revision) if is_probe => {
-                return self.aim_at(revision | 1, origin, outbox);
-            }
-            // The revision was made during this call, by it or by another, and has been lifted since.
-            OwnChange::Stale(_) if self.blocks_anyway => {
-                return Some(done(true, self.revision).into());
+            // The earlier rules leave the revision as it is.
+            OwnChange::NotEnabled if self.renews => {
+                return self.aim_at((tried? - 2, false), origin, outbox);
             }
             OwnChange::NotEnabled => return Some(Reply::NotEnabled),
             OwnChange::NotYours if self.revision.is_some() => return Some(Reply::Forbidden),
@@ -91,10 +100,24 @@ impl OwnAccountTask {
         Some(MemberReply::Refused(refusal).into())
     }
 
-    fn aim_at(&mut self, revision: u32, origin: CallRef, outbox: &mut Outbox) -> Option<Reply> {
-        self.revision = Some(revision);
+    fn aim_at(
+        &mut self,
+        (revision, renews): (u32, bool),
+        origin: CallRef,
+        outbox: &mut Outbox,
+    ) -> Option<Reply> {
+        (self.revision, self.renews) = (Some(revision), renews);
         self.start(origin, outbox);
         None
+    }
+}
+
+/// The revision that a block or an unblock makes, and whether the account was so already. An odd one is a block.
+fn next_revision(seen: u32, blocks: bool) -> (u32, bool) {
+    match seen.checked_add(2) {
+        Some(renewed) if (seen % 2 == 1) == blocks => (renewed, true),
+        _ if blocks => (seen | 1, false),
+        _ => (seen.saturating_add(1) & !1, false),
     }
 }
 
@@ -140,8 +163,7 @@ mod tests {
                 continue;
             };
             if let Some(reply) = task.on_change(change, Some(tried), CallRef(0), &mut outbox) {
-                let done = MemberReply::Changed { replayed: true, block_revision: Some(1) };
-                return assert_eq!((reply, blocks), (done.into(), 1));
+                return assert_eq!((reply, blocks), (Reply::Retry(RetryReason::OutcomeUnknown), 1));
             }
         }
     }

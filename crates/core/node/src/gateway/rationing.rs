@@ -78,6 +78,8 @@ impl Growth {
             )),
             // An odd revision blocks, and no command makes revision 0.
             Command::BlockOwn(_, it) if it.revision % 2 == 1 || it.revision == 0 => Self::Bounded,
+            // It writes no record.
+            Command::RenewOwn(..) => Self::Bounded,
             Command::BlockOwn(_, it) => Self::UnlessReplay(Probe::HasRevision(*partition, *it)),
             Command::AdminOp(_, op) | Command::LookedUpOp(_, op, _) => Self::of_action(op.action),
             Command::Note(_, note, _) => Self::Urgent(ACT_BYTES + note.what.len() as u64),

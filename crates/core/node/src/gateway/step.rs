@@ -10,7 +10,7 @@
 
 use ledger::{
     AccountId, ArchiveOffset, BadStep, CallRef, Epoch, FollowUp, Foregone, PartitionId, Placement,
-    Preparation, RecentStep, StepOutcome, StepRequest, TransferId,
+    Preparation, RecentStep, StepOutcome, StepRequest, Timestamp, TransferId,
 };
 use service::{Caller, PaymentReply, Reply, RetryReason};
 
@@ -120,6 +120,11 @@ impl StepTask {
         match **next {
             _ if !self.is_permitted && self.account.is_some() => None,
             Err(ref reply) => Some(reply.clone()),
+            Ok(ref it)
+                if outbox.doubt.is_some_and(|doubt| doubt.concerns(&it.step, expiry_of(it))) =>
+            {
+                Some(Reply::Retry(RetryReason::ClocksInDoubt))
+            }
             Ok(request) => {
                 let command = request.into_command(false);
                 let check = CheckValue::of_commands(std::slice::from_ref(&command));
@@ -199,4 +204,9 @@ impl StepTask {
         }
         Some(next.map_err(|why| PaymentReply::Invalid(why).into()))
     }
+}
+
+/// When the hold expires, if the step ends one.
+fn expiry_of(request: &StepRequest) -> Option<Timestamp> {
+    request.basis.filter(|_| request.step.ends_a_hold())?.expires
 }

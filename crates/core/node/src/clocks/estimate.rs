@@ -1,0 +1,121 @@
+//! What the clocks that a node hears say about the time, and which steps must wait while they disagree.
+//!
+//! A site's clocks often share a time server, so they may all be wrong together, and may be most of those
+//! that are heard. Nothing then shows which site is right. The ledger takes the earlier time, since a time
+//! that is too early corrects itself with the next entry, and one that is too late does not.
+
+use ledger::{PaymentStep, StepAction, Timestamp};
+use service::NodeStatus;
+
+/// Clocks that are closer than this agree.
+pub(super) const TOLERANCE_MS: u64 = NodeStatus::CLOCK_OFFSET_MAX_MS;
+
+/// What a clock shows now.
+#[derive(Clone, Copy)]
+pub(super) struct Heard {
+    pub time: Timestamp,
+    /// If its report was slow, how much later than `time` it may be.
+    pub slack_ms: Option<u64>,
+    pub is_in_own_site: bool,
+}
+
+impl Heard {
+    fn may_reach(&self, time: Timestamp) -> bool {
+        time.0.saturating_sub(self.time.0) < TOLERANCE_MS + self.slack_ms.unwrap_or(0)
+    }
+
+    pub fn agrees_with(&self, time: Timestamp) -> bool {
+        self.may_reach(time) && self.time.0.saturating_sub(time.0) < TOLERANCE_MS
+    }
+}
+
+/// The true time lies between these, unless clocks are wrong in both sites.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) struct Estimate {
+    pub earliest: Timestamp,
+    pub latest: Timestamp,
+}
+
+impl Estimate {
+    /// It needs two prompt clocks. Those that are behind the ledger's own time count only for lack of others.
+    pub fn of(mut clocks: Vec<Heard>, ledger_time: Timestamp) -> Option<Self> {
+        let is_prompt = |it: &&Heard| it.slack_ms.is_none();
+        if clocks.iter().filter(is_prompt).filter(|it| it.may_reach(ledger_time)).count() >= 2 {
+            clocks.retain(|it| it.may_reach(ledger_time));
+        }
+        clocks.sort_unstable_by_key(|it| it.time);
+        let (median, _) =
+            middle(clocks.iter().filter(is_prompt)).filter(|&(_, count)| count >= 2)?;
+        let mut estimate = Self { earliest: median, latest: median };
+        for is_own in [true, false] {
+            let site = clocks.iter().filter(|it| it.is_in_own_site == is_own);
+            if site.clone().all(|it| !it.agrees_with(median))
+                && let Some((dissent, count)) = middle(site)
+                // One fast clock must delay nothing.
+                && (dissent < median || count >= 2)
+            {
+                estimate = estimate.with(dissent);
+            }
+        }
+        Some(estimate)
+    }
+
+    pub fn with(self, time: Timestamp) -> Self {
+        Self { earliest: self.earliest.min(time), latest: self.latest.max(time) }
+    }
+
+    pub fn width_ms(self) -> u64 {
+        self.latest.0 - self.earliest.0
+    }
+
+    pub fn is_disputed(self) -> bool {
+        self.width_ms() >= TOLERANCE_MS
+    }
+}
+
+/// The earlier of the middle times, and how many there are.
+fn middle<'a>(mut sorted: impl Iterator<Item = &'a Heard> + Clone) -> Option<(Timestamp, usize)> {
+    let count = sorted.clone().count();
+    Some((sorted.nth(count.checked_sub(1)? / 2)?.time, count))
+}
+
+/// It is not known whether a time in this span has passed, or the ledger would wrongly say that it has.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) struct Doubt {
+    pub(super) span: Estimate,
+    pub(super) cause: Cause,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) enum Cause {
+    SitesDisagree,
+    ClocksJumped,
+    LedgerIsAhead,
+}
+
+impl Doubt {
+    /// Whether the step's outcome depends on which time is right. A post or a void comes with the time at
+    /// which its hold expires.
+    pub fn concerns(self, step: &PaymentStep, expires: Option<Timestamp>) -> bool {
+        let is_in_span = |time| self.span.earliest < time && time <= self.span.latest;
+        // A hold that began at too early a time would expire as soon as the clocks were set right.
+        matches!(step.action, StepAction::Hold(..)) && self.cause != Cause::LedgerIsAhead
+            || step.deadline().or(expires).is_some_and(is_in_span)
+    }
+
+    /// What the status says that such steps wait for.
+    pub fn awaited(self) -> String {
+        let seconds = self.span.width_ms() / 1_000;
+        match self.cause {
+            Cause::SitesDisagree => format!(
+                "the two sites' clocks to agree; they are {seconds} s apart, so holds, and steps whose time may have passed, get retry"
+            ),
+            Cause::ClocksJumped => format!(
+                "the clocks to be set right; most have jumped by {seconds} s, so holds, and steps whose time may have passed, get retry. If they are right, restart two data nodes"
+            ),
+            Cause::LedgerIsAhead => format!(
+                "the clocks to reach the ledger's time, which is {seconds} s ahead; steps whose time lies in between get retry"
+            ),
+        }
+    }
+}

@@ -1,0 +1,333 @@
+//! Chooses the time that a leader writes into its log entries, from the wall clocks of the data
+//! nodes.
+//!
+//! The ledger's time never goes back, so one entry with a time far in the future would spoil every
+//! settlement time until then. A leader therefore compares its clock with the others, which arrive
+//! in their `Progress` messages.
+//!
+//! Invariant: one wrong clock, even the leader's own, puts an entry's time at most [`LEAD_MAX_MS`]
+//! ahead of a right one. That needs a second clock, so a leader that has heard none has no time.
+//!
+//! Invariant: the same holds for one site's clocks while the other site serves too (`estimate`), and for any
+//! number of clocks that jump while their nodes run (`steady`).
+
+mod estimate;
+mod steady;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::Timestamp;
+use replication::{NodeId, NodeSet};
+use service::NodeStatus;
+
+pub(crate) use self::estimate::Doubt;
+use self::estimate::{Cause, Estimate, Heard, TOLERANCE_MS};
+use self::steady::{STEP_MAX_MS, SteadyClock};
+use crate::{ClockReport, Time};
+
+/// How far a leader's time may be ahead of the median. The other clocks are read late by the time
+/// that their messages take, so a leader whose own clock is right is a little ahead of them.
+const LEAD_MAX_MS: u64 = 200;
+/// A reading is forgotten after this long, so that the clocks of nodes that are down do not count.
+const READING_EXPIRES_AFTER: Time = Time::from_secs(1);
+/// A report whose round trip took longer may have waited in a socket, or behind a cut.
+pub(crate) const ROUND_TRIP_MAX: Time = Time::from_millis(LEAD_MAX_MS);
+/// A slower report gives no time, but up to this it still shows whether its site agrees with the other.
+const SLOW_ROUND_TRIP_MAX: Time = Time::from_secs(15);
+/// The monotonic clock may have jumped if it gains more than this in one iteration. The wall clock cannot
+/// tell that from a pause, because a fault in the machine's counter moves both.
+const JUMP_MIN: Time = Time::from_millis(LEAD_MAX_MS);
+/// How long a node's clock must be far from the others before it warns.
+const WARN_AFTER: Time = Time::from_secs(5);
+/// How long a leader must be without a time before the status says so. A short gap follows any pause.
+const REPORT_LACK_AFTER: Time = Time::from_secs(1);
+
+/// The latest reading of each data node's wall clock, this node's included.
+#[derive(Default)]
+pub(crate) struct Clocks {
+    /// It is changed to make every echo that is on its way useless.
+    incarnation: u64,
+    steady: Option<SteadyClock>,
+    own: Option<(NodeId, Reading)>,
+    /// The peers' prompt reports, and the slow ones with their round trips.
+    readings: BTreeMap<NodeId, Reading>,
+    slow_readings: BTreeMap<NodeId, (Reading, Time)>,
+    own_site: NodeSet,
+    /// Whether an entry needs the other site to commit.
+    needs_other_site: bool,
+    ledger_time: Timestamp,
+    /// When the readings were last dropped, because the monotonic clock may have stood still.
+    forgot_at: Option<Time>,
+    /// When the monotonic clock last jumped, or this process woke from a pause.
+    jumped_at: Time,
+    /// For each peer, the `incarnation` and `sent_at` of its latest report, and when that arrived.
+    to_echo: BTreeMap<NodeId, (u64, Time, Time)>,
+    /// The peers that have yet to be sent an echo that they could accept.
+    awaiting_echo: BTreeSet<NodeId>,
+    /// Since when this node has led without a second clock, and the peers that say the same.
+    lacking_since: Option<Time>,
+    lacking_peers: BTreeSet<NodeId>,
+    /// Since when this node's clock has been far from the median, and whether the log says so.
+    far_since: Option<Time>,
+    has_warned: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    wall_clock: Timestamp,
+    steady_clock: Timestamp,
+    heard_at: Time,
+}
+
+impl Reading {
+    fn has_jumped(&self) -> bool {
+        self.wall_clock.0.abs_diff(self.steady_clock.0) > STEP_MAX_MS
+    }
+
+    fn believed(&self) -> Timestamp {
+        if self.has_jumped() { self.steady_clock } else { self.wall_clock }
+    }
+
+    fn advanced_to(&self, now: Time) -> Self {
+        let elapsed = now.saturating_sub(self.heard_at).as_millis() as u64;
+        let [wall_clock, steady_clock] =
+            [self.wall_clock, self.steady_clock].map(|it| later(it, elapsed));
+        Self { wall_clock, steady_clock, heard_at: now }
+    }
+}
+
+fn later(time: Timestamp, ms: u64) -> Timestamp {
+    Timestamp(time.0.saturating_add(ms))
+}
+
+impl Clocks {
+    pub fn new(incarnation: u64) -> Self {
+        Self { incarnation, ..Self::default() }
+    }
+
+    pub fn note_sites(&mut self, own_site: NodeSet, needs_other_site: bool) {
+        (self.own_site, self.needs_other_site) = (own_site, needs_other_site);
+    }
+
+    pub fn note_ledger_time(&mut self, time: Timestamp) {
+        self.ledger_time = time;
+    }
+
+    /// Notes this node's own wall clock, in every iteration.
+    pub fn note_own(&mut self, me: NodeId, wall_clock: Timestamp, now: Time) {
+        if let Some((_, last)) = self.own {
+            if now > last.heard_at + JUMP_MIN {
+                self.jumped_at = now;
+            }
+            if !last.has_jumped()
+                && wall_clock > later(last.advanced_to(now).wall_clock, LEAD_MAX_MS)
+            {
+                self.forget_peers(now);
+            }
+        }
+        let steady = self.steady.get_or_insert_with(|| SteadyClock::new(wall_clock, now));
+        steady.advance(wall_clock, now);
+        let mut reading = Reading { wall_clock, steady_clock: steady.time(), heard_at: now };
+        if reading.has_jumped()
+            && let Some(time) = self.confirmation_of(wall_clock, now)
+        {
+            self.steady.iter_mut().for_each(|steady| steady.set(time));
+            reading.steady_clock = time;
+        }
+        self.own = Some((me, reading));
+    }
+
+    /// The wall clock may have leapt because the machine was paused, and its monotonic clock stood still. The
+    /// readings, and the reports that have waited meanwhile, would then seem fresh.
+    fn forget_peers(&mut self, now: Time) {
+        // A clock that races must not keep this node from hearing any other.
+        if self.forgot_at.is_none_or(|at| now >= at + READING_EXPIRES_AFTER) {
+            (self.forgot_at, self.incarnation) =
+                (Some(now), self.incarnation.wrapping_add(1 << 48));
+            self.readings.clear();
+            self.slow_readings.clear();
+            self.awaiting_echo.extend(self.to_echo.keys());
+        }
+    }
+
+    /// A jump was a correction if two peers' steady clocks agree with it, or if that of the only peer does.
+    /// Returns the time of such a clock.
+    fn confirmation_of(&self, wall_clock: Timestamp, now: Time) -> Option<Timestamp> {
+        let steady = self.readings.values().map(|it| it.advanced_to(now).steady_clock);
+        let agreeing = steady.filter(|it| it.0.abs_diff(wall_clock.0) < TOLERANCE_MS);
+        // The first peer that is heard is not the only one.
+        let needed = if self.needs_other_site { 2 } else { self.readings.len().min(2) };
+        agreeing.clone().min().filter(|_| agreeing.count() >= needed)
+    }
+
+    pub fn report(&mut self, to: NodeId, wall_clock: Timestamp, now: Time) -> ClockReport {
+        let steady_clock = self.steady.as_ref().map_or(wall_clock, SteadyClock::time);
+        self.awaiting_echo.remove(&to);
+        let (echo, lacks_time) = (self.echo(to, now), self.has_lacked_time(now));
+        ClockReport {
+            wall_clock,
+            steady_clock,
+            sent_at: now,
+            incarnation: self.incarnation,
+            echo,
+            lacks_time,
+        }
+    }
+
+    /// Whether the peer should get a report at once. If it has just started, it cannot lead without.
+    pub fn awaits_echo(&self, peer: NodeId) -> bool {
+        self.awaiting_echo.contains(&peer)
+    }
+
+    fn echo(&self, peer: NodeId, now: Time) -> Option<(u64, Time)> {
+        let &(incarnation, sent_at, heard_at) = self.to_echo.get(&peer)?;
+        Some((incarnation, sent_at.saturating_add(now.saturating_sub(heard_at))))
+    }
+
+    /// Takes a peer's reading only if its echo shows that it is recent.
+    pub fn receive(&mut self, from: NodeId, report: ClockReport, now: Time) {
+        if !is_recent(self.echo(from, now), report.incarnation, report.sent_at) {
+            self.awaiting_echo.insert(from);
+        }
+        self.to_echo.insert(from, (report.incarnation, report.sent_at, now));
+        match report.lacks_time {
+            true => self.lacking_peers.insert(from),
+            false => self.lacking_peers.remove(&from),
+        };
+        let ClockReport { wall_clock, steady_clock, echo, .. } = report;
+        let reading = Reading { wall_clock, steady_clock, heard_at: now };
+        match round_trip(echo, self.incarnation, now) {
+            Some(time) if time <= ROUND_TRIP_MAX => _ = self.readings.insert(from, reading),
+            Some(time) if time <= SLOW_ROUND_TRIP_MAX => {
+                _ = self.slow_readings.insert(from, (reading, time))
+            }
+            _ => {}
+        }
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.readings.retain(|_, reading| now < reading.heard_at + READING_EXPIRES_AFTER);
+        self.slow_readings.retain(|_, (reading, _)| now < reading.heard_at + READING_EXPIRES_AFTER);
+    }
+
+    /// Whether there are enough clocks to choose a time.
+    pub fn are_enough(&self) -> bool {
+        !self.readings.is_empty()
+    }
+
+    /// Without this, a site with fast clocks would log their time just after a start or during a cut.
+    fn hears_each_site(&self) -> bool {
+        let mut heard = self.readings.keys().chain(self.slow_readings.keys());
+        !self.needs_other_site || heard.any(|&it| !self.own_site.has(it))
+    }
+
+    pub fn note_role(&mut self, leads: bool, now: Time) {
+        let is_lacking = leads && !(self.are_enough() && self.hears_each_site());
+        self.lacking_since = is_lacking.then(|| self.lacking_since.unwrap_or(now));
+    }
+
+    /// Whether `leader` has had no time for a while, and so logs no commands.
+    pub fn lacks_time(&self, leader: NodeId, me: NodeId, now: Time) -> bool {
+        if leader == me { self.has_lacked_time(now) } else { self.lacking_peers.contains(&leader) }
+    }
+
+    pub fn has_lacked_time(&self, now: Time) -> bool {
+        self.lacking_since.is_some_and(|since| now >= since + REPORT_LACK_AFTER)
+    }
+
+    /// Whether there is a time for an entry.
+    ///
+    /// A jump of the monotonic clock advances all the older readings together, and so their median. There
+    /// is then no time until each has been renewed or has expired.
+    pub fn give_a_time(&self, now: Time) -> bool {
+        self.hears_each_site()
+            && self.readings.values().any(|it| now <= it.heard_at + JUMP_MIN)
+            && self.readings.values().all(|it| it.heard_at >= self.jumped_at)
+    }
+
+    /// The time for an entry that this node logs now.
+    pub fn entry_time(&self, now: Time) -> Option<Timestamp> {
+        if !self.give_a_time(now) {
+            return None;
+        }
+        let (own, earliest) =
+            (self.own?.1.advanced_to(now).believed(), self.estimate(now)?.0.earliest);
+        // Jumps of the monotonic clock that are too small to notice could add up, but do not move this.
+        let reported = self.readings.values().map(Reading::believed).max()?;
+        Some(own.max(earliest).min(later(earliest.min(reported), LEAD_MAX_MS)))
+    }
+
+    pub fn doubt(&self, now: Time) -> Option<Doubt> {
+        let (estimate, cause) = self.estimate(now)?;
+        let cause = if estimate.is_disputed() { cause } else { Cause::LedgerIsAhead };
+        let span = Estimate { latest: estimate.latest.max(self.ledger_time), ..estimate };
+        span.is_disputed().then_some(Doubt { span, cause })
+    }
+
+    /// How many milliseconds the node's wall clock is ahead of the time that the ledger goes by.
+    pub fn offset_ms(&self, node: NodeId, now: Time) -> Option<i64> {
+        let (_, reading, _) = self.all().find(|&(of, _, slack)| of == node && slack.is_none())?;
+        let time = self.estimate(now)?.0.earliest;
+        let time =
+            if self.ledger_time >= later(time, TOLERANCE_MS) { self.ledger_time } else { time };
+        Some(reading.advanced_to(now).wall_clock.0.wrapping_sub(time.0) as i64)
+    }
+
+    /// Logs when this node's clock has moved far from the others, and when it is back.
+    pub fn warn_of_skew(&mut self, me: NodeId, now: Time) {
+        let Some(offset_ms) = self.offset_ms(me, now) else { return };
+        let is_far = offset_ms.unsigned_abs() >= NodeStatus::CLOCK_OFFSET_MAX_MS;
+        self.far_since = is_far.then(|| self.far_since.unwrap_or(now));
+        let warns = self.far_since.is_some_and(|since| now >= since + WARN_AFTER);
+        match (std::mem::replace(&mut self.has_warned, warns), warns) {
+            (false, true) => tracing::warn!(
+                offset_ms,
+                "this node's clock is far from the ledger's time; check the nodes' time synchronization"
+            ),
+            (true, false) => tracing::info!("this node's clock agrees with the others again"),
+            _ => {}
+        }
+    }
+
+    /// Each clock, with its round trip if that was slow.
+    fn all(&self) -> impl Iterator<Item = (NodeId, Reading, Option<Time>)> {
+        let prompt =
+            self.own.into_iter().chain(self.readings.iter().map(|(&node, &it)| (node, it)));
+        let slow = self.slow_readings.iter().filter(|(node, _)| !self.readings.contains_key(node));
+        let slow = slow.map(|(&node, &(reading, time))| (node, reading, Some(time)));
+        prompt.map(|(node, reading)| (node, reading, None)).chain(slow)
+    }
+
+    /// Also returns what it would be disputed for.
+    fn estimate(&self, now: Time) -> Option<(Estimate, Cause)> {
+        let by = |clock: fn(&Reading) -> Timestamp| {
+            let heard = |(node, reading, slack): (_, Reading, Option<Time>)| Heard {
+                time: clock(&reading.advanced_to(now)),
+                slack_ms: slack.map(|it| it.as_millis() as u64),
+                is_in_own_site: self.own_site.has(node),
+            };
+            Estimate::of(self.all().map(heard).collect(), self.ledger_time)
+        };
+        let believed = by(Reading::believed)?;
+        // If no site contradicts the clocks that have jumped, they may have been set right.
+        if !believed.is_disputed()
+            && self.all().filter(|(_, reading, _)| reading.has_jumped()).count() >= 2
+            && let Some(shown) = by(|it| it.wall_clock).filter(|it| !it.is_disputed())
+        {
+            return Some((believed.with(shown.earliest), Cause::ClocksJumped));
+        }
+        Some((believed, Cause::SitesDisagree))
+    }
+}
+
+/// An echo of an earlier incarnation's clock proves nothing, even if it happens to match this one's.
+fn round_trip(echo: Option<(u64, Time)>, incarnation: u64, now: Time) -> Option<Time> {
+    echo.filter(|&(of, _)| of == incarnation).map(|(_, echo)| echo.abs_diff(now))
+}
+
+fn is_recent(echo: Option<(u64, Time)>, incarnation: u64, now: Time) -> bool {
+    round_trip(echo, incarnation, now).is_some_and(|it| it <= ROUND_TRIP_MAX)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,301 @@
+use super::*;
+
+const RIGHT: u64 = 1_800_000_000_000;
+const LEADER: NodeId = NodeId(0);
+
+impl Clocks {
+    /// Takes the reading of a clock that has never jumped.
+    fn note(&mut self, node: NodeId, wall_clock: Timestamp, now: Time) {
+        let reading = Reading { wall_clock, steady_clock: wall_clock, heard_at: now };
+        if node == LEADER {
+            (self.own, self.steady) =
+                (Some((node, reading)), Some(SteadyClock::new(wall_clock, now)));
+        } else {
+            self.readings.insert(node, reading);
+        }
+    }
+}
+
+/// The first reading is the leader's.
+fn clocks(readings: &[u64]) -> Clocks {
+    let mut clocks = Clocks::default();
+    for (node, &reading) in (0..).map(NodeId).zip(readings) {
+        clocks.note(node, Timestamp(reading), Time::ZERO);
+    }
+    clocks
+}
+
+#[test]
+fn a_late_report_for_an_earlier_process_is_not_taken_for_a_recent_one() {
+    let (other, now, right) = (NodeId(1), Time::from_secs(1), Timestamp(RIGHT));
+    let (mut earlier, mut peer) = (Clocks::new(1), Clocks::new(2));
+    peer.receive(LEADER, earlier.report(other, right, now), now);
+    let report = peer.report(LEADER, right, now);
+    for (mut leader, is_taken) in [(earlier, true), (Clocks::new(3), false)] {
+        leader.note(LEADER, right, now);
+        leader.receive(other, report, now);
+        assert_eq!(leader.are_enough(), is_taken);
+    }
+}
+
+fn entry_time(readings: &[u64]) -> Option<u64> {
+    clocks(readings).entry_time(Time::ZERO).map(|time| time.0)
+}
+
+#[test]
+fn one_wrong_clock_moves_the_time_by_a_bounded_amount() {
+    for (count, wrong) in (2..=6).flat_map(|count| (0..count).map(move |it| (count, it))) {
+        let with = |reading| {
+            let mut readings = vec![RIGHT; count];
+            readings[wrong] = reading;
+            entry_time(&readings).unwrap()
+        };
+        assert_eq!(with(u64::MAX), if wrong == 0 { RIGHT + LEAD_MAX_MS } else { RIGHT });
+        // Of two clocks, nothing shows which is wrong, and the earlier is the safer.
+        assert!(if count == 2 { with(0) <= LEAD_MAX_MS } else { with(0) == RIGHT });
+    }
+}
+
+#[test]
+fn a_jump_of_the_leaders_monotonic_clock_does_not_move_the_time() {
+    let (mut clocks, jumped) = (clocks(&[RIGHT; 3]), Time::from_millis(800));
+    clocks.note_own(LEADER, Timestamp(RIGHT), jumped);
+    assert_eq!(clocks.entry_time(jumped), None);
+    [1, 2].into_iter().for_each(|peer| clocks.note(NodeId(peer), Timestamp(RIGHT), jumped));
+    assert_eq!(clocks.entry_time(jumped), Some(Timestamp(RIGHT)));
+}
+
+#[test]
+fn a_jump_of_both_of_the_leaders_clocks_moves_the_time_by_a_bounded_amount() {
+    for ms in [LEAD_MAX_MS, LEAD_MAX_MS + 1, 800] {
+        let (mut clocks, jumped) = (clocks(&[RIGHT; 3]), Time::from_millis(ms));
+        let bound = Some(Timestamp(RIGHT + LEAD_MAX_MS));
+        clocks.note_own(LEADER, Timestamp(RIGHT + ms), jumped);
+        assert_eq!(clocks.entry_time(jumped), bound.filter(|_| ms == LEAD_MAX_MS));
+        [1, 2].into_iter().for_each(|peer| clocks.note(NodeId(peer), Timestamp(RIGHT), jumped));
+        assert_eq!(clocks.entry_time(jumped), bound);
+    }
+}
+
+#[test]
+fn a_whole_site_with_fast_clocks_does_not_move_the_time_far() {
+    let fast = RIGHT + 3_600_000;
+    assert_eq!(entry_time(&[fast, fast, fast, RIGHT, RIGHT, RIGHT]), Some(RIGHT + LEAD_MAX_MS));
+}
+
+#[test]
+fn a_node_warns_while_its_clock_stays_far_from_the_others() {
+    let mut clocks = clocks(&[RIGHT, RIGHT, RIGHT]);
+    let mut warns = |second: u64, lead_ms| {
+        let now = Time::from_secs(second);
+        clocks.note(LEADER, Timestamp(RIGHT + 1_000 * second + lead_ms), now);
+        clocks.warn_of_skew(LEADER, now);
+        clocks.has_warned
+    };
+    let leads = [(0, 2_000), (1, 0), (5, 2_000), (9, 2_000), (10, 2_000), (11, 900)];
+    let warned = leads.map(|(second, lead_ms)| warns(second, lead_ms));
+    assert_eq!(warned, [false, false, false, false, true, false]);
+}
+
+#[test]
+fn a_leader_has_no_time_without_a_recent_reading_of_another_clock() {
+    assert_eq!(entry_time(&[RIGHT]), None);
+    let mut clocks = clocks(&[RIGHT, RIGHT]);
+    let mut after = |ms| {
+        let now = Time::from_millis(ms);
+        clocks.note(LEADER, Timestamp(RIGHT + ms), now);
+        clocks.expire(now);
+        clocks.entry_time(now)
+    };
+    assert_eq!(after(200), Some(Timestamp(RIGHT + 200)));
+    assert_eq!(after(201), None);
+    assert_eq!(after(1_000), None);
+}
+
+const DAY: i64 = 86_400_000;
+const STEP: Time = Time::from_millis(50);
+
+/// Nodes 0 to 2 are one site, and 3 to 5 the other.
+struct Cluster {
+    nodes: [Option<Clocks>; 6],
+    /// How far each wall clock is ahead.
+    leads_ms: [i64; 6],
+    now: Time,
+    /// The round trip between the sites.
+    link: Time,
+    serves_alone: bool,
+}
+
+impl Cluster {
+    fn start(leads_ms: [i64; 6]) -> Self {
+        let nodes = [(); 6].map(|()| Some(Clocks::new(1)));
+        let mut cluster = Self {
+            nodes,
+            leads_ms,
+            now: Time::from_secs(60),
+            link: Time::ZERO,
+            serves_alone: false,
+        };
+        cluster.run();
+        cluster
+    }
+
+    fn true_time(&self) -> Timestamp {
+        later(Timestamp(RIGHT), self.now.as_millis() as u64)
+    }
+
+    /// Runs for long enough that a stopped node's clock is forgotten.
+    fn run(&mut self) {
+        for _ in 0..30 {
+            self.now += STEP;
+            let (now, right, mut reports) = (self.now, self.true_time(), Vec::new());
+            for (me, clocks) in
+                (0..6).zip(&mut self.nodes).filter_map(|(me, it)| Some((me, it.as_mut()?)))
+            {
+                let wall_clock =
+                    Timestamp(right.0.saturating_add_signed(self.leads_ms[usize::from(me)]));
+                let site = (0..6).filter(|it| it / 3 == me / 3).map(NodeId).collect();
+                clocks.note_sites(site, !self.serves_alone);
+                clocks.note_own(NodeId(me), wall_clock, now);
+                clocks.expire(now);
+                let peers = (0..6).filter(|&to| to != me);
+                reports
+                    .extend(peers.map(|to| (me, to, clocks.report(NodeId(to), wall_clock, now))));
+            }
+            for (from, to, mut report) in reports {
+                if from / 3 != to / 3 {
+                    report.echo = report.echo.map(|(of, at)| (of, at - self.link));
+                    report.wall_clock.0 -= self.link.as_millis() as u64 / 2;
+                    report.steady_clock.0 -= self.link.as_millis() as u64 / 2;
+                }
+                self.nodes[usize::from(to)]
+                    .iter_mut()
+                    .for_each(|it| it.receive(NodeId(from), report, now));
+            }
+        }
+    }
+
+    /// Every node's time must be this far ahead, or up to 200 ms further.
+    #[track_caller]
+    fn expect(&mut self, lead_ms: i64, cause: Option<Cause>) {
+        self.run();
+        for clocks in self.nodes.iter().flatten() {
+            let time = clocks.entry_time(self.now).expect("it has a time");
+            let error = time.0 as i64 - self.true_time().0 as i64 - lead_ms;
+            // A steady clock follows a wrong one by a few milliseconds.
+            let least = -5 - self.link.as_millis() as i64 / 2;
+            assert!((least..=210).contains(&error), "the time is off by {error} ms");
+            assert_eq!(clocks.doubt(self.now).map(|it| it.cause), cause);
+        }
+    }
+}
+
+#[test]
+fn one_sites_clocks_that_jump_either_way_move_no_time_even_if_they_are_the_most() {
+    for lead in [DAY, -DAY] {
+        let mut cluster = Cluster::start([0; 6]);
+        let ledger_time = cluster.true_time();
+        cluster.nodes.iter_mut().flatten().for_each(|it| it.note_ledger_time(ledger_time));
+        (cluster.leads_ms, cluster.nodes[2]) = ([0, 0, 0, lead, lead, lead], None);
+        cluster.expect(0, None);
+    }
+}
+
+#[test]
+fn sites_that_start_with_different_times_take_the_earlier_and_are_in_doubt_until_one_is_corrected()
+{
+    for (lead, link) in [(DAY, 0), (-DAY, 0), (DAY, 3_000)] {
+        let mut cluster = Cluster::start([0, 0, 0, lead, lead, lead]);
+        (cluster.nodes[2], cluster.link) = (None, Time::from_millis(link));
+        cluster.expect(lead.min(0), Some(Cause::SitesDisagree));
+        (cluster.leads_ms, cluster.link) = ([0; 6], Time::ZERO);
+        cluster.expect(0, None);
+    }
+}
+
+#[test]
+fn a_slow_link_alone_causes_no_doubt() {
+    let mut cluster = Cluster::start([0; 6]);
+    cluster.link = Time::from_secs(5);
+    cluster.expect(0, None);
+}
+
+#[test]
+fn a_site_that_is_cut_off_has_a_time_only_once_it_serves_alone() {
+    let mut cluster = Cluster::start([0; 6]);
+    cluster.nodes[..3].fill_with(|| None);
+    cluster.run();
+    assert!(cluster.nodes.iter().flatten().all(|it| it.entry_time(cluster.now).is_none()));
+    cluster.serves_alone = true;
+    cluster.expect(0, None);
+}
+
+#[test]
+fn a_jump_of_every_clock_counts_only_once_two_nodes_have_started_with_it() {
+    for lead in [DAY, -DAY] {
+        let mut cluster = Cluster::start([0; 6]);
+        for (leads_ms, restarted, cause) in [
+            (lead, None, Some(Cause::ClocksJumped)),
+            (0, None, None),
+            (lead, Some(0), Some(Cause::ClocksJumped)),
+        ] {
+            cluster.leads_ms = [leads_ms; 6];
+            restarted.into_iter().for_each(|it: usize| cluster.nodes[it] = Some(Clocks::new(2)));
+            cluster.expect(leads_ms.min(0), cause);
+        }
+        cluster.nodes[4] = Some(Clocks::new(2));
+        cluster.expect(lead, None);
+    }
+}
+
+#[test]
+fn a_ledger_that_is_ahead_of_the_clocks_is_in_doubt_and_shows_in_their_offsets() {
+    let mut cluster = Cluster::start([0; 6]);
+    let ahead = later(cluster.true_time(), 60_000);
+    cluster.nodes.iter_mut().flatten().for_each(|it| it.note_ledger_time(ahead));
+    cluster.expect(0, Some(Cause::LedgerIsAhead));
+    assert!(
+        cluster.nodes[0].as_ref().unwrap().offset_ms(NodeId(1), cluster.now).unwrap() < -50_000
+    );
+}
+
+#[test]
+fn small_jumps_of_the_leaders_monotonic_clock_do_not_add_up() {
+    let mut clocks = clocks(&[RIGHT; 5]);
+    for now in [190, 380, 570, 760].map(Time::from_millis) {
+        clocks.note_own(LEADER, Timestamp(RIGHT), now);
+        assert!(clocks.entry_time(now) <= Some(Timestamp(RIGHT + LEAD_MAX_MS)));
+        clocks.note(NodeId(1), Timestamp(RIGHT), now);
+        assert!(clocks.entry_time(now).unwrap() <= Timestamp(RIGHT + LEAD_MAX_MS));
+    }
+}
+
+#[test]
+fn a_pause_in_which_the_monotonic_clock_stands_still_gives_no_early_time() {
+    let (mut leader, mut peer, now) = (clocks(&[RIGHT; 2]), Clocks::new(2), Time::ZERO);
+    let mut exchange = |leader: &mut Clocks, time| {
+        peer.receive(LEADER, leader.report(NodeId(1), Timestamp(time), now), now);
+        peer.report(LEADER, Timestamp(time), now)
+    };
+    let (waiting, woken) = (exchange(&mut leader, RIGHT), RIGHT + 60_000);
+    leader.note_own(LEADER, Timestamp(woken), now);
+    leader.receive(NodeId(1), waiting, now);
+    assert_eq!(leader.entry_time(now), None);
+    let fresh = exchange(&mut leader, woken);
+    leader.receive(NodeId(1), fresh, now);
+    leader.note_own(LEADER, Timestamp(woken), now);
+    assert_eq!(leader.entry_time(now), Some(Timestamp(woken)));
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the time is off by")]
+    fn a_site_that_started_with_fast_clocks_does_not_take_the_time_along_once_it_serves_alone() {
+        let mut cluster = Cluster::start([0, 0, 0, DAY, DAY, DAY]);
+        cluster.nodes[..3].fill_with(|| None);
+        cluster.serves_alone = true;
+        cluster.expect(0, Some(Cause::SitesDisagree));
+    }
+}
