@@ -14,6 +14,8 @@ If a site holds the grant, the status named only that site's nodes. But site B h
 ## Fix
 The status also names every data replica whose disk is seen to be lost.
 
+It then says which of the named nodes it has seen to be old or empty, which it only suspects, and which are down. The same script checks that, with the seeds that lead to this wait.
+
 ## Tests
 `truncated_voter_has_half_caught_up_when_the_other_two_lose_their_disks` demands that the status names a1 and a2. Without the fix, seed 1 gave the words above.
 

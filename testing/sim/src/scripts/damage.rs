@@ -595,6 +595,11 @@ fn lose_two_disks_while_the_third_catches_up(world: &mut World, bad: BadDisk, st
     world.start(ALL);
     world.expect_refusal_at(DATA);
     world.expect_reason(B2, "a1, a2");
+    // Under its other name, the wait lists only disks that were seen to be lost.
+    let reasons = world.node(B2.id()).expect("it is running").status().waiting_for;
+    for reason in reasons.iter().filter(|it| it.contains("a lost log")) {
+        check!(reason.contains("Seen to be old or empty: a1, a2"), "the status says {reason:?}");
+    }
     mount_volumes(world, A1 | A2);
 }
 

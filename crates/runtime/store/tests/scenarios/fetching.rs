@@ -194,7 +194,8 @@ fn long_damage_at_the_end_of_an_archive_does_not_hold_a_fetch_up_until_the_scrub
 #[test]
 fn no_increment_is_stacked_on_a_checkpoint_that_a_fetch_has_found_damaged() {
     // The scrub needs seconds to get through this archive, and only then reads the checkpoint.
-    let (source, mut books, _) = Machine::with_history(200_000);
+    let (mut source, mut books, _) = Machine::with_history(400_000);
+    source.restart();
     let machine = newcomer_at(&source);
     flip(&source.path("checkpoints/0"), 1_000);
     assert!(machine.fetch().is_none());

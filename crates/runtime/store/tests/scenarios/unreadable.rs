@@ -74,8 +74,10 @@ fn an_old_entry_that_cannot_be_read_counts_as_no_longer_stored() {
 /// A folder in a segment's place can be opened and not read, like a file with a bad sector.
 #[test]
 fn a_read_error_in_the_archive_does_not_stop_a_node_that_rebuilds_its_index() {
-    let (machine, _, decisions) = Machine::with_history(MANY);
+    let (mut machine, _, decisions) = Machine::with_history(MANY);
     let run = wait_for_a_run(&machine);
+    // The store opens a run only after it has named it.
+    machine.restart();
     machine.expect_to_recall(&sample(&decisions, 101));
     // The peer answers, but has no records, so that nothing is written over the folder.
     let peer = Machine::founder(&[PARTITION]);
@@ -119,6 +121,10 @@ fn lookups_expire_while_a_read_hangs_and_each_is_answered_once() {
     swap();
     let _writer = File::options().read(true).write(true).open(&pipe).unwrap();
     assert!(all_expire);
-    // A second answer would come before this one.
-    assert!(matches!(machine.look_up([key.id])[..], [LookupResult::Decided(..)]));
+    // The read that hung now fails, so a second answer would be `Unreadable`.
+    wait_until("the disk answers again", || match &machine.look_up([key.id])[..] {
+        [LookupResult::Expired] => false,
+        [LookupResult::Decided(..)] => true,
+        other => panic!("{other:?}"),
+    });
 }
