@@ -39,6 +39,7 @@ mod recovery_by_shell;
 mod revocation;
 mod scale;
 mod sentinel;
+mod slow_links;
 mod successors;
 mod supersession;
 mod unpaid;

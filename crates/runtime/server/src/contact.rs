@@ -24,6 +24,7 @@ use replication::{Location, NodeSet, Site};
 use service::{Mode, Status};
 
 use crate::peers::Host;
+use crate::questions::Questions;
 use crate::spawn;
 
 /// How long a node stays in touch without a leader, so that an election or a reset connection costs
@@ -37,7 +38,7 @@ const STALLED_MAX: Duration = Duration::from_secs(2);
 /// Stalls are added up until the node has run for this long without one, which is long enough for
 /// the failure detector to notice a cut.
 const RECOVERED_AFTER: Duration = Duration::from_millis(300);
-const SURVEY_TIMEOUT: Duration = Duration::from_millis(400);
+pub(crate) const SURVEY_TIMEOUT: Duration = Duration::from_millis(400);
 /// All the connections that a starting node makes at once share one survey.
 const SURVEY_KEPT_FOR: Duration = Duration::from_millis(100);
 /// Longer than the time between two attempts to connect.
@@ -79,6 +80,7 @@ pub(crate) struct Contact {
     had_leader_at: Mutex<Option<Instant>>,
     /// When the last survey ended, and its answers.
     survey: Mutex<Option<(Instant, Vec<Opinion>)>>,
+    questions: Questions<Opinion>,
     /// When a peer was last refused because too few could confirm it, and the nodes that ran then.
     unconfirmed: Mutex<Option<(Instant, BTreeSet<String>)>>,
 }
@@ -292,7 +294,8 @@ impl Host {
             opinions.into_iter().for_each(|it| self.gossip.merge(it.policy));
             self.gossip.note_informed();
         } else if !self.contact.is_in_touch() {
-            self.contact.note_unconfirmed(opinions.into_iter().map(|it| it.name).collect());
+            let running = opinions.into_iter().map(|it| it.name).chain([peer.to_owned()]);
+            self.contact.note_unconfirmed(running.collect());
             let needs_witness = asker.is_blank && !self.gossip.is_witness;
             let who =
                 if needs_witness { "neither the witness nor a majority" } else { "no third node" };
@@ -308,8 +311,8 @@ impl Host {
     fn survey(self: &Arc<Self>, routes: &[(String, String)], majority: usize) -> Vec<Opinion> {
         let (done, answers) = mpsc::channel();
         for route in routes {
-            let (host, done, route) = (self.clone(), done.clone(), route.clone());
-            spawn("survey", move || _ = host.ask_opinion(&route).map(|it| done.send(it).is_ok()));
+            let (host, asked) = (self.clone(), route.clone());
+            self.contact.questions.put(route, done.clone(), move || host.ask_opinion(&asked).ok());
         }
         drop(done);
         let (mut opinions, began) = (Vec::<Opinion>::new(), Instant::now());

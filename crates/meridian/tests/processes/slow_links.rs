@@ -1,0 +1,43 @@
+//! Tests that restarted nodes connect over links on which every answer about a certificate is late.
+
+use serde_json::{Value, json};
+use service::Caller;
+
+use crate::harness::{TestDir, https, until};
+use crate::maintenance::status_at;
+
+fn await_service(dir: &TestDir) {
+    until(|| ![Value::Null, "unavailable".into()].contains(&status_at(dir, "a1")["mode"]));
+}
+
+/// Without b3, the nodes of site B have no majority nearby.
+#[test]
+fn service_resumes_after_a_power_loss_over_a_link_of_300_ms() {
+    let dir = TestDir::with_lab();
+    dir.succeed("evict --over-ms 0 --cluster lab.json");
+    dir.succeed("lab kill b3 --dir .");
+    until(|| {
+        let status = status_at(&dir, "a1");
+        let mut partitions = status["partitions"].as_array().into_iter().flatten();
+        status["grant"].is_null() && partitions.all(|it| !it["voters"].to_string().contains("b3"))
+    });
+    dir.succeed("lab pause all --dir .");
+    dir.succeed("lab kill all --dir .");
+    dir.succeed("lab degrade a:b --delay-ms 150 --dir .");
+    for target in ["a", "b1", "b2", "witness"] {
+        dir.succeed(&format!("lab start {target} --dir ."));
+    }
+    await_service(&dir);
+}
+
+#[test]
+fn a_witness_behind_a_thin_link_returns_despite_2000_revocations() {
+    let dir = TestDir::with_lab();
+    let revoke = json!({ "revoke": Vec::from_iter((1..=2000).map(|it| format!("{it:032}"))) });
+    let answer = https(&dir.cluster(), Caller::Operator, "a1", "POST /v1/policy", &revoke);
+    assert_eq!(answer.unwrap().0, 200);
+    dir.succeed("lab kill all --dir .");
+    dir.succeed("lab degrade witness:all --mbit 10 --dir .");
+    dir.succeed("lab start all --dir .");
+    await_service(&dir);
+}
