@@ -6,11 +6,12 @@
 //! A running node ignores another ledger's statements, because a site that a recovery has given up may
 //! run on and sign more. The recovery itself passes on those that the witness has: see [`inherit`].
 //!
-//! Invariant: the witness stores a statement before it acts on it. After a crash it could otherwise
-//! have a topology that it cannot prove, and a site that lacks that topology would ignore it.
+//! Invariant: the witness stores a statement before it adopts a topology. After a crash it could otherwise
+//! have a topology that it cannot prove, and a site that lacks that topology would ignore it. Nothing else
+//! waits for that write, because a lone site needs the witness's answers even while its disk hangs.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use config::{Certificate, Cluster, Identity, Notary, Policy, PolicyFile, Signed, Site};
 use replication::{NODES_MAX, Topology};
@@ -56,16 +57,22 @@ pub(crate) struct Statements {
     file: PathBuf,
     /// What this node carries, if it is the witness.
     carried: watch::Sender<Arc<[Signed]>>,
+    /// What is in the file. This lock is never held during a write.
+    saved: Mutex<Arc<[Signed]>>,
+    saving: Mutex<()>,
 }
 
 impl Statements {
     pub fn open(cluster: &Cluster, me: &config::Node, data: &Path) -> Result<Self, config::Error> {
         let file = data.join(FILE);
+        let saved: Arc<[Signed]> = Signed::load_all(&file)?.into();
         Ok(Self {
             notary: Notary::new(cluster, me)?,
             ledger: cluster.id,
             witness: witness_of(cluster).to_owned(),
-            carried: watch::Sender::new(Signed::load_all(&file)?.into()),
+            carried: watch::Sender::new(saved.clone()),
+            saved: saved.into(),
+            saving: Mutex::default(),
             file,
         })
     }
@@ -89,7 +96,27 @@ impl Statements {
         self.carried.borrow().clone()
     }
 
-    /// Stores a statement, unless it adds nothing, and drops those that it makes needless. `policy`
+    pub fn watch(&self) -> watch::Receiver<Arc<[Signed]>> {
+        self.carried.subscribe()
+    }
+
+    pub fn are_saved(&self) -> bool {
+        Arc::ptr_eq(&self.carried(), &self.saved.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// Waits for the disk. One that is really failing will stop the node at its next log write.
+    pub fn save(&self) {
+        let _saving = self.saving.lock().unwrap_or_else(PoisonError::into_inner);
+        while !self.are_saved() {
+            let carried = self.carried();
+            if let Err(error) = Signed::save_all(&carried, &self.file) {
+                tracing::warn!("{error}");
+            }
+            *self.saved.lock().unwrap_or_else(PoisonError::into_inner) = carried;
+        }
+    }
+
+    /// Keeps a statement in memory, unless it adds nothing, and drops those that it makes needless. `policy`
     /// must include the statement's own, so that a signer who is being revoked displaces nobody.
     pub fn carry(&self, signed: &Signed, policy: &Policy) {
         let Some(new) = self.verify(signed, policy) else { return };
@@ -101,10 +128,6 @@ impl Statements {
                     Some(old) if !new.covers(&old) => kept.push(signed.clone()),
                     _ => {}
                 }
-            }
-            // A disk that is really failing will stop the node at its next log write.
-            if let Err(error) = Signed::save_all(&kept, &self.file) {
-                tracing::warn!("{error}");
             }
             *carried = kept.into();
             true
@@ -169,6 +192,21 @@ mod tests {
         Statements::open(cluster, cluster.node(name).unwrap(), &data).unwrap()
     }
 
+    /// The event loop carries statements, and must go on answering while the disk hangs.
+    #[test]
+    fn the_witness_passes_a_statement_on_without_touching_its_disk() {
+        let dir = tempfile::tempdir().unwrap();
+        let ([cluster, _], policy) = (two_ledgers(dir.path()), Policy::default());
+        let witness = start(&cluster, "witness");
+        witness.carry(&start(&cluster, "a1").sign(policy.clone().into(), None), &policy);
+        assert_eq!(witness.carried().len(), 1);
+        assert!(!witness.file.exists() && !witness.are_saved());
+
+        witness.save();
+        assert!(witness.are_saved());
+        assert_eq!(start(&cluster, "witness").carried().len(), 1);
+    }
+
     #[test]
     fn a_revocation_that_only_the_witness_has_outlasts_a_recovery() {
         let dir = tempfile::tempdir().unwrap();
@@ -182,7 +220,9 @@ mod tests {
         );
         let topology = Arc::new(crate::setup::initial_topology(&old).unwrap());
         let signed = start(&old, "a1").sign(policy.clone().into(), Some(topology.clone()));
-        start(&old, "witness").carry(&signed, &policy);
+        let witness = start(&old, "witness");
+        witness.carry(&signed, &policy);
+        witness.save();
 
         let stored = stored(&dir.path().join("witness")).unwrap();
         let inherited = |name, from: Uuid| {
