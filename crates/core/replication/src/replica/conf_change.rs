@@ -14,9 +14,12 @@
 //!
 //! See "Failover" and "Failback" in docs/design/replication.md.
 
+use std::time::Duration;
+
 use super::Replica;
 use super::leader::Leader;
 use crate::cluster_view::ClusterView;
+use crate::liveness::clock::Time;
 use crate::log::config::Control;
 use crate::rules::Rule;
 use crate::topology::Site;
@@ -26,6 +29,35 @@ use crate::topology::voters::{NodeSet, Voters};
 /// Whether `nodes` includes what `site` needs to vote again: two of its replicas, and the witness.
 pub fn is_back(nodes: NodeSet, group_config: &GroupConfig, site: Site) -> bool {
     (nodes & group_config.site(site)).len() >= 2 && nodes.has(group_config.witness)
+}
+
+/// Adds up the time for which the other site has been fit to vote again.
+///
+/// A short lag only pauses it. Otherwise a busy cluster would never finish the hold-down, and would stay
+/// in one site. It begins again after a long lag, and if the whole site falls silent.
+#[derive(Default)]
+pub struct HoldDown {
+    served: Duration,
+    is_back: bool,
+    /// When the site was last seen to be fit.
+    back_at: Time,
+}
+
+impl HoldDown {
+    pub fn note(&mut self, is_back: bool, is_in_contact: bool, cluster: &ClusterView) {
+        let (was_back, since) = (self.is_back, cluster.now() - self.back_at);
+        if is_back {
+            self.served += since * u32::from(was_back);
+            self.back_at = cluster.now();
+        } else if !is_in_contact || since >= cluster.tuning().hold_down {
+            self.served = Duration::ZERO;
+        }
+        self.is_back = is_back;
+    }
+
+    fn has_lasted(&self, time: Duration) -> bool {
+        self.is_back && self.served >= time
+    }
 }
 
 impl Replica {
@@ -44,15 +76,6 @@ impl Replica {
     }
 
     pub(super) fn propose_conf_change(&mut self, cluster: &mut ClusterView) {
-        let Some(leader) = &mut self.leader else { return };
-        // A short lag does not restart the hold-down. Otherwise a busy cluster would never finish
-        // it. Nor does a stall of the witness, which is needed only when the votes go back.
-        let lately = leader.listening
-            & leader.peers.caught_up_within(cluster.tuning().replace_after, cluster.now());
-        let back =
-            is_back(lately.with(self.group_config.witness), &self.group_config, self.site.other());
-        leader.back_since = back.then(|| leader.back_since.unwrap_or(cluster.now()));
-
         let busy = self.awaits_control();
         if let Some(step) =
             self.next_step(cluster).filter(|_| !busy && self.raft.apply_to_current_term())
@@ -78,7 +101,7 @@ impl Replica {
             return None;
         }
         let hold_down = cluster.grant().hold_down(cluster.tuning().hold_down);
-        let returned = leader.back_since.is_some_and(|since| cluster.now() >= since + hold_down)
+        let returned = leader.hold_down.has_lasted(hold_down)
             && !cluster.is_evicted(self.site.other())
             && is_back(leader.peers.caught_up(), &self.group_config, self.site.other());
         let shrunk = (voters & self.group_config.site(self.site.other())).is_empty();

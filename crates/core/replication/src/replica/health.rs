@@ -3,9 +3,11 @@
 //! Changes of voters and leadership transfers act on these judgements. Whether a node is up, and
 //! whether it is slow, are the same for all its groups, so `liveness` and `crate::health` judge those.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Replica;
+use super::conf_change::is_back;
 use super::leader::Leader;
 use super::replicate::FollowerStream;
 use crate::cluster_view::{ClusterView, Waits};
@@ -15,6 +17,9 @@ use crate::replica_status::{Backlog, ExecutionHealth};
 use crate::topology::NodeId;
 use crate::topology::group_config::GroupConfig;
 use crate::topology::voters::NodeSet;
+
+/// With `Tuning::lag_limit` between them, these span the delay of the slowest site that could vote.
+const HORIZONS_KEPT: usize = 18;
 
 /// How long this log's entries wait, and what the caller last reported about their execution.
 #[derive(Default)]
@@ -39,9 +44,8 @@ impl Health {
 pub struct PeerHealth {
     /// One for each peer in the group, including this replica and the witness.
     lags: Vec<PeerLag>,
-    /// The commit index at two recent moments, sampled once in each `Tuning::lag_limit`. A follower is
-    /// caught up if it has reached the older one.
-    horizons: [u64; 2],
+    /// The commit index at recent moments, the newest first, sampled once in each `Tuning::lag_limit`.
+    horizons: VecDeque<u64>,
     horizon_at: Time,
 }
 
@@ -55,7 +59,8 @@ struct PeerLag {
 impl PeerHealth {
     pub fn new(nodes: NodeSet, committed: u64, now: Time) -> Self {
         let lag = |node| PeerLag { node, caught_up_since: None, last_caught_up: now };
-        Self { lags: nodes.iter().map(lag).collect(), horizons: [committed; 2], horizon_at: now }
+        let horizons = [committed; HORIZONS_KEPT].into();
+        Self { lags: nodes.iter().map(lag).collect(), horizons, horizon_at: now }
     }
 
     pub fn adopt_group_config(&mut self, group_config: &GroupConfig) {
@@ -77,7 +82,13 @@ impl PeerHealth {
 
     /// The index that a replica must have stored and applied to count as caught up.
     pub fn horizon(&self) -> u64 {
-        self.horizons[0]
+        self.horizons[1]
+    }
+
+    /// The same for a replica that is `delay` behind even if it has no backlog.
+    fn horizon_after(&self, delay: Duration, lag_limit: Duration) -> u64 {
+        let steps = delay.div_duration_f64(lag_limit).round() as usize;
+        self.horizons[(1 + steps).min(HORIZONS_KEPT - 1)]
     }
 
     /// The peers that have stored and applied what was committed a moment ago.
@@ -137,17 +148,26 @@ impl Replica {
 
     pub(super) fn update_lags(&mut self, cluster: &ClusterView) {
         let Some(leader) = &mut self.leader else { return };
-        if cluster.now() >= leader.peers.horizon_at + cluster.tuning().lag_limit {
-            leader.peers.horizons = [leader.peers.horizons[1], self.raft.raft_log.committed];
+        let (lag_limit, other) = (cluster.tuning().lag_limit, self.site.other());
+        if cluster.now() >= leader.peers.horizon_at + lag_limit {
+            leader.peers.horizons.pop_back();
+            leader.peers.horizons.push_front(self.raft.raft_log.committed);
             leader.peers.horizon_at = cluster.now();
         }
         leader.listening = cluster.listening(self.group);
+        // Once commits no longer wait for a slow site, its steady delay must not pass for a backlog, or it would
+        // never vote again. Whether it is too slow is for the witness to say.
+        let across = self.group_config.site(other);
+        let delay = cluster.steady_delay(across).filter(|_| !cluster.is_evicted(other));
+        let horizon_across = leader.peers.horizon_after(delay.unwrap_or_default(), lag_limit);
         let keeps_up = |follower: &&FollowerStream| {
+            let horizon =
+                if across.has(follower.node) { horizon_across } else { leader.peers.horizon() };
             let status = cluster.status(follower.node, self.group);
             // A full backlog does not count by itself. It may last a moment, and the replica lags
             // if it lasts longer.
-            let applies = status.is_some_and(|status| status.applied >= leader.peers.horizons[0]);
-            applies && follower.matched >= leader.peers.horizons[0]
+            let applies = status.is_some_and(|status| status.applied >= horizon);
+            applies && follower.matched >= horizon
         };
         let witness = leader.gate.has_position().then_some(self.group_config.witness);
         let keeping_up = leader.followers.iter().filter(keeps_up).map(|follower| follower.node);
@@ -160,6 +180,11 @@ impl Replica {
                 lag.last_caught_up = cluster.now();
             }
         }
+        // A stall of the witness does not count, because it is needed only when the votes go back.
+        let lately = leader.peers.caught_up_within(cluster.tuning().replace_after, cluster.now());
+        let lately = (lately & leader.listening).with(self.group_config.witness);
+        let is_in_contact = !(across & cluster.peers.alive()).is_empty();
+        leader.hold_down.note(is_back(lately, &self.group_config, other), is_in_contact, cluster);
     }
 
     /// The peers that are caught up, and the voters that were caught up a moment ago.
