@@ -35,7 +35,9 @@ impl Drill {
             Self::SlowLeader | Self::Stutter | Self::SlowDisk | Self::SlowFollower => {
                 Limits { slow: Some(500), ..Limits::default() }
             }
-            Self::SlowSite | Self::SlowLink | Self::LossyLink | Self::ThinLink => {
+            // Answers wait for one write of up to 300 ms, because a stall must not cost the second copy.
+            Self::SlowSite => Limits { slow: Some(1_500), ..pause(500) },
+            Self::SlowLink | Self::LossyLink | Self::ThinLink => {
                 Limits { slow: Some(1_500), ..pause(200) }
             }
             Self::MildLoss | Self::MildSyncs | Self::Healthy => {

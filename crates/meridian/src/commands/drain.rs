@@ -58,8 +58,8 @@ pub struct DrainArgs {
 /// ONLY. The evicted site tells clients to use the other, and keeps replicating as well as it can.
 /// An eviction survives restarts, and lasts until you run this command with --undo.
 ///
-/// The witness evicts a site by itself while commits stay over 100 ms with it, and the other site
-/// would be far faster alone. --over-ms changes that time.
+/// The witness evicts a site by itself while commits stay over 100 ms with it for about a second, and
+/// the other site would be far faster alone. --over-ms changes that time.
 #[derive(clap::Args)]
 #[command(after_help = EVICT_HELP)]
 pub struct EvictArgs {
@@ -124,8 +124,11 @@ pub fn drain(DrainArgs { target, common }: DrainArgs) -> Result<Report> {
         let mut leaders =
             views[0].partitions.iter().filter_map(|partition| partition.leader.as_ref());
         let leading = leaders.find(|leader| nodes.contains(leader));
-        still_serving(own_views())
-            .or_else(|| Some(format!("another node to take over leadership from {}", leading?)))
+        let why =
+            if views[0].grant.is_some() { ", for which a lone site needs the witness" } else { "" };
+        still_serving(own_views()).or_else(|| {
+            Some(format!("another node to take over leadership from {}{why}", leading?))
+        })
     };
     let done = if drains {
         format!("{what} is drained. `meridian drain {target} --undo` puts it back in service.")

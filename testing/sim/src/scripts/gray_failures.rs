@@ -140,10 +140,11 @@ fn queue_between_the_sites_grows_until_one_is_evicted(world: &mut World) {
     world.expect_eviction(None, "the link between the sites", ms(200));
 }
 
+/// One slow write looks the same as a stall that will pass, so the answers wait for it.
 fn site_with_slow_disks_is_evicted(world: &mut World) {
     let (site, sync) = (world.rng.pick(&Site::BOTH), world.rng.millis(100..=900));
     world.slow_disks(Nodes::of_site(site), sync);
-    world.expect_eviction(Some(site), "to write faster", ms(200));
+    world.expect_eviction(Some(site), "to write faster", sync + ms(200));
 }
 
 /// Its leaders log only two epochs ahead, and then wait.

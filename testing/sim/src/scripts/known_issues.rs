@@ -17,7 +17,6 @@ use super::helpers::{P0, P1, append};
 use crate::clock::ms;
 use crate::failure::check;
 use crate::faults::FOR_EVER;
-use crate::network::Envelope;
 use crate::nodes::*;
 use crate::world::World;
 
@@ -50,10 +49,8 @@ known_issues![
     reverted_voter_votes_before_the_news_of_its_answers_arrives: ProductionRoles => "without the committed entry",
     reverted_voter_takes_over_with_its_site: ProductionRoles => "without the committed entry",
     reverted_leader_meets_a_quorum_that_it_never_answered_since: ProductionRoles => "differs from the reference",
-    witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters: ProductionRoles => "partitions settle transfers",
     witness_is_cloned_with_its_memory_during_a_cut => "and the other replicas",
     only_site_and_the_witness_freeze_in_turn => "partitions settle transfers",
-    two_very_slow_voters_of_a_site_do_not_cost_the_second_copy => "a site was evicted",
     two_slow_disks_among_busy_nodes_are_sidelined => "keep their roles",
     slow_site_among_busy_nodes_is_evicted => "site B still votes",
 ];
@@ -76,14 +73,6 @@ fn slow_site_among_busy_nodes_is_evicted(world: &mut World) {
     world.slow_disks(B, ms(120));
     world.wait(8000..=8100);
     check!(world.grant(W).number > 0, "site B still votes, although each write takes 120 ms");
-}
-
-/// The site's third node is healthy.
-fn two_very_slow_voters_of_a_site_do_not_cost_the_second_copy(world: &mut World) {
-    let sync = world.rng.millis(120..=300);
-    world.slow_disks(B1 | B2, sync);
-    world.wait(2500..=2600);
-    check!(world.grant(W).number == 0, "a site was evicted, although two nodes would have done");
 }
 
 /// Each has lost time against a peer, so they all begin again. They then wait for site B, as if their
@@ -194,32 +183,6 @@ fn reverted_leader_meets_a_quorum_that_it_never_answered_since(world: &mut World
     world.reconnect(A1, others);
     world.pay(A1);
     world.expect_refusal_at(A1);
-}
-
-/// Only b1 knows that b3 has taken over the vote of b2, which is dead. The witness hears only b3, so it gives
-/// no grant. Without one, b3 could not commit under b1's voters either, so it does not pull.
-fn witness_is_cut_from_the_only_replica_that_knows_of_a_change_of_voters(world: &mut World) {
-    world.quiesce();
-    world.kill(B2);
-    world.reach("b3 has the entry that ends the change", |world| {
-        let b3 = world.p0_replica(B3);
-        b3.joint && b3.last.index > b3.known_committed
-    });
-    let is_news = |packet: &Envelope| append(packet, ALL, B3) && packet.partition() == Some(P0);
-    world.hold(is_news);
-    world.network.hold_in_flight(is_news);
-    world.reach("b1 knows that it is committed", |world| {
-        let (b1, b3) = (world.p0_replica(B1), world.p0_replica(B3));
-        !b1.joint && b1.committed >= b3.last.index
-    });
-    world.cut(B1, W);
-    world.cut(A, B3);
-    world.kill(A);
-    world.wait(20..=30);
-    let (b1, b3) = (world.p0_replica(B1), world.p0_replica(B3));
-    world.require("b3 has missed the end of the change", b3.joint && b1.last > b3.last);
-    world.hold(|_| false);
-    world.expect_service_at(B3);
 }
 
 /// The copy has the original's claim. To it and to site B, this is the same as if the only witness had

@@ -105,17 +105,18 @@ impl ClusterView {
 
     /// Both sites, with the one that should preferably get a grant first.
     pub fn sites_by_preference(&self) -> [Site; 2] {
-        let mut sites = self.sites_by_drain_state();
+        let mut sites = self.sites_by_fitness();
         sites.sort_by_key(|&site| self.site_to_evict() == Some(site));
         sites
     }
 
-    pub(super) fn sites_by_drain_state(&self) -> [Site; 2] {
+    /// The same without regard to an eviction.
+    pub(super) fn sites_by_fitness(&self) -> [Site; 2] {
         let best = |site| {
             self.topology.at(Location::Site(site)).iter().map(|node| self.drain_state(node)).min()
         };
         let mut sites = Site::BOTH;
-        sites.sort_by_key(|&site| best(site));
+        sites.sort_by_key(|&site| (best(site), self.is_poorly_heard(site)));
         sites
     }
 

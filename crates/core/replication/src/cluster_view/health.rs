@@ -8,7 +8,8 @@ use std::time::Duration;
 use super::ClusterView;
 use crate::health::gauge::LATE_FROM;
 use crate::health::probation::Probation;
-use crate::health::report::{Meter, Report, Samples};
+use crate::health::report::{Meter, Part, Report, Samples};
+use crate::health::spell::Spell;
 use crate::health::verdict::{self, Member};
 use crate::liveness::clock::Time;
 use crate::topology::drain::DrainState;
@@ -21,6 +22,11 @@ use crate::topology::{Location, NodeId, Site};
 const CONFIRM_FOR: Duration = Duration::from_millis(50);
 /// How long the others' load excuses the only slow disk. That outlasts a burst, and the readings' memory of it.
 const DISK_EXCUSED_FOR: Duration = Duration::from_secs(3);
+/// A site must be too slow for this long before it is evicted, so that one stall does not cost the second copy.
+/// With the time to notice, that is about the second after which a disk counts as hung.
+const EVICT_AFTER: Duration = Duration::from_millis(750);
+/// The same while one of its nodes is fast, and could take over a vote. That needs several writes of the slow ones.
+const EVICT_DESPITE_A_FAST_NODE_AFTER: Duration = Duration::from_secs(6);
 /// The cluster counts as idle once no log has grown for this long.
 const IDLE_AFTER: Duration = Duration::from_secs(1);
 /// No distance between two sites explains a longer round trip.
@@ -82,6 +88,9 @@ pub(super) struct Health {
     failed_leaders: BTreeMap<NodeId, Probation>,
     /// At the witness, the record of each site.
     sites: [Probation; 2],
+    /// At the witness, for how long each site has been too slow, and the link late.
+    too_slow: [Spell; 2],
+    late_link: Spell,
     /// The site whose present absence has been counted in its record.
     counted: Option<Site>,
     /// The site that was found too slow at the last tick, before its eviction could take effect.
@@ -103,6 +112,7 @@ impl ClusterView {
             self.take_samples(site, Waits::of_node(replicas), overdue);
             self.judge_self();
         } else {
+            self.note_hearing();
             self.judge_sites();
         }
         before != news(&self.health)
@@ -148,6 +158,13 @@ impl ClusterView {
     pub fn is_stall_shared(&self) -> bool {
         self.peers.alive().iter().any(|node| self.disk_of(node).hung)
             && verdict::are_both_sites_slow(&self.members())
+    }
+
+    /// Whether this node should write although it has nothing to store. In a stall of every disk, the disks that no
+    /// entry has reached would otherwise pass for healthy ones.
+    pub fn should_probe_disk(&self) -> bool {
+        let is_slow = |node| self.health_of(node)[Part::Disk].is_slow;
+        self.me != self.witness() && !is_slow(self.me) && self.peers.alive().iter().any(is_slow)
     }
 
     /// The live data nodes.
@@ -228,7 +245,7 @@ impl ClusterView {
         self.peers.get(node).last_round_trip + self.echo_overdue(node)
     }
 
-    fn echo_overdue(&self, node: NodeId) -> Duration {
+    pub(super) fn echo_overdue(&self, node: NodeId) -> Duration {
         let echoed_at = self.peers.get(node).echoed_at().unwrap_or_default();
         let due = echoed_at + self.heartbeat_interval_of(node) + self.tuning.heartbeat_interval;
         self.now().saturating_sub(due)
@@ -327,6 +344,21 @@ impl ClusterView {
         }
     }
 
+    /// Whether to wait no longer for a site that votes, and is too slow at this moment.
+    fn is_eviction_due(&self, site: Site, members: &[Member], threshold: Duration) -> bool {
+        if verdict::is_link_late(members) {
+            // Answers are slow long before a growing queue reaches the threshold, and that time counts.
+            let has_lasted = self.health.late_link.length() >= EVICT_AFTER;
+            return (has_lasted || verdict::is_link_failing(members, threshold))
+                && !self.is_poorly_heard(site.other());
+        }
+        self.health.too_slow[site as usize].length()
+            >= match verdict::has_a_fast_node(members, site) {
+                true => EVICT_DESPITE_A_FAST_NODE_AFTER,
+                false => EVICT_AFTER,
+            }
+    }
+
     fn judge_sites(&mut self) {
         let (now, members) = (self.now(), self.members());
         // Without the grant, a node that explains the delay must first have its turn.
@@ -346,11 +378,18 @@ impl ClusterView {
             trips.sort_unstable();
             trips.get(1).is_some_and(|&trip| verdict::is_too_slow(&members, site, trip, threshold))
         };
-        let holder = self.grant.holder();
-        let mut sites = self.sites_by_drain_state().into_iter().rev();
-        let found = sites.find(|it| may_act && holder != Some(*it) && is_too_slow(it));
+        let (holder, verdicts) = (self.grant.holder(), Site::BOTH.each_ref().map(is_too_slow));
+        let is_too_slow = |site| verdicts[site as usize];
+        for (site, spell) in Site::BOTH.into_iter().zip(&mut self.health.too_slow) {
+            spell.note(is_too_slow(site), now);
+        }
+        self.health.late_link.note(verdict::is_link_late(&members), now);
+        let is_due = |site| holder.is_some() || self.is_eviction_due(site, &members, threshold);
+        let mut sites = self.sites_by_fitness().into_iter().rev();
+        let found =
+            sites.find(|&it| may_act && holder != Some(it) && is_too_slow(it) && is_due(it));
         // The holder cannot be evicted until the other site is back.
-        let is_needed = found.is_none() && holder.as_ref().is_some_and(is_too_slow);
+        let is_needed = found.is_none() && holder.is_some_and(is_too_slow);
         // A removal counts once it has taken effect. It gives up the second copy, so even the first
         // lasts longer than that of a site which has failed outright.
         let excluded = holder.map(Site::other);
@@ -364,7 +403,7 @@ impl ClusterView {
                 // A site that has not been back has not relapsed, however often the verdict wavers.
                 match self.health.counted.replace(site) {
                     Some(_) => record.prolong(now),
-                    None => record.note_fault(2 * self.tuning.hold_down, &self.tuning, now),
+                    None => record.note_fault_of_site(&self.tuning, now),
                 }
             }
         }

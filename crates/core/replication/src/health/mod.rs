@@ -6,7 +6,7 @@
 //! | Who decides | What | When |
 //! |---|---|---|
 //! | A data node | It is *sidelined*, and gives up its leaderships, its vote and its clients | It is slow, and most nodes are far faster |
-//! | The witness | A site is evicted, and the other serves alone | Commits stay over the operators' threshold, no node explains that, and the other site would be far faster |
+//! | The witness | A site is evicted, and the other serves alone | Commits stay over the operators' threshold for about a second, no node explains that, and the other site would be far faster |
 //!
 //! Each decision has one owner, so nodes cannot disagree about it. Slowness is always judged against
 //! the rest, so a stall or an overload that all share changes nothing.
@@ -19,6 +19,7 @@
 //! | `gauge` | Turns samples of a delay into a reading |
 //! | `report` | One node's readings, and the gauges that they come from |
 //! | `verdict` | Who stands out, given every node's report |
+//! | `spell` | How long a verdict has held |
 //! | `probation` | How long a removal lasts |
 //!
 //! `cluster_view::health` takes the samples and applies the verdicts. See "Slow parts" in
@@ -27,4 +28,5 @@
 pub mod gauge;
 pub mod probation;
 pub mod report;
+pub mod spell;
 pub mod verdict;

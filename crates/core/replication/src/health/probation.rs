@@ -7,7 +7,7 @@ use crate::tuning::Tuning;
 /// Each relapse multiplies the wait by this, up to the longest wait of a site that fails outright.
 const GROWTH: u32 = 4;
 const WAIT_MAX: Duration = Duration::from_secs(32);
-/// A fault that comes and goes causes at most this many removals in `Tuning::forget_flaps_after`, whatever
+/// A fault that comes and goes causes at most this many removals of a node in `Tuning::forget_flaps_after`, whatever
 /// its rhythm. So the last of them lasts until the first is that old.
 const REMOVALS_MAX: usize = 7;
 
@@ -31,6 +31,13 @@ impl Probation {
             self.counts_until.rotate_left(1);
         }
         self.prolong(now);
+    }
+
+    /// The same for a site, whose wait never passes `WAIT_MAX`. Transfers are saved in one site meanwhile, which
+    /// is worse than another eviction.
+    pub fn note_fault_of_site(&mut self, tuning: &Tuning, now: Duration) {
+        self.counts_until = Default::default();
+        self.note_fault(2 * tuning.hold_down, tuning, now);
     }
 
     /// Records a fault that belongs to the last removal.
@@ -79,6 +86,18 @@ mod tests {
         };
         let rests = [0, 40, 80, 120, 160, 200, 240, 700].map(rest_after);
         assert_eq!(rests, [4, 16, 32, 32, 32, 32, 360, 32]);
+    }
+
+    #[test]
+    fn a_site_never_stays_out_for_over_32_seconds() {
+        let (tuning, mut probation) = (Tuning::default(), Probation::default());
+        let rest_after = |seconds| {
+            let now = Duration::from_secs(seconds);
+            probation.note_fault_of_site(&tuning, now);
+            probation.rest(now).as_secs()
+        };
+        let rests = [0, 40, 80, 120, 160, 200, 240, 280].map(rest_after);
+        assert_eq!(rests, [4, 16, 32, 32, 32, 32, 32, 32]);
     }
 
     #[test]

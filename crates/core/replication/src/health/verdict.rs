@@ -7,7 +7,7 @@ use super::report::{Excess, Part, Report};
 use crate::topology::{NodeId, Site};
 
 /// A removal must promise to shorten the delay by this factor.
-const GAIN_MIN: u64 = 3;
+pub const GAIN_MIN: u64 = 3;
 /// A shorter mean delay may be what is left of a hiccup.
 const NOTICEABLE_US: u64 = 5_000;
 /// The parts whose delays no other node can cause, other than a whole site.
@@ -115,10 +115,7 @@ pub fn is_too_slow(
     threshold: Duration,
 ) -> bool {
     let at = |site| members.iter().filter(move |it| it.site == site);
-    // One node's connections are not the link, and a site whose machines stall is silent over any link.
-    let runs = |it: &&Member| it.is_current && it.report[Part::Stalls].peak_ms == 0;
-    let is_link_late = members.iter().filter(|it| it.report[Part::Link].peak_ms > 0).count() >= 2
-        && Site::BOTH.into_iter().all(|site| at(site).filter(runs).count() >= 2);
+    let is_link_late = is_link_late(members);
     let flaps = is_link_late && members.iter().any(|it| it.report.link_flaps);
     // A change of leader takes several writes, so it stops commits for long even on disks that are under the threshold.
     let is_under = |it: &&Member| {
@@ -162,6 +159,33 @@ pub fn is_too_slow(
     (is_the_sites_fault || is_the_links_fault)
         && is_far_shorter(alone.max(delay_from_load(at(site.other()))))
         && 2 * to_witness < Duration::from_millis(peak_ms.into())
+}
+
+/// One node's connections are not the link, and a site whose machines stall is silent over any link.
+pub fn is_link_late(members: &[Member]) -> bool {
+    let runs = |it: &&Member| it.is_current && it.report[Part::Stalls].peak_ms == 0;
+    let running_at = |site| members.iter().filter(runs).filter(|it| it.site == site).count();
+    members.iter().filter(|it| it.report[Part::Link].peak_ms > 0).count() >= 2
+        && Site::BOTH.into_iter().all(|site| running_at(site) >= 2)
+}
+
+/// Whether the link is more than slow: it falls silent, or its round trips are twice the threshold. A failover
+/// is then near anyway, and would cost a longer pause than an eviction.
+pub fn is_link_failing(members: &[Member], threshold: Duration) -> bool {
+    let fails = |Member { report, .. }: &Member| {
+        report.link_flaps
+            || matches!(report.commits, Excess::Stopped | Excess::StoppedInAStream)
+            || Duration::from_millis(report[Part::Link].peak_ms.into()) >= 2 * threshold
+    };
+    is_link_late(members) && members.iter().any(fails)
+}
+
+/// Whether one of the site's nodes is far faster than its slowest, and so could take over a vote.
+pub fn has_a_fast_node(members: &[Member], site: Site) -> bool {
+    let own = members.iter().filter(|it| it.site == site && it.is_current && it.is_judged());
+    let delays = own.map(|it| it.delay(CAUSES));
+    let extremes = delays.clone().min().zip(delays.max());
+    extremes.is_some_and(|(best, worst)| worst >= NOTICEABLE_US && GAIN_MIN * best < worst)
 }
 
 /// The mean delay that the site would have by itself. It needs its leaders, and two of its nodes that

@@ -14,6 +14,7 @@ use raft::eraftpb::{self, MessageType};
 
 use super::Replica;
 use crate::cluster_view::ClusterView;
+use crate::grant::Grant;
 use crate::liveness::clock::Time;
 use crate::replica_status::{Backlog, ReplicaStatus};
 use crate::topology::NodeId;
@@ -81,6 +82,14 @@ impl Replica {
         let is_next = std::mem::take(&mut self.election.outruns_a_candidate)
             && self.raft.state != StateRole::Candidate;
         let Some(ahead) = self.place_in_line(cluster, &own) else {
+            if self.has_missed_voters_that_need_a_grant(cluster, &own) {
+                self.election.leaderless.get_or_insert((cluster.now(), term));
+                if cluster.now() >= self.election.quiet_until {
+                    self.election.wait(cluster.now() + backoff);
+                    self.pull_entries(cluster);
+                }
+                return;
+            }
             if self.election.leaderless.take().is_some()
                 && self.raft.state == StateRole::PreCandidate
             {
@@ -120,6 +129,32 @@ impl Replica {
             && !could_commit(node, longest)
             && could_commit(self.me, &informed);
         is_needed.then_some(informed)
+    }
+
+    /// Whether no replica can commit, and a longer log has voters with which this one could if its site had the
+    /// grant. The witness may hear only this replica, and gives no grant until it has pulled that change.
+    fn has_missed_voters_that_need_a_grant(
+        &self,
+        cluster: &ClusterView,
+        own: &ReplicaStatus,
+    ) -> bool {
+        let (grant, statuses) = (cluster.grant(), || cluster.data_statuses(self.group));
+        let next = Grant { number: grant.number + 1, released: false, site: self.site, ..grant };
+        let would_help = |(_, longer): (NodeId, &ReplicaStatus)| {
+            let works = |voters| {
+                cluster.could_commit_under(
+                    next,
+                    self.group,
+                    self.me,
+                    &ReplicaStatus { voters, ..*own },
+                )
+            };
+            longer.last > own.last && works(longer.voters) && !works(own.voters)
+        };
+        grant.released
+            && self.leader.is_none()
+            && statuses().any(would_help)
+            && !statuses().any(|(node, status)| cluster.could_commit(self.group, node, status))
     }
 
     pub fn campaign(&mut self, cluster: &mut ClusterView) {
