@@ -1,6 +1,6 @@
 # liveness-80: Idle disks passed for healthy ones
 
-**Status:** Fixed for three machines in a site.
+**Status:** Fixed.
 
 **How it showed.** `stall_of_every_disk_causes_no_grant` and `site_dies_during_a_stall_of_every_disk` each failed 3 of CI's 12 runs. The disks hung a few milliseconds apart, and no entry
 reached the second site afterwards. Its disks reported no delay, so the first site was evicted after 140 ms.
@@ -12,3 +12,6 @@ whose leaders log only two epochs ahead, so this can still happen there.
 and is taken from any of the node's replicas.
 
 **Test.** Those scripts, unchanged.
+
+**Larger sites and sparse traffic** were fixed later, by [decision 370](../decisions/370-the-second-copy-comes-before-a-short-pause.md). While a peer's disk is slow, an idle node writes a probe every 100 ms, and any write in flight counts as its disk's delay.
+`stall_of_every_disk_of_large_sites_causes_no_grant` and `stall_of_every_disk_under_sparse_traffic_causes_no_grant` failed 3 and 4 of 6 runs without that.

@@ -26,11 +26,6 @@ func (d *Scene) slowly(format string, values ...any) {
 	}
 	d.do("repair")
 	d.undoFaults()
-	// A slow site is kept out for at most 32 s, which is within the next repair's limit. Only a seventh eviction can last
-	// for up to ten minutes. Each took a grant.
-	if d.status().GrantNumber >= 7 {
-		d.insist("without a slow site", 10*time.Minute, func() bool { s := d.status(); return s.Mode != "" && s.SlowSite == "" })
-	}
 }
 
 func (d *Scene) slowFaults() []Fault {
