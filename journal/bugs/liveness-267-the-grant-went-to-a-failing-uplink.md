@@ -8,7 +8,7 @@
 
 **Cause.** Loss troubles the link from both ends alike, and the witness preferred site A without regard to how well it heard each.
 
-**Fix.** It times the gaps in each site's heartbeats. A site whose gaps are three times the other's, beyond its own stalls, comes second for a failover, and does not get the grant for a slow link.
+**Fix.** It times the gaps in each site's heartbeats. A site in which two nodes have three times the other's gaps, beyond their own stalls, comes second for a failover, and does not get the grant for a slow link. A first version took the median gap at each moment. It passed in the simulator, and failed on real processes, where TCP stalls one connection at a time.
 
 **Test.** `grant_goes_to_the_site_that_the_witness_hears_well` failed 2 of 6 runs without the fix.
 

@@ -346,11 +346,14 @@ impl ClusterView {
 
     /// Whether to wait no longer for a site that votes, and is too slow at this moment.
     fn is_eviction_due(&self, site: Site, members: &[Member], threshold: Duration) -> bool {
+        let link_late_for = self.health.late_link.length();
+        // The fault may be the other site's uplink, and the ledger would stop if that died.
+        if !link_late_for.is_zero() && self.is_poorly_heard(site.other()) {
+            return false;
+        }
         if verdict::is_link_late(members) {
             // Answers are slow long before a growing queue reaches the threshold, and that time counts.
-            let has_lasted = self.health.late_link.length() >= EVICT_AFTER;
-            return (has_lasted || verdict::is_link_failing(members, threshold))
-                && !self.is_poorly_heard(site.other());
+            return link_late_for >= EVICT_AFTER || verdict::is_link_failing(members, threshold);
         }
         self.health.too_slow[site as usize].length()
             >= match verdict::has_a_fast_node(members, site) {

@@ -3,6 +3,7 @@
 //! A grant is never revoked, so the ledger stops if its holder's uplink dies. An uplink that loses packets
 //! troubles the link between the sites from both ends alike, and only the witness can tell whose it is.
 
+use std::collections::BTreeMap;
 use std::mem::replace;
 use std::time::Duration;
 
@@ -13,10 +14,13 @@ use crate::health::verdict::GAIN_MIN;
 use crate::liveness::clock::Time;
 use crate::topology::{Location, NodeId, Site};
 
+/// A shorter mean gap is what is left of a hiccup.
+const NEGLIGIBLE_US: u32 = 100;
+
 #[derive(Default)]
 pub(super) struct Hearing {
-    /// For each site, how overdue the heartbeats of its median node are.
-    gaps: [Gauge; 2],
+    /// How overdue each node's heartbeats are, while it counts as alive.
+    gaps: BTreeMap<NodeId, Gauge>,
     noted_at: Time,
 }
 
@@ -24,27 +28,28 @@ impl ClusterView {
     pub(super) fn note_hearing(&mut self) {
         let now = self.now();
         let span = now - replace(&mut self.hearing.noted_at, now);
-        for site in Site::BOTH {
-            let gap = self.median_in(site, |node| self.echo_overdue(node));
-            self.hearing.gaps[site as usize].note(gap, span, LATE_FROM);
+        for node in self.topology.nodes().filter(|&node| node != self.me) {
+            let is_alive = self.peers.alive().has(node);
+            let gap = if is_alive { self.echo_overdue(node) } else { Duration::ZERO };
+            self.hearing.gaps.entry(node).or_default().note(gap, span, LATE_FROM);
         }
     }
 
-    /// Whether this site's heartbeats have lately had far longer gaps than the other's, and than stalls of its
-    /// machines explain.
+    /// Whether this site's heartbeats have lately had far longer gaps than the other's.
     pub(super) fn is_poorly_heard(&self, site: Site) -> bool {
-        let gaps = |site| u64::from(self.hearing.gaps[site as usize].reading().mean_us);
-        let stalls =
-            |node| Duration::from_micros(self.health_of(node)[Part::Stalls].mean_us.into());
-        let explained = gaps(site.other()) + self.median_in(site, stalls).as_micros() as u64;
-        gaps(site) > GAIN_MIN * explained
+        self.gaps_of(site) > GAIN_MIN * self.gaps_of(site.other())
     }
 
-    /// The median over the site's live nodes, so that one failing machine does not count against the site.
-    fn median_in(&self, site: Site, of: impl Fn(NodeId) -> Duration) -> Duration {
-        let nodes = self.topology.at(Location::Site(site)) & self.peers.alive();
-        let mut values: Vec<_> = nodes.iter().map(of).collect();
-        values.sort_unstable();
-        values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    /// The mean gap of the site's second worst node, because one failing machine is not the uplink. A node's
+    /// own stalls are not either.
+    fn gaps_of(&self, site: Site) -> u64 {
+        let unexplained = |node| {
+            let gap_us = self.hearing.gaps.get(&node).map_or(0, |it| it.reading().mean_us);
+            gap_us.saturating_sub(self.health_of(node)[Part::Stalls].mean_us)
+        };
+        let nodes = self.topology.at(Location::Site(site));
+        let mut gaps: Vec<_> = nodes.iter().map(unexplained).collect();
+        gaps.sort_unstable();
+        gaps.into_iter().nth_back(1).unwrap_or(0).max(NEGLIGIBLE_US).into()
     }
 }
