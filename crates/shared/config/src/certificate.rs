@@ -157,7 +157,7 @@ mod tests {
             identity: Identity::Node("a1".into()),
             serial: Serial(1),
             expires: (start + hour * hours).into(),
-            roles: Roles::default(),
+            roles: Roles::all(),
         };
         for (jump, closes_at_once) in [(2, true), (4, false)] {
             let (peer, own, clock) = (lasting(1), lasting(3), Cell::new(start));
