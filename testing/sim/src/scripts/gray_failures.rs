@@ -140,16 +140,20 @@ fn queue_between_the_sites_grows_until_one_is_evicted(world: &mut World) {
     world.expect_eviction(None, "the link between the sites", ms(200));
 }
 
-/// One slow write looks the same as a stall that will pass, so the answers wait for it.
 fn site_with_slow_disks_is_evicted(world: &mut World) {
-    let (site, sync) = (world.rng.pick(&Site::BOTH), world.rng.millis(100..=900));
-    world.slow_disks(Nodes::of_site(site), sync);
-    world.expect_eviction(Some(site), "to write faster", sync + ms(200));
+    expect_eviction_for_slow_disks(world, 1);
 }
 
-/// Its leaders log only two epochs ahead, and then wait.
+/// Slow writes look the same as a stall that will pass, so an answer waits for those that it needs, until the eviction.
+fn expect_eviction_for_slow_disks(world: &mut World, writes: u32) {
+    let (site, sync) = (world.rng.pick(&Site::BOTH), world.rng.millis(100..=900));
+    world.slow_disks(Nodes::of_site(site), sync);
+    world.expect_eviction(Some(site), "to write faster", (writes * sync).min(ms(900)) + ms(200));
+}
+
+/// Its leaders log only two epochs ahead, and then wait. An answer may need the commits of two machines in turn.
 fn large_site_with_slow_disks_is_evicted_as_soon(world: &mut World) {
-    site_with_slow_disks_is_evicted(world);
+    expect_eviction_for_slow_disks(world, 2);
 }
 
 /// Commits pass the threshold, but do not stay over it.
