@@ -3,7 +3,10 @@
 
 use std::net::TcpListener;
 
-use crate::harness::{LIGHT_LOAD, Running, TestDir};
+use serde_json::{Value, json};
+use service::Caller;
+
+use crate::harness::{LIGHT_LOAD, Running, TestDir, https_once, until};
 
 #[test]
 fn ten_machines_that_each_hold_some_partitions_outlast_the_loss_of_a_site() {
@@ -46,4 +49,30 @@ fn a_run_that_loses_a_generator_has_no_verdict() {
     let (status, report) = first.finish();
     assert_eq!(status, Some(2), "{report:#}");
     assert!(report["message"].as_str().unwrap().contains("history is incomplete"), "{report:#}");
+}
+
+/// With one partition, a site's fourth machine holds no replica.
+#[test]
+fn a_machine_without_a_replica_decides_an_ordered_batch_in_one_round() {
+    let dir = TestDir::new();
+    dir.succeed("lab up --dir . --sample 100 --machines 4 --partitions 1");
+    for (place, node) in ["b1", "b2", "b3", "b4"].into_iter().enumerate() {
+        let mut attempt = 0;
+        // A busy machine may split one batch, but a node that takes a round for each transfer splits all.
+        until(|| {
+            attempt += 1;
+            let transfer = |row: usize| {
+                let id = format!("00000000-0000-{place:04}-{attempt:04}-{row:012}");
+                json!({ "id": id, "debit": (1 + row % 2).to_string(), "credit": "3", "amount": "1" })
+            };
+            let batch =
+                json!({ "ordered": true, "transfers": Vec::from_iter((0..20).map(transfer)) });
+            let request = "POST /v1/transfers/batch";
+            let answer =
+                https_once(&dir.cluster(), Caller::Operator, node, request, &batch.to_string());
+            let answer: Value = serde_json::from_str(&answer.unwrap().1).unwrap();
+            let time_of = |row: usize| answer["results"][row]["time"].as_str();
+            time_of(0).is_some() && time_of(0) == time_of(19)
+        });
+    }
 }

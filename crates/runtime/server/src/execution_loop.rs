@@ -95,7 +95,7 @@ impl ExecutionLoop {
         }
         self.iterate(Scope::Full)?;
         self.publish_full_queues();
-        self.peers.0.releases.require(self.stage.rules());
+        self.peers.0.releases.require(self.stage.known_rules());
         self.stage.note_turn(self.started.elapsed() - now);
         Ok(())
     }

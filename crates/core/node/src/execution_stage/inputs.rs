@@ -207,6 +207,9 @@ impl ExecutionStage {
 
     fn receive_progress(&mut self, from: NodeId, progress: Progress) {
         for reported in &progress.replicas {
+            if self.replicas.is_empty() {
+                self.gateway.note_rules(reported.rules);
+            }
             if let Some(replica) = self.replicas.get_mut(&reported.partition) {
                 replica.receive_progress(from, reported, self.outbox.now);
             }

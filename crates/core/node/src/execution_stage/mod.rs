@@ -119,6 +119,11 @@ impl ExecutionStage {
         ledgers.filter(|ledger| ledger.epoch() > Epoch::default()).map(Partition::rules).max()
     }
 
+    /// The same, or later rules that another node's replica has reported. A machine may hold no replica.
+    pub fn known_rules(&self) -> Option<Rules> {
+        self.rules().max(Some(self.gateway.rules()).filter(|&it| it > Rules::V1))
+    }
+
     /// This node's replica of the partition, if it has one.
     pub fn executor(&self, partition: PartitionId) -> Option<&Executor> {
         self.replicas.get(&partition).map(Replica::executor)
