@@ -1,6 +1,6 @@
 # operations-103: Twelve nodes that share too few cores collapse in an overload
 
-**Status:** Open. It costs time, and no run that finished gave a wrong answer.
+**Status:** Open, because the changes below have not been measured. It costs time, and no run that finished gave a wrong answer.
 
 **Found by:** `meridian bench --machines 6 --rate 250000`, on one busy 32-core machine.
 
@@ -12,5 +12,13 @@ Twelve separate machines did not collapse. With one core each they answered 160,
 Threads wait so long for a core that commits and heartbeats are late. The gateways take that for a slow disk and admit more calls, and start the late ones again.
 [Decision 312](../decisions/312-what-held-twelve-machines-back.md#what-remains) has the trace, and the next step.
 
+## Changes so far
+Each cuts one step of that loop. Six nodes collapsed too, probably by the same one.
+- The part of a commit's time that the node's own late ticks explain earns no room in the concurrency limit.
+- Overdue calls count against all of that limit but its lower bound.
+- A call is started again three times before its deadline, and not seven.
+
+No run at 250,000 a second followed, since the machine had three times as much other work as cores. Run the command above, and `meridian drill overload`, on a quiet one.
+
 ## Tests
-None that is quick. The simulator's starved machines do not slow down with the work that they are given. The command above shows it.
+`commits_that_are_late_because_this_node_stalls_earn_no_room` and `overdue_calls_count_against_all_of_the_limit_but_its_lower_bound` test the changes. The collapse itself has none that is quick. The simulator's starved machines do not slow down with the work that they are given. The command above shows it.
