@@ -21,3 +21,6 @@ That needs each cell's quoting, which the crate `csv` drops. Its parser, `csv-co
 
 So a file is taken if it ends in a quoted cell, an ignored column, a UUID or `0`. It is also taken if it ends in an overdraft limit, as the documented file of accounts does:
 a limit that is too low spends nothing, and can be changed. A complete file of payments that ends in an unquoted amount is refused, with the command that mends it.
+
+## What remains
+`25,5` still pays 25 if its row also leaves out an optional cell, and a test of that is expected to fail. The guide allows a one-digit code after an amount, and such files are the likelier ones.

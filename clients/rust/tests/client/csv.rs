@@ -85,3 +85,13 @@ fn a_quoted_reference_is_kept_exactly() {
         assert_eq!(read(&text), Ok(vec![(34, 25, reference.into())]), "{cell}");
     }
 }
+
+mod known_issues {
+    /// Refusing it would also refuse every sound file that has a one-digit code after its amounts.
+    #[test]
+    #[should_panic(expected = "25,5 was read as 25")]
+    fn an_amount_with_one_decimal_beside_a_cell_that_is_left_out_is_refused() {
+        let rows = super::read("id,credit,amount,reference\n@,34,25,5\n");
+        assert!(rows.is_err(), "25,5 was read as 25");
+    }
+}
