@@ -18,4 +18,4 @@ No promise may rest on a timeout. One rule for all calls is also less code: `Tas
 Nothing changes while both sites serve.
 
 ## What remains
-A replica of the other site may answer the ping too. If a recovery gives up a running site together with a running witness, or with a running machine of the other site, those go on serving.
+If a recovery gives up a running site together with a running witness, those go on serving. One machine of the other site was enough too, [at first](../bugs/replication-113-a-given-up-machine-vouched-for-a-given-up-site.md).

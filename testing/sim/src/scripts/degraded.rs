@@ -22,6 +22,7 @@ scripts![
     holder_is_cut_from_the_witness_as_a_transfer_arrives,
     holder_is_cut_from_the_witness_as_reads_arrive,
     holder_reaches_the_other_site_and_not_the_witness,
+    holder_reaches_only_one_machine_of_the_other_site,
     new_leader_hears_of_the_witness_only_through_the_other_site,
     site_dies_and_then_the_leader_restarts,
     site_dies_and_then_a_leader_with_a_lagging_follower,
@@ -192,8 +193,20 @@ fn holder_is_cut_from_the_witness_as_reads_arrive(world: &mut World) {
 fn holder_reaches_the_other_site_and_not_the_witness(world: &mut World) {
     lose_site_b(world);
     world.kill(W);
-    world.start(B1);
+    world.start(B);
     world.expect_service_at(A);
+}
+
+/// To site A and b1, this is the same as if a recovery had given them up, and had converted the others.
+fn holder_reaches_only_one_machine_of_the_other_site(world: &mut World) {
+    world.evict(Site::B);
+    world.expect_voters(A);
+    world.stop_load();
+    world.cut(A | B1, ALL - A - B1);
+    let calls = [world.pay(A1), world.read(A2)];
+    world.expect_refusal_in_isolation_at(A);
+    check!(!calls.into_iter().any(|it| world.is_answered(it)), "site A has answered on b1's word");
+    world.expect_reason(A1, "every machine of site b");
 }
 
 fn new_leader_hears_of_the_witness_only_through_the_other_site(world: &mut World) {

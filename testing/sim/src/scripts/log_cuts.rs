@@ -111,7 +111,7 @@ fn recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down
     let [first, other] = log_an_entry_that_only_site_b_gets(world);
     world.kill(W);
     world.reconnect(A, B1);
-    world.expect_refusal_at(A);
+    world.expect_refusal_in_isolation_at(A);
     world.expect_reason(A2, "the witness to store the change of leader");
     if world.rng.percent(50) {
         world.swap_disk(W.id(), BadDisk::Empty);
@@ -437,7 +437,9 @@ fn recovery_gives_up_a_checkpoint_between_the_stable_epoch_and_the_cut(world: &m
             break;
         }
         let transfer = world.clients.workload.probe_transfer_between(P1, P0);
-        settle(world, transfer);
+        // An answer would also wait for the witness, and site A would log too many epochs meanwhile.
+        send(world, A1, transfer);
+        world.reach("the transfer is decided", |world| world.decision(transfer.id).is_some());
     }
     lose_site_a(world);
     let epochs_of = |node: Nodes, it| world.inspect_directory(node.id()).epochs[&group(it)].clone();

@@ -98,9 +98,17 @@ impl ClusterView {
 
     /// Whether, by its heartbeats, the node refuses calls as `is_isolated` describes.
     fn seems_isolated(&self, node: NodeId) -> bool {
-        let site = self.topology.at(self.topology.location(node));
-        let mut statuses = self.topology.groups().filter_map(|group| self.status(node, group));
-        self.is_holder(node) && statuses.all(|status| site.covers(status.up | status.fresh))
+        let lacks_contact = |group| {
+            let group_config = self.group_config(group);
+            let other_site = group_config.data() - group_config.beside(node).with(node);
+            self.status(node, group).is_none_or(|status| {
+                let (reached, outside) =
+                    (status.up | status.fresh, other_site.with(self.witness()));
+                let contacts = (status.voters.incoming & outside).with(self.witness());
+                (reached & contacts).is_empty() && !reached.covers(other_site)
+            })
+        };
+        self.is_holder(node) && self.topology.groups().all(lacks_contact)
     }
 
     /// Both sites, with the one that should preferably get a grant first.

@@ -3,23 +3,26 @@
 //! Three local voters commit without the witness. But during a cut, only the side that has the
 //! witness may accept transfers. And an operator may have given this site up and recovered the ledger
 //! elsewhere, after which all that it reads is stale. So a node of that site answers a call only after
-//! a round trip to one of those two, which began after the call arrived. The failure detector could
-//! not ensure that, because it notices a cut late.
+//! a round trip that began after the call arrived, to the witness or to every machine of the other site.
+//! One machine is enough once that site votes again.
+//! A recovery converts the witness and its survivors, and they then never answer. The failure detector
+//! could not ensure that, because it notices a cut late.
 //!
 //! The round trip runs beside the commit, and needs no disk at the other end. All the calls that
 //! arrive within `PING_EVERY` share one.
 //!
 //! See "Contact while a site serves alone" in docs/design/replication.md.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Replicator;
 use crate::liveness::clock::{TICK, Time};
 use crate::packet::Body;
-use crate::topology::{Location, NodeId};
+use crate::topology::NodeId;
 
 const PING_EVERY: Duration = Duration::from_millis(1);
-/// A ping that has had no answer for this long is repeated, to every node outside the site.
+/// A ping that has had no answer for this long is repeated.
 const REPEAT_AFTER: Duration = TICK.saturating_mul(2);
 
 /// Identifies a ping of this incarnation. Later pings have greater numbers.
@@ -38,6 +41,8 @@ pub(super) struct Contact {
     sent: u64,
     answered: u64,
     sent_at: Time,
+    /// The newest ping that each machine of the other site has answered.
+    answered_by: BTreeMap<NodeId, u64>,
 }
 
 impl Replicator {
@@ -54,7 +59,7 @@ impl Replicator {
         Ping(if serves_alone { self.contact.answered } else { u64::MAX })
     }
 
-    /// Whether this site holds the grant, and this node reaches neither the witness nor the other site.
+    /// Whether this site holds the grant, and this node reaches neither the witness nor all of the other site.
     pub fn is_isolated(&self) -> bool {
         self.cluster.is_isolated()
     }
@@ -71,24 +76,27 @@ impl Replicator {
             return;
         }
         let (cluster, contact) = (&mut self.cluster, &mut self.contact);
-        let outside = cluster.alive_outside();
-        let witness = outside & cluster.topology().at(Location::Witness);
-        let nearest = (outside & cluster.peers.fresh())
-            .iter()
-            .min_by_key(|&node| cluster.peers.get(node).round_trip);
-        let is_repeated = contact.sent >= contact.wanted;
-        let peers = match nearest {
-            Some(nearest) if !is_repeated => witness.with(nearest),
-            _ => outside,
-        };
         (contact.sent, contact.sent_at) = (contact.sent + 1, now);
-        peers.iter().for_each(|peer| cluster.send_body(peer, Body::Ping(contact.sent)));
+        cluster
+            .contacts()
+            .iter()
+            .for_each(|peer| cluster.send_body(peer, Body::Ping(contact.sent)));
     }
 
     pub(super) fn take_pong(&mut self, from: NodeId, number: u64) {
-        let is_outside = self.cluster.site_of(from) != self.cluster.site_of(self.cluster.me());
-        if is_outside && number <= self.contact.sent {
-            self.contact.answered = self.contact.answered.max(number);
+        let (contact, other_site) = (&mut self.contact, self.cluster.other_site());
+        if number > contact.sent {
+            return;
+        }
+        if from == self.cluster.witness()
+            || other_site.has(from) && self.cluster.does_other_site_vote()
+        {
+            contact.answered = contact.answered.max(number);
+        } else if other_site.has(from) {
+            let newest = contact.answered_by.entry(from).or_default();
+            *newest = number.max(*newest);
+            let by_all = other_site.iter().map(|it| contact.answered_by.get(&it).copied()).min();
+            contact.answered = contact.answered.max(by_all.flatten().unwrap_or(0));
         }
     }
 }

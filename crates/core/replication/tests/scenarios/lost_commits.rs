@@ -2,7 +2,7 @@
 //! have prevented. Its disk is the only record of them.
 
 use meridian_replication::disk::Entry;
-use meridian_replication::{Change, Displaced, GroupId, Maintenance, Mode, NodeId, Site};
+use meridian_replication::{Address, Change, Displaced, GroupId, Maintenance, Mode, NodeId, Site};
 
 use crate::SECOND;
 use crate::world::{ALL, Disk, GROUPS, MS, SITE_A, SITE_B, WITNESS, World};
@@ -1031,6 +1031,33 @@ fn the_ledger_resumes_after_a_power_loss_although_a_voters_disk_has_a_former_log
 
 mod known_issues {
     use super::*;
+
+    /// Only a3 has stored the finding.
+    #[test]
+    #[should_panic(expected = "no trace of the loss")]
+    fn the_status_still_tells_of_a_loss_after_the_node_that_showed_it_was_emptied() {
+        let mut world = resume_without_the_last_commits();
+        assert_a3_keeps_its_disk_and_is_named(&mut world);
+        world.kill(&[3]);
+        world.machine(3).disk = Disk::default();
+        world.start(&[3]);
+        world.run(2 * SECOND);
+        assert!(!world.node(1).overview().waiting_for.is_empty(), "no trace of the loss is left");
+    }
+
+    /// A recovery may have given site A up, and a new witness would let it serve a second ledger.
+    #[test]
+    #[should_panic(expected = "the witness is replaced")]
+    fn a_site_that_is_out_of_contact_does_not_replace_its_witness_unasked() {
+        let mut world = World::founded_as_in_production();
+        world.kill(SITE_B);
+        world.run(SECOND);
+        world.kill(WITNESS);
+        world.run(SECOND);
+        let address = Address { api: "new:1".into(), peer: "new:2".into() };
+        let change = Change::Replace { name: "witness".into(), since: 0, address };
+        assert!(world.node(1).change_machines(&change).is_err(), "the witness is replaced");
+    }
 
     /// The ledger's topology has no such machine, so no node takes its heartbeats.
     #[test]
