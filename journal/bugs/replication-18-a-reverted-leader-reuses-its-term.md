@@ -81,3 +81,6 @@ A testing model who did not write the fix for news at second hand read it across
 - **The witness.** Its acknowledgement is no longer dropped, and the leader now disputes it instead. The new script `only_the_witness_reminds_a_reverted_leader_in_an_acknowledgement` covers that. It passes 60 of 60 runs with each placement of the roles.
   With rotating roles, it fails in all 60 without `Rule::FreshAcknowledgements`.
 - **The tests.** The script that left the known issues is unchanged. The plant `stale_acknowledgements_count` had to move with its rule, and is as strict: its script still fails in 8 of 8 runs without that rule.
+
+## A larger quorum
+We tried three of the four data voters. A reverted voter still loses a transfer when its site takes over: see [decision 341](../decisions/341-a-larger-quorum-does-not-stop-a-clone.md).

@@ -117,3 +117,6 @@ A later reviewing model found that `reverted_voter_was_heard_of_only_by_a_node_t
 its script now catches late news in 20 of 20 runs, where the old one was to catch a lost transfer. The old script remains. The three other plants that were rewritten or retargeted have the same bugs as before, and their scripts
 catch them with a lost entry: `census_leaves_one_voter_out` and `claims_of_data_nodes_are_not_passed_on` in 20 of 20 runs, and `packets_for_an_earlier_boot_count` in 15. No plant was removed.
 The earlier tests in the scenarios' `false_witness.rs` changed only for the entries' hashes. The false witness is given the true hash, so they are as strict as before.
+
+## A larger quorum
+We tried three of the four data voters. A reverted voter still loses a transfer when its site takes over: see [decision 341](../decisions/341-a-larger-quorum-does-not-stop-a-clone.md).
