@@ -11,7 +11,8 @@ The disks were down to their reserve. A member blocked and unblocked an account 
 Three kinds of task tested the reserve. Every other command passed without anyone having chosen that.
 
 ## Fix
-Every command of every call passes one test, by a match without a wildcard. A member's new unblock is refused, and operators' acts are rationed. See [decision 365](../decisions/365-every-command-passes-one-gate.md).
+Every command of every call passes one test, by a match without a wildcard. A member's new unblock is refused, and operators' acts are rationed. Ten million blocks and unblocks then added
+under 1 MB to the archive. See [decision 365](../decisions/365-every-command-passes-one-gate.md).
 
 ## Tests
 `full_disks_take_a_members_block_and_its_replays_but_no_new_unblock_or_account`, `full_disks_ration_the_operators_acts_and_keep_room_for_a_block` and
