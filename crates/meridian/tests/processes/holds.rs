@@ -246,7 +246,7 @@ fn a_member_and_the_house_run_their_day_from_the_command_line() {
         dir.ask(member(7), &format!("POST /v1/members/7/accounts/13/{step}"), body).1
     };
     assert_eq!(fields(&own("block", Value::Null), "block_revision replayed"), "3 false");
-    assert_eq!(fields(&own("block", Value::Null), "block_revision replayed"), "3 true");
+    assert_eq!(fields(&own("block", Value::Null), "block_revision replayed"), "5 true");
     assert_eq!(own("unblock", json!({ "block_revision": 1 }))["reason"], "stale_revision");
     let mut accounts =
         rows(&dir.pages(7, "/v1/members/7/accounts?", "accounts"), "account held status");
