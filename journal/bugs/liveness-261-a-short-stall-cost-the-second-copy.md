@@ -12,4 +12,4 @@
 
 **Test.** `stall_of_a_sites_disks_does_not_cost_the_second_copy` and `short_queue_on_the_link_does_not_cost_the_second_copy` each failed 6 of 6 runs without the fix. `a_site_never_stays_out_for_over_32_seconds` covers the cap.
 
-**Cost.** With slow disks the pause is 200 ms and one or two writes, up to 1.1 s, and answers are slow for about a second.
+**Cost.** With slow disks the pause is up to 1.1 s and not 200 ms, and answers are slow for about a second.

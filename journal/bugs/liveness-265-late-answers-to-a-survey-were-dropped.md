@@ -10,6 +10,6 @@
 
 **Fix.** Each node has one open question. An answer that took over 400 ms serves the surveys of the next 3 s. The status also names a refused peer whose own answer is missing.
 
-**Test.** The two tests in `slow_links.rs`, and those of `questions.rs`.
+**Test.** The two tests in `slow_links.rs`, and those of `questions.rs`. A full stop waits for every data node, so the first demands only contact until the learner is back.
 
 **Cost.** A node that is out of touch may act on a slow peer's opinion that is 3 s old. A question to a silent machine can delay the next by 2 s. Each answer is still the whole policy, and tens of thousands of revocations over a thin link were not tried.

@@ -15,7 +15,8 @@ at 140 ms, a stall that will pass looks the same as disks that take 900 ms for e
 | **The verdict must hold for 750 ms** | Kept in 12 of 12 | Slow for about 1 s. The pause is one write: 288 to 788 ms in four runs |
 
 ## Choice
-The third. It gives up one promise, the pause of 200 ms for a site's slow disks, which is now one write longer, or two in a larger site, and at most 1.1 s. Our first guess was one write for all, and a large site paused for 924 ms with writes of 474. `site_with_slow_disks_is_evicted`, its twin for large sites,
+The third. It gives up one promise, the pause of 200 ms for a site's slow disks, which can now last until the eviction, 1.1 s at most. Our first guess was one write more than 200 ms. But a simulated large site paused for 924 ms with writes of 474,
+and the drill for 507, 561 and 943 ms, where the earlier release paused for 169 and 188. That machine was too busy to measure the time of slow answers. `site_with_slow_disks_is_evicted`, its twin for large sites,
 and the drill `slow-site` allow that. A site that stays slow is still evicted, so slowness can still cost the second copy. `evict --over-ms 0` forbids that.
 
 The link keeps both its times. A silence of 130 ms is a failover anyway, so waiting would keep nothing there. Only a queue of under twice the threshold is given 750 ms,

@@ -35,8 +35,8 @@ impl Drill {
             Self::SlowLeader | Self::Stutter | Self::SlowDisk | Self::SlowFollower => {
                 Limits { slow: Some(500), ..Limits::default() }
             }
-            // Answers wait for one write of up to 300 ms, because a stall must not cost the second copy.
-            Self::SlowSite => Limits { slow: Some(1_500), ..pause(500) },
+            // Answers may wait until the eviction, because a stall must not cost the second copy.
+            Self::SlowSite => Limits { slow: Some(1_500), ..pause(1_100) },
             Self::SlowLink | Self::LossyLink | Self::ThinLink => {
                 Limits { slow: Some(1_500), ..pause(200) }
             }
