@@ -35,9 +35,7 @@ impl Drill {
             Self::SlowLeader | Self::Stutter | Self::SlowDisk | Self::SlowFollower => {
                 Limits { slow: Some(500), ..Limits::default() }
             }
-            // Answers may wait until the eviction, because a stall must not cost the second copy.
-            Self::SlowSite => Limits { slow: Some(1_500), ..pause(1_100) },
-            Self::SlowLink | Self::LossyLink | Self::ThinLink => {
+            Self::SlowSite | Self::SlowLink | Self::LossyLink | Self::ThinLink => {
                 Limits { slow: Some(1_500), ..pause(200) }
             }
             Self::MildLoss | Self::MildSyncs | Self::Healthy => {

@@ -510,7 +510,7 @@ impl World<'_> {
         check!(self.status(asked).mode == Mode::Normal, "the others do not serve as usual");
     }
 
-    fn expect_eviction(&mut self, site: Option<Site>, reason: &str, gap: Duration) {
+    pub(super) fn expect_eviction(&mut self, site: Option<Site>, reason: &str, gap: Duration) {
         self.watch(ms(5000)).expect_at_most(ms(1500), gap);
         let Status { mode, slow_site, grant, .. } = self.status(W);
         let evicted = self.holder().map(Site::other);

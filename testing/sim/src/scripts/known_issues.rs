@@ -5,6 +5,7 @@
 //! module of its subject. `--script NAME` runs these scripts, and `--script all` leaves them out.
 
 use node::Message;
+use replication::Site;
 use service::{Call, Caller};
 
 use super::corruptions::expect_no_wrong_balance;
@@ -53,7 +54,15 @@ known_issues![
     only_site_and_the_witness_freeze_in_turn => "partitions settle transfers",
     two_slow_disks_among_busy_nodes_are_sidelined => "keep their roles",
     slow_site_among_busy_nodes_is_evicted => "site B still votes",
+    site_with_slow_disks_pauses_the_ledger_for_at_most_200_ms => "or a gap over 200ms",
 ];
+
+/// An eviction waits for a second, so that a stall does not cost the second copy.
+fn site_with_slow_disks_pauses_the_ledger_for_at_most_200_ms(world: &mut World) {
+    let (site, sync) = (world.rng.pick(&Site::BOTH), world.rng.millis(100..=900));
+    world.slow_disks(Nodes::of_site(site), sync);
+    world.expect_eviction(Some(site), "to write faster", ms(200));
+}
 
 /// The others execute most of the time, but keep up with ease.
 fn two_slow_disks_among_busy_nodes_are_sidelined(world: &mut World) {
