@@ -48,9 +48,10 @@ impl Source {
     /// Returns every partition's snapshot of one cut. Everything that was acknowledged before this
     /// call has committed in that cut.
     pub fn cut(&mut self, progress: Progress) -> Result<Vec<BackupCut>> {
-        let started = Instant::now();
+        let (started, mut tag) = (Instant::now(), CutTag(rand::random()));
         loop {
-            let error = match self.try_cut() {
+            tag = tag.of_next_attempt();
+            let error = match self.try_cut(tag) {
                 Ok(cut) => return Ok(cut),
                 // Retrying cannot help if the cluster file names an old ledger.
                 Err(error) if error.is::<config::Error>() => return Err(error),
@@ -69,8 +70,7 @@ impl Source {
         }
     }
 
-    fn try_cut(&mut self) -> Result<Vec<BackupCut>> {
-        let tag = CutTag(rand::random());
+    fn try_cut(&mut self, tag: CutTag) -> Result<Vec<BackupCut>> {
         self.try_each_node(CUT_TIMEOUT, CUT_TIMEOUT, async |client| {
             Ok(client.begin_cut(tag).await?)
         })?;

@@ -157,6 +157,19 @@ fn a_backup_from_a_drained_node_is_audited() {
 }
 
 #[test]
+fn a_backup_that_needs_a_second_cut_is_audited_once() {
+    let house = House::start();
+    let first = ledger::CutTag(u64::MAX);
+    for (path, tag) in [("cuts", first), ("cuts", first.of_next_attempt()), ("finished", first)] {
+        let (request, body) =
+            (format!("POST /v1/backup/{path}"), json!({ "tag": tag.0.to_string() }));
+        assert_eq!(house.https("alice", "a1", &request, body).0, 200);
+    }
+    until(|| actions(&house.entries_of("alice")).contains(&"finish_backup"));
+    assert_eq!(actions(&house.entries_of("alice")), ["backup", "finish_backup"]);
+}
+
+#[test]
 fn a_recovery_is_audited_and_keeps_the_two_person_rule() {
     let house = House::start();
     house.yes("approvals on");
