@@ -94,8 +94,8 @@ impl Callers {
             Caller::Operator => (Tenant::Operator(certificate.serial), 0),
         };
         let own = self.state_of(tenant, &mut known);
-        let spare = self.spare_connections().saturating_sub(reserved);
-        if own.connections >= CALLER_CONNECTIONS_MAX.min(spare) {
+        let spare = self.spare_connections();
+        if own.connections >= CALLER_CONNECTIONS_MAX.min(spare) || spare <= reserved {
             let message = format!(
                 "you already have {} connections to this node; reuse them, or close some",
                 own.connections
@@ -217,7 +217,7 @@ mod tests {
         let callers = Arc::new(Callers::new(policy, 16_384, 512));
         let connect = |identity: &str| {
             let serial = format!("{:032}", 1);
-            let json = serde_json::json!({ "identity": identity, "serial": serial, "expires": 0 });
+            let json = serde_json::json!({ "holder": identity, "serial": serial, "expires": 0 });
             callers.clone().admit(&serde_json::from_value(json).unwrap())
         };
         let held = (1..=600).filter_map(|member| connect(&format!("member {member}")).ok());

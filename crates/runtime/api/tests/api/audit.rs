@@ -11,8 +11,8 @@ use crate::fake::World;
 async fn while_too_many_notes_wait_only_a_revocation_is_made_and_it_is_noted() {
     let world = World::start();
     let operator = Connection::open(&world, Caller::Operator).await;
-    let limits = Map::from_iter((1..=35_000).map(|member: u32| (member.to_string(), json!({}))));
-    for _ in 0..3 {
+    let limits = Map::from_iter((1..=1_000).map(|member: u32| (member.to_string(), json!({}))));
+    for _ in 0..100 {
         assert_eq!(operator.post("/v1/policy", json!({ "limits": limits })).await.0, 200);
     }
     let serial = format!("{:032}", 4711);

@@ -64,8 +64,8 @@ async fn an_operator_that_fills_its_list_of_revocations_can_still_be_revoked() {
     let stolen = act_as(&mut world, "mallory", Role::Cluster);
     let thief = Connection::open(&world, Caller::Operator).await;
     let made_up = |numbers: std::ops::Range<u32>| revoking(numbers.map(|it| format!("1{it:031}")));
-    assert_eq!(thief.post("/v1/policy", made_up(0..5_000)).await.0, 200);
-    let refusal = thief.post("/v1/policy", made_up(5_000..5_001)).await;
+    assert_eq!(thief.post("/v1/policy", made_up(0..2_000)).await.0, 200);
+    let refusal = thief.post("/v1/policy", made_up(2_000..2_001)).await;
     assert_eq!(refusal.1["reason"], "too_many_revocations");
 
     act_as(&mut world, "mallory", Role::Cluster);
@@ -77,6 +77,19 @@ async fn an_operator_that_fills_its_list_of_revocations_can_still_be_revoked() {
     let range = world.cluster.generations([]).unwrap().all_of(&unseen);
     let bob = Connection::open(&world, Caller::Operator).await;
     assert_eq!(bob.post("/v1/policy", revoking([range])).await.0, 200);
+}
+
+#[tokio::test]
+async fn an_operator_cannot_make_the_policy_long_with_rate_limits() {
+    let world = World::start();
+    let operator = Connection::open(&world, Caller::Operator).await;
+    let set = async |members: std::ops::RangeInclusive<u16>| {
+        let limits = serde_json::Map::from_iter(members.map(|it| (it.to_string(), json!({}))));
+        operator.post("/v1/policy", json!({ "limits": limits })).await
+    };
+    assert_eq!(set(1..=1_000).await.0, 200);
+    assert_eq!(set(1_001..=1_001).await.1["reason"], "too_many_limits");
+    assert_eq!(set(7..=7).await.0, 200);
 }
 
 #[tokio::test]
