@@ -12,4 +12,5 @@
 
 **Test.** `a_replacement_after_a_restore_does_not_pass_for_the_earlier_ledgers`.
 
-**Cost.** A `machines` command that is repeated across a recovery or this upgrade counts as a new one. It is refused if the machine runs, and otherwise issues a new certificate.
+**Cost.** A `machines replace` that is repeated across a recovery or this upgrade is refused without `--again`. At first it counted as a new one, and a model that attacked the fix
+saw it throw a stopped new machine out. `a_replacement_that_is_repeated_after_a_change_of_ledger_leaves_the_new_machine_in_place` guards that.

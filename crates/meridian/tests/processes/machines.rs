@@ -346,6 +346,19 @@ fn a_removal_keeps_what_was_written_to_the_cluster_file_while_it_waited() {
     assert_eq!(kept, (b3, true), "the file has gone back to the start of the removal");
 }
 
+#[test]
+fn a_replacement_that_is_repeated_after_a_change_of_ledger_leaves_the_new_machine_in_place() {
+    let dir = TestDir::with_lab();
+    dir.succeed("lab replace b2 --dir .");
+    dir.succeed("lab kill b2 --dir .");
+    let (cluster, new) = (dir.cluster(), dir.cluster().node("b2").unwrap().clone());
+    let earlier = Cluster { id: uuid::Uuid::nil(), ..dir.cluster() };
+    fs::rename(cluster.arrival_file("b2").unwrap(), earlier.arrival_file("b2").unwrap()).unwrap();
+    let replace = format!("machines replace b2 --at {}/{} --cluster lab.json", new.api, new.peer);
+    is_refused(&dir, &replace, "--again");
+    assert_eq!(dir.cluster().node("b2").unwrap().since, new.since);
+}
+
 /// A restore numbers the topologies from 0 again, so both replacements make the same version.
 #[test]
 fn a_replacement_after_a_restore_does_not_pass_for_the_earlier_ledgers() {

@@ -127,6 +127,18 @@ impl Cluster {
         path.try_exists().of_file("read", &path)?.then(read).transpose()
     }
 
+    /// Whether there is a record that may be of this machine, in any ledger.
+    pub fn has_any_arrival_of(&self, name: &str) -> Result<bool, Error> {
+        let (directory, start) =
+            (self.issued_dir(), format!("{name}.since-{}.", self.node(name)?.since));
+        if !directory.try_exists().of_file("list", &directory)? {
+            return Ok(false);
+        }
+        let files = fs::read_dir(&directory).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        let files = files.of_file("list", &directory)?;
+        Ok(files.iter().any(|it| it.file_name().to_string_lossy().starts_with(&start)))
+    }
+
     /// The record's name has the ledger's ID, because a restore numbers the topologies from 0 again. An
     /// earlier ledger's record would make a new replacement pass for a finished one.
     pub fn arrival_file(&self, name: &str) -> Result<PathBuf, Error> {
