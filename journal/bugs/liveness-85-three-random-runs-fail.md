@@ -33,4 +33,6 @@ a1's clock was 11 s ahead when it was cloned, and the original's went on to 20 s
 
 Two nodes were 5,000 entries behind, under readers that never pause, with 50 kB/s for catching up. The ledger served. It is not traced, and takes minutes.
 
+**Second reading.** A model that wrote none of this replayed the three seeds, and agreed with each proof. It noted that the excuse for a clone does not compare the two claims, which alone can lose nothing.
+
 **Tests.** The three seeds are in `testing/sim/tests/simulator.rs`. A change to the protocol moves a seed away from its situation, so the two unit tests of `invariants/quorums.rs` pin each excuse and its limits.

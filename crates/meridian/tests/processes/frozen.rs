@@ -90,15 +90,17 @@ fn leave_out_the_tests_own_acts(now: &mut Value, then: &Value, own_acts: &[&str]
     }
 }
 
-/// A backup cannot have the note of its own end, and has that of its beginning only by chance.
+/// A backup cannot have the note of its own end. It has that of its beginning only if that came before its cut.
 fn leave_out_the_notes_of_the_last_backup(dir: &TestDir) {
     let file = dir.path().join("answers.json");
     let mut answers: Vec<Value> = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
     let audit = &mut answers.iter_mut().find(|it| it["path"] == "/v1/audit").unwrap()["answer"];
     let entries = audit["entries"].as_array_mut().unwrap();
-    for action in ["finish_backup", "backup"] {
-        entries.pop_if(|last| last["action"] == action);
-    }
+    entries.pop_if(|last| last["action"] == "finish_backup");
+    let now =
+        https(&dir.cluster(), Caller::Operator, "a1", "GET /v1/audit", &Value::Null).unwrap().1;
+    let has_beginning = now["entries"][entries.len() - 1]["action"] == "backup";
+    entries.pop_if(|last| last["action"] == "backup" && !has_beginning);
     audit["next"] = entries.last().unwrap()["number"].clone();
     fs::write(file, json!(answers).to_string()).unwrap();
 }
@@ -205,7 +207,7 @@ fn a_backup_is_restored_whole_and_its_directory_takes_the_next() {
             dir.succeed(&format!("{restore} --any-signer"));
         }
         leave_out_the_notes_of_the_last_backup(&dir);
-        expect_the_frozen_answers(&dir, "a1", &["backup", "restore", "revoke"]);
+        expect_the_frozen_answers(&dir, "a1", &["restore", "revoke"]);
         expect_a_new_transfer_to_settle(&dir, "a1");
         let taken = dir.succeed("backup take --to backups --cluster lab.json");
         assert_eq!(taken["builds_on"], if is_signed { json!([1, 2]) } else { json!([]) });
