@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use checker::Fault;
-use ledger::PartitionId;
+use ledger::{Epoch, PartitionId};
 use node::Time;
 use recovery::{Folder, Folders, Plan, Risk};
 use replication::offline::{GroupStart, LogSummary};
@@ -276,26 +276,14 @@ impl World<'_> {
             .iter()
             .filter_map(|reference| reference.last_committed_by(u64::MAX));
         let gives_up_commits = lasts.zip(&kept).any(|(last, kept)| !kept.holds(last));
-        // A sender cannot tell whether its decline came from the kept entry. If so, that record is left out.
-        let loss = topology.log_cuts().last().and_then(node::loss::Loss::of);
-        let withholds = loss.is_some_and(|it| !it.withheld.is_empty());
         for (old, new) in self.invariants.references().iter().zip(invariants.references()) {
-            let balances_agree = || {
-                let balance =
-                    |of: &Reference, account| of.ledger().account(account).map(|it| it.balance);
-                let mut accounts =
-                    self.clients.workload.openings().into_iter().map(|it| it.account);
-                old.ledger().epoch() != new.ledger().epoch()
-                    || accounts.all(|it| balance(old, it) == balance(new, it))
-            };
             check!(
-                gives_up_commits
-                    || withholds && balances_agree()
-                    || new.archive.starts_with(&old.archive),
+                gives_up_commits || new.archive.starts_with(&old.archive),
                 "p{}: every commit has survived, and yet the new ledger has another history",
                 old.ledger().id().0
             );
         }
+        check_surviving_epochs(self.invariants.references(), invariants.references());
         self.trace.coverage.note_if(gives_up_commits, Seen::RecoveryGaveUpCommits);
         self.trace
             .coverage
@@ -413,5 +401,22 @@ impl World<'_> {
             earlier.risk,
             plan.risk
         );
+    }
+}
+
+/// An epoch survives if the new ledger has every partition's committed entries up to it. Its answers
+/// must stand, whatever is lost after it, and although the plan's verdict may cover their time.
+fn check_surviving_epochs(old: &[Reference], new: &[Reference]) {
+    let cut = Epoch(new[0].log_cuts.last().expect("a recovery adds one").last_epoch);
+    let pairs = || old.iter().zip(new);
+    let last = pairs().map(|(old, new)| old.logged_by(new.inherited_commits)).fold(cut, Epoch::min);
+    for (old, new) in pairs() {
+        for told in old.decisions_by(last) {
+            let kept = new.steps(told.step.payment.id).find(|(_, it)| it.step == told.step);
+            check!(
+                kept.is_some_and(|(_, it)| it == told),
+                "the epochs through {last} have survived, and yet {told:?} has become {kept:?}"
+            );
+        }
     }
 }

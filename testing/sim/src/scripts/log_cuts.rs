@@ -41,6 +41,8 @@ scripts![
     recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down,
     second_recovery_does_not_pay_a_transfer_that_was_declined_before_the_first,
     recovery_keeps_a_last_entry_that_the_lost_site_took_over,
+    recovery_without_the_witness_keeps_a_settlement_that_both_sites_had,
+    recovery_without_the_witness_keeps_a_decline_that_both_sites_had,
     recovery_without_the_witness_does_not_pay_a_declined_transfer,
 ];
 
@@ -178,8 +180,27 @@ fn change_leaders_at_b(world: &mut World) {
 /// Site A's disks are as they are in the scripts above, but here site B had the entry too.
 fn recovery_keeps_a_last_entry_that_the_lost_site_took_over(world: &mut World) {
     world.quiesce();
-    world.hold(|packet| raft(packet, B, A) && packet.kind() != Some(PacketKind::Append));
     let transfer = world.clients.workload.probe_transfer(P0);
+    expect_the_decision_of_b_to_stand(world, transfer, B);
+}
+
+fn recovery_without_the_witness_keeps_a_settlement_that_both_sites_had(world: &mut World) {
+    world.quiesce();
+    let transfer = world.clients.workload.probe_transfer(P0);
+    expect_the_decision_of_b_to_stand(world, transfer, B | W);
+}
+
+/// If the recovery left the request out, its ID would be free, and a late copy could settle.
+fn recovery_without_the_witness_keeps_a_decline_that_both_sites_had(world: &mut World) {
+    world.quiesce();
+    let too_much = probe_balance(world, P0) as u64 + 1;
+    let transfer = world.clients.workload.spend_probe_account(P0, P1, too_much);
+    expect_the_decision_of_b_to_stand(world, transfer, B | W);
+}
+
+/// Both sites log the transfer, and site A is cut off before it learns of the commit.
+fn expect_the_decision_of_b_to_stand(world: &mut World, transfer: Transfer, lost: Nodes) {
+    world.hold(|packet| raft(packet, B, A) && packet.kind() != Some(PacketKind::Append));
     let before = world.p0_replica(A1).last;
     send(world, A1, transfer);
     // The lookup of its ID comes first, and may wait for the disk.
@@ -193,9 +214,9 @@ fn recovery_keeps_a_last_entry_that_the_lost_site_took_over(world: &mut World) {
         "only site B has decided it",
         decision.is_some() && log.committed < log.last.index,
     );
-    world.kill(B);
+    world.kill(lost);
     world.repair_links();
-    recover(world, B);
+    recover(world, lost);
     let kept = world.decision(transfer.id).map(|(_, decision)| decision);
     check!(kept == decision, "{decision:?} has become {kept:?}");
     world.resume();
