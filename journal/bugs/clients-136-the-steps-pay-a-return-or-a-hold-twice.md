@@ -1,6 +1,6 @@
 # clients-136: The steps for a change of ledger refunded twice, and held an invoice twice
 
-**Status:** Fixed.
+**Status:** Fixed in the steps. The recovery can still grant the declined request.
 
 **Found by:** A model that tested 45a28ac3 from outside.
 
@@ -11,7 +11,7 @@ A return or a hold was declined, and made again under a new ID. A recovery witho
 The recovery executed declined requests ([promises-4](promises-4-recovery-pays-a-declined-transfer.md)), and step 3 knew only transfer IDs.
 
 ## Fix
-The recovery no longer executes them unless it is told to. Step 3 counts `held` as settled, and says how to use up a post and a return. A return is sure to be declined while its account is blocked.
+The recovery still executes them, and lists them as doubtful. Step 3 counts `held` as settled, and says how to use up a post and a return. A return is sure to be declined while its account is blocked.
 
 ## Tests
 `a_return_that_was_given_up_can_be_used_up_after_a_restore` follows the step. It needed no change of the program.

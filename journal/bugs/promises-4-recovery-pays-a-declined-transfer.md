@@ -1,6 +1,6 @@
 # promises-4: A disaster recovery paid a transfer that had been answered `declined`
 
-**Status:** Fixed. Without the witness's record, the recovery waits for the senders' answers.
+**Status:** Partly fixed. It remains if the witness's record is lost together with the site. [Asking the senders](../decisions/345-the-senders-decide-what-a-recovery-cannot.md) was tried, and undone.
 
 **Found by:** The reviewing models of `eb8aab4`.
 
@@ -24,7 +24,7 @@ witness knows of fewer ends, and the recovery then keeps more, as it used to.
 2. Site B did not store it. It takes over, spends the money on another transfer, and answers `declined`.
 
 Site B and the witness are then destroyed. Site A's disks are the same in both. The first transfer is on disk in both sites and was acknowledged, so
-the recovery must keep it. We first concluded that it must keep the second too. It now asks the senders: see [decision 345](../decisions/345-the-senders-decide-what-a-recovery-cannot.md).
+the recovery must keep it, and therefore keeps the second too.
 
 The same happened if the witness had not yet heard of a change of leader, and the only replicas of the other site that had were lost too. We first called that unfixable, because a leader that always waits for the witness cannot take over while it is down.
 But it may wait, and it does: see [decision 145](../decisions/145-a-new-leader-waits-for-the-witness-alone.md).
@@ -34,7 +34,7 @@ But it may wait, and it does: see [decision 145](../decisions/145-a-new-leader-w
 - The first fix sent four ends, kept 32, and did not wait. One script in `log_cuts.rs` shows each gap: `..._although_the_witness_missed_some_leaders`, `..._after_forty_changes_of_leader` and
   `..._just_after_a_change_of_leader`. With each gap put back, its script paid the transfer in 10 of 10 runs.
 - `recovery_keeps_a_last_entry_that_the_lost_site_took_over` is the first history, with the witness. Every dry run in the simulator now also checks that the cut keeps each epoch that it must.
-- `recovery_without_the_witness_does_not_pay_a_declined_transfer` is the second history. `a_recovery_without_the_witness_waits_for_the_senders_and_then_pays_only_what_was_settled` has both, on real processes.
+- `recovery_without_the_witness_does_not_pay_a_declined_transfer` is the second history, and is expected to fail.
 - Three scripts in `log_cuts.rs` need the recovery to keep a forked log, and two of them no longer reached that. All three now empty the witness first, and check what they did.
 - The reproduction still gets `declined` from site B, and the lookup after the recovery now finds no such transfer.
 

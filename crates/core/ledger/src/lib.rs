@@ -66,7 +66,7 @@ pub use commit::executor::{Advance, Executor};
 pub use commit::message::PassMessage;
 pub use commit::receipt::{Divergence, ExecutionDigest, Receipt};
 pub use encoding::{UnknownFormat, append_encoded, crc_of_encoded, decode_exact};
-pub use intent::{Intent, IntentKey};
+pub use intent::Intent;
 pub use members::OwnChange;
 pub use members::blocking::OwnBlock;
 pub use members::directory::{AccountsCursor, AccountsPage};

@@ -1,8 +1,6 @@
 //! What a disaster recovery that may have lost something tells the new ledger, in [`LogCut::note`].
 
-use std::collections::BTreeSet;
-
-use ledger::{Command, Epoch, Executor, IntentKey};
+use ledger::{Epoch, Executor};
 use replication::LogCut;
 use serde::{Deserialize, Serialize};
 
@@ -10,10 +8,6 @@ use serde::{Deserialize, Serialize};
 pub struct Loss {
     /// See [`ledger::Partition::begin_after_loss`].
     pub keeps_two_person: bool,
-    /// The last epoch that the old ledger is known to have committed just as the kept logs have it.
-    pub certain: Epoch,
-    /// The requests in the later epochs that are not executed, because the lost machines refused them.
-    pub withheld: BTreeSet<IntentKey>,
 }
 
 impl Loss {
@@ -28,15 +22,6 @@ impl Loss {
         let read =
             || ledger::decode_exact(&cut.note).expect("another release has recovered this ledger");
         (!cut.note.is_empty()).then(read)
-    }
-
-    /// Takes the withheld requests out of an entry of this epoch.
-    pub(crate) fn withhold(&self, epoch: Epoch, commands: &mut Vec<Command>) {
-        if epoch > self.certain && !self.withheld.is_empty() {
-            let is_withheld =
-                |it: &Command| it.intent().is_some_and(|it| self.withheld.contains(&it.key()));
-            Command::remove_from_chains(commands, is_withheld);
-        }
     }
 }
 

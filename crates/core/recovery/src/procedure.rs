@@ -24,9 +24,6 @@
 //! run. Until then the few folders that have the plan may be lost, and the others must still be
 //! recovered as the old ledger.
 
-use std::collections::BTreeSet;
-
-use ledger::Intent;
 use replication::offline::DiskSummary;
 use replication::{GroupId, Location, Machine};
 use uuid::Uuid;
@@ -48,10 +45,6 @@ pub trait Machines {
     }
     /// Whether the operator knows of a loss that the survivors may not show.
     fn announces_a_loss(&self) -> bool {
-        false
-    }
-    /// Whether the sender of a request in [`Plan::in_doubt`] was told that it had no effect.
-    fn withholds(&self, _request: &Intent) -> bool {
         false
     }
     /// A random ID that is greater than `after`.
@@ -121,22 +114,19 @@ pub fn recover<M: Machines>(
         .values()
         .flat_map(|it| it.ledger.into_iter().chain(it.plan.as_ref().map(|it| it.ledger)));
     let ledger = machines.new_ledger_id(ids.fold(roster.ledger, Ord::max));
-    let plan_from = |machines: &M, folders: &Folders| {
-        let withholds = |request: &Intent| machines.withholds(request);
-        let plan =
-            Plan::announcing(machines.announces_a_loss(), withholds, &roster, folders, ledger)?;
+    let announces_a_loss = machines.announces_a_loss();
+    let plan_from = |folders: &Folders| {
+        let plan = Plan::announcing(announces_a_loss, &roster, folders, ledger)?;
         check_for_rivals(&plan, &lost).map(|()| Box::new(plan))
     };
-    let dry_run = plan_from(machines, &folders).map_err(Stop::Refused)?;
+    let dry_run = plan_from(&folders).map_err(Stop::Refused)?;
     if !machines.confirm(&dry_run).map_err(Stop::Failed)? {
         return Ok(Outcome::Declined(dry_run));
     }
 
     let folders = seal(machines, &folders, dry_run.old_ledger).map_err(Stop::Failed)?;
-    let plan = plan_from(machines, &folders).map_err(Stop::Refused)?;
-    let shown = BTreeSet::from_iter(dry_run.in_doubt.iter().map(Intent::key));
-    let is_accepted = Risk::is_within(plan.risk.as_ref(), dry_run.risk.as_ref())
-        && plan.in_doubt.iter().all(|it| shown.contains(&it.key()));
+    let plan = plan_from(&folders).map_err(Stop::Refused)?;
+    let is_accepted = Risk::is_within(plan.risk.as_ref(), dry_run.risk.as_ref());
     if !is_accepted && !machines.confirm(&plan).map_err(Stop::Failed)? {
         return Ok(Outcome::Declined(plan));
     }

@@ -17,8 +17,7 @@ use crate::recovery::contents;
 const SITE_A: [&str; 3] = ["a1", "a2", "a3"];
 const SITE_B: [&str; 3] = ["b1", "b2", "b3"];
 const SURVIVORS: [&str; 4] = ["b1", "b2", "b3", "witness"];
-const RECOVER: &str =
-    "recover --lost a --yes --accept-loss --keep-unanswered --timeout 60 --shell=./{name}/ssh";
+const RECOVER: &str = "recover --lost a --yes --accept-loss --timeout 60 --shell=./{name}/ssh";
 
 /// A fake `systemctl`, which runs in the machine's root directory. The node's parent process holds
 /// the lock on the file `running` until the node has exited.

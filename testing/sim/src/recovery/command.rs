@@ -302,17 +302,6 @@ impl Machines for Command<'_, '_> {
         failure.map_or(Ok(folders), Err)
     }
 
-    /// The operator asks the members, who know what the old ledger has declined.
-    fn withholds(&self, request: &ledger::Intent) -> bool {
-        let ledger::Intent::Payment(step) = *request else { return false };
-        let id = step.payment.id;
-        let reference = self.world.invariants.reference(self.world.setup.placement.of_id(id));
-        let plain = reference.decision(id).map(|(_, it)| ledger::StepDecision::from(it));
-        let mut decisions = reference.steps(id).map(|(_, it)| it).chain(plain);
-        decisions
-            .any(|it| it.step == step && matches!(it.outcome, ledger::StepOutcome::Declined(_)))
-    }
-
     /// Real ledger IDs begin with the time, so a new one is greater than all earlier ones,
     /// including those that the survivors do not know of.
     fn new_ledger_id(&mut self, after: Uuid) -> Uuid {

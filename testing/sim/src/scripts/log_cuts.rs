@@ -43,13 +43,7 @@ scripts![
     recovery_keeps_a_last_entry_that_the_lost_site_took_over,
     recovery_without_the_witness_keeps_a_settlement_that_both_sites_had,
     recovery_without_the_witness_keeps_a_decline_that_both_sites_had,
-    recovery_without_the_witness_does_not_pay_a_declined_transfer,
 ];
-
-fn recovery_without_the_witness_does_not_pay_a_declined_transfer(world: &mut World) {
-    let declined = decline_at_b_what_a_has_logged(world);
-    expect_it_to_stay_unpaid(world, declined, B | W);
-}
 
 fn recovery_does_not_pay_a_transfer_that_the_lost_site_declined(world: &mut World) {
     let declined = decline_at_b_what_a_has_logged(world);
@@ -215,6 +209,10 @@ fn expect_the_decision_of_b_to_stand(world: &mut World, transfer: Transfer, lost
         decision.is_some() && log.committed < log.last.index,
     );
     world.kill(lost);
+    // A running leader would learn of the commit from the acknowledgements that are held.
+    if lost.has(W.id()) {
+        world.kill(A);
+    }
     world.repair_links();
     recover(world, lost);
     let kept = world.decision(transfer.id).map(|(_, decision)| decision);
@@ -224,7 +222,7 @@ fn expect_the_decision_of_b_to_stand(world: &mut World, transfer: Transfer, lost
 
 /// Site A logs a transfer just before it is cut off. Site B spends the money on another, and then
 /// declines the first.
-fn decline_at_b_what_a_has_logged(world: &mut World) -> Transfer {
+pub fn decline_at_b_what_a_has_logged(world: &mut World) -> Transfer {
     world.quiesce();
     let [first, other] = spend_twice(world);
     world.hold(|packet| append(packet, A, B));
@@ -251,7 +249,7 @@ fn decline_at(world: &mut World, gateway: Nodes, [first, other]: [Transfer; 2]) 
 }
 
 /// The simulated members resend what they were told to, so this looks before they can.
-fn expect_it_to_stay_unpaid(world: &mut World, declined: Transfer, lost: Nodes) {
+pub fn expect_it_to_stay_unpaid(world: &mut World, declined: Transfer, lost: Nodes) {
     world.kill(lost);
     world.repair_links();
     recover(world, lost);

@@ -1,17 +1,9 @@
-//! What a recovery may lose: the verdict, the loss that a script accepts, and the doubtful transfers.
+//! What a recovery may lose: the verdict, and the loss that a script accepts.
 
-use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::str::FromStr;
 
-use anyhow::Result;
-use config::{Cluster, Loss};
-use ledger::{Intent, IntentKey};
-use recovery::{Folders, Plan, Risk};
-use serde_json::Value;
-use uuid::Uuid;
-
-use super::questions::{COLUMNS, cells, describe};
+use config::Loss;
+use recovery::Risk;
 
 pub fn verdict_on(risk: Option<&Risk>) -> String {
     match (risk, resend_since(risk)) {
@@ -54,55 +46,4 @@ impl FromStr for AcceptedLoss {
             ),
         }
     }
-}
-
-/// For each recovered ledger, the requests that it decides without being sent them again. If the
-/// recovery lost anything, the members may have been told other outcomes for those.
-#[derive(Default)]
-pub struct Doubtful(BTreeMap<Option<Uuid>, BTreeMap<IntentKey, Intent>>);
-
-impl Doubtful {
-    pub fn note(&mut self, directories: &Folders) {
-        for directory in directories.values() {
-            let transfers = directory.epochs.values().flat_map(|it| &it.executed_again);
-            self.0.entry(directory.ledger).or_default().extend(transfers.map(|it| (it.key(), *it)));
-        }
-    }
-
-    fn of(&self, plan: &Plan) -> impl Iterator<Item = &Intent> {
-        self.0
-            .get(&Some(plan.ledger))
-            .filter(|_| plan.risk.is_some())
-            .into_iter()
-            .flat_map(BTreeMap::values)
-    }
-
-    pub fn to_json(&self, plan: &Plan) -> Value {
-        self.of(plan).map(describe).collect()
-    }
-
-    /// Call it before the survivors start, because they then drop the logs from which the list is read.
-    pub fn save(&self, cluster: &Cluster, plan: &Plan) -> Result<()> {
-        let rows: String = self.of(plan).map(|it| cells(it) + "\n").collect();
-        if rows.is_empty() {
-            return Ok(());
-        }
-        Ok(config::save_public(&file_of(cluster, plan), &format!("{}\n{rows}", COLUMNS.join(",")))?)
-    }
-
-    /// A line for the operator, unless there are none.
-    pub fn describe(&self, cluster: &Cluster, plan: &Plan) -> String {
-        match self.of(plan).count() {
-            0 => String::new(),
-            count => format!(
-                "\nDoubtful transfers: {count}, listed in {}. The new ledger decides them by itself, perhaps \
-                 otherwise than their banks were told. Have each bank look its own up.",
-                file_of(cluster, plan).display()
-            ),
-        }
-    }
-}
-
-fn file_of(cluster: &Cluster, plan: &Plan) -> PathBuf {
-    cluster.directory().join(format!("doubtful-{}.csv", plan.ledger))
 }
