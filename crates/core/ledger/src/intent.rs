@@ -19,7 +19,7 @@ pub enum Intent {
 
 impl Command {
     /// A funding's reservation has none, because its change follows. An operator's opening is refused
-    /// only if the account exists.
+    /// only if the account exists. A block that names revision 0 only asks for the present one.
     pub fn intent(&self) -> Option<Intent> {
         match (self.payment(), self.admin_op(), self) {
             (Some(PaymentRequest::Plain(it)), ..) if it.transfer.is_reservation() => None,
@@ -29,8 +29,22 @@ impl Command {
                 AdminAction::CutOff => None,
             },
             (.., &Self::OpenOwn(_, opening)) => Some(Intent::OwnOpening(opening)),
-            (.., &Self::BlockOwn(_, block)) => Some(Intent::OwnBlock(block)),
+            (.., &Self::BlockOwn(_, block)) if block.revision > 0 => Some(Intent::OwnBlock(block)),
             _ => None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::CallRef;
+
+    #[test]
+    fn asking_for_a_blocks_revision_is_no_request_to_unblock() {
+        let (member, account) = (1.try_into().unwrap(), 3.try_into().unwrap());
+        let making = |revision| OwnBlock { member, account, revision };
+        let intent = |revision| Command::BlockOwn(CallRef(7), making(revision)).intent();
+        assert_eq!([0, 1].map(intent), [None, Some(Intent::OwnBlock(making(1)))]);
     }
 }
