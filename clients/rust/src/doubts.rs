@@ -30,6 +30,9 @@ enum Key {
     AdminOp(AdminOpId),
     Openings(NonZeroU64),
     OwnOpening(AccountId),
+    /// Each of these two has the revision that the caller saw.
+    OwnBlock(AccountId, Option<u32>),
+    OwnUnblock(AccountId, u32),
 }
 
 /// As much of a request as can make it hopeless.
@@ -56,6 +59,12 @@ impl Intent {
             }
             Call::Member(_, call) if let MemberCall::Open(account) = **call => {
                 vec![Self { key: Key::OwnOpening(account), content: Content::Other }]
+            }
+            Call::Member(_, call) if let MemberCall::Block(account, seen) = **call => {
+                vec![Self { key: Key::OwnBlock(account, seen), content: Content::Other }]
+            }
+            Call::Member(_, call) if let MemberCall::Unblock(account, seen) = **call => {
+                vec![Self { key: Key::OwnUnblock(account, seen), content: Content::Other }]
             }
             call => {
                 let plain = call.transfers().iter().map(|&it| Self::of_first(it));

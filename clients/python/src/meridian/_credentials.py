@@ -11,6 +11,7 @@ from pathlib import Path
 import grpc
 
 File = str | PathLike[str]
+PEM_KEY = re.compile(rb"-----BEGIN [A-Z ]*PRIVATE KEY-----(.*?)-----END", re.S)
 # The object identifiers of the kinds of key that a node accepts, and gRPC cannot sign with.
 UNUSABLE_KEYS = {"Ed25519": bytes.fromhex("300506032b6570"), "P-521": bytes.fromhex("06052b81040023")}
 
@@ -39,9 +40,7 @@ class Credentials:
                 f"{self.cert} and {self.key} must be a certificate and its key, "
                 f"as PEM without a passphrase: {error}"
             ) from error
-        der = b"".join(
-            map(b64decode, re.findall(rb"KEY-----(.*?)-----END", Path(self.key).read_bytes(), re.S))
-        )
+        der = b"".join(map(b64decode, PEM_KEY.findall(Path(self.key).read_bytes())))
         for kind, identifier in UNUSABLE_KEYS.items():
             if identifier in der:
                 raise OSError(

@@ -1,4 +1,4 @@
-"""Remembers the attempts at undecided transfers and steps that may still be waiting in a node.
+"""Remembers the attempts at undecided transfers, steps and own changes that may still be waiting in a node.
 
 An attempt counts from when it is sent, because another call with the same ID may be answered meanwhile.
 """
@@ -11,6 +11,7 @@ from meridian.v1 import ledger_pb2 as wire
 
 Sent = wire.Transfer | wire.Payment
 FollowUp = wire.Post | wire.Void | wire.Return
+Intent = Sent | FollowUp | wire.OwnChange  # Everything that can have an effect.
 Key = tuple[bytes, ...]  # What is decided once.
 
 
@@ -49,26 +50,30 @@ class Doubts:
             if not counts:
                 self._attempts.pop(_key(step), None)
 
-    def rivals(self, step: Sent | FollowUp) -> list[Content]:
+    def rivals(self, step: Intent) -> list[Content]:
         """Returns what the unanswered attempts at this step ask for."""
         return list(self._attempts.get(_key(step), ()))
 
 
-def _key(step: Sent | FollowUp) -> Key:
+def _key(step: Intent) -> Key:
+    if isinstance(step, wire.OwnChange):
+        return b"own", step.SerializeToString()
     if isinstance(step, wire.Return):
         return step.id, step.return_id
     # A post and a void are rivals for one step.
     return (step.id,) if isinstance(step, Sent) else (step.id, b"ending")
 
 
-def _content(step: Sent | FollowUp) -> Content:
+def _content(step: Intent) -> Content:
     request = step.DESCRIPTOR.name.encode() + step.SerializeToString()
     return Content(step.debit if isinstance(step, Sent) else None, request)
 
 
-def _steps_of(call: wire.Call) -> Sequence[Sent | FollowUp]:
+def _steps_of(call: wire.Call) -> Sequence[Intent]:
     kind = call.WhichOneof("kind")
-    return [getattr(call, kind)] if kind in ("post", "void_hold", "return_transfer") else transfers_of(call)
+    if kind in ("post", "void_hold", "return_transfer", "own_change"):
+        return [getattr(call, kind)]
+    return transfers_of(call)
 
 
 def transfers_of(call: wire.Call) -> Sequence[Sent]:

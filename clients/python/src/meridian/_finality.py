@@ -15,11 +15,13 @@ class Finality(Enum):
     IN_DOUBT = auto()  # This attempt itself may still take effect.
 
 
-STORED_KINDS = {"settled", "declined", "held", "voided", "expired", "conflict"}
+STORED_KINDS = {"settled", "declined", "held", "voided", "expired", "conflict", "own_changed"}
+REFUSAL_KINDS = {"forbidden", "invalid", "own_refused", "unknown_account"}
 NEVER_VALID_REASONS = {
     *("forbidden", "not_held", "exceeds_hold", "exceeds_original", "too_many_returns"),
     *("bad_reference", "bad_code", "bad_legs", "bad_time"),
     *("invalid_id", "invalid_account", "invalid_amount", "same_account"),
+    *("account_taken", "account_closed"),
 }
 NOT_TAKEN_REASONS = set(wire.Retry.Reason.values()) - {
     wire.Retry.REASON_UNSPECIFIED,
@@ -28,14 +30,15 @@ NOT_TAKEN_REASONS = set(wire.Retry.Reason.values()) - {
 
 
 def finality(reply: wire.Reply) -> Finality:
-    """Takes the reply to one transfer or step. What this version does not know is not final."""
+    """Takes the reply to one transfer, step or own change. What this version does not know is not final."""
     kind = reply.WhichOneof("kind")
     if kind in STORED_KINDS:
         return Finality.STORED
-    if kind in ("forbidden", "invalid"):
+    if kind in REFUSAL_KINDS:
         return Finality.NEVER_VALID if reason_of(reply) in NEVER_VALID_REASONS else Finality.MAY_CHANGE
     return Finality.NOT_TAKEN if reply.retry.reason in NOT_TAKEN_REASONS else Finality.IN_DOUBT
 
 
 def reason_of(refusal: wire.Reply) -> str:
-    return refusal.forbidden.reason or refusal.invalid.reason
+    problem: wire.Problem = getattr(refusal, refusal.WhichOneof("kind") or "invalid")
+    return problem.reason

@@ -25,6 +25,9 @@ fn table() -> Vec<(Reply, Finality)> {
             "voided" => Kind::Voided(released),
             "expired" => Kind::Expired(released),
             "conflict" => Kind::Conflict(problem),
+            "own_changed" => Kind::OwnChanged(Default::default()),
+            "own_refused" => Kind::OwnRefused(problem),
+            "unknown_account" => Kind::UnknownAccount(problem),
             "forbidden" => Kind::Forbidden(problem),
             "invalid" if reason.starts_with("invalid_") || reason == "same_account" => return None,
             "invalid" => Kind::Invalid(problem),
@@ -84,8 +87,13 @@ async fn a_call_that_is_not_yet_allowed_is_unknown_while_an_attempt_is_unanswere
     let funding = Call::AdminOp(AdminOp::new(TransferId(2), AdminAction::Change(fund)).into());
     let mut openings = Call::open_accounts(vec![opening(50, 7, 5)]);
     openings.identify_openings(|| 1);
-    let own = Call::Member(7.try_into().unwrap(), MemberCall::Open(account(50)).into());
-    for call in [payment, funding, openings, own] {
+    let own = [
+        MemberCall::Open(account(50)),
+        MemberCall::Block(account(50), None),
+        MemberCall::Unblock(account(50), 1),
+    ];
+    let own = own.map(|call| Call::Member(7.try_into().unwrap(), call.into()));
+    for call in [payment, funding, openings].into_iter().chain(own) {
         for refusal in [Reply::NotEnabled, Reply::NeedsApproval("act".into())] {
             world.book.lock().unwrap().scripted = Some(refusal.clone());
             let operator = client(&world, Caller::Operator);

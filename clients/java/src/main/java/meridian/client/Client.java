@@ -404,7 +404,13 @@ public final class Client implements AutoCloseable {
   }
 
   private CompletableFuture<Integer> change(Wire.OwnChange.Builder change) {
-    return read(Wire.Call.newBuilder().setOwnChange(change), KindCase.OWN_CHANGED)
+    Client pinned = pinnedTo == null ? pinned() : this;
+    Wire.OwnChange sent = change.build();
+    var answer =
+        pinned
+            .call(Wire.Call.newBuilder().setOwnChange(sent))
+            .thenCompose(reply -> pinned.confirm(sent, reply));
+    return expect(answer, KindCase.OWN_CHANGED)
         .thenApply(reply -> reply.getOwnChanged().getBlockRevision());
   }
 
@@ -520,27 +526,45 @@ public final class Client implements AutoCloseable {
     return call(Wire.Call.newBuilder().setAccount(query)).thenApply(Wire.Reply::hasForbidden);
   }
 
-  /**
-   * Returns the outcome that a node's final reply proves. This client must be pinned.
-   *
-   * <p>A refusal says nothing of an earlier attempt that waits in a frozen node. That may have
-   * another content, or take effect once the cause has passed, unless it debits another member's
-   * account.
-   */
+  /** Returns the outcome that a node's final reply proves. This client must be pinned. */
   private CompletableFuture<PaymentOutcome> outcome(Message step, Wire.Reply reply) {
-    var outcome = CompletableFuture.completedFuture(Codec.paymentOutcome(reply));
+    return isInDoubt(step, reply)
+        .thenApply(yes -> yes ? new Outcome.Unknown(inDoubt(reply)) : Codec.paymentOutcome(reply));
+  }
+
+  /** Passes on a reply that holds for every attempt. This client must be pinned. */
+  private CompletableFuture<Wire.Reply> confirm(Message step, Wire.Reply reply) {
+    return isInDoubt(step, reply)
+        .thenApply(
+            yes -> {
+              if (yes) {
+                throw new MeridianException.NoAnswer(inDoubt(reply));
+              }
+              return reply;
+            });
+  }
+
+  /**
+   * A refusal says nothing of an earlier attempt that waits in a frozen node. That may have another
+   * content, or take effect once the cause has passed, unless it debits another member's account.
+   */
+  private CompletableFuture<Boolean> isInDoubt(Message step, Wire.Reply reply) {
+    var isInDoubt = CompletableFuture.completedFuture(false);
     Finality finality = Finality.of(reply);
     if (finality == Finality.NEVER_VALID || finality == Finality.MAY_CHANGE) {
-      Outcome inDoubt = new Outcome.Unknown(IN_DOUBT.formatted(Finality.reasonOf(reply)));
       for (Message rival : pinnedTo.doubts.rivals(step)) {
         var isHopeless =
             rival instanceof Wire.Payment first
                 ? isForeign(first.getDebit())
                 : CompletableFuture.completedFuture(false);
-        outcome = outcome.thenCombine(isHopeless, (soFar, yes) -> yes ? soFar : inDoubt);
+        isInDoubt = isInDoubt.thenCombine(isHopeless, (soFar, yes) -> soFar || !yes);
       }
     }
-    return outcome;
+    return isInDoubt;
+  }
+
+  private static String inDoubt(Wire.Reply refusal) {
+    return IN_DOUBT.formatted(Finality.reasonOf(refusal));
   }
 
   /** Returns the outcome of a call that has failed, unless the ledger has changed. */
@@ -579,15 +603,20 @@ public final class Client implements AutoCloseable {
   }
 
   private CompletableFuture<Wire.Reply> read(Wire.Call.Builder call, KindCase... kinds) {
-    return call(call)
-        .handleAsync(
-            (reply, error) -> {
-              if (error == null && List.of(kinds).contains(reply.getKindCase())) {
-                return reply;
-              }
-              throw new CompletionException(error == null ? Codec.failure(reply) : error);
-            },
-            CALLBACKS);
+    return expect(call(call), kinds);
+  }
+
+  private static CompletableFuture<Wire.Reply> expect(
+      CompletableFuture<Wire.Reply> answer, KindCase... kinds) {
+    return answer.handleAsync(
+        (reply, error) -> {
+          if (error == null && List.of(kinds).contains(reply.getKindCase())) {
+            return reply;
+          }
+          Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+          throw new CompletionException(cause == null ? Codec.failure(reply) : cause);
+        },
+        CALLBACKS);
   }
 
   private static <T> T await(CompletableFuture<T> future) {

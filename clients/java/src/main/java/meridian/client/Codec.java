@@ -67,6 +67,7 @@ final class Codec {
   /** The steps that a call takes. A plain transfer counts as a payment. */
   static List<? extends Message> steps(Wire.Call call) {
     return switch (call.getKindCase()) {
+      case OWN_CHANGE -> List.of(call.getOwnChange());
       case POST -> List.of(call.getPost());
       case VOID_HOLD -> List.of(call.getVoidHold());
       case RETURN_TRANSFER -> List.of(call.getReturnTransfer());

@@ -9,7 +9,7 @@ import java.util.Map;
 import meridian.v1.Wire;
 
 /**
- * Remembers the attempts at undecided transfers and steps that may still be waiting in a node.
+ * Remembers the attempts at transfers, steps and own changes that may still be waiting in a node.
  *
  * <p>An attempt counts from when it is sent, because another call with the same ID may be answered
  * meanwhile.
@@ -18,11 +18,17 @@ final class Doubts {
   /** A post and a void are rivals for one step. */
   private static final ByteString ENDING = ByteString.copyFromUtf8("ending");
 
-  /** What is decided once. {@code step} is empty for the first, and otherwise a return's ID. */
+  /**
+   * What is decided once. {@code step} is empty for the first, and otherwise a return's ID. An own
+   * change has no ID, and its step is the whole request.
+   */
   private record Key(ByteString id, ByteString step) {
     static Key of(Message step) {
       if (step instanceof Wire.Payment first) {
         return new Key(first.getId(), ByteString.EMPTY);
+      }
+      if (step instanceof Wire.OwnChange it) {
+        return new Key(ByteString.EMPTY, it.toByteString());
       }
       if (step instanceof Wire.Return it) {
         return new Key(it.getId(), it.getReturnId());

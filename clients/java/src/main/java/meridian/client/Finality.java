@@ -33,13 +33,15 @@ enum Finality {
           "invalid_id",
           "invalid_account",
           "invalid_amount",
-          "same_account");
+          "same_account",
+          "account_taken",
+          "account_closed");
 
-  /** Takes the reply to one transfer or step. What this version does not know is not final. */
+  /** Takes the reply to one step or own change. What this version does not know is not final. */
   static Finality of(Wire.Reply reply) {
     return switch (reply.getKindCase()) {
-      case SETTLED, DECLINED, HELD, VOIDED, EXPIRED, CONFLICT -> STORED;
-      case FORBIDDEN, INVALID ->
+      case SETTLED, DECLINED, HELD, VOIDED, EXPIRED, CONFLICT, OWN_CHANGED -> STORED;
+      case FORBIDDEN, INVALID, OWN_REFUSED, UNKNOWN_ACCOUNT ->
           NEVER_VALID_REASONS.contains(reasonOf(reply)) ? NEVER_VALID : MAY_CHANGE;
       default ->
           switch (reply.getRetry().getReason()) {
@@ -50,6 +52,11 @@ enum Finality {
   }
 
   static String reasonOf(Wire.Reply refusal) {
-    return (refusal.hasForbidden() ? refusal.getForbidden() : refusal.getInvalid()).getReason();
+    return switch (refusal.getKindCase()) {
+      case FORBIDDEN -> refusal.getForbidden().getReason();
+      case OWN_REFUSED -> refusal.getOwnRefused().getReason();
+      case UNKNOWN_ACCOUNT -> refusal.getUnknownAccount().getReason();
+      default -> refusal.getInvalid().getReason();
+    };
   }
 }

@@ -290,7 +290,15 @@ class ClientTest {
     assertEquals(FRESHLY_SETTLED, client.transferBatch(transfers, true).get(1000));
   }
 
-  record Row(Wire.Reply reply, Finality finality) {}
+  record Row(Wire.Reply reply, Finality finality) {
+    boolean answersOwnChange() {
+      return reply.hasOwnChanged() || reply.hasOwnRefused() || reply.hasUnknownAccount();
+    }
+
+    boolean answersStep() {
+      return !reply.hasRetry() && !answersOwnChange();
+    }
+  }
 
   static List<Row> finalityTable() throws IOException {
     var rows = new ArrayList<Row>();
@@ -322,13 +330,43 @@ class ClientTest {
         List.of(
             client::post, id -> client.voidHold(id, ""), id -> client.returnTransfer(id, NEW, 30, ""));
     for (var step : steps) {
-      for (Row row : finalityTable().stream().filter(it -> !it.reply().hasRetry()).toList()) {
+      for (Row row : finalityTable().stream().filter(Row::answersStep).toList()) {
         for (String first : List.of("NO_QUORUM", "OUTCOME_UNKNOWN")) {
           home.says(reply("retry {reason: REASON_" + first + "}"), row.reply());
           other.script = home.script;
           assertEquals(
               first.equals("OUTCOME_UNKNOWN") && row.finality() == Finality.MAY_CHANGE,
               step.apply(UUID.randomUUID()).join() instanceof Outcome.Unknown,
+              first + ", and then " + row);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRefusedOwnChangeHasNoAnswerIfTheRefusalMayChangeAndAnAttemptIsUnanswered()
+      throws IOException {
+    List<Function<Long, CompletableFuture<?>>> changes =
+        List.of(
+            number -> client.openAccount(7, number),
+            number -> client.setBlocked(7, number, true, 0),
+            number -> client.setBlocked(7, number, false, 1));
+    long account = 0;
+    for (var change : changes) {
+      for (Row row : finalityTable().stream().filter(Row::answersOwnChange).toList()) {
+        for (String first : List.of("NO_QUORUM", "OUTCOME_UNKNOWN")) {
+          home.says(reply("retry {reason: REASON_" + first + "}"), row.reply());
+          other.script = home.script;
+          boolean isUnknown =
+              first.equals("OUTCOME_UNKNOWN") && row.finality() == Finality.MAY_CHANGE;
+          assertEquals(
+              isUnknown ? "NoAnswer" : row.reply().hasOwnChanged() ? "done" : "Refused",
+              change
+                  .apply(++account)
+                  .handle(
+                      (it, error) ->
+                          error == null ? "done" : error.getCause().getClass().getSimpleName())
+                  .join(),
               first + ", and then " + row);
         }
       }
