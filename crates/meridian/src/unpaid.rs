@@ -3,7 +3,9 @@
 //!
 //! A bank pays a declined invoice under a new ID. A recovery or a restore can lose the decline, and the same
 //! file or script would then pay under both IDs. Only the bank's side can still know of the decline, so it is
-//! kept next to the cluster file, as a line with the ledger ID, the transfer ID and the encoded transfer.
+//! kept next to the cluster file, as a line with the ledger ID and the transfer ID. A decline holds for its ID
+//! under any terms. A conflict's line has the accounts and the amount too, because the transfer that owns
+//! the ID may have to be sent again.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -11,11 +13,11 @@ use std::io::{self, BufRead, BufReader, ErrorKind, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use client::{CallError, Client, PaymentAnswer};
+use client::{CallError, Client, PaymentAnswer, ReadError};
 use config::Cluster;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::{Outcome, PaymentStep, StepOutcome};
-use service::{PaymentReply, Reply};
+use ledger::{Outcome, PaymentStep, StepOutcome, Transfer};
+use service::{PaymentHistory, PaymentReply, Reply};
 use uuid::Uuid;
 use wire::text;
 
@@ -24,6 +26,7 @@ use crate::report::remark;
 const FILE: &str = "unpaid-transfers.txt";
 const LOOKUPS_IN_FLIGHT: usize = 100;
 const NAMED_MAX: usize = 10;
+const PAID: &str = "has been paid in this ledger, so its replacement must not be";
 
 pub struct Unpaid {
     path: PathBuf,
@@ -56,7 +59,9 @@ impl Unpaid {
     }
 
     pub fn is_from_earlier_ledger(&self, step: &PaymentStep) -> bool {
-        !self.earlier.is_empty() && self.earlier.contains(&describe(step))
+        !self.earlier.is_empty()
+            && !only_uses_up_its_id(step)
+            && [as_declined(step), as_conflict(step)].iter().any(|it| self.earlier.contains(it))
     }
 
     /// Fails unless this ledger has refused each of these transfers for good too.
@@ -67,8 +72,12 @@ impl Unpaid {
                 Some(PaymentAnswer::Decided { result, .. })
                     if !matches!(result.outcome, StepOutcome::Declined(_)) =>
                 {
-                    Some("has been paid in this ledger, so its replacement must not be")
+                    Some(PAID)
                 }
+                Some(PaymentAnswer::Conflict) => paid_or_held(client, step)
+                    .await?
+                    .filter(|it| self.is_from_earlier_ledger(&it.terms))
+                    .map(|_| PAID),
                 Some(_) => None,
             };
             Ok::<_, CallError>(danger.map(|it| format!("{} {it}", text::of_id(step.payment.id))))
@@ -97,24 +106,25 @@ impl Unpaid {
 
     /// Notes the transfer if the reply says that it will never be paid under its ID.
     pub fn note(&mut self, step: &PaymentStep, reply: &Reply) {
-        let is_unpaid = match reply {
-            Reply::Payment(reply) if let PaymentReply::Decided { result, .. } = **reply => {
-                matches!(result.outcome, StepOutcome::Declined(_))
+        let transfer = match reply {
+            Reply::Conflict => as_conflict(step),
+            Reply::Decided { outcome: Outcome::Declined(_), .. } => as_declined(step),
+            Reply::Payment(reply)
+                if let PaymentReply::Decided { result, .. } = **reply
+                    && matches!(result.outcome, StepOutcome::Declined(_)) =>
+            {
+                as_declined(step)
             }
-            _ => matches!(
-                reply,
-                Reply::Conflict | Reply::Decided { outcome: Outcome::Declined(_), .. }
-            ),
+            _ => return,
         };
-        // A transfer of 1 is how an ID is used up, which must be repeated after the next change.
-        if !is_unpaid || step.payment.first_leg().amount.get() == 1 {
+        if only_uses_up_its_id(step) {
             return;
         }
         let open = || {
             let mut file = File::options().create(true).append(true).open(&self.path)?;
             file.write_all(b"\n").map(|()| file)
         };
-        let line = format!("{} {}\n", self.ledger, describe(step));
+        let line = format!("{} {transfer}\n", self.ledger);
         if let Ok(file) = self.notes.get_or_insert_with(open)
             && let Err(error) = file.write_all(line.as_bytes())
         {
@@ -136,8 +146,31 @@ impl Unpaid {
     }
 }
 
-fn describe(step: &PaymentStep) -> String {
-    let bytes = postcard::to_stdvec(step).expect("a step is plain data");
-    let hex = String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
-    format!("{} {hex}", text::of_id(step.payment.id))
+/// The payment that has this step's ID, if that has moved money or holds it, and the caller may see it.
+pub async fn paid_or_held(
+    client: &Client,
+    step: PaymentStep,
+) -> Result<Option<PaymentHistory>, CallError> {
+    match client.look_up_payment(step.payment.id).await {
+        Ok(found) => Ok(found
+            .filter(|it| matches!(it.state().outcome, StepOutcome::Settled | StepOutcome::Held))),
+        Err(ReadError::Refused(_)) => Ok(None),
+        Err(ReadError::NoAnswer(error)) => Err(error.into()),
+        Err(ReadError::LedgerChanged(change)) => Err(change.into()),
+    }
+}
+
+/// A plain transfer of 1 is how an ID is used up, which must be repeated after the next change.
+fn only_uses_up_its_id(step: &PaymentStep) -> bool {
+    let leg = step.payment.first_leg();
+    leg.amount.get() == 1 && *step == leg.into()
+}
+
+fn as_declined(step: &PaymentStep) -> String {
+    text::of_id(step.payment.id)
+}
+
+fn as_conflict(step: &PaymentStep) -> String {
+    let Transfer { id, debit, credit, amount, .. } = step.payment.first_leg();
+    format!("{} {debit} {credit} {}", text::of_id(id), amount.get())
 }

@@ -34,7 +34,12 @@ fn a_decline_that_a_restore_has_lost_is_not_paid_by_the_same_file_or_command() {
 
     dir.succeed("lab restore --from backups --dir .");
     run(&fund);
-    for (words, number) in [(batch, 1), (&transfer, 3)] {
+    let [with_reference, held] =
+        ["--reference INV", "--hold-seconds 60"].map(|it| format!("{transfer} {it}"));
+    let corrected = transfer.replace("--amount 70", "--amount 71");
+    for (words, number) in
+        [(batch, 1), (&transfer, 3), (&with_reference, 3), (&held, 3), (&corrected, 3)]
+    {
         let (status, report) = run(words);
         let is_named = report["message"].as_str().is_some_and(|it| it.contains(&id(number)));
         assert!(status == Some(2) && is_named, "{report}");
@@ -64,6 +69,65 @@ fn a_row_that_was_paid_with_a_reference_is_not_called_unpaid_without_it() {
     for options in ["", "--dry-run"] {
         assert_eq!(run(options, 7), (Some(1), [Some(1); 2]), "{options}");
     }
+}
+
+#[test]
+fn a_lost_decline_that_is_paid_under_other_terms_stops_its_file_but_a_lost_conflict_spares_the_owner()
+ {
+    let dir = lab_where_account_12_has(100);
+    let run = |words: &str| dir.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish();
+    let id = |number: u8| format!("0c0ffee0-0000-4000-8000-00000000000{number}");
+    let pay = |number, terms: &str| {
+        run(&format!("transfer --member 7 --debit 12 --credit 34 --id {} {terms}", id(number)))
+    };
+    dir.succeed("backup take --to backups --cluster lab.json");
+    assert_eq!(pay(1, "--amount 900").1["outcome"], "declined");
+    assert_eq!(pay(2, "--amount 5").1["outcome"], "settled");
+    assert_eq!(pay(2, "--amount 6").1["outcome"], "conflict");
+    dir.succeed("lab restore --from backups --dir .");
+    assert_eq!(pay(2, "--amount 6").0, Some(2));
+    assert_eq!(pay(2, "--amount 5").1["outcome"], "settled");
+
+    // A program without the notes pays the declined ID.
+    let [notes, aside] = ["unpaid-transfers.txt", "aside"].map(|it| dir.path().join(it));
+    fs::rename(&notes, &aside).unwrap();
+    run(&format!("accounts fund 12 --amount 5000 --id {}", id(9)));
+    assert_eq!(pay(1, "--amount 900 --reference INV").1["outcome"], "settled");
+    fs::rename(&aside, &notes).unwrap();
+    let rows = format!("id,debit,credit,amount\n{},12,34,900\n{},12,34,900\n", id(1), id(3));
+    fs::write(dir.path().join("rows.csv"), rows).unwrap();
+    assert_eq!(run("batch rows.csv --member 7").0, Some(2));
+    assert_eq!(run("balance 34").1["balance"], "905");
+}
+
+#[test]
+fn a_hold_that_was_posted_in_part_is_called_neither_paid_nor_unpaid() {
+    let dir = lab_where_account_12_has(900);
+    let run =
+        |words: &str| dir.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish().1;
+    let id = "0c0ffee0-0000-4000-8000-000000000001";
+    run(&format!(
+        "transfer --member 7 --id {id} --debit 12 --credit 34 --amount 500 --hold-seconds 600"
+    ));
+    assert_eq!(run(&format!("post {id} --member 8 --amount 100"))["outcome"], "settled");
+    fs::write(dir.path().join("rows.csv"), format!("id,debit,credit,amount\n{id},12,34,500\n"))
+        .unwrap();
+    let report = run("batch rows.csv --member 7");
+    assert_eq!(report["summary"]["partly_paid"]["rows"], 1, "{report}");
+    assert!(report.to_string().contains("100 of it is paid"), "{report}");
+}
+
+#[test]
+fn rows_after_a_stop_that_cannot_be_looked_up_are_not_called_possibly_paid() {
+    let dir = lab_where_account_12_has(900);
+    dir.succeed("limits set 7 --reads 1 --cluster lab.json");
+    let row =
+        |at| format!("0c0ffee0-0000-4000-8000-{at:012},{},34,2\n", if at == 999 { 99 } else { 12 });
+    let rows = String::from_iter((0..2_000).map(row));
+    fs::write(dir.path().join("rows.csv"), format!("id,debit,credit,amount\n{rows}")).unwrap();
+    let words = "batch rows.csv --ordered --member 7 --cluster lab.json --timeout 20";
+    let summary = &dir.spawn(words).finish().1["summary"];
+    assert_eq!(summary["not_started"]["rows"], 1_000, "{summary}");
 }
 
 mod known_issues {

@@ -7,9 +7,9 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use client::{Batch, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer, ReadError};
+use client::{Batch, CallError, Client, LedgerChanged, NoAnswer, PaymentAnswer};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::{CutoffNumber, Outcome, PaymentStep, StepOutcome};
+use ledger::{Amount, CutoffNumber, Outcome, PaymentStep, StepOutcome};
 use service::{Call, PaymentCall, Reply, RetryReason};
 use tempfile::SpooledTempFile;
 use wire::{BATCH_MAX, Problem};
@@ -21,7 +21,7 @@ use crate::progress::Progress;
 use crate::proposing::{ProposeArgs, propose};
 use crate::report::Report;
 use crate::runtime::block_on;
-use crate::unpaid::Unpaid;
+use crate::unpaid::{Unpaid, paid_or_held};
 
 const NOT_STARTED: Reply = Reply::Retry(RetryReason::NotStarted);
 /// More would time out under a low rate limit, so they are made only after a part that was quick. A node
@@ -124,15 +124,15 @@ async fn run_parts(args: &Args, mut file: CheckedFile, progress: &Progress) -> R
             false => send(&client, Batch { transfers, ordered: args.ordered }).await?,
         };
         let was_resent = client.lost_answers() > lost_before;
-        let is_twin = async |((_, step), answer): (&Row, &Result<Reply, NoAnswer>)| {
-            Ok(matches!(answer, Ok(Reply::Conflict)) && has_twin(&client, step).await?)
+        let twin = async |((_, step), answer): (&Row, &Result<Reply, NoAnswer>)| match answer {
+            Ok(Reply::Conflict) => amount_of_twin(&client, step).await,
+            _ => Ok(None),
         };
-        let twins =
-            stream::iter(part.iter().zip(&answers)).map(is_twin).buffered(LOOKUPS_IN_FLIGHT);
+        let twins = stream::iter(part.iter().zip(&answers)).map(twin).buffered(LOOKUPS_IN_FLIGHT);
         let twins: Result<Vec<_>, CallError> = twins.try_collect().await;
         for (at, (row, answer)) in part.into_iter().zip(answers).enumerate() {
             match (&twins, answer) {
-                (Ok(twins), _) if twins[at] => tally.count_twin(row)?,
+                (Ok(twins), _) if let Some(paid) = twins[at] => tally.count_twin(row, paid)?,
                 (Err(CallError::LedgerChanged(change)), _) => return Err((*change).into()),
                 (Err(CallError::NoAnswer(error)), Ok(Reply::Conflict)) => {
                     tally.count(row, Err(error.clone()), false)?
@@ -145,7 +145,7 @@ async fn run_parts(args: &Args, mut file: CheckedFile, progress: &Progress) -> R
         }
         is_stopped |= matches!(stop, Some(Stop::AtRefusal));
         if let Some(Stop::Unanswered(why)) = stop
-            && done < len
+            && (done < len || is_stopped)
         {
             tally.note_unanswered(why);
             rows.try_for_each(|row| tally.count(row?, Ok(NOT_STARTED), false))?;
@@ -180,11 +180,12 @@ async fn send(client: &Client, part: Batch<PaymentStep>) -> Result<Answers, Ledg
     Ok((answers.into_iter().map(|answer| answer.map(as_plain)).collect(), stop))
 }
 
-/// Answers a part that follows the row at which an ordered batch has stopped.
+/// Answers a part that follows the row at which an ordered batch has stopped. A row that cannot be
+/// looked up is only not started, like those of the later parts.
 async fn send_none(client: &Client, part: Vec<PaymentStep>) -> Result<Answers, LedgerChanged> {
     let answers = client.stopped(part).await?;
     let stop = first_unanswered(&answers);
-    Ok((answers.into_iter().map(|answer| answer.map(as_plain)).collect(), stop))
+    Ok((answers.into_iter().map(|answer| Ok(answer.map_or(NOT_STARTED, as_plain))).collect(), stop))
 }
 
 /// Finds the answer that each transfer would get because its ID is used, or else `UnknownTransfer`.
@@ -211,18 +212,12 @@ async fn look_up(
     }
 }
 
-/// Whether the row's ID has moved or held the same money under other terms, as when the file was sent
+/// How much of the row's money its ID has moved or held under other terms, as when the file was sent
 /// before with another choice of `--references`. Whoever is told that it is not paid may pay it twice.
-async fn has_twin(client: &Client, row: &PaymentStep) -> Result<bool, CallError> {
-    match client.look_up_payment(row.payment.id).await {
-        Ok(found) => Ok(found.is_some_and(|it| {
-            it.terms.payment.first_leg() == row.payment.first_leg()
-                && matches!(it.state().outcome, StepOutcome::Settled | StepOutcome::Held)
-        })),
-        Err(ReadError::Refused(_)) => Ok(false),
-        Err(ReadError::NoAnswer(error)) => Err(error.into()),
-        Err(ReadError::LedgerChanged(change)) => Err(change.into()),
-    }
+async fn amount_of_twin(client: &Client, row: &PaymentStep) -> Result<Option<Amount>, CallError> {
+    let found = paid_or_held(client, *row).await?;
+    let twin = found.filter(|it| it.terms.payment.first_leg() == row.payment.first_leg());
+    Ok(twin.map(|it| it.state().amount))
 }
 
 /// A file has no holds, so each of its answers can be told as a plain transfer's.

@@ -9,7 +9,7 @@ use std::io::{BufWriter, Seek, Write};
 use anyhow::{Context, Result};
 use api::{TransferResult, admin_json};
 use client::NoAnswer;
-use ledger::{Outcome, Timestamp};
+use ledger::{Amount, Outcome, Timestamp};
 use serde_json::json;
 use service::{Reply, RetryReason};
 use tempfile::SpooledTempFile;
@@ -34,6 +34,7 @@ enum Fate {
     Resent,
     Declined,
     OtherTerms,
+    PartlyPaid,
     Conflict,
     Forbidden,
     Unapproved,
@@ -42,12 +43,17 @@ enum Fate {
 }
 
 impl Fate {
-    const ALL: [(Self, &str, &str); 10] = [
+    const ALL: [(Self, &str, &str); 11] = [
         (Self::New, "new", "paid by this run"),
         (Self::Replayed, "replayed", "already paid before this run"),
         (Self::Resent, "resent", "paid once, by this run or an earlier one (an answer was lost)"),
         (Self::Declined, "declined", "not paid, and never will be under these IDs"),
         (Self::OtherTerms, "other_terms", TWIN),
+        (
+            Self::PartlyPaid,
+            "partly_paid",
+            "held, and then posted in part; each row names that part",
+        ),
         (Self::Conflict, "conflict", "not paid: other transfers have these IDs"),
         (Self::Forbidden, "forbidden", "not paid: the debit account is not yours, or is not open"),
         (Self::Unapproved, "unapproved", "not paid: a second operator must approve; see --propose"),
@@ -109,15 +115,27 @@ impl Tally {
             self.no_answer.get_or_insert(error);
             Reply::Retry(RetryReason::OutcomeUnknown)
         });
-        self.count_as(Fate::of(&reply, was_resent), row, reply)
+        self.count_as(Fate::of(&reply, was_resent), row, reply, None)
     }
 
     /// Counts a row that got `conflict`, although its ID has the same accounts and amount.
-    pub fn count_twin(&mut self, row: Row) -> Result<()> {
-        self.count_as(Fate::OtherTerms, row, Reply::Conflict)
+    pub fn count_twin(&mut self, row: Row, paid: Amount) -> Result<()> {
+        if paid == row.1.payment.first_leg().amount {
+            return self.count_as(Fate::OtherTerms, row, Reply::Conflict, Some(TWIN.into()));
+        }
+        let message =
+            format!("{} of it is paid, and the rest is neither paid nor held", paid.get());
+        self.count_as(Fate::PartlyPaid, row, Reply::Conflict, Some(message))
     }
 
-    fn count_as(&mut self, fate: Fate, (line, step): Row, reply: Reply) -> Result<()> {
+    /// `message` replaces the reply's own.
+    fn count_as(
+        &mut self,
+        fate: Fate,
+        (line, step): Row,
+        reply: Reply,
+        message: Option<String>,
+    ) -> Result<()> {
         let (transfer, is_first) = (step.payment.first_leg(), self.totals.is_empty());
         let total = self.totals.entry(fate).or_default();
         total.rows += 1;
@@ -128,15 +146,14 @@ impl Tally {
 
         let id = text::of_id(transfer.id);
         let mut result = TransferResult::new(Some(id.clone()), reply);
-        if fate == Fate::OtherTerms {
-            result.message = Some(TWIN.into());
-        }
+        let remark = message.as_ref().map(|it| format!(": {it}")).unwrap_or_default();
+        result.message = message.or(result.message);
         if self.is_json && !self.is_dry_run {
             let comma = if is_first { "" } else { "," };
             write!(self.details, "{comma}{}", serde_json::to_string(&result)?)
         } else if !self.is_json && !fate.is_success() && fate != Fate::NotStarted {
             let reason = result.reason.unwrap_or_default().replace('_', " ");
-            writeln!(self.details, "{id}: {} ({reason}) on line {line}", result.outcome)
+            writeln!(self.details, "{id}: {} ({reason}) on line {line}{remark}", result.outcome)
         } else {
             Ok(())
         }

@@ -1,0 +1,22 @@
+# clients-174: A stopped batch's lookups blocked reads after the limit was raised, and starved the file's next part
+
+**Status:** Fixed, but a stopped file can still time out under a very low limit.
+
+**Found by:** A model that tested `8eb05ddc` from outside.
+
+## How it showed
+After one stopped batch at 10 reads a second, a node refused the member's reads for 100 s, although the limit was raised to 100,000.
+At 50 a second, each run of a file of 1,200 rows said that 200 rows which it never sent may have been paid.
+
+## Cause
+The debt of [clients-152](clients-152-a-stopped-batch-never-ends-under-a-limit-on-reads.md) is stored as a time at the old rate. The command counted a failed lookup as an unknown outcome.
+
+## Fix
+A change of the limit ends the debt. Rows after the stop that cannot be looked up are reported as not started, like those of later parts.
+
+## Tests
+`a_debt_ends_when_the_limit_changes_and_not_when_it_is_repeated` and `rows_after_a_stop_that_cannot_be_looked_up_are_not_called_possibly_paid`.
+
+## Cost
+A change of a limit grants one second's burst. A run whose lookups time out still has exit status 2. A rerun that reaches a node which is still in debt can time out in its first part, and then rightly calls those rows unknown.
+The way out is to wait or to raise the limit. Replays of used IDs put the limit on transfers in debt in the same way.
