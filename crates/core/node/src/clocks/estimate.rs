@@ -47,6 +47,12 @@ impl Estimate {
         let (median, _) =
             middle(clocks.iter().filter(is_prompt)).filter(|&(_, count)| count >= 2)?;
         let mut estimate = Self { earliest: median, latest: median };
+        // Of only two clocks, nothing shows which is wrong.
+        if let [_, later] = clocks[..]
+            && !later.agrees_with(median)
+        {
+            estimate = estimate.with(later.time);
+        }
         for is_own in [true, false] {
             let site = clocks.iter().filter(|it| it.is_in_own_site == is_own);
             if site.clone().all(|it| !it.agrees_with(median))
@@ -108,7 +114,7 @@ impl Doubt {
         let seconds = self.span.width_ms() / 1_000;
         match self.cause {
             Cause::SitesDisagree => format!(
-                "the two sites' clocks to agree; they are {seconds} s apart, so holds, and steps whose time may have passed, get retry"
+                "the clocks to agree; they are {seconds} s apart, so holds, and steps whose time may have passed, get retry"
             ),
             Cause::ClocksJumped => format!(
                 "the clocks to be set right; most have jumped by {seconds} s, so holds, and steps whose time may have passed, get retry. If they are right, restart two data nodes"

@@ -57,6 +57,16 @@ fn one_wrong_clock_moves_the_time_by_a_bounded_amount() {
 }
 
 #[test]
+fn the_only_two_clocks_leave_all_the_time_between_them_in_doubt() {
+    let slow = RIGHT - 3_600_000;
+    for readings in [[RIGHT, slow], [slow, RIGHT]] {
+        let span = clocks(&readings).doubt(Time::ZERO).map(|it| it.span);
+        assert_eq!(span, Some(Estimate { earliest: Timestamp(slow), latest: Timestamp(RIGHT) }));
+    }
+    assert_eq!(clocks(&[RIGHT, RIGHT, slow]).doubt(Time::ZERO), None);
+}
+
+#[test]
 fn a_jump_of_the_leaders_monotonic_clock_does_not_move_the_time() {
     let (mut clocks, jumped) = (clocks(&[RIGHT; 3]), Time::from_millis(800));
     clocks.note_own(LEADER, Timestamp(RIGHT), jumped);
@@ -289,6 +299,15 @@ fn a_pause_in_which_the_monotonic_clock_stands_still_gives_no_early_time() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "holds wait")]
+    fn one_slow_clock_that_is_all_that_is_heard_of_its_site_delays_nothing() {
+        let heard =
+            |time, is_in_own_site| Heard { time: Timestamp(time), slack_ms: None, is_in_own_site };
+        let clocks = [vec![heard(RIGHT, true); 3], vec![heard(RIGHT - 5_000, false)]].concat();
+        assert!(!Estimate::of(clocks, Timestamp(0)).unwrap().is_disputed(), "holds wait");
+    }
 
     #[test]
     #[should_panic(expected = "the time is off by")]
