@@ -41,8 +41,8 @@ scripts![
     recovery_does_not_pay_a_transfer_that_was_declined_while_the_witness_was_down,
     second_recovery_does_not_pay_a_transfer_that_was_declined_before_the_first,
     recovery_keeps_a_last_entry_that_the_lost_site_took_over,
-    recovery_without_the_witness_keeps_a_settlement_that_both_sites_had,
-    recovery_without_the_witness_keeps_a_decline_that_both_sites_had,
+    recovery_without_the_witness_keeps_a_settlement_that_both_sites_had: ProductionRoles,
+    recovery_without_the_witness_keeps_a_decline_that_both_sites_had: ProductionRoles,
 ];
 
 fn recovery_does_not_pay_a_transfer_that_the_lost_site_declined(world: &mut World) {
