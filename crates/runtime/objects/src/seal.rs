@@ -117,6 +117,19 @@ impl Cipher {
         Err(if conflicts { Fault::Conflict } else { Fault::Damaged })
     }
 
+    /// Takes each block from the first copy in which it is authentic. The result must still be compared with
+    /// every copy, because they may be of different histories.
+    pub fn piece_together<'a>(&self, copies: impl Iterator<Item = &'a Bytes>) -> Option<Bytes> {
+        let copies = copies.filter(|copy| copy.len() as u64 == OBJECT_LEN);
+        let copies: Vec<Vec<_>> = copies.map(|copy| blocks(copy).collect()).collect();
+        let authentic = |number: u64| {
+            let mut found = copies.iter().map(|blocks| blocks[number as usize]);
+            found.find(|block| self.open_block(number, block).is_some())
+        };
+        let object: Option<Vec<_>> = (0..CONTENT_LEN / BLOCK_LEN).map(authentic).collect();
+        Some(object?.concat().into())
+    }
+
     fn open_block(&self, number: u64, sealed: &[u8]) -> Option<Vec<u8>> {
         let mut block = sealed.to_vec();
         let len = self.0.open_in_place(nonce(number), Aad::empty(), &mut block).ok()?.len();

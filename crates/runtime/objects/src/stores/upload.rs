@@ -32,7 +32,7 @@ impl Stores {
     }
 
     /// Reads every store's copy whole, and replaces those that are missing or damaged with an intact
-    /// one. Returns how many it replaced.
+    /// one, or else with one made of their intact blocks. Returns how many it replaced.
     pub fn mend(&self, name: Name) -> Result<usize, Error> {
         let cipher = self.key.cipher(name);
         // A store that is full or read-only must still do as a source, so only an unlabelled one is claimed here.
@@ -45,7 +45,8 @@ impl Stores {
             self.copy_in(backend, name).await
         });
         let is_intact = |copy: &&Bytes| cipher.open(&(0..CONTENT_LEN), copy).is_ok();
-        match copies.iter().flatten().find(is_intact).cloned() {
+        let intact = copies.iter().flatten().find(is_intact).cloned();
+        match intact.or_else(|| cipher.piece_together(copies.iter().flatten())) {
             Some(object) => self.spread(name, &object, copies),
             None => {
                 let faults = copies.into_iter().map(|copy| copy.and(Err::<(), _>(Fault::Damaged)));

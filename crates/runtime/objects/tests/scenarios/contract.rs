@@ -26,6 +26,7 @@ macro_rules! tests {
         crate::contract::tests!($(#[$attribute])? $setup, any_part_reads_as_it_was_uploaded);
         crate::contract::tests!($(#[$attribute])? $setup, a_spoilt_object_is_never_data_and_is_mended);
         crate::contract::tests!($(#[$attribute])? $setup, another_history_is_never_overwritten);
+        crate::contract::tests!($(#[$attribute])? $setup, copies_that_are_damaged_apart_mend_each_other);
         crate::contract::tests!($(#[$attribute])? $setup, a_wiped_store_is_refilled);
     };
     ($(#[$attribute:meta])? $setup:ident, $promise:ident) => {
@@ -89,6 +90,36 @@ pub fn a_spoilt_object_is_never_data_and_is_mended(pair @ Pair { stores, .. }: &
     check("another partition's", &|it| *it = sealed_as(Series { partition: 4, ..SERIES }.name(0)));
     let successor = Series { ledger: Uuid::from_u128(2), ..SERIES };
     check("another ledger's", &|it| *it = sealed_as(successor.name(0)));
+}
+
+pub fn copies_that_are_damaged_apart_mend_each_other(pair @ Pair { stores, .. }: &Pair) {
+    let (name, mut bytes) = (SERIES.name(0), segment(0));
+    let files = pair.files(name);
+    let sealed = |bytes: &[u8]| {
+        stores.upload(name, bytes).unwrap();
+        let object = fs::read(&files[0]).unwrap();
+        files.iter().for_each(|file| fs::remove_file(file).unwrap());
+        object
+    };
+    let right = sealed(&bytes);
+    bytes[1_000_000] ^= 1;
+    let other_history = sealed(&bytes);
+    let spoil = |mut copies: [Vec<u8>; 2]| {
+        for ((file, copy), at) in files.iter().zip(&mut copies).zip([5_000_000, 5_200_000]) {
+            copy[at] ^= 1;
+            fs::write(file, copy).unwrap();
+        }
+        copies
+    };
+    let stored = || files.each_ref().map(|file| fs::read(file).unwrap());
+
+    let spoilt = spoil([right.clone(), other_history]);
+    assert_eq!(faults(stores.mend(name)), [at("a", Damaged), at("b", Conflict)]);
+    assert!(stored() == spoilt, "two histories were mixed");
+
+    spoil([right.clone(), right.clone()]);
+    assert_eq!(stores.mend(name), Ok(2));
+    assert!(stored().iter().all(|copy| *copy == right));
 }
 
 pub fn another_history_is_never_overwritten(pair @ Pair { stores, .. }: &Pair) {
