@@ -55,6 +55,7 @@ scripts![
     site_that_has_just_died_gets_no_grant,
     dead_voters_do_not_make_their_site_slow,
     evicted_site_need_not_wait_once_the_other_is_slow: ProductionRoles,
+    site_with_unevenly_slow_disks_is_evicted_as_soon: ProductionRoles,
 ];
 
 const READ_EVERY: Duration = ms(10);
@@ -142,6 +143,14 @@ fn queue_between_the_sites_grows_until_one_is_evicted(world: &mut World) {
 
 fn site_with_slow_disks_is_evicted(world: &mut World) {
     expect_eviction_for_slow_disks(world, 1);
+}
+
+/// b1 is over three times as fast as its neighbours, but its vote would not bring commits under the threshold.
+fn site_with_unevenly_slow_disks_is_evicted_as_soon(world: &mut World) {
+    let (best, others) = (world.rng.millis(105..=120), world.rng.millis(400..=450));
+    world.slow_disks(B - B1, others);
+    world.slow_disks(B1, best);
+    world.expect_eviction(Some(Site::B), "to write faster", others + ms(200));
 }
 
 /// Slow writes look the same as a stall that will pass, so an answer waits for those that it needs, until the eviction.

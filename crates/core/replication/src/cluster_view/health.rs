@@ -356,7 +356,7 @@ impl ClusterView {
             return link_late_for >= EVICT_AFTER || verdict::is_link_failing(members, threshold);
         }
         self.health.too_slow[site as usize].length()
-            >= match verdict::has_a_fast_node(members, site) {
+            >= match verdict::has_a_fast_node(members, site, threshold) {
                 true => EVICT_DESPITE_A_FAST_NODE_AFTER,
                 false => EVICT_AFTER,
             }

@@ -34,6 +34,11 @@ impl Member {
         !self.is_excluded && !self.report.is_catching_up
     }
 
+    /// Whether none of its own parts reaches the threshold for evicting a site.
+    fn is_under(&self, threshold: Duration) -> bool {
+        LOCAL.iter().all(|&part| u128::from(self.report[part].peak_ms) < threshold.as_millis())
+    }
+
     /// The greatest mean delay among `parts`.
     fn delay(&self, parts: &[Part]) -> u64 {
         parts.iter().map(|&part| self.report[part].mean_us).max().unwrap_or(0).into()
@@ -118,9 +123,7 @@ pub fn is_too_slow(
     let is_link_late = is_link_late(members);
     let flaps = is_link_late && members.iter().any(|it| it.report.link_flaps);
     // A change of leader takes several writes, so it stops commits for long even on disks that are under the threshold.
-    let is_under = |it: &&Member| {
-        LOCAL.iter().all(|&part| u128::from(it.report[part].peak_ms) < threshold.as_millis())
-    };
+    let is_under = |it: &&Member| it.is_under(threshold);
     let is_over = |site| at(site).filter(|it| it.is_current).filter(is_under).count() < 2;
     // Early in a stall that both sites share, the one that met it first has by far the greater mean.
     let is_site_late = second_best(members, site) >= Some(NOTICEABLE_US)
@@ -180,11 +183,12 @@ pub fn is_link_failing(members: &[Member], threshold: Duration) -> bool {
     is_link_late(members) && members.iter().any(fails)
 }
 
-/// Whether one of the site's nodes is far faster than its slowest, and so could take over a vote.
-pub fn has_a_fast_node(members: &[Member], site: Site) -> bool {
+/// Whether one of the site's nodes is under the threshold and far faster than its slowest, and so could take
+/// over a vote.
+pub fn has_a_fast_node(members: &[Member], site: Site, threshold: Duration) -> bool {
     let own = members.iter().filter(|it| it.site == site && it.is_current && it.is_judged());
-    let delays = own.map(|it| it.delay(CAUSES));
-    let extremes = delays.clone().min().zip(delays.max());
+    let best = own.clone().filter(|it| it.is_under(threshold)).map(|it| it.delay(CAUSES)).min();
+    let extremes = best.zip(own.map(|it| it.delay(CAUSES)).max());
     extremes.is_some_and(|(best, worst)| worst >= NOTICEABLE_US && GAIN_MIN * best < worst)
 }
 
