@@ -20,3 +20,4 @@ A witness that is empty or admits a loss completes no poll while a site has rest
 
 ## Cost
 If the witness's disk is destroyed and a site restarts or freezes before the empty witness has rejoined, the ledger needs a recovery, and so a new ID.
+At first a half-written sector cost the same: see [replication-115](replication-115-half-a-sector-at-the-witness-needed-a-recovery.md).

@@ -37,6 +37,7 @@ type Lab struct {
 	recoveries            int
 	processes             Processes
 	ledgerEnds            sync.Map // for each ledger ID, when the disaster that ended it began
+	interrupted           sync.Map // the targets that have been stopped, paused or exchanged
 
 	needsCleanLogs bool // whether the faults give no node a reason to report an error or damage
 }
@@ -124,6 +125,9 @@ func (l *Lab) try(words ...string) CommandResult { return l.tryWithin(l.commandM
 func (l *Lab) tryWithin(limit time.Duration, words ...string) CommandResult {
 	l.log(words...)
 	l.expectExits(words)
+	if len(words) > 1 && slices.Contains(strings.Fields("kill stop pause wipe add remove replace"), words[0]) {
+		l.interrupted.Store(words[1], true)
+	}
 	result := meridianWithin(limit, slices.Concat([]string{"lab"}, words, []string{"--dir", l.dir})...)
 	if result.Status != 0 {
 		l.log("failed:", fmt.Sprintf("%q", result.Stderr))

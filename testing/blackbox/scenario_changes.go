@@ -137,5 +137,9 @@ func (r *Round) undoOrders() bool {
 			r.begin("drain", node.Name, "--undo")
 		}
 	}
-	return r.status().isReady() && len(seen.Waiting) == 0
+	isDone := r.status().isReady() && len(seen.Waiting) == 0
+	if isDone {
+		r.forgetInterruptions()
+	}
+	return isDone
 }

@@ -75,6 +75,7 @@ func injectRandomRounds(d *Scene) {
 		if d.random.IntN(4) == 0 || time.Since(since) >= length() {
 			hasWiped = false
 			d.insist("normal", 150*time.Second, func() bool { return d.status().isReady() })
+			d.forgetInterruptions()
 		}
 	}
 }
@@ -155,8 +156,9 @@ func (d *Scene) wipe(name string) {
 func (d *Scene) unmountedWitness() string { return d.data("witness") + ".unmounted" }
 
 // mountTheWitnessIfAsked follows the runbook. It fails the run unless `wipe` has taken that disk away.
+// It does nothing unless a site has restarted or frozen, so a needless wait fails the run too.
 func (d *Scene) mountTheWitnessIfAsked() {
-	if slices.ContainsFunc(d.status().Waiting, func(it string) bool { return strings.HasPrefix(it, "the witness's own disk") }) {
+	if d.hasInterruptedASite() && slices.ContainsFunc(d.status().Waiting, func(it string) bool { return strings.HasPrefix(it, "the witness's own disk") }) {
 		d.try("kill", "witness")
 		d.log("earlier-disk", "witness")
 		check(os.RemoveAll(d.data("witness")))
@@ -165,9 +167,28 @@ func (d *Scene) mountTheWitnessIfAsked() {
 	}
 }
 
+// hasInterruptedASite says whether two machines of one site have been interrupted since the cluster was last normal.
+func (l *Lab) hasInterruptedASite() bool {
+	count := map[byte]int{}
+	for key := range l.interrupted.Range {
+		target := key.(string)
+		if count[target[0]]++; count[target[0]] >= 2 || slices.Contains([]string{"a", "b", "all"}, target) {
+			return true
+		}
+	}
+	return false
+}
+
+// forgetInterruptions is for a cluster that is normal again, and so has no more right to the witness's earlier disk.
+func (d *Scene) forgetInterruptions() {
+	d.interrupted.Clear()
+	check(os.RemoveAll(d.unmountedWitness()))
+}
+
 // killTheSentinel kills the child process that closes a node's sockets when the node dies.
 func (l *Lab) killTheSentinel(name string) {
 	l.log("kill-the-sentinel", name)
+	l.interrupted.Store(name, true)
 	for _, list := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", readClusterFile(l.file()).node(name).Pid))) {
 		children, _ := os.ReadFile(list) // The thread may have ended.
 		for _, child := range strings.Fields(string(children)) {

@@ -176,7 +176,22 @@ impl World<'_> {
         let asks = |node: &node::Node| {
             node.status().waiting_for.iter().any(|it| it.starts_with("the witness's own disk"))
         };
+        // The status is not taken at its word, so that a needless wait fails the run.
+        let has_restarted = |site: Nodes, partition| {
+            let nodes = (site & self.running()) - self.outsiders();
+            let replicas = nodes.iter().filter_map(|node| self.replica(node, partition));
+            replicas.filter(|it| it.admitted).count() <= 1
+        };
+        let may_hide_commits = |partition| {
+            let log =
+                self.machine(W.id()).disk.contents.logs.get(&crate::invariants::group(partition));
+            let is_empty = stored_ballot(log.map(|log| &log.state[..]), true).0 == 0;
+            (is_empty || self.view(W.id()).grant.number > 0)
+                && [A, B].into_iter().any(|site| has_restarted(site, partition))
+        };
         self.bad_disks().has(W.id())
+            && self.running().has(W.id())
+            && self.partitions().any(may_hide_commits)
             && self.running().iter().filter_map(|it| self.node(it)).any(asks)
     }
 

@@ -61,8 +61,11 @@ pub fn site_without_record(
     let group_config = cluster.group_config(group);
     let (_, witness) =
         cluster.live_statuses(group_config.all() - group_config.data(), group).next()?;
+    // A damaged log has lost positions, but not the grant. If the newest log has closed that, or none was ever
+    // given, it has everything that a site has committed alone.
+    let are_grants_closed = (1..=newest.closed + 1).contains(&witness.closing);
     let is_record_lost = !witness.rejoined
-        && (witness.term == 0 || witness.lost_end.is_some())
+        && (witness.term == 0 || witness.lost_end.is_some() && !are_grants_closed)
         && !is_first_start(cluster, newest)
         && cluster.tuning().keeps(Rule::WitnessRecord);
     let rejoined = cluster.data_statuses(group).filter(|(_, it)| it.rejoined);

@@ -64,6 +64,7 @@ impl Replicator {
                         durable_hash,
                         lost_end,
                         heard_commit,
+                        closing,
                         ..
                     } = *status.as_deref()?;
                     let believed = ReplicaStatus {
@@ -75,6 +76,7 @@ impl Replicator {
                         // These can only hold up service, as the claim of an empty disk can.
                         lost_end: lost_end.map(|_| UNKNOWN_END),
                         heard_commit,
+                        closing,
                         ..ReplicaStatus::default()
                     };
                     is_plausible(group, term).then(|| believed.into())

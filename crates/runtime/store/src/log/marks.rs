@@ -42,6 +42,10 @@ impl Marks {
         Ok(Self { completed, node_state: copy.filter(|it| !it.payload.is_empty()) })
     }
 
+    pub fn has_node_state(&self) -> bool {
+        self.node_state.is_some()
+    }
+
     /// The newer of the log's own record of the node's state and the copy. It fails as damaged if both
     /// are from before the write `needed`.
     pub fn node_state(

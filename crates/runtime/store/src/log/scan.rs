@@ -102,6 +102,11 @@ impl Scan {
         if was_truncated && newest.is_none() && !all.iter().all(|it| it.is_unused) {
             return Err(damage("none of the log's writes can be read"));
         }
+        // A witness that admits a loss still vouches for its grant, but the lost writes may have had a later one.
+        let is_witness = manifest.groups.values().all(|it| it.indexes == (0..0));
+        if was_truncated && is_witness && manifest.node_state.is_some() && !marks.has_node_state() {
+            return Err(damage("the log's end and the second copy of the grant are both lost"));
+        }
         let node_state =
             marks.node_state(newest.and_then(|it| it.node_state.clone()), manifest.node_state)?;
 
