@@ -104,6 +104,12 @@ impl Statements {
         Arc::ptr_eq(&self.carried(), &self.saved.lock().unwrap_or_else(PoisonError::into_inner))
     }
 
+    /// A recovery believes only the statements, so no write of the policy may overtake them, whoever makes it.
+    pub fn save_before(self: &Arc<Self>, policy: &PolicyFile) {
+        let statements = self.clone();
+        policy.save_first(move || statements.save());
+    }
+
     /// Waits for the disk. One that is really failing will stop the node at its next log write.
     pub fn save(&self) {
         let _saving = self.saving.lock().unwrap_or_else(PoisonError::into_inner);
@@ -205,6 +211,26 @@ mod tests {
         witness.save();
         assert!(witness.are_saved());
         assert_eq!(start(&cluster, "witness").carried().len(), 1);
+    }
+
+    #[test]
+    fn the_witness_saves_no_policy_that_it_could_not_prove_after_a_crash() {
+        let dir = tempfile::tempdir().unwrap();
+        let [cluster, _] = two_ledgers(dir.path());
+        let witness = Arc::new(start(&cluster, "witness"));
+        let file = PolicyFile::open(&dir.path().join("witness")).unwrap();
+        witness.save_before(&file);
+        let stolen = Certificate::load(&cluster.node("b3").unwrap().cert).unwrap().serial;
+        let amendment = Amendment { revoke: vec![stolen], ..Amendment::default() };
+        file.enforce(|policy| {
+            policy.amend(amendment, Stamp { at_ms: 0, by: Default::default() });
+        });
+        witness.carry(&start(&cluster, "a1").sign(file.current(), None), &file.current());
+
+        assert!(file.save().unwrap().is_revoked(stolen));
+        let restarted = start(&cluster, "witness");
+        let proven = restarted.verify_all(&restarted.carried(), &Policy::default());
+        assert!(proven.into_iter().any(|it| it.policy.is_revoked(stolen)));
     }
 
     #[test]

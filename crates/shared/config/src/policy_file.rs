@@ -7,7 +7,7 @@
 //! The file also has the notes that wait for the audit log, so no change is saved without its note.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::{fs, io};
 
 use ledger::Note;
@@ -48,6 +48,7 @@ pub struct PolicyFile {
     unrecorded: watch::Sender<Vec<Note>>,
     /// What is known to be on disk. This lock is held throughout a write.
     saved: Mutex<Contents>,
+    save_proof: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl PolicyFile {
@@ -69,7 +70,13 @@ impl PolicyFile {
         };
         let Contents { policy, unrecorded } = saved.clone();
         let (current, unrecorded) = (watch::Sender::new(policy), watch::Sender::new(unrecorded));
-        Ok(Self { path, current, unrecorded, saved: saved.into() })
+        Ok(Self { path, current, unrecorded, saved: saved.into(), save_proof: OnceLock::new() })
+    }
+
+    /// Has every write begin with this, after it has chosen what to write. A policy that is reported as saved is
+    /// then never ahead of what proves it.
+    pub fn save_first(&self, proof: impl Fn() + Send + Sync + 'static) {
+        self.save_proof.get_or_init(|| Box::new(proof));
     }
 
     pub fn current(&self) -> Arc<Policy> {
@@ -151,6 +158,7 @@ impl PolicyFile {
         let contents =
             Contents { policy: policy.clone(), unrecorded: self.unrecorded.borrow().clone() };
         if contents != *saved {
+            self.save_proof.get().inspect(|save| save());
             replace(&self.path, &encode(&contents), PUBLIC)?;
             *saved = contents;
         }
