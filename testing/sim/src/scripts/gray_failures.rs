@@ -56,6 +56,7 @@ scripts![
     dead_voters_do_not_make_their_site_slow,
     evicted_site_need_not_wait_once_the_other_is_slow: ProductionRoles,
     site_with_unevenly_slow_disks_is_evicted_as_soon: ProductionRoles,
+    one_stall_beside_a_slightly_slow_link_evicts_nothing: ProductionRoles,
 ];
 
 const READ_EVERY: Duration = ms(10);
@@ -175,6 +176,16 @@ fn one_stall_of_a_site_or_the_link_evicts_nothing(world: &mut World) {
     let stall = world.rng.millis(100..=115);
     world.impair(A, B, Impairment::Flapping(world.rhythm(stall, ms(9000))));
     world.expect_nothing_removed(ms(1000));
+}
+
+/// The link has been late for long, but it is not what stops the commits.
+fn one_stall_beside_a_slightly_slow_link_evicts_nothing(world: &mut World) {
+    let (delay, stall) = (world.rng.millis(15..=25), world.rng.millis(350..=450));
+    world.impair(A, B, world.queue(delay, Duration::ZERO));
+    world.expect_nothing_removed(ms(2000));
+    (B & world.setup.nodes).iter().for_each(|it| world.hang_disk(it, stall));
+    let seen = world.watch(ms(2000));
+    check!(world.grant(W).number == 0, "one stall has cost the second copy: {seen:?}");
 }
 
 /// Commits stop until the failure timeout has passed and another node leads.

@@ -351,7 +351,7 @@ impl ClusterView {
         if !link_late_for.is_zero() && self.is_poorly_heard(site.other()) {
             return false;
         }
-        if verdict::is_link_late(members) {
+        if verdict::is_link_late(members) && !verdict::do_disks_outweigh_the_link(members) {
             // Answers are slow long before a growing queue reaches the threshold, and that time counts.
             return link_late_for >= EVICT_AFTER || verdict::is_link_failing(members, threshold);
         }

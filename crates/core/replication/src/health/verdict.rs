@@ -172,6 +172,14 @@ pub fn is_link_late(members: &[Member]) -> bool {
         && Site::BOTH.into_iter().all(|site| running_at(site) >= 2)
 }
 
+/// Whether two disks of one site hold commits up for longer than a steady link does. That may be a stall which passes.
+pub fn do_disks_outweigh_the_link(members: &[Member]) -> bool {
+    let link = members.iter().map(|it| it.report[Part::Link].peak_ms).max().unwrap_or(0);
+    let slower = || members.iter().filter(|it| it.report[Part::Disk].peak_ms > link);
+    members.iter().all(|it| !it.report.link_flaps)
+        && Site::BOTH.into_iter().any(|site| slower().filter(|it| it.site == site).count() >= 2)
+}
+
 /// Whether the link is more than slow: it falls silent, or its round trips are twice the threshold. A failover
 /// is then near anyway, and would cost a longer pause than an eviction.
 pub fn is_link_failing(members: &[Member], threshold: Duration) -> bool {
