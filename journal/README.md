@@ -55,6 +55,9 @@ These ten decisions explain the system, and are best read in this order.
 - [247 A new machine votes before it has the old history](decisions/247-a-new-machine-votes-before-it-has-the-history.md)
 - [248 What a returning node costs the others](decisions/248-what-a-returning-node-costs.md)
 - [303 Catching up writes less, and at an even pace](decisions/303-catching-up-writes-less-and-evenly.md)
+- [340 After a full stop, wait for whoever may know more](decisions/340-after-a-full-stop-wait-for-whoever-may-know-more.md)
+- [341 A larger quorum does not stop a cloned voter](decisions/341-a-larger-quorum-does-not-stop-a-clone.md)
+- [370 The second copy comes before a short pause](decisions/370-the-second-copy-comes-before-a-short-pause.md)
 
 ### Transfers and reads
 
@@ -77,6 +80,8 @@ These ten decisions explain the system, and are best read in this order.
 - [264 A post is sent when its hold is answered](decisions/264-timing-confirmed-payments.md)
 - [300 A live feed reads what is stable, and waits for nothing](decisions/300-live-feeds-read-what-is-stable.md)
 - [301 A post is as fast as its hold, and both cost less](decisions/301-a-post-as-fast-as-its-hold.md)
+- [355 A hold reserves room in the accounts that it will credit](decisions/355-holds-reserve-room.md)
+- [357 A node leaves its clock's jumps out, and sites that disagree give the earlier time](decisions/357-which-clocks-to-believe.md)
 
 ### Feeds, lookups, cut-offs and account changes
 
@@ -112,6 +117,9 @@ These ten decisions explain the system, and are best read in this order.
 - [307 A deletion needs only the newest checkpoint](decisions/307-a-deletion-needs-only-the-newest-checkpoint.md)
 - [308 A folder's objects are written in steps](decisions/308-a-folders-objects-are-written-in-steps.md)
 - [309 One thread makes all of a lookup's reads](decisions/309-one-thread-makes-all-of-a-lookups-reads.md)
+- [360 A record starts only where the ledger says so](decisions/360-a-record-starts-only-where-the-ledger-says.md)
+- [361 Damaged logs are pieced together by their running hashes](decisions/361-damaged-logs-are-pieced-together-by-hash.md)
+- [362 `verify` samples the IDs that do not fit in memory](decisions/362-verify-samples-the-ids-that-do-not-fit.md)
 
 ### Threads and latency
 
@@ -144,6 +152,7 @@ These ten decisions explain the system, and are best read in this order.
 - [12 Apply backpressure with a concurrency limit at each gateway](decisions/12-concurrency-limit-at-the-gateway.md)
 - [54 Share a node by fair queueing, with no default quota](decisions/54-fair-queueing-without-quotas.md)
 - [64 Shed a call that has been queued for 500 ms](decisions/64-shed-calls-queued-for-500-ms.md)
+- [365 Every command of a call passes one gate](decisions/365-every-command-passes-one-gate.md)
 
 ### The API, the clients and security
 
@@ -175,6 +184,10 @@ These ten decisions explain the system, and are best read in this order.
 - [298 What our own HTTP costs and saves](decisions/298-what-our-own-http-costs-and-saves.md)
 - [299 The time of the command line](decisions/299-the-time-of-the-command-line.md)
 - [315 The OpenAPI document is generated](decisions/315-openapi-is-generated.md)
+- [350 One rule says which replies are final](decisions/350-one-rule-says-which-replies-are-final.md)
+- [351 A CSV row is refused only if it has two readings](decisions/351-a-csv-row-is-refused-only-if-it-has-two-readings.md)
+- [352 The commands remember what they called unpaid](decisions/352-the-commands-remember-what-they-called-unpaid.md)
+- [356 The gateway tells the ledger which votes are revoked](decisions/356-revoked-votes.md)
 
 ### Operating a cluster
 
@@ -213,6 +226,8 @@ These ten decisions explain the system, and are best read in this order.
 - [141 A recovery states its loss by settlement time](decisions/141-resend-by-settlement-time.md)
 - [142 Every known loss gets a new ledger ID](decisions/142-every-known-loss-gets-a-new-ledger-id.md)
 - [143 A recovery fences the lost machines that it can reach](decisions/143-fence-the-machines-that-are-given-up.md)
+- [345 Without the witness, a recovery waits until the senders say which requests to execute](decisions/345-the-senders-decide-what-a-recovery-cannot.md)
+- [346 A ledger that follows a loss withdraws the permissions that a lost act could have ended](decisions/346-a-loss-withdraws-permissions.md)
 
 ### Testing
 
@@ -341,11 +356,13 @@ These patches are not part of the product.
 - [Hysteresis for the choice of the nearest replica](experiments/nearest-with-hysteresis/README.md)
 - [A start's threads take turns at the disk](experiments/start-in-turns/README.md)
 - [What a confirmed payment costs to execute](experiments/step-cost/README.md)
+- [# Three of the four data voters](experiments/three-of-four-voters/README.md)
+- [# Withholding the requests that their senders say were declined](experiments/withholding/README.md)
 
 ## Bugs
 
 A review of `eb8aab4` found 62 bugs, and the reviews of their fixes found more. Each file says how the bug showed, its cause, the fix, the tests and the cost.
-Those that are not fixed are among the [known issues](../docs/known-issues.md), or within [the fault model](../docs/failures.md#the-fault-model).
+Those that are not fixed are among the [known issues](../README.md#known-issues), or within [the fault model](../docs/failures.md#the-fault-model).
 
 | Bug | What happened | Status |
 |---|---|---|
@@ -407,6 +424,29 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [clients-87](bugs/clients-87-three-checks-had-been-weakened.md) | Three checks had been weakened | Fixed |
 | [clients-93](bugs/clients-93-one-large-message-set-a-member-aside-for-good.md) | One large message on a stream set its member aside for good | Fixed |
 | [clients-94](bugs/clients-94-a-connection-could-step-aside-for-ever.md) | A connection with a large request could step aside for ever | Fixed |
+| [clients-136](bugs/clients-136-the-steps-pay-a-return-or-a-hold-twice.md) | The steps for a change of ledger refunded twice, and held an invoice twice | Fixed |
+| [clients-150](bugs/clients-150-a-refused-step-settles-later.md) | A refusal was reported as final, and an earlier attempt of the same call then settled | Fixed |
+| [clients-151](bugs/clients-151-an-ordered-batch-passes-a-refusal-that-can-change.md) | An ordered batch went on past `approval_required` and `not_enabled` | Fixed |
+| [clients-152](bugs/clients-152-a-stopped-batch-never-ends-under-a-limit-on-reads.md) | Under a limit on reads, a stopped batch never got its answers | Fixed |
+| [clients-153](bugs/clients-153-a-fundings-id-passed-for-unused.md) | A funding's ID passed for unused | Fixed |
+| [clients-154](bugs/clients-154-a-logged-change-was-said-not-to-have-started.md) | A logged opening or change could be refused with a reason that means "not started" | Fixed |
+| [clients-155](bugs/clients-155-a-csv-cell-was-checked-without-its-quoting.md) | The CSV reader paid half an amount, changed references, and let a header swallow rows | Fixed |
+| [clients-156](bugs/clients-156-the-same-file-pays-a-lost-decline.md) | After a restore, `meridian batch` paid a row that it had reported as never to be paid | Fixed |
+| [clients-157](bugs/clients-157-a-members-unblock-ignored-its-id.md) | A member's `accounts unblock --id` ignored the ID, and a repeat lifted a newer block | Fixed |
+| [clients-158](bugs/clients-158-ordinary-json-was-refused.md) | A byte-order mark, or a member in quotes, was refused without its cause | Fixed |
+| [clients-159](bugs/clients-159-a-follower-never-learned-of-new-machines.md) | A Rust follower never learned of new machines, and so could not fail over | Fixed |
+| [clients-160](bugs/clients-160-asyncio-run-hung-while-a-node-was-down.md) | With the Python client, `asyncio.run` could hang while a node was down | Fixed |
+| [clients-161](bugs/clients-161-waiting-calls-took-ever-more-memory.md) | A waiting call took more memory with every retry | Fixed |
+| [clients-162](bugs/clients-162-python-took-a-key-that-it-cannot-use.md) | The Python client took a P-521 key, and could not use it | Fixed |
+| [clients-163](bugs/clients-163-the-examples-misread-a-damaged-file.md) | The example banks misread a damaged file | Fixed |
+| [clients-164](bugs/clients-164-batch-called-paid-rows-not-paid.md) | `meridian batch` called paid rows "not paid" if `--references` differed from the run that paid them | Fixed |
+| [clients-165](bugs/clients-165-an-ordered-file-was-left-unfinished-with-status-1.md) | An ordered file was left unfinished, with exit status 1 | Fixed |
+| [clients-166](bugs/clients-166-a-client-paid-an-obsolete-site-after-a-pause.md) | After a pause, all three clients paid into an obsolete site, although the new ledger had long been in reach | Fixed |
+| [clients-170](bugs/clients-170-a-lost-decline-is-paid-with-other-terms.md) | A noted decline was paid after a restore if its reference or deadline differed | Fixed |
+| [clients-171](bugs/clients-171-a-refused-opening-opens-later.md) | The Python and Java clients reported a refused opening that an earlier attempt then made | Fixed |
+| [clients-172](bugs/clients-172-a-partly-posted-hold-is-called-paid.md) | `meridian batch` called a hold that was posted in part wholly paid | Fixed |
+| [clients-173](bugs/clients-173-python-refuses-a-sound-key-file.md) | The Python client crashed on some files that hold a key and a certificate | Fixed |
+| [clients-174](bugs/clients-174-prepaid-lookups-outlast-a-raised-limit.md) | A stopped batch's lookups blocked reads after the limit was raised, and starved the file's next part | Partly fixed |
 | [epochs-1](bugs/epochs-1-recover-reports-service-too-early.md) | `recover` reported service, and the ledger then answered nothing for half a minute | Fixed |
 | [epochs-2](bugs/epochs-2-feed-reopens-a-completed-cutoff.md) | After a restore, a feed delivered a new posting of a cut-off that it had called complete | Fixed |
 | [ledger-1](bugs/ledger-1-statements-stop-each-other.md) | One statement request from each bank stopped all statements, for as long as they retried | Fixed |
@@ -414,11 +454,11 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [ledger-4](bugs/ledger-4-a-settlement-time-before-the-transfer.md) | After a freeze or a cut, a settlement time was up to a minute before the transfer was sent | Fixed |
 | [ledger-5](bugs/ledger-5-statement-shows-money-before-the-opening.md) | A statement through a cut-off showed money in an account that was opened later | Fixed |
 | [ledger-6](bugs/ledger-6-opening-balance-reaches-a-suspended-member.md) | An opening balance moved money to a suspended member | Fixed |
-| [ledger-7](bugs/ledger-7-flipped-bit-is-answered.md) | A node with one flipped bit in a balance answers from it | Fixed as far as the fault model goes |
+| [ledger-7](bugs/ledger-7-flipped-bit-is-answered.md) | A node with one flipped bit in a balance answers from it | Fixed |
 | [ledger-8](bugs/ledger-8-corrupt-epoch-number-is-believed.md) | A corrupt epoch number is believed, and stops the ledger for good | Fixed |
 | [ledger-9](bugs/ledger-9-a-leader-without-a-time-looks-healthy.md) | A leader without a second clock logged no transfer, while every node said `normal` and ready | Fixed |
 | [ledger-10](bugs/ledger-10-a-flipped-bit-makes-a-used-id-seem-new.md) | One flipped bit in the dedup window made a used ID seem new | Fixed |
-| [ledger-20](bugs/ledger-20-a-corrupt-machine-halts-a-healthy-one.md) | A machine with corrupt memory halts a healthy one | Open |
+| [ledger-20](bugs/ledger-20-a-corrupt-machine-halts-a-healthy-one.md) | A machine with corrupt memory halts a healthy one | Partly fixed |
 | [ledger-21](bugs/ledger-21-a-wrong-result-is-logged.md) | One corrupt machine gets a wrong result logged, and the runbook did not cover the wait that follows | Partly fixed |
 | [ledger-23](bugs/ledger-23-a-scan-took-new-records-for-damage.md) | A feed's scan could take a newly appended record for damage | Fixed |
 | [ledger-35](bugs/ledger-35-a-jump-of-the-monotonic-clock-moves-the-time.md) | A jump of the leader's monotonic clock put settlement times up to a second ahead | Fixed |
@@ -434,6 +474,22 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [ledger-75](bugs/ledger-75-refusals-wait-for-the-queues-deadline.md) | In an overload, some refusals wait for the queue's deadline | Fixed |
 | [ledger-90](bugs/ledger-90-a-funding-was-a-conflict-and-took-effect.md) | A funding was told of a conflict, and took effect | Fixed |
 | [ledger-91](bugs/ledger-91-a-block-was-confirmed-before-it-was-made.md) | A member's block was confirmed before it was made | Fixed |
+| [ledger-180](bugs/ledger-180-an-ordered-debit-is-declined-though-the-statement-covers-it.md) | An ordered batch declined a debit that the account's statement covers | Fixed |
+| [ledger-181](bugs/ledger-181-a-plain-transfer-overtakes-a-payment.md) | In an ordered batch, plain transfers were credited before earlier payments | Fixed |
+| [ledger-182](bugs/ledger-182-a-members-step-is-marked-as-an-operators.md) | A member's own step was marked `by_operator` | Fixed |
+| [ledger-183](bugs/ledger-183-a-payer-cancels-its-hold-by-filling-an-account.md) | A payer could cancel its hold by filling the account that takes a fee | Fixed |
+| [ledger-184](bugs/ledger-184-a-post-pays-into-an-account-that-the-payee-has-blocked.md) | A post paid into an account that the payee had blocked | Fixed |
+| [ledger-185](bugs/ledger-185-opening-a-closed-account-reports-success.md) | Opening a closed account reported success | Fixed |
+| [ledger-186](bugs/ledger-186-a-members-block-refuses-an-operators-funding.md) | A member's own block refused an operator's funding or withdrawal | Fixed |
+| [ledger-187](bugs/ledger-187-a-block-without-a-revision-acts-twice.md) | A block without `block_revision` could act twice in one call | Fixed |
+| [ledger-188](bugs/ledger-188-holds-expire-while-full-disks-refuse-their-posts.md) | Holds expired while full disks refused their posts | Fixed |
+| [ledger-192](bugs/ledger-192-wrong-clocks-decide-holds-and-deadlines.md) | Wrong clocks expired holds, declined payments, or let them settle late | Partly fixed |
+| [ledger-193](bugs/ledger-193-a-late-unblock-lifts-a-newer-block.md) | A late unblock lifted a newer block | Fixed |
+| [ledger-195](bugs/ledger-195-a-restored-statement-shows-money-before-the-opening.md) | After a restore from a backup of `eb8aab4`, a statement showed money before its account was opened | Fixed |
+| [ledger-246](bugs/ledger-246-a-refused-opening-opened-the-account.md) | An opening was refused, and the same request then opened the account | Fixed |
+| [ledger-247](bugs/ledger-247-pages-of-declines-went-back-in-time.md) | The pages of a member's declines went back in time | Fixed |
+| [ledger-289](bugs/ledger-289-one-slow-clock-of-two-lets-deadlines-pass.md) | One slow clock of only two let payments settle after their deadlines | Fixed |
+| [ledger-290](bugs/ledger-290-one-slow-clock-stops-every-hold.md) | One slow clock stops every hold, if it is all that is heard of its site | Open |
 | [liveness-1](bugs/liveness-1-old-retries-stop-all-old-lookups.md) | One member's old retries on a cold disk stopped all old lookups at that node | Fixed |
 | [liveness-2](bugs/liveness-2-a-failover-deadlocked.md) | A failover deadlocked for ever, although the site had the grant and a quorum | Fixed |
 | [liveness-3](bugs/liveness-3-a-returning-site-never-voted-again.md) | A site that returned never voted again, if only the usual leader lacked one link | Fixed |
@@ -449,7 +505,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-18](bugs/liveness-18-a-replica-below-its-floor-never-pulled.md) | A partition had no leader if only a replica below its vote floor reached a quorum | Fixed |
 | [liveness-22](bugs/liveness-22-given-up-logs-look-like-old-disks.md) | Replicas that had given up their stranded logs looked like old disks after a second power loss | Fixed |
 | [liveness-25](bugs/liveness-25-a-replica-that-missed-a-change-of-voters-never-pulled.md) | A partition had no leader if the only replica that reached a quorum had missed a change of voters | Fixed |
-| [liveness-26](bugs/liveness-26-the-witness-does-not-hear-of-a-change-of-voters.md) | A site does not take over if the witness is cut off from the only replica that knows of a change of voters | Open |
+| [liveness-26](bugs/liveness-26-the-witness-does-not-hear-of-a-change-of-voters.md) | A site does not take over if the witness is cut off from the only replica that knows of a change of voters | Fixed |
 | [liveness-27](bugs/liveness-27-a-bad-disk-stops-a-neighbours-feeds.md) | One machine's bad disk made a healthy machine refuse feeds and statements | Fixed |
 | [liveness-28](bugs/liveness-28-a-cut-off-machine-holds-its-calls.md) | A machine that was cut off from the other site held its calls for a second | Fixed |
 | [liveness-29](bugs/liveness-29-drills-miss-their-limits-while-a-node-returns.md) | Since the fixes, drills sometimes miss their limits | Open |
@@ -465,7 +521,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-60](bugs/liveness-60-a-drained-site-was-left-to-serve-alone.md) | A drained site was left to serve alone | Fixed |
 | [liveness-61](bugs/liveness-61-slow-nodes-fell-out-of-the-reserve.md) | Slow nodes fell out of the reserve's count | Fixed |
 | [liveness-62](bugs/liveness-62-a-large-slow-site-is-evicted-late.md) | A large site with slow disks is evicted late | Fixed |
-| [liveness-63](bugs/liveness-63-the-judgement-of-health-misses-three-aims.md) | The judgement of health misses three aims | Open |
+| [liveness-63](bugs/liveness-63-the-judgement-of-health-misses-three-aims.md) | The judgement of health misses three aims | Fixed |
 | [liveness-64](bugs/liveness-64-a-healthy-site-waited-beside-a-slow-one.md) | A healthy site stayed evicted beside a slow one | Fixed |
 | [liveness-65](bugs/liveness-65-one-eviction-counted-as-many-relapses.md) | One eviction counted as many relapses | Fixed |
 | [liveness-66](bugs/liveness-66-the-fast-site-was-evicted.md) | The fast site was evicted, and the slow one kept | Fixed |
@@ -481,6 +537,20 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [liveness-85](bugs/liveness-85-three-random-runs-fail.md) | Three random runs fail | Open |
 | [liveness-90](bugs/liveness-90-several-slow-disks-hide-among-busy-nodes.md) | Several slow disks hide among busy nodes | Open |
 | [liveness-91](bugs/liveness-91-waits-for-a-core-kept-a-member-on-one-thread.md) | Waits for a core kept a member on one thread | Fixed |
+| [liveness-119](bugs/liveness-119-a-short-stall-beside-a-slow-link-cost-the-second-copy.md) | Beside a slightly slow link, one short stall of a site's disks cost the second copy | Fixed |
+| [liveness-208](bugs/liveness-208-a-hung-read-holds-every-lookup.md) | A node whose reads hung stayed ready, and refused transfers | Fixed |
+| [liveness-248](bugs/liveness-248-a-full-link-dropped-commands-in-silence.md) | A full link dropped commands in silence | Fixed |
+| [liveness-249](bugs/liveness-249-a-machine-without-replicas-did-not-know-the-rules.md) | A machine without a replica took a round for each transfer of an ordered batch | Fixed |
+| [liveness-260](bugs/liveness-260-a-slow-site-never-voted-again.md) | A slow site under the threshold never voted again | Fixed |
+| [liveness-261](bugs/liveness-261-a-short-stall-cost-the-second-copy.md) | A short stall or queue cost the second copy | Fixed |
+| [liveness-262](bugs/liveness-262-each-lag-began-the-hold-down-again.md) | Each short lag began the hold-down again | Fixed |
+| [liveness-263](bugs/liveness-263-a-handover-stopped-a-lone-site.md) | A handover by choice stopped a lone site | Fixed |
+| [liveness-264](bugs/liveness-264-a-statement-froze-the-witness.md) | A change of policy froze a witness whose disk hung | Fixed |
+| [liveness-265](bugs/liveness-265-late-answers-to-a-survey-were-dropped.md) | Restarted nodes never connected over a slow or thin link | Fixed |
+| [liveness-266](bugs/liveness-266-handovers-failed-on-slow-disks.md) | Planned handovers failed on slow disks | Fixed |
+| [liveness-267](bugs/liveness-267-the-grant-went-to-a-failing-uplink.md) | The grant went to the site whose uplink was failing | Fixed |
+| [liveness-268](bugs/liveness-268-a-clock-past-the-certificates-cut-a-node-off.md) | A clock past the certificates' expiry cut its node off | Fixed |
+| [liveness-288](bugs/liveness-288-slow-disks-pause-the-ledger-for-a-second.md) | A site's slow disks can pause the ledger for 1.1 s | Open |
 | [membership-1](bugs/membership-1-two-witnesses-grant-both-sites.md) | With a cloned or reinstalled witness beside the old one, both sites got the grant | Fixed |
 | [membership-2](bugs/membership-2-move-deletes-the-only-copy.md) | A move went on during a link cut, and deleted its site's only copy of a transfer | Fixed |
 | [membership-3](bugs/membership-3-empty-disk-never-joins.md) | After a hardware refresh, a node that lost its disk never joined again | Fixed |
@@ -568,6 +638,17 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [operations-102](bugs/operations-102-a-recovery-can-miss-a-wrong-result.md) | A recovery misses a wrong result unless every partition has that epoch's receipt | Fixed |
 | [operations-103](bugs/operations-103-twelve-starved-nodes-collapse.md) | Twelve nodes that share too few cores collapse in an overload | Open |
 | [operations-107](bugs/operations-107-a-failed-backup-raised-no-alert.md) | A failed backup raised no alert | Fixed |
+| [operations-130](bugs/operations-130-recover-takes-a-refusal-for-death.md) | `recover` gave up a serving site whose nodes refused its certificate | Fixed |
+| [operations-131](bugs/operations-131-a-sealed-survivor-ends-the-checks.md) | One sealed survivor turned off the checks of `recover` | Fixed |
+| [operations-132](bugs/operations-132-a-backup-records-old-addresses.md) | `restore` overlooked machines that had moved | Fixed |
+| [operations-133](bugs/operations-133-a-damaged-file-counts-as-absent-in-a-backup.md) | A damaged manifest or certificate counted as absent | Fixed |
+| [operations-134](bugs/operations-134-doubtful-steps-are-not-listed.md) | The list of doubtful transfers lacked every payment with a term, and was not synced | Fixed |
+| [operations-135](bugs/operations-135-a-resent-payment-reaches-another-bank.md) | After a loss, a resent payment could reach another bank, and a member's block was gone | Partly fixed |
+| [operations-139](bugs/operations-139-an-interrupted-full-backup-starts-over.md) | An interrupted backup started over, if the cluster did not continue from the last one | Fixed |
+| [operations-140](bugs/operations-140-two-backups-cancel-each-other.md) | Two backups at once cancelled each other's cuts | Fixed |
+| [operations-141](bugs/operations-141-a-site-of-the-earlier-release-is-never-told.md) | A site that was given up amid an upgrade never learned of its successor | Fixed |
+| [operations-146](bugs/operations-146-a-block-is-listed-as-an-unblock.md) | A recovery listed a member's block as an unblock | Fixed |
+| [operations-287](bugs/operations-287-a-slow-backup-is-audited-twice.md) | A backup that needed a second cut was audited as two | Fixed |
 | [promises-1](bugs/promises-1-power-loss-without-one-machine.md) | After a power loss, the cluster resumed without an acknowledged transfer, and its money was spent twice | Fixed |
 | [promises-2](bugs/promises-2-a-node-with-lost-commits-waited-silently.md) | A node that held commits which the others had lost waited silently | Partly fixed |
 | [promises-4](bugs/promises-4-recovery-pays-a-declined-transfer.md) | A disaster recovery paid a transfer that had been answered `declined` | Partly fixed |
@@ -580,6 +661,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [promises-14](bugs/promises-14-a-script-no-longer-reached-its-situation.md) | A script passed without reaching its situation | Fixed |
 | [promises-15](bugs/promises-15-a-verification-spans-a-migration.md) | A verification that spans a migration calls a sound cluster unsound | Fixed |
 | [promises-16](bugs/promises-16-a-resent-step-is-forbidden.md) | The manual did not say that a resent step can be `forbidden` | Fixed |
+| [promises-145](bugs/promises-145-withholding-undoes-settled-transfers.md) | A recovery that withheld requests undid settled transfers, and erased declines | Fixed |
 | [replication-1](bugs/replication-1-power-loss-without-one-machine.md) | After a power loss, a group resumed without the machine that had the only copy of a transfer | Fixed |
 | [replication-2](bugs/replication-2-a-quorum-of-empty-disks.md) | The ledger resumed as `normal` although a quorum of its disks was plainly empty | Fixed |
 | [replication-3](bugs/replication-3-running-learners-had-the-transfer.md) | A leader was elected without a transfer that running learners held | Fixed |
@@ -603,11 +685,11 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [replication-37](bugs/replication-37-an-idle-nodes-log-keeps-growing.md) | The log of an idle node kept growing, although almost nothing in it was needed | Fixed |
 | [replication-38](bugs/replication-38-a-lost-replacement-makes-a-node-look-reverted.md) | A replacement that was lost with its history made an honest node stop as reverted | Fixed |
 | [replication-40](bugs/replication-40-an-emptied-node-polled-before-a-stall-could-be-seen.md) | An emptied node rejoined a partition by a poll, before the stall of another could be seen | Fixed |
-| [replication-41](bugs/replication-41-a-voter-and-the-leaders-wait-for-each-other.md) | After a power loss, a voter with an old disk and the leaders waited for each other | Partly fixed |
+| [replication-41](bugs/replication-41-a-voter-and-the-leaders-wait-for-each-other.md) | After a power loss, a voter with an old disk and the leaders waited for each other | Fixed |
 | [replication-44](bugs/replication-44-a-false-hash-from-the-witness-blocks-an-election.md) | A false hash from the witness blocks an election, even after that witness has been stopped | Fixed |
 | [replication-47](bugs/replication-47-restarts-kept-an-idle-log-growing.md) | The log of an idle node kept growing if the node often restarted | Fixed |
 | [replication-53](bugs/replication-53-a-commit-is-announced-late-after-a-restart.md) | After a restart behind a partial cut, one site learnt of every commit a tick late | Fixed |
-| [replication-61](bugs/replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md) | A site on disks from when it served alone served again, if the witness had missed the release or lost its disk | Fixed |
+| [replication-61](bugs/replication-61-a-witness-that-missed-a-release-let-old-disks-serve.md) | A site on disks from when it served alone served again, if the witness had missed the release or lost its disk | Partly fixed |
 | [replication-62](bugs/replication-62-a-site-serves-on-after-the-release-of-its-grant.md) | A site that had resumed on old disks went on settling after the release of its grant | Fixed |
 | [replication-63](bugs/replication-63-a-given-up-site-answers-stale-reads.md) | A site that a recovery had given up went on answering reads | Fixed |
 | [replication-64](bugs/replication-64-the-pause-for-a-snapshot-hid-the-revert.md) | The pause for a snapshot hid a later revert to that snapshot | Fixed |
@@ -622,6 +704,13 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [replication-81](bugs/replication-81-a-slow-disk-hides-among-busy-nodes.md) | A slow disk hides among busy nodes | Fixed |
 | [replication-82](bugs/replication-82-elections-outran-disks-that-had-become-slow.md) | Elections outran disks that had just become slow | Fixed |
 | [replication-83](bugs/replication-83-a-node-took-clients-before-its-archive-had-caught-up.md) | A returning node took its clients back before its archive had caught up | Fixed |
+| [replication-110](bugs/replication-110-an-empty-witness-ends-a-wait-that-guards-transfers.md) | Starting the witness empty, as the manual advised, lost acknowledged transfers in silence | Fixed |
+| [replication-111](bugs/replication-111-the-ledger-resumed-without-its-learners.md) | After a full stop the ledger resumed without a learner that had the last copy of a transfer | Fixed |
+| [replication-112](bugs/replication-112-a-restored-cluster-served-on-one-copy-of-its-history.md) | A restored or refilled site voted with one copy of the old history | Fixed |
+| [replication-113](bugs/replication-113-a-given-up-machine-vouched-for-a-given-up-site.md) | One machine of the other site kept a lone site answering after a recovery had given both up | Fixed |
+| [replication-114](bugs/replication-114-emptying-a-node-hides-the-transfers-that-it-held.md) | Emptying the node that holds lost transfers leaves no trace of the loss | Open |
+| [replication-115](bugs/replication-115-half-a-sector-at-the-witness-needed-a-recovery.md) | A power loss that left half a sector at the witness stopped the ledger until a recovery | Partly fixed |
+| [replication-116](bugs/replication-116-unevenly-slow-disks-were-evicted-late.md) | A site whose disks were all too slow, but unevenly, was evicted after six seconds | Partly fixed |
 | [security-1](bugs/security-1-revoked-certificate-at-a-stale-node.md) | A revoked certificate still worked at a node that had missed the revocation | Fixed |
 | [security-2](bugs/security-2-the-witnesss-key-creates-money.md) | The witness's key could create money, retire every node and revoke the operators | Fixed |
 | [security-3](bugs/security-3-one-member-exhausts-memory.md) | One member could exhaust a node's memory with a few kilobytes, and a client that took no replies was never closed | Fixed |
@@ -678,10 +767,25 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [security-74](bugs/security-74-a-flood-of-notes-hides-an-act.md) | A flood of notes hides an act from the audit log | Fixed |
 | [security-75](bugs/security-75-a-backup-from-a-drained-node-is-not-audited.md) | A backup from a drained node is not audited | Fixed |
 | [security-76](bugs/security-76-large-proposals-cause-a-failover.md) | Large proposals cause a failover | Fixed |
+| [security-118](bugs/security-118-the-witness-confirmed-a-revocation-that-it-could-not-prove.md) | The witness confirmed a revocation that it could not prove after a crash | Fixed |
+| [security-137](bugs/security-137-a-restore-makes-a-second-key.md) | A restore silently gave its operator a second key, with every role | Fixed |
+| [security-138](bugs/security-138-a-loss-undoes-the-two-person-rule.md) | A restore or a recovery turned the two-person rule off, and revived a cancelled proposal | Partly fixed |
+| [security-189](bugs/security-189-an-ordered-batch-of-approved-transfers-is-refused.md) | An ordered batch was refused although every transfer in it was approved | Fixed |
+| [security-190](bugs/security-190-a-revoked-keys-vote-still-counts.md) | A revoked operator's vote still counted | Fixed |
+| [security-191](bugs/security-191-an-approval-does-not-bind-the-owner.md) | An approval did not bind the account's owner | Fixed |
+| [security-240](bugs/security-240-replays-of-a-late-return-stalled-every-node.md) | One member's replays of a 64th return stalled every node | Fixed |
+| [security-241](bugs/security-241-payments-and-positions-counted-as-small-calls.md) | Payments and positions counted as small calls, and a batch had no limit | Fixed |
+| [security-280](bugs/security-280-a-rotation-gives-a-viewer-every-role.md) | A rotation gave a viewer every role | Fixed |
+| [security-281](bugs/security-281-a-replacement-after-a-restore-revokes-nothing.md) | After a restore, `machines replace` revoked and issued nothing | Fixed |
+| [security-282](bugs/security-282-blocking-work-had-no-bound.md) | A caller could fill the pool of threads, and block its own revocation | Fixed |
+| [security-283](bugs/security-283-a-viewer-locks-every-operator-out.md) | A viewer could lock every operator out | Fixed |
+| [security-284](bugs/security-284-a-full-list-of-revocations.md) | A full list of revocations kept every stolen key valid | Fixed |
+| [security-285](bugs/security-285-a-silent-grpc-call-over-http1.md) | A gRPC call over HTTP/1.1 could wait for its body for ever | Fixed |
+| [security-286](bugs/security-286-a-long-list-of-limits-stops-the-ledger.md) | A long list of rate limits stopped the ledger, and kept its author from being revoked | Fixed |
 | [storage-1](bugs/storage-1-forged-log-batch.md) | One member's batch made every node discard its healthy log at the next start | Fixed |
 | [storage-2](bugs/storage-2-failed-fsync-is-trusted.md) | After a failed fsync, a restart trusted bytes that never reached the disk | Fixed |
 | [storage-3](bugs/storage-3-passing-error-taken-for-damage.md) | One passing error during a start was taken for damage, and the node emptied itself | Fixed |
-| [storage-4](bugs/storage-4-one-flipped-bit-discards-every-log.md) | One flipped bit in a checkpoint cost a node its intact log, for every partition | Partly fixed |
+| [storage-4](bugs/storage-4-one-flipped-bit-discards-every-log.md) | One flipped bit in a checkpoint cost a node its intact log, for every partition | Fixed |
 | [storage-5](bugs/storage-5-deleted-index-stops-the-node.md) | Deleting the ID index under a running node stopped the node later | Fixed |
 | [storage-10](bugs/storage-10-small-files-have-no-checksum.md) | One flipped bit could unseal a data directory, or change the news that its ledger was replaced | Fixed |
 | [storage-11](bugs/storage-11-a-read-error-in-the-scrub-stops-the-node.md) | A read error in the scrub stopped the node, so a bad sector was never repaired | Fixed |
@@ -706,7 +810,7 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [storage-42](bugs/storage-42-a-checkpoint-hid-an-old-disk.md) | A peer's checkpoint hid that a damaged disk was also old, so a transfer could be lost | Fixed |
 | [storage-46](bugs/storage-46-the-scrub-falls-behind.md) | At full load the scrub falls ever further behind the archives | Fixed |
 | [storage-47](bugs/storage-47-overwritten-entries-came-back.md) | A start brought overwritten entries back, if all the others had been compacted | Fixed |
-| [storage-50](bugs/storage-50-a-migration-strands-a-recovery.md) | A migration strands an interrupted recovery | Open |
+| [storage-50](bugs/storage-50-a-migration-strands-a-recovery.md) | A migration strands an interrupted recovery | Fixed |
 | [storage-60](bugs/storage-60-another-format-passed-for-damage.md) | Another release's files passed for damage | Fixed |
 | [storage-61](bugs/storage-61-a-dropped-writes-entries-come-back.md) | Entries of a dropped write come back | Fixed |
 | [storage-76](bugs/storage-76-an-idle-node-kept-its-compacted-log.md) | An idle node kept the files of its compacted log | Fixed |
@@ -721,6 +825,31 @@ Those that are not fixed are among the [known issues](../docs/known-issues.md), 
 | [storage-100](bugs/storage-100-a-lost-watermark-could-fill-the-disk.md) | A lost watermark could fill the disk | Fixed |
 | [storage-101](bugs/storage-101-a-long-merge-could-hold-up-the-indexs-flushes.md) | A long merge could hold up the index's flushes | Fixed |
 | [storage-103](bugs/storage-103-a-damaged-increment-cost-a-copy-that-the-log-could-mend.md) | A damaged increment cost a copy that the log could mend | Fixed |
+| [storage-117](bugs/storage-117-copies-damaged-apart-were-never-mended.md) | An object whose copies were damaged in different blocks was never mended | Fixed |
+| [storage-142](bugs/storage-142-backup-upload-seals-another-history.md) | `backup upload` put another history under a live object's name | Fixed |
+| [storage-143](bugs/storage-143-a-fallback-keeps-a-gap-open-after-a-recovery.md) | After a recovery, a fallback could keep a gap in the archive open for ever | Fixed |
+| [storage-144](bugs/storage-144-some-fallbacks-cannot-be-used.md) | A recovery cannot use some fallbacks | Open |
+| [storage-194](bugs/storage-194-questions-about-today-read-old-records.md) | With the object stores down, a feed that was up to date delivered no new payment | Fixed |
+| [storage-200](bugs/storage-200-a-transfer-id-passes-for-an-archive-record.md) | One member's transfer ID stopped five nodes at the next state transfer | Fixed |
+| [storage-201](bugs/storage-201-a-backfill-copies-a-damaged-run-for-ever.md) | A backfill copied one damaged index file for ever | Fixed |
+| [storage-202](bugs/storage-202-a-failed-read-stops-a-running-node.md) | One unreadable sector stopped a node, again after every start | Fixed |
+| [storage-203](bugs/storage-203-a-deletion-takes-index-damage-for-a-failed-write.md) | One flipped bit in the ID index stopped a node at every start | Fixed |
+| [storage-204](bugs/storage-204-a-copy-that-has-rotted-in-s3-is-never-mended.md) | A copy that had rotted in S3 was neither mended nor reported | Fixed |
+| [storage-205](bugs/storage-205-verify-calls-a-damaged-store-sound.md) | `verify` met damage in a store, skipped the rest of it, and said `sound` | Fixed |
+| [storage-206](bugs/storage-206-verify-misses-an-id-that-was-decided-twice.md) | `verify` found nothing wrong with an ID that was decided twice | Partly fixed |
+| [storage-207](bugs/storage-207-rot-outruns-the-sample-of-objects.md) | An object could rot in one store for ever | Fixed |
+| [storage-209](bugs/storage-209-a-new-store-is-not-filled-from-full-ones.md) | A new store was never filled from stores that were full | Fixed |
+| [storage-210](bugs/storage-210-a-refilled-site-needs-its-lost-store.md) | A site that had lost its store did not always get its history back | Fixed |
+| [storage-211](bugs/storage-211-a-full-table-makes-a-lookup-read-the-segment.md) | In a quiet partition, an old lookup read 20 MB for each segment | Fixed |
+| [storage-212](bugs/storage-212-a-lost-end-passes-for-a-tear.md) | A lost end of the log could pass for a tear or an old disk | Fixed |
+| [storage-213](bugs/storage-213-increments-are-stacked-on-a-damaged-checkpoint.md) | A checkpoint that a fetch or `verify` had found damaged still got increments | Fixed |
+| [storage-214](bugs/storage-214-two-replicas-wait-for-each-other-at-a-gaps-end.md) | Two replicas waited for each other if the only whole copy ended at a gap's end | Fixed |
+| [storage-215](bugs/storage-215-many-partitions-outgrow-the-reserve-of-open-files.md) | With many partitions, connections could take the files that the store needs | Partly fixed |
+| [storage-242](bugs/storage-242-blocks-and-proposals-used-up-the-reserve.md) | Blocks, unblocks and proposals used up the reserve of disk | Fixed |
+| [storage-243](bugs/storage-243-full-disks-refused-the-replay-of-an-opening.md) | Full disks refused the replay of an opening | Fixed |
+| [storage-244](bugs/storage-244-reads-used-up-the-reserve.md) | Reads used up the reserve of disk while a node was down | Fixed |
+| [storage-245](bugs/storage-245-disks-that-filled-in-turn-ended-their-nodes.md) | Disks that filled one after another ended their nodes one by one | Fixed |
+| [storage-280](bugs/storage-280-two-s3-tests-share-a-port.md) | Two tests of S3 sometimes shared a server | Fixed |
 
 ## How to read an entry
 
