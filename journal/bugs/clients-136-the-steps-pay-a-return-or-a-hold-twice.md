@@ -1,6 +1,6 @@
 # clients-136: The steps for a change of ledger refunded twice, and held an invoice twice
 
-**Status:** Fixed in the steps. The recovery can still grant the declined request.
+**Status:** Fixed, in the steps and [in the recovery](../decisions/400-no-outcome-contradicts-an-answer.md).
 
 **Found by:** A model that tested 45a28ac3 from outside.
 

@@ -18,4 +18,4 @@ The list leaves reservations out. They are always declined, so their outcome can
 
 ## Tests
 
-`a_recovery_without_the_witness_lists_the_declined_transfer_that_it_pays` logs one beside the invoice.
+`a_recovery_that_is_told_not_to_wait_lists_the_declined_transfer_that_it_pays` logs one beside the invoice.

@@ -14,7 +14,7 @@ A recovery settled a declined invoice that had a reference, and listed nothing. 
 Other crates see only `Command::payment`, which returns either kind. The list has steps, operators' changes and members' own changes, and is saved as the cluster file is.
 
 ## Tests
-`a_recovery_without_the_witness_lists_the_declined_transfer_that_it_pays`. No test in the repository cuts the admin host's power.
+`a_recovery_that_is_told_not_to_wait_lists_the_declined_transfer_that_it_pays`. No test in the repository cuts the admin host's power.
 
 ## Cost
 The file has more columns after `id` and `debit`.

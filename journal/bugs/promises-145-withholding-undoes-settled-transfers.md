@@ -23,4 +23,4 @@ The simulator again demands the same archive whenever every commit has survived.
 `recovery_without_the_witness_keeps_a_decline_that_both_sites_had` and `recovery_without_the_witness_keeps_a_settlement_that_both_sites_had` are its scripts.
 
 ## Cost
-[promises-4](promises-4-recovery-pays-a-declined-transfer.md) is open again where the witness is lost too.
+[promises-4](promises-4-recovery-pays-a-declined-transfer.md) was open again where the witness is lost too, until [decision 400](../decisions/400-no-outcome-contradicts-an-answer.md), which brought both options back.

@@ -1,6 +1,6 @@
 # promises-4: A disaster recovery paid a transfer that had been answered `declined`
 
-**Status:** Partly fixed. It remains if the witness's record is lost together with the site. [Asking the senders](../decisions/345-the-senders-decide-what-a-recovery-cannot.md) was tried, and undone.
+**Status:** Fixed. If the witness's record is lost together with the site, the fix rests on [what the senders say](../decisions/400-no-outcome-contradicts-an-answer.md).
 
 **Found by:** The reviewing models of `eb8aab4`.
 
@@ -24,7 +24,8 @@ witness knows of fewer ends, and the recovery then keeps more, as it used to.
 2. Site B did not store it. It takes over, spends the money on another transfer, and answers `declined`.
 
 Site B and the witness are then destroyed. Site A's disks are the same in both. The first transfer is on disk in both sites and was acknowledged, so
-the recovery must keep it, and therefore keeps the second too.
+the recovery must keep it. It therefore waits until the senders have said what they were told, and the new ledger leaves a request undecided where its outcome would differ.
+[A first attempt](../decisions/345-the-senders-decide-what-a-recovery-cannot.md) removed requests beforehand, and was undone.
 
 The same happened if the witness had not yet heard of a change of leader, and the only replicas of the other site that had were lost too. We first called that unfixable, because a leader that always waits for the witness cannot take over while it is down.
 But it may wait, and it does: see [decision 145](../decisions/145-a-new-leader-waits-for-the-witness-alone.md).
@@ -34,7 +35,10 @@ But it may wait, and it does: see [decision 145](../decisions/145-a-new-leader-w
 - The first fix sent four ends, kept 32, and did not wait. One script in `log_cuts.rs` shows each gap: `..._although_the_witness_missed_some_leaders`, `..._after_forty_changes_of_leader` and
   `..._just_after_a_change_of_leader`. With each gap put back, its script paid the transfer in 10 of 10 runs.
 - `recovery_keeps_a_last_entry_that_the_lost_site_took_over` is the first history, with the witness. Every dry run in the simulator now also checks that the cut keeps each epoch that it must.
-- `recovery_without_the_witness_does_not_pay_a_declined_transfer` is the second history, and is expected to fail.
+- `recovery_without_the_witness_does_not_pay_a_declined_transfer` is the second history, and was expected to fail until the senders were asked. `a_recovery_without_the_witness_waits_for_the_senders_and_then_pays_only_what_was_settled` runs it on real processes.
+- The ledger's scenarios in `answers.rs` try each kind of request with each answer.
+- `recovery_does_not_trust_a_lookup_in_an_archive_that_it_gave_up` needs a request to be decided that an answer now rules out, so its operator asks nobody. `recovery_asks_about_a_request_that_only_one_log_has_executed` is its history with answers.
+- In four runs on a lab under load, 8 to 68 requests were in doubt. Of the last 700 answers in each, none had another outcome afterwards, and all that the surviving site gave were kept.
 - Three scripts in `log_cuts.rs` need the recovery to keep a forked log, and two of them no longer reached that. All three now empty the witness first, and check what they did.
 - The reproduction still gets `declined` from site B, and the lookup after the recovery now finds no such transfer.
 

@@ -1,6 +1,6 @@
 # 345 Without the witness, a recovery waits until the senders say which requests to execute
 
-**Status:** Undone before any release, because [it lost settled transfers](../bugs/promises-145-withholding-undoes-settled-transfers.md). [97](97-recovery-keeps-undecided-requests.md) stands. The code is in [experiments](../experiments/withholding/README.md).
+**Status:** Undone before any release, because [it lost settled transfers](../bugs/promises-145-withholding-undoes-settled-transfers.md). [400](400-no-outcome-contradicts-an-answer.md) replaces it. The code is in [experiments](../experiments/withholding/README.md).
 
 ## The problem
 A site and the witness are destroyed. The survivors' last entries were either committed and answered `settled`, or replaced by a site that went on alone and may have answered `declined`.

@@ -1,6 +1,6 @@
 # 97 A recovery keeps the requests that it cannot judge, even if that decides an ID anew
 
-**Status:** Current where the witness is lost too. [Otherwise it now knows which entries to drop](../bugs/promises-4-recovery-pays-a-declined-transfer.md). It corrects a promise made in [87](87-offline-recovery-with-a-new-ledger-id.md), and answers the open finding of [95](../reports/95-fifth-audit.md).
+**Status:** Current where the witness is lost too, for [requests that had no answer](400-no-outcome-contradicts-an-answer.md). [Otherwise it now knows which entries to drop](../bugs/promises-4-recovery-pays-a-declined-transfer.md). It corrects a promise made in [87](87-offline-recovery-with-a-new-ledger-id.md), and answers the open finding of [95](../reports/95-fifth-audit.md).
 
 - We had written that the ID of a lost transfer is free again after a recovery. An independent audit showed that it is not always free.
 - It could be made free only by discarding the last entries of the surviving logs, and those may be transfers that were acknowledged.

@@ -167,7 +167,7 @@ func (l *Lab) fingerprint() map[string][32]byte {
 func (l *Lab) recoverWithout(lost []string) Recovery {
 	old, said := readClusterFile(l.file()).ID, ""
 	names := strings.Join(withoutTheWitness(lost), ",")
-	words := []string{"recover", "--yes", "--accept-loss", "--lost", names, "--stopped", names}
+	words := []string{"recover", "--yes", "--accept-loss", "--keep-unanswered", "--lost", names, "--stopped", names}
 	steps := recoverySteps[l.recoveries%len(recoverySteps):]
 	l.recoveries++
 	for _, step := range steps[:min(len(steps), 1+l.random.IntN(3))] {

@@ -3,7 +3,7 @@
 `withholding.patch` is the code of [decision 345](../../decisions/345-the-senders-decide-what-a-recovery-cannot.md). It applies to the commit that added this folder.
 It fixes [promises-4](../../bugs/promises-4-recovery-pays-a-declined-transfer.md), and [undoes settled transfers](../../bugs/promises-145-withholding-undoes-settled-transfers.md), which is worse.
 
-A sound version must know the outcomes before it converts anything. None of this was built:
+We thought that a sound version must know the outcomes before it converts anything, as follows. [Decision 400](../../decisions/400-no-outcome-contradicts-an-answer.md) does without that.
 
 1. Ask only what each sender was told, and execute whatever had no answer.
 2. Execute the kept entries of all partitions offline. The command reads only summaries of the logs, so it cannot yet.

@@ -1,7 +1,11 @@
 //! What a command asks for, apart from the call that sent it. A disaster recovery uses it to name the
 //! requests whose outcomes are in doubt.
 
+use std::fmt;
+use std::str::FromStr;
+
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher24;
 
 use crate::{
     AdminAction, AdminOpId, Change, Command, OwnBlock, OwnOpening, PaymentRequest, PaymentStep,
@@ -15,6 +19,45 @@ pub enum Intent {
     Change(AdminOpId, Change),
     OwnOpening(OwnOpening),
     OwnBlock(OwnBlock),
+}
+
+/// A keyed hash of an [`Intent`], from which the witness can guess no account or amount. Topologies store it
+/// for ever, so it must never change.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct IntentKey(#[serde(with = "postcard::fixint::le")] u64);
+
+impl Intent {
+    /// A member's own change has no ID, and the same request may succeed after it was refused.
+    pub fn has_final_outcome(&self) -> bool {
+        match self {
+            Self::Payment(_) | Self::Change(..) => true,
+            Self::OwnOpening(_) | Self::OwnBlock(_) => false,
+        }
+    }
+
+    /// It takes [`crate::Placement::sites_key`].
+    pub fn key(&self, sites_key: [u8; 16]) -> IntentKey {
+        let mut bytes = Vec::new();
+        crate::append_encoded(&("intent", self), &mut bytes);
+        IntentKey(SipHasher24::new_with_key(&sites_key).hash(&bytes))
+    }
+}
+
+/// It begins with a letter, so that no spreadsheet takes it for a number.
+impl fmt::Display for IntentKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "k{:016x}", self.0)
+    }
+}
+
+impl FromStr for IntentKey {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let digits = text.strip_prefix(['k', 'K']).filter(|it| it.len() == 16);
+        let key = digits.and_then(|it| u64::from_str_radix(it, 16).ok());
+        key.map(Self).ok_or("a key is the letter k and 16 hexadecimal digits")
+    }
 }
 
 impl Command {
@@ -38,7 +81,18 @@ impl Command {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::CallRef;
+    use crate::{ArchiveOffset, CallRef, Request, Transfer, TransferId};
+
+    #[test]
+    fn a_key_is_the_same_in_every_release_and_for_every_copy_of_a_request() {
+        let [debit, credit] = [3, 4].map(|it| it.try_into().unwrap());
+        let transfer =
+            Transfer::new(TransferId(1), debit, credit, 900.try_into().unwrap()).unwrap();
+        let from = |it| Request { transfer, origin: CallRef(it), absent_below: ArchiveOffset(it) };
+        for command in [Command::Transfer(from(7)), Command::ChainedOrdered(from(8))] {
+            assert_eq!(command.intent().unwrap().key([1; 16]).to_string(), "ke2ad5477b8e382ff");
+        }
+    }
 
     #[test]
     fn asking_for_a_blocks_revision_is_no_request_to_unblock() {

@@ -24,6 +24,7 @@
 
 mod admin;
 mod after_loss;
+mod answers;
 mod backup;
 mod checkpoint;
 mod command;
@@ -57,6 +58,7 @@ pub use admin::proposals::{
     ProposalQuery, ProposalRefusal, ProposalStep, Voter,
 };
 pub use admin::totals::{CutoffTotals, MemberTotals, Turnover};
+pub use answers::{Answers, Told};
 pub use backup::cut::{BackupCut, CutTag};
 pub use backup::rebuild::{BadCut, Rebuild};
 pub use checkpoint::CheckpointImage;
@@ -66,7 +68,7 @@ pub use commit::executor::{Advance, Executor};
 pub use commit::message::PassMessage;
 pub use commit::receipt::{Divergence, ExecutionDigest, Receipt};
 pub use encoding::{UnknownFormat, append_encoded, crc_of_encoded, decode_exact};
-pub use intent::Intent;
+pub use intent::{Intent, IntentKey};
 pub use members::OwnChange;
 pub use members::blocking::OwnBlock;
 pub use members::directory::{AccountsCursor, AccountsPage};

@@ -14,12 +14,14 @@
 //! |---|---|
 //! | `survivor` | what one machine reports about its data folder, and which steps it accepts |
 //! | `epochs` | the epoch at which the logs are cut, and the epochs that are executed again |
+//! | `doubt` | the requests that the lost machines may have answered otherwise |
 //! | `fallback` | the older copy that a replica keeps while its site catches up |
 //! | `plan` | which logs are kept, which copies are given up, and who votes |
 //! | `risk` | whether the lost machines may have acknowledged a transfer that no survivor has |
 //! | `procedure` | the order of the steps, which makes the command safe to kill and to run again |
 //! | `up_to_date` | when a running node notes that its disk has caught up |
 
+mod doubt;
 mod epochs;
 mod fallback;
 mod plan;
@@ -30,6 +32,7 @@ mod survivor;
 mod tests;
 mod up_to_date;
 
+pub use doubt::Doubt;
 pub use epochs::Epochs;
 pub use fallback::Fallback;
 pub use plan::{Operator, Plan, Refusal, Roster};

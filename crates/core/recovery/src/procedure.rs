@@ -24,6 +24,9 @@
 //! run. Until then the few folders that have the plan may be lost, and the others must still be
 //! recovered as the old ledger.
 
+use std::collections::BTreeSet;
+
+use ledger::{Answers, Intent, IntentKey, Told};
 use replication::offline::DiskSummary;
 use replication::{GroupId, Location, Machine};
 use uuid::Uuid;
@@ -46,6 +49,10 @@ pub trait Machines {
     /// Whether the operator knows of a loss that the survivors may not show.
     fn announces_a_loss(&self) -> bool {
         false
+    }
+    /// The final answer to a request in [`Plan::in_doubt`], if its sender had one.
+    fn told(&self, _key: IntentKey, _request: &Intent) -> Option<Told> {
+        None
     }
     /// A random ID that is greater than `after`.
     fn new_ledger_id(&mut self, after: Uuid) -> Uuid;
@@ -114,24 +121,50 @@ pub fn recover<M: Machines>(
         .values()
         .flat_map(|it| it.ledger.into_iter().chain(it.plan.as_ref().map(|it| it.ledger)));
     let ledger = machines.new_ledger_id(ids.fold(roster.ledger, Ord::max));
-    let announces_a_loss = machines.announces_a_loss();
-    let plan_from = |folders: &Folders| {
-        let plan = Plan::announcing(announces_a_loss, &roster, folders, ledger)?;
-        check_for_rivals(&plan, &lost).map(|()| Box::new(plan))
+    let plan_from = |machines: &mut M, folders: &Folders| {
+        let plan = make_plan(machines, &roster, folders, ledger)?;
+        check_for_rivals(&plan, &lost).map(|()| Box::new(plan)).map_err(Stop::Refused)
     };
-    let dry_run = plan_from(&folders).map_err(Stop::Refused)?;
+    let dry_run = plan_from(machines, &folders)?;
     if !machines.confirm(&dry_run).map_err(Stop::Failed)? {
         return Ok(Outcome::Declined(dry_run));
     }
 
     let folders = seal(machines, &folders, dry_run.old_ledger).map_err(Stop::Failed)?;
-    let plan = plan_from(&folders).map_err(Stop::Refused)?;
-    let is_accepted = Risk::is_within(plan.risk.as_ref(), dry_run.risk.as_ref());
+    let plan = plan_from(machines, &folders)?;
+    let shown = BTreeSet::from_iter(dry_run.in_doubt.iter().map(|it| it.0));
+    let is_accepted = Risk::is_within(plan.risk.as_ref(), dry_run.risk.as_ref())
+        && plan.in_doubt.iter().all(|it| shown.contains(&it.0));
     if !is_accepted && !machines.confirm(&plan).map_err(Stop::Failed)? {
         return Ok(Outcome::Declined(plan));
     }
     convert(machines, &plan, survivors, &lost, false).map_err(Stop::Failed)?;
     start(machines, plan, survivors)
+}
+
+/// If some requests are in doubt, it reads them, and plans again with their senders' answers.
+fn make_plan<M: Machines>(
+    machines: &mut M,
+    roster: &Roster,
+    folders: &Folders,
+    ledger: Uuid,
+) -> Result<Plan, Stop<M::Error>> {
+    let a_loss = machines.announces_a_loss();
+    let plan_with =
+        |answers| Plan::announcing(a_loss, answers, roster, folders, ledger).map_err(Stop::Refused);
+    let plan = plan_with(Answers::new())?;
+    let Some(doubt) = plan.doubt else { return Ok(plan) };
+
+    let names = Vec::from_iter(BTreeSet::from_iter(doubt.logs.iter().map(|it| it.machine.clone())));
+    let listed = machines.perform(&names, &Step::ListRequests(doubt)).map_err(Stop::Failed)?;
+    let (sites_key, mut seen) = (roster.key(folders).map_err(Stop::Refused)?, BTreeSet::new());
+    let requests =
+        listed.into_values().flat_map(|it| it.requests).map(|it| (it.key(sites_key.0), it));
+    let in_doubt = Vec::from_iter(requests.filter(|&(key, _)| seen.insert(key)));
+    let answer = |(key, request): &(IntentKey, Intent)| Some((*key, machines.told(*key, request)?));
+    let mut plan = plan_with(in_doubt.iter().filter_map(answer).collect())?;
+    plan.in_doubt = in_doubt;
+    Ok(plan)
 }
 
 /// The survivors of another run are sealed, so they answer no call and look like dead machines.

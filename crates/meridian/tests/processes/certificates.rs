@@ -196,7 +196,9 @@ fn a_holder_that_nobody_knows_of_is_revoked_only_by_force() {
 fn miss_a_recovery(dir: &TestDir) -> Cluster {
     let stale = Cluster { file: dir.path().join("stale.json"), ..dir.cluster() };
     stale.save().unwrap();
-    dir.succeed("recover --announce-loss --yes --accept-loss any --cluster lab.json");
+    dir.succeed(
+        "recover --announce-loss --yes --accept-loss any --keep-unanswered --cluster lab.json",
+    );
     dir.succeed("lab up --dir .");
     stale
 }

@@ -443,7 +443,9 @@ fn open_holds_and_returns_outlast_a_recovery() {
     holds_and_returns_outlast(|dir| {
         recovery::lab(dir, &["kill all"]);
         let lost = "--lost a --stopped a";
-        dir.succeed(&format!("recover {lost} --yes --accept-loss --timeout 60 --cluster lab.json"));
+        dir.succeed(&format!(
+            "recover {lost} --yes --accept-loss --keep-unanswered --timeout 60 --cluster lab.json"
+        ));
         recovery::rejoin(dir, &["a"]);
     });
 }

@@ -8,7 +8,7 @@ use std::process::Command;
 use config::Cluster;
 use ledger::TransferId;
 use replication::disk::{Entry, LogWrite};
-use serde_json::Value;
+use serde_json::{Value, json};
 use store::offline;
 
 use crate::harness::{TestDir, until};
@@ -73,7 +73,7 @@ fn give_up(dir: &TestDir, nodes: &[&str]) {
     Cluster { file: dir.path().join("old.json"), ..dir.cluster() }.save().unwrap();
     on_each(dir, "wipe", nodes);
     let report =
-        dir.succeed("recover --announce-loss --yes --accept-loss --timeout 60 --cluster lab.json");
+        dir.succeed("recover --announce-loss --yes --accept-loss --keep-unanswered --timeout 60 --cluster lab.json");
     assert!(report["verdict"].as_str().unwrap().contains("of any age may be LOST"), "{report}");
 
     let id = wire::text::of_id(TransferId(INVOICE));
@@ -182,7 +182,7 @@ fn yes_accepts_neither_a_loss_nor_lost_machines_that_may_be_running() {
     assert_eq!(contents(&dir.path().join("nodes")), before);
 
     dir.succeed(&format!(
-        "recover --lost a --stopped a --yes {accept} --timeout 60 --cluster lab.json"
+        "recover --lost a --stopped a --yes {accept} --keep-unanswered --timeout 60 --cluster lab.json"
     ));
     assert!(was_settled(&dir, 1));
 }
@@ -251,10 +251,43 @@ const WITHOUT_B: &str =
     "recover --lost b --stopped b --yes --accept-loss --timeout 60 --cluster lab.json";
 
 #[test]
-fn a_recovery_without_the_witness_lists_the_declined_transfer_that_it_pays() {
+fn a_recovery_without_the_witness_waits_for_the_senders_and_then_pays_only_what_was_settled() {
     for terms in ["", "--reference invoice-17"] {
         let dir = lose_the_only_record_of_a_decline(terms);
-        let report = dir.succeed(WITHOUT_B);
+        let before = contents(&dir.path().join("nodes"));
+        let questions = |options: &str| {
+            let (status, report) = dir.spawn(&format!("{WITHOUT_B} {options}")).finish();
+            assert_eq!(
+                (status, &report["reason"]),
+                (Some(1), &json!("answers_needed")),
+                "{report}"
+            );
+            fs::read_to_string(dir.path().join(report["questions"].as_str().unwrap())).unwrap()
+        };
+        let invoice = wire::text::of_id(TransferId(INVOICE)).to_string();
+        let asked = questions("");
+        // As a spreadsheet saves it.
+        let declined = asked.replace(&format!(",,{invoice}"), &format!(",Declined,{invoice}"));
+        let declined = format!("\u{feff}{}", declined.replace(',', ";").replace('\n', "\r\n"));
+        fs::write(dir.path().join("first.csv"), declined).unwrap();
+        let rest = questions("--answers first.csv");
+        assert!(asked.contains(&invoice) && !rest.contains(&invoice), "{asked}{rest}");
+        assert_eq!(contents(&dir.path().join("nodes")), before);
+
+        let keep = |row: &str| row.replacen(",,", ",settled,", 1) + "\n";
+        fs::write(dir.path().join("rest.csv"), String::from_iter(rest.lines().map(keep))).unwrap();
+        dir.succeed(&format!("{WITHOUT_B} --answers first.csv --answers rest.csv"));
+        assert_eq!([3, 4, 7].map(|it| balance(&dir, it)), [1_000, 1_000, 1_050]);
+        rejoin(&dir, &["b1", "b2", "b3"]);
+        assert_eq!(pay(&dir, INVOICE, [3, 999], 1)["outcome"], "declined");
+    }
+}
+
+#[test]
+fn a_recovery_that_is_told_not_to_wait_lists_the_declined_transfer_that_it_pays() {
+    for terms in ["", "--reference invoice-17"] {
+        let dir = lose_the_only_record_of_a_decline(terms);
+        let report = dir.succeed(&format!("{WITHOUT_B} --keep-unanswered"));
         assert_eq!(balance(&dir, 4), 1_900);
         let row = |it: &Value| {
             format!("{},{}", it["id"].as_str().unwrap(), it["debit"].as_str().unwrap())

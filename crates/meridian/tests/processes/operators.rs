@@ -180,7 +180,7 @@ fn a_recovery_is_audited_and_keeps_the_two_person_rule() {
     https_once(&alice, Caller::Operator, "b1", "POST /v1/machines", removal).unwrap();
     until(|| actions(&house.entries_of("alice")) == ["change_machines"]);
     house.0.succeed("lab kill all --dir .");
-    house.yes("recover --lost a --stopped a --yes --accept-loss --as bob");
+    house.yes("recover --lost a --stopped a --yes --accept-loss --keep-unanswered --as bob");
     until(|| actions(&house.entries_of("bob")).contains(&"recover"));
     assert_eq!(house.no("accounts fund 1 --amount 1 --as bob")["reason"], "approval_required");
 }

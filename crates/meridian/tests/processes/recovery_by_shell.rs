@@ -17,7 +17,8 @@ use crate::recovery::contents;
 const SITE_A: [&str; 3] = ["a1", "a2", "a3"];
 const SITE_B: [&str; 3] = ["b1", "b2", "b3"];
 const SURVIVORS: [&str; 4] = ["b1", "b2", "b3", "witness"];
-const RECOVER: &str = "recover --lost a --yes --accept-loss --timeout 60 --shell=./{name}/ssh";
+const RECOVER: &str =
+    "recover --lost a --yes --accept-loss --keep-unanswered --timeout 60 --shell=./{name}/ssh";
 
 /// A fake `systemctl`, which runs in the machine's root directory. The node's parent process holds
 /// the lock on the file `running` until the node has exited.
@@ -546,7 +547,8 @@ fn one_sealed_survivor_does_not_let_a_recovery_give_up_a_site_that_the_others_he
     for name in SITE_A.into_iter().chain(["b1", "b2", "witness"]) {
         fs::write(machines.path(name, "fail-before-Seal"), "").unwrap();
     }
-    let first = "recover --announce-loss --yes --accept-loss --shell=./{name}/ssh";
+    let first =
+        "recover --announce-loss --yes --accept-loss --keep-unanswered --shell=./{name}/ssh";
     assert_eq!(machines.run(first).0, Some(2));
     assert!(!machines.is_running("b3"));
     SITE_A.iter().for_each(|it| fs::write(machines.path(it, "unreachable"), "").unwrap());

@@ -26,7 +26,7 @@ fn recover_without(dir: &TestDir, meanwhile: impl FnOnce()) {
     until(|| ask(dir, "status")["mode"] == "degraded");
     meanwhile();
     lab(dir, &["kill all", "wipe witness"]);
-    yes(dir, "recover --lost a --stopped a --yes --accept-loss --timeout 60");
+    yes(dir, "recover --lost a --stopped a --yes --accept-loss --keep-unanswered --timeout 60");
 }
 
 #[track_caller]

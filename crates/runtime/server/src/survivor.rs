@@ -44,6 +44,11 @@ impl Survivor<'_> {
             store::offline::verify_checkpoints(self.data)?;
             folder.add_fallbacks(store::offline::read_fallbacks(self.data)?);
         }
+        if let Step::ListRequests(doubt) = step {
+            let log = store::offline::read(self.data)?.log;
+            folder.requests =
+                doubt.requests(self.name, &log, &store::offline::read_fallbacks(self.data)?);
+        }
         if self.is_witness()? {
             folder.statements = statements::stored(self.data)?;
         }
@@ -80,7 +85,7 @@ impl Survivor<'_> {
             step.check_cluster_file(Cluster::load(&self.cluster.file)?.id)?;
         }
         match step {
-            Step::Inspect | Step::Probe | Step::Start => Ok(()),
+            Step::Inspect | Step::Probe | Step::ListRequests(_) | Step::Start => Ok(()),
             Step::Seal { ledger, .. } => self.seal(claim, folder, *ledger),
             Step::Adopt { plan, .. } => self.adopt(plan),
             Step::Fence { plan, is_stored } => {

@@ -52,6 +52,8 @@ pub struct Attempt {
     pub leaves_steps_behind: bool,
     /// An old copy of the cluster file, to use in place of the current one.
     pub file: Option<Roster>,
+    /// Whether nobody is asked about the requests in doubt, as with `--keep-unanswered`.
+    pub asks_no_senders: bool,
 }
 
 /// Why a run of the command did not recover the ledger.
@@ -300,6 +302,24 @@ impl Machines for Command<'_, '_> {
         }
         self.last_seen.extend(folders.clone());
         failure.map_or(Ok(folders), Err)
+    }
+
+    /// The operator asks the members, who know what the old ledger has decided.
+    fn told(&self, _: ledger::IntentKey, request: &ledger::Intent) -> Option<ledger::Told> {
+        let (ledger::Intent::Payment(step), false) = (*request, self.attempt.asks_no_senders)
+        else {
+            return None;
+        };
+        let id = step.payment.id;
+        let reference = self.world.invariants.reference(self.world.setup.placement.of_id(id));
+        let plain = reference.decision(id).map(|(_, it)| ledger::StepDecision::from(it));
+        let mut decisions = reference.steps(id).map(|(_, it)| it).chain(plain);
+        let found = decisions.find(|it| it.step.key() == step.key())?;
+        Some(if found.step == step {
+            ledger::Told::of(found.outcome)
+        } else {
+            ledger::Told::Preempted
+        })
     }
 
     /// Real ledger IDs begin with the time, so a new one is greater than all earlier ones,

@@ -75,14 +75,18 @@ impl World<'_> {
         if self.machine(node).disk.contents.has_gap_beside_files() && !matches!(step, Step::Start) {
             self.swap_disk(node, BadDisk::Damaged);
         }
-        let folder = self.inspect_directory(node);
+        let mut folder = self.inspect_directory(node);
+        if let Step::ListRequests(doubt) = step {
+            let log = self.machine(node).disk.contents.load().log;
+            folder.requests = doubt.requests(name(node), &log, &self.stored_fallbacks(node));
+        }
         if !folder.needs(name(node), step).map_err(|why| Failed::Step(node, why))? {
             return Ok(folder);
         }
         step.check_cluster_file(self.machine(node).ledger)
             .map_err(|why| Failed::Step(node, why))?;
         match step {
-            Step::Inspect => {}
+            Step::Inspect | Step::ListRequests(_) => {}
             Step::Probe | Step::Fence { .. } => unreachable!("the command reaches no lost machine"),
             Step::Start => {
                 begin(self, Stage::Start)?;
@@ -174,8 +178,13 @@ impl World<'_> {
                 .collect(),
             ..Folder::of_logs(stored.log, &checkpoints, W.has(node), initial_topology)
         };
+        folder.add_fallbacks(self.stored_fallbacks(node));
+        folder
+    }
+
+    fn stored_fallbacks(&self, node: NodeId) -> Vec<StoredFallback> {
         // The store passes over a fallback whose archive has been cut short.
-        let fallbacks = disk.contents.partitions.values().flat_map(|files| {
+        let fallbacks = self.machine(node).disk.contents.partitions.values().flat_map(|files| {
             files.fallbacks.iter().filter(|(_, it)| {
                 it.checkpoint.as_ref().is_none_or(|file| file.archive_end <= files.archive.end())
             })
@@ -186,8 +195,7 @@ impl World<'_> {
             checkpoint: it.checkpoint.as_ref().map(|file| (file.applied.clone(), file.epoch)),
             node_state: it.node_state.clone(),
         });
-        folder.add_fallbacks(fallbacks.collect());
-        folder
+        fallbacks.collect()
     }
 
     fn metadata(&mut self, node: NodeId) -> &mut Metadata {

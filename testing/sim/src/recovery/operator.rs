@@ -248,6 +248,7 @@ impl World<'_> {
             self.ledgers.new_witness = None;
         }
         let attempt = Attempt {
+            asks_no_senders: false,
             lost,
             installs_no_witness: self.rng.percent(10),
             replaces_witness_in_file: self.rng.percent(if file.is_some() { 90 } else { 40 }),

@@ -15,7 +15,6 @@ use super::duplicates::{
     settle_on_three_voters_and_freeze_two,
 };
 use super::helpers::{P0, P1, append};
-use super::log_cuts::{decline_at_b_what_a_has_logged, expect_it_to_stay_unpaid};
 use crate::clock::ms;
 use crate::failure::check;
 use crate::faults::FOR_EVER;
@@ -43,7 +42,6 @@ macro_rules! known_issues {
 }
 
 known_issues![
-    recovery_without_the_witness_does_not_pay_a_declined_transfer => "has paid a declined transfer",
     node_that_has_posted_a_corrupt_amount_does_not_report_the_balance => "b3 has reported a wrong balance",
     corrupt_machine_halts_no_healthy_one => "b3 halts, because",
     corrupt_machine_gets_no_wrong_receipt_logged: RotatingRoles => "in the reference, this replica's result",
@@ -205,11 +203,4 @@ fn witness_is_cloned_with_its_memory_during_a_cut(world: &mut World) {
     world.pay_until_settled(A1);
     clone_with_memory(world, snapshot, B);
     world.expect_refusal_at(B);
-}
-
-/// Site A's disks would be the same if site B had stored the entry and answered `settled`. Only site B
-/// and the witness knew which it was.
-fn recovery_without_the_witness_does_not_pay_a_declined_transfer(world: &mut World) {
-    let declined = decline_at_b_what_a_has_logged(world);
-    expect_it_to_stay_unpaid(world, declined, B | W);
 }

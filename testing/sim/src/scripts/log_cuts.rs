@@ -1,7 +1,7 @@
 //! Scripts in which the logs that survive a disaster end in different epochs, so that the recovery
 //! must cut them and have some epochs executed again.
 
-use ledger::{DeclineReason, Epoch, Outcome, PartitionId, Transfer};
+use ledger::{DeclineReason, Epoch, Intent, Outcome, PartitionId, Transfer};
 use node::CallId;
 use recovery::{Folders, Plan};
 use replication::simulation::PacketKind;
@@ -15,7 +15,7 @@ use super::recoveries::recover;
 use super::scripts;
 use crate::clock::ms;
 use crate::coverage::Seen;
-use crate::failure::check;
+use crate::failure::{check, fail};
 use crate::faults::BadDisk;
 use crate::invariants::group;
 use crate::nodes::*;
@@ -31,6 +31,7 @@ scripts![
     later_recoveries_keep_the_first_cut,
     recovery_drops_the_receipts_of_entries_that_another_log_has_lost: RotatingRoles,
     recovery_does_not_trust_a_lookup_in_an_archive_that_it_gave_up: RotatingRoles,
+    recovery_asks_about_a_request_that_only_one_log_has_executed: RotatingRoles,
     recovery_gives_up_a_checkpoint_between_the_stable_epoch_and_the_cut: RotatingRoles,
     recovery_with_the_witness_drops_a_fork_whole: RotatingRoles,
     recovery_does_not_pay_a_transfer_that_the_lost_site_declined,
@@ -43,7 +44,14 @@ scripts![
     recovery_keeps_a_last_entry_that_the_lost_site_took_over,
     recovery_without_the_witness_keeps_a_settlement_that_both_sites_had: ProductionRoles,
     recovery_without_the_witness_keeps_a_decline_that_both_sites_had: ProductionRoles,
+    recovery_without_the_witness_does_not_pay_a_declined_transfer,
 ];
+
+/// Site A's disks would be the same if site B had stored the entry and answered `settled`.
+fn recovery_without_the_witness_does_not_pay_a_declined_transfer(world: &mut World) {
+    let declined = decline_at_b_what_a_has_logged(world);
+    expect_it_to_stay_unpaid(world, declined, B | W);
+}
 
 fn recovery_does_not_pay_a_transfer_that_the_lost_site_declined(world: &mut World) {
     let declined = decline_at_b_what_a_has_logged(world);
@@ -222,7 +230,7 @@ fn expect_the_decision_of_b_to_stand(world: &mut World, transfer: Transfer, lost
 
 /// Site A logs a transfer just before it is cut off. Site B spends the money on another, and then
 /// declines the first.
-pub fn decline_at_b_what_a_has_logged(world: &mut World) -> Transfer {
+fn decline_at_b_what_a_has_logged(world: &mut World) -> Transfer {
     world.quiesce();
     let [first, other] = spend_twice(world);
     world.hold(|packet| append(packet, A, B));
@@ -249,7 +257,7 @@ fn decline_at(world: &mut World, gateway: Nodes, [first, other]: [Transfer; 2]) 
 }
 
 /// The simulated members resend what they were told to, so this looks before they can.
-pub fn expect_it_to_stay_unpaid(world: &mut World, declined: Transfer, lost: Nodes) {
+fn expect_it_to_stay_unpaid(world: &mut World, declined: Transfer, lost: Nodes) {
     world.kill(lost);
     world.repair_links();
     recover(world, lost);
@@ -423,6 +431,30 @@ fn recovery_drops_the_receipts_of_entries_that_another_log_has_lost(world: &mut 
 /// own archive. In the new ledger site B's transfer comes first, and has left the dedup window by the
 /// time that the rival is executed.
 fn recovery_does_not_trust_a_lookup_in_an_archive_that_it_gave_up(world: &mut World) {
+    let (first, _, epoch) = lose_site_a_with_a_rival(world);
+    // An answer would keep the first transfer from being decided.
+    let plan =
+        world.attempt_recovery(Attempt { lost: A, asks_no_senders: true, ..Attempt::default() });
+    let cut =
+        cut_of(&plan.unwrap_or_else(|failed| fail!(Stuck, "the recovery ends in {failed:?}")));
+    world.require("the rival is before the cut", epoch.0 <= cut.last_epoch);
+    let decided = world.decision(first.id).map(|(_, decision)| decision.transfer);
+    check!(decided == Some(first), "the ID has been used for {decided:?}");
+    world.expect_service();
+}
+
+/// The rival's log has its receipt, but that epoch is executed again beside the other log's fork.
+fn recovery_asks_about_a_request_that_only_one_log_has_executed(world: &mut World) {
+    let (first, rival, _) = lose_site_a_with_a_rival(world);
+    let asked = recover(world, A).in_doubt;
+    check!(asked.iter().any(|it| it.1 == Intent::Payment(rival.into())), "nobody was asked");
+    let decided = world.decision(first.id).map(|(_, decision)| decision.transfer);
+    check!(decided != Some(first), "the ID of a settled transfer has been used for another");
+    world.expect_service();
+}
+
+/// Returns site B's transfer, the rival that site A has settled under its ID, and the rival's epoch.
+fn lose_site_a_with_a_rival(world: &mut World) -> (Transfer, Transfer, Epoch) {
     stop_checkpoints(world);
     let first = fork_the_log_of_p1(world);
     for _ in 0..3 * world.setup.tuning.dedup_window {
@@ -436,11 +468,7 @@ fn recovery_does_not_trust_a_lookup_in_an_archive_that_it_gave_up(world: &mut Wo
     let (epoch, _) = world.decision(first.id).expect("it has been answered");
     reconnect_all_but_p1(world, B);
     lose_site_a(world);
-    let cut = cut_of(&recover(world, A));
-    world.require("the rival is before the cut", epoch.0 <= cut.last_epoch);
-    let decided = world.decision(first.id).map(|(_, decision)| decision.transfer);
-    check!(decided == Some(first), "the ID has been used for {decided:?}");
-    world.expect_service();
+    (first, rival, epoch)
 }
 
 /// Only b2 catches up in partition 0, and its checkpoint holds credits whose debits are lost. The

@@ -119,11 +119,42 @@ pub enum Refusal {
 }
 
 impl Partition {
-    /// Makes the change, unless it is to an account of another partition.
-    pub(crate) fn make_change(&mut self, id: AdminOpId, change: Change) -> Result<(), Refusal> {
-        if change.account().is_some_and(|it| self.placement().of_account(it) != self.id()) {
-            return Ok(());
+    /// Says why the change would be refused, and changes nothing.
+    pub(crate) fn check_change(&self, change: Change) -> Result<(), Refusal> {
+        let row = |id| self.accounts.get(id).ok_or(Refusal::UnknownAccount);
+        let unclosed = |id| {
+            let row = row(id)?;
+            require(row.status != AccountStatus::Closed, Refusal::AccountClosed).map(|()| row)
+        };
+        match change {
+            Change::Block(id) | Change::Unblock(id) => unclosed(id).map(drop),
+            Change::Close(id) => {
+                require(row(id)?.balance.0 == 0, Refusal::NotEmpty)?;
+                require(self.held_funds.get(id) == 0, Refusal::FundsHeld)?;
+                require(self.reserved_room.get(id) == 0, Refusal::FundsHeld)
+            }
+            Change::SetLimit(id, limit) => {
+                let spendable = unclosed(id)?.balance.spendable(limit);
+                require(spendable >= 0, Refusal::LimitInUse)?;
+                require(spendable >= self.held_funds.get(id), Refusal::FundsHeld)
+            }
+            Change::Fund(id, amount) => {
+                require(self.free_room(self.open_to_issuer(id)?, amount).is_ok(), Refusal::Overflow)
+            }
+            Change::Suspend(_) | Change::Reinstate(_) => Ok(()),
+            _ if self.state.payments.is_off() => Err(Refusal::NotEnabled),
+            Change::Withdraw(id, amount) => {
+                self.open_to_issuer(id)?;
+                let balance = row(id)?.after_spending(amount, self.held_funds.get(id));
+                require(balance.is_some(), Refusal::InsufficientFunds)
+            }
+            Change::SetQuota(..) => Ok(()),
+            Change::SetTwoPerson(_) => require(!self.state.oversight.is_off(), Refusal::NotEnabled),
         }
+    }
+
+    /// Makes a change that has passed [`Self::check_change`].
+    pub(crate) fn make_change(&mut self, id: AdminOpId, change: Change) -> Result<(), Refusal> {
         let before = change.account().and_then(|id| self.accounts.get(id)).copied();
         match change {
             Change::Block(account) => self.set_status(account, AccountStatus::Blocked)?,
@@ -133,13 +164,11 @@ impl Partition {
             Change::Fund(account, amount) => self.fund(id, account, amount)?,
             Change::Suspend(member) => _ = self.state.suspended.insert(member),
             Change::Reinstate(member) => _ = self.state.suspended.remove(&member),
-            _ if self.state.payments.is_off() => return Err(Refusal::NotEnabled),
             Change::Withdraw(account, amount) => self.withdraw(id, account, amount)?,
             Change::SetQuota(member, accounts) => {
                 self.state.paused_openings.remove(&member);
                 self.state.payments.quotas.allow(member, accounts)
             }
-            _ if self.state.oversight.is_off() => return Err(Refusal::NotEnabled),
             Change::SetTwoPerson(is_on) => self.state.oversight.is_two_person = is_on,
         }
         if let Some(before) = before
@@ -164,25 +193,18 @@ impl Partition {
 
     fn set_status(&mut self, id: AccountId, status: AccountStatus) -> Result<(), Refusal> {
         let mut account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
-        require(account.status != AccountStatus::Closed, Refusal::AccountClosed)?;
         account.status = self.state.payments.blocks.overlay(id, status);
         Ok(())
     }
 
     fn close(&mut self, id: AccountId) -> Result<(), Refusal> {
         let mut account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
-        require(account.balance.0 == 0, Refusal::NotEmpty)?;
-        require(self.held_funds.get(id) == 0, Refusal::FundsHeld)?;
-        require(self.reserved_room.get(id) == 0, Refusal::FundsHeld)?;
         account.status = AccountStatus::Closed;
         Ok(())
     }
 
     fn set_limit(&mut self, id: AccountId, limit: OverdraftLimit) -> Result<(), Refusal> {
         let mut account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
-        require(account.status != AccountStatus::Closed, Refusal::AccountClosed)?;
-        require(account.balance.spendable(limit) >= 0, Refusal::LimitInUse)?;
-        require(account.balance.spendable(limit) >= self.held_funds.get(id), Refusal::FundsHeld)?;
         account.limit = limit;
         Ok(())
     }
@@ -199,7 +221,6 @@ impl Partition {
     }
 
     fn fund(&mut self, order: AdminOpId, id: AccountId, amount: Amount) -> Result<(), Refusal> {
-        self.free_room(self.open_to_issuer(id)?, amount).or(Err(Refusal::Overflow))?;
         let mut account = self.accounts.get_mut(id).ok_or(Refusal::UnknownAccount)?;
         let balance = account.balance.credit(amount).ok_or(Refusal::Overflow)?;
         book(
@@ -213,7 +234,6 @@ impl Partition {
     }
 
     fn withdraw(&mut self, order: AdminOpId, id: AccountId, amount: Amount) -> Result<(), Refusal> {
-        self.open_to_issuer(id)?;
         let mut account = self.accounts.get_mut(id).ok_or(Refusal::UnknownAccount)?;
         let balance = account.after_spending(amount, self.held_funds.get(id));
         let balance = balance.ok_or(Refusal::InsufficientFunds)?;

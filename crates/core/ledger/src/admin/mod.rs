@@ -42,9 +42,9 @@ use crate::model::account_table::LOOKUPS_TOGETHER;
 use crate::{
     AccountId, AdminAction, AdminOp, AdminOpId, AdminOutcome, Approval, ArchiveOffset, Attribution,
     AuditAction, AuditLog, CallRef, Change, Command, CutTag, Cutoff, CutoffNumber, CutoffTotals,
-    Entry, Event, Note, OpenedRange, OpenedSums, Opening, OpeningBatch, OpeningResult,
+    Entry, Event, Intent, Note, OpenedRange, OpenedSums, Opening, OpeningBatch, OpeningResult,
     OverdraftLimit, OwnAct, OwnBlock, OwnChange, Partition, PaymentKind, Refusal, Rules, StepKey,
-    Transfer, VerifyId,
+    Told, Transfer, VerifyId,
 };
 
 /// What the admin partition tells every partition to do at the end of an epoch.
@@ -76,6 +76,8 @@ pub(crate) enum Report {
     Act(Box<(Attribution, Option<Approval>, AuditAction)>),
     /// A [`Directive::LowerLimit`] would have raised the limit, and was left out.
     NeedsApproval(AdminOpId, u8),
+    /// The change was left out, because its result would contradict [what the operator was told](Told).
+    Undecided(AdminOpId),
 }
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -204,9 +206,7 @@ impl Partition {
         let mut next_rules = self.rules();
         for &directive in &votes[AuditLog::ADMIN_PARTITION.index()].directives {
             let report = match directive {
-                Directive::Op(id, AdminAction::Change(change)) => {
-                    self.make_change(id, change).err().map(|refusal| Report::Refused(id, refusal))
-                }
+                Directive::Op(id, AdminAction::Change(change)) => self.decide_change(id, change),
                 Directive::Op(id, AdminAction::CutOff) => {
                     let totals = self.take_totals().map(|share| Report::Totals(id, share));
                     self.state.admin.reports.extend(totals);
@@ -229,8 +229,7 @@ impl Partition {
                     if self.accounts.get(account).is_some_and(|row| row.limit < limit) {
                         Some(Report::NeedsApproval(id, round))
                     } else {
-                        let made = self.make_change(id, Change::SetLimit(account, limit));
-                        made.err().map(|refusal| Report::Refused(id, refusal))
+                        self.decide_change(id, Change::SetLimit(account, limit))
                     }
                 }
                 Directive::BeginWithTwoPerson => {
@@ -241,6 +240,19 @@ impl Partition {
             self.state.admin.reports.extend(report);
         }
         self.state.rules = next_rules;
+    }
+
+    /// Makes or refuses the change, unless it is to an account of another partition.
+    fn decide_change(&mut self, id: AdminOpId, change: Change) -> Option<Report> {
+        if change.account().is_some_and(|it| self.placement().of_account(it) != self.id()) {
+            return None;
+        }
+        let checked = self.check_change(change);
+        let outcome = if checked.is_ok() { Told::Succeeded } else { Told::Declined };
+        if !self.answers.allow(|| Intent::Change(id, change), outcome) {
+            return Some(Report::Undecided(id));
+        }
+        checked.and_then(|()| self.make_change(id, change)).err().map(|it| Report::Refused(id, it))
     }
 
     /// Keeps an operation until the next epoch's reports, or answers it if it was not passed on.
@@ -353,6 +365,9 @@ impl Partition {
             events.push(match (earlier.or(written.get(&op.id).copied()), left_out) {
                 (Some(earlier), _) => Event::AdminOpFinished(origin, earlier.into()),
                 (None, Some(round)) => Event::NeedsApproval(origin, round),
+                (None, None) if reports().any(|it| *it == Report::Undecided(op.id)) => {
+                    Event::AdminOpUndecided(origin, self.epoch().next())
+                }
                 (None, None) => {
                     let action = self.conclude(op, reports());
                     let outcome = action.outcome().expect("it is an admin operation's");

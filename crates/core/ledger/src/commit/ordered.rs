@@ -25,8 +25,8 @@ use serde::{Deserialize, Serialize};
 use crate::commit::message::{CreditVote, Requests, Votes};
 use crate::model::booking::{PostingSource, book};
 use crate::{
-    AccountId, Amount, Command, DeclineReason, Divergence, Entry, Map, Outcome, Partition,
-    PaymentStep, Rules, StepAction, Transfer,
+    AccountId, Amount, Command, DeclineReason, Divergence, Entry, Intent, Map, Outcome, Partition,
+    PaymentStep, Rules, StepAction, Told, Transfer,
 };
 
 /// Asks an account's partition for a quote, and later to post the debit.
@@ -143,6 +143,7 @@ impl Partition {
         let change = |account| tally.changes.get(&account).copied();
         let needed = transfer.amount.wide() - change(transfer.debit).unwrap_or_default();
         let (payees_change, is_v5) = (change(transfer.credit), self.rules() >= Rules::V5);
+        let allows = |it| self.answers.allow(|| Intent::Payment(transfer.into()), it);
         let reason = match (quote, credit_vote) {
             (Quote::Decline(reason), _) => reason,
             (Quote::Funds { most, .. }, _) if needed > most => {
@@ -162,13 +163,14 @@ impl Partition {
             }
             (_, CreditVote::Decline(reason)) => reason,
             (_, CreditVote::AcceptForPayee(_) | CreditVote::AcceptUnlessPayeeIs(_)) => return None,
+            (_, CreditVote::Accept) if !allows(Told::Succeeded) => return None,
             (_, CreditVote::Accept) => {
                 *tally.changes.entry(transfer.debit).or_default() -= transfer.amount.wide();
                 *tally.changes.entry(transfer.credit).or_default() += transfer.amount.wide();
                 return Some(Outcome::Settled);
             }
         };
-        Some(Outcome::Declined(reason))
+        allows(Told::Declined).then_some(Outcome::Declined(reason))
     }
 
     /// The third pass posts a debit that has settled. It tests the funds again, so that no corrupt quote

@@ -17,9 +17,9 @@ use crate::model::booking::{PostingSource, book};
 use crate::payments::holds::HoldKey;
 use crate::payments::message::{LegRequest, StepRequests, StepVerdicts};
 use crate::{
-    AccountId, CallRef, Command, DeclineReason, Divergence, Entry, Event, Notice, Partition,
-    Payment, PaymentKind, PaymentStep, Placement, RecentStep, Rules, StepAction, StepDecision,
-    StepOutcome, StepRequest,
+    AccountId, CallRef, Command, DeclineReason, Divergence, Entry, Event, Intent, Notice,
+    Partition, Payment, PaymentKind, PaymentStep, Placement, RecentStep, Rules, StepAction,
+    StepDecision, StepOutcome, StepRequest, Told,
 };
 
 /// A step of this partition's entry, with the votes on it.
@@ -225,6 +225,9 @@ impl Partition {
             LegsVote::Decline(reason) => StepOutcome::Declined(reason),
             LegsVote::Postpone => return Ok(None),
         };
+        if !self.answers.allow(|| Intent::Payment(*step), Told::of(outcome)) {
+            return Ok(None);
+        }
         self.release_hold(key)?;
         self.debit_payer(step, outcome)?;
         Ok(Some(outcome))
@@ -262,10 +265,12 @@ impl Partition {
         step: &PaymentStep,
         legs: LegsVote,
     ) -> Result<Option<StepOutcome>, Divergence> {
-        let decline = |reason| Ok(Some(StepOutcome::Declined(reason)));
+        let allows = |it| self.answers.allow(|| Intent::Payment(*step), it);
+        let decline = |reason| Ok(allows(Told::Declined).then_some(StepOutcome::Declined(reason)));
         let payer = match (self.able_payer(step), legs) {
             (Err(reason), _) | (_, LegsVote::Decline(reason)) => return decline(reason),
             (_, LegsVote::Postpone) => return Ok(None),
+            (_, LegsVote::Accept) if !allows(Told::Succeeded) => return Ok(None),
             (Ok(row), LegsVote::Accept) => row.member,
         };
         let expires = step.expires_if_held_at(self.time());

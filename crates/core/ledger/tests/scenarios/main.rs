@@ -2,6 +2,7 @@
 //! ledger. The simulator tries them under Raft, and with faults of disks and networks.
 
 mod admin;
+mod answers;
 mod bank;
 mod checkpoints;
 mod epochs;

@@ -111,7 +111,7 @@ impl Access {
     /// Performs a step on all the named machines concurrently. It waits for every one of them, even
     /// if some fail.
     pub fn perform(&mut self, cluster: &Cluster, names: &[String], step: &Step) -> Result<Folders> {
-        self.is_untouched &= matches!(step, Step::Inspect);
+        self.is_untouched &= matches!(step, Step::Inspect | Step::ListRequests(_));
         announce(step, names);
         let transport = &self.transport;
         let perform = |name: &String| {
@@ -137,6 +137,7 @@ fn announce(step: &Step, names: &[String]) {
         Step::Probe => "trying to reach",
         Step::Fence { .. } => "fencing",
         Step::Inspect => "reading the logs of",
+        Step::ListRequests(_) => "reading the requests in doubt on",
         Step::Seal { .. } => "stopping and sealing",
         Step::Adopt { .. } => "writing the new ledger ID to",
         Step::Store(_) => "storing the plan on",

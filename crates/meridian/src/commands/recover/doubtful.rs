@@ -12,7 +12,7 @@ use uuid::Uuid;
 use wire::text::of_id;
 
 /// What [`describe`] gives, in the order of a file's columns.
-const COLUMNS: [&str; 7] = ["id", "debit", "step", "return_id", "credit", "amount", "what"];
+pub const COLUMNS: [&str; 7] = ["id", "debit", "step", "return_id", "credit", "amount", "what"];
 
 /// For each recovered ledger, the requests that it decides without being sent them again. If the
 /// recovery lost anything, the members may have been told other outcomes for those. Copies of a request
@@ -109,7 +109,7 @@ fn describe(request: &Intent) -> Value {
 }
 
 /// A row of [`COLUMNS`].
-fn cells(request: &Intent) -> String {
+pub fn cells(request: &Intent) -> String {
     let json = describe(request);
     let cell = |name| match &json[name] {
         Value::Null => String::new(),

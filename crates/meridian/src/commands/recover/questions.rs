@@ -1,0 +1,104 @@
+//! The requests that a recovery must not decide by itself, and the operator's answers about them.
+//!
+//! Without the witness's record, the survivors cannot tell a request that the lost machines settled from one
+//! that they declined. Only its sender knows.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use client::{Cell, CsvFile, Holds};
+use config::Cluster;
+use ledger::{Intent, IntentKey, StepAction, Told};
+use recovery::Plan;
+use wire::Problem;
+
+use super::doubtful::{COLUMNS, cells};
+
+/// The word that has been written beside each key, and where.
+pub struct Answers(BTreeMap<IntentKey, (String, String)>);
+
+impl Answers {
+    pub fn read(files: &[PathBuf]) -> Result<Self> {
+        let mut answers = BTreeMap::new();
+        for file in files {
+            let columns = [("key", Holds::Word), ("told", Holds::Word)];
+            for row in CsvFile::open(file, columns)?.rows(parse) {
+                let (line, (key, word)) = row?;
+                if !word.is_empty() {
+                    let place = format!("{}, line {line}", file.display());
+                    let (first, at) = answers.entry(key).or_insert((word.clone(), place.clone()));
+                    ensure!(*first == word, "{place}: {key} has another answer in {at}");
+                }
+            }
+        }
+        Ok(Self(answers))
+    }
+
+    /// Fails if a word is no answer to its request. It may be the answer to another step of that payment.
+    pub fn check(&self, plan: &Plan) -> Result<()> {
+        for (key, request) in &plan.in_doubt {
+            let Some((word, place)) = self.0.get(key) else { continue };
+            let words = words(request);
+            ensure!(words.contains(&word.as_str()), "{place}: write one of {}", words.join(", "));
+        }
+        Ok(())
+    }
+
+    pub fn told(&self, key: IntentKey, request: &Intent) -> Option<Told> {
+        let (word, _) = self.0.get(&key)?;
+        final_answers(request).iter().find(|it| it.0 == word).map(|it| it.1)
+    }
+
+    pub fn missing<'a>(&self, plan: &'a Plan) -> impl Iterator<Item = &'a (IntentKey, Intent)> {
+        plan.in_doubt.iter().filter(|(key, _)| !self.0.contains_key(key))
+    }
+
+    /// Lists the requests that have no answer in a new file. An earlier one may be half filled in.
+    pub fn ask_for_missing(&self, cluster: &Cluster, plan: &Plan) -> Result<PathBuf> {
+        let row =
+            |(key, it): &(_, Intent)| format!("{key},,{},{}\n", cells(it), words(it).join("/"));
+        let rows: String = self.missing(plan).map(row).collect();
+        let text = format!("key,told,{},choices\n{rows}", COLUMNS.join(","));
+        for number in 1.. {
+            let file =
+                cluster.directory().join(format!("questions-{}-{number}.csv", plan.old_ledger));
+            if !file.try_exists()? {
+                config::save_public(&file, &text)?;
+            }
+            if std::fs::read(&file)? == text.as_bytes() {
+                return Ok(file);
+            }
+        }
+        unreachable!("the numbers never end")
+    }
+}
+
+fn parse([key, told]: [Cell; 2]) -> Result<(IntentKey, String), Problem> {
+    let key =
+        key.parse(|text| text.parse().map_err(|why: &str| Problem::invalid("bad_key", why)))?;
+    Ok((key, told.parse(|text| Ok(text.to_ascii_lowercase()))?))
+}
+
+/// What may be written about the request.
+fn words(request: &Intent) -> Vec<&'static str> {
+    final_answers(request).iter().map(|it| it.0).chain(["nothing"]).collect()
+}
+
+fn final_answers(request: &Intent) -> &'static [(&'static str, Told)] {
+    const SETTLED: (&str, Told) = ("settled", Told::Succeeded);
+    const DECLINED: (&str, Told) = ("declined", Told::Declined);
+    const EXPIRED: (&str, Told) = ("expired", Told::Preempted);
+    const CONFLICT: (&str, Told) = ("conflict", Told::Preempted);
+    let Intent::Payment(step) = request else {
+        return &[("done", Told::Succeeded), ("refused", Told::Declined), CONFLICT];
+    };
+    match step.action {
+        StepAction::Pay(_) | StepAction::Return { .. } => &[SETTLED, DECLINED, CONFLICT],
+        StepAction::Hold(..) => &[("held", Told::Succeeded), DECLINED, CONFLICT],
+        StepAction::Post => &[SETTLED, DECLINED, EXPIRED, CONFLICT],
+        StepAction::Void(_) | StepAction::Expire => {
+            &[("voided", Told::Succeeded), EXPIRED, CONFLICT]
+        }
+    }
+}
